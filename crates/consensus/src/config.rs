@@ -1,0 +1,66 @@
+//! What a replica must be told.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A seat in the cluster. The name outlives the disks that fill it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Unique in the cluster. A replica with an empty disk replaces the member of its name.
+    pub name: String,
+    /// Where peers reach it, in the form that the [`Transport`](crate::Transport) understands.
+    pub address: String,
+}
+
+/// The settings of one replica.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Names the cluster, and differs for each creation. Peers and disks of another are refused.
+    pub cluster_id: String,
+    /// This replica.
+    pub me: Member,
+    /// Addresses of peers, for a replica whose disk does not name them. May include its own.
+    pub seeds: Vec<String>,
+    /// How often a leader shows that it is alive.
+    pub heartbeat: Duration,
+    /// The silence after which a follower starts to look for another leader.
+    pub election_timeout: Duration,
+    /// How long a proposal or a read barrier may take before it fails as unavailable.
+    pub request_timeout: Duration,
+    /// How often replicas compare their state's digest, if it has changed.
+    pub audit_interval: Duration,
+    /// The largest command.
+    pub command_bytes_max: usize,
+    /// Proposals in flight on this replica, beyond which it is overloaded.
+    pub pending_count_max: usize,
+    /// Their total size, likewise.
+    pub pending_bytes_max: usize,
+    /// Applied entries kept for peers that lag. The log is cut back to this at twice as many.
+    pub log_keep_count: u64,
+    /// Their total size, likewise.
+    pub log_keep_bytes: u64,
+    /// The newest entries are also held in memory, up to this size.
+    pub log_cache_bytes: usize,
+}
+
+impl Config {
+    /// The default timings and limits.
+    pub fn new(cluster_id: impl Into<String>, me: Member, seeds: Vec<String>) -> Self {
+        Self {
+            cluster_id: cluster_id.into(),
+            me,
+            seeds,
+            heartbeat: Duration::from_millis(50),
+            election_timeout: Duration::from_millis(400),
+            request_timeout: Duration::from_secs(3),
+            audit_interval: Duration::from_secs(2),
+            command_bytes_max: 4 << 20,
+            pending_count_max: 8192,
+            pending_bytes_max: 64 << 20,
+            log_keep_count: 200_000,
+            log_keep_bytes: 256 << 20,
+            log_cache_bytes: 64 << 20,
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! Why a request failed.
+
+use serde::{Deserialize, Serialize};
+
+/// Why a request to the cluster failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    /// Too much is in flight. An earlier sending of the same command may still be applied.
+    #[error("the replicas have too much in flight; retry shortly")]
+    Overloaded,
+    /// No majority answered in time. A proposal may or may not be applied, even later.
+    #[error("the replicas are unavailable ({0}); retry shortly")]
+    Unavailable(String),
+    /// The request can never succeed as it stands.
+    #[error("{0}")]
+    Refused(String),
+}
