@@ -1,0 +1,134 @@
+//! A file's bytes as objects: one blob, or content-defined chunks and their list.
+
+use std::io::{self, Read};
+
+use bytes::Bytes;
+use fastcdc::v2020::StreamCDC;
+use serde::{Deserialize, Serialize};
+
+use crate::id::encode;
+use crate::{BLOB_BYTES_MAX, ContentId, FileEntry, Mode, Object, ObjectId, ObjectKind, Unpacked};
+
+// Part of the format: other bounds would give large files other ids.
+const CHUNK_BYTES_MIN: usize = 256 << 10;
+const CHUNK_BYTES_MEAN: usize = 512 << 10;
+
+/// One piece of a large file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    /// The blob that holds it.
+    pub blob: ObjectId,
+    /// Its plain length.
+    pub size: u32,
+}
+
+/// The pieces of a large file, in order.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkList(pub Vec<Chunk>);
+
+/// What a content id stands for.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Content {
+    /// All the bytes.
+    Whole(Bytes),
+    /// The blobs to fetch next.
+    Chunked(ChunkList),
+}
+
+/// An object that is not what a file entry says that it is.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("content {id} does not fit its file: {reason}")]
+pub struct WrongContent {
+    /// The content that the entry names.
+    pub id: ContentId,
+    /// How they differ.
+    pub reason: &'static str,
+}
+
+impl FileEntry {
+    /// Whether the content id names a chunk list rather than a blob.
+    pub fn is_chunked(&self) -> bool {
+        self.size > BLOB_BYTES_MAX as u64
+    }
+
+    /// Reads the object that this entry names, checking its kind, its size and a symlink's target.
+    pub fn open(&self, object: Unpacked) -> Result<Content, WrongContent> {
+        let wrong = |reason| Err(WrongContent { id: self.content, reason });
+        if object.id != self.content.into() {
+            return wrong("it is another object");
+        }
+        let (size, content) = match (object.kind, self.is_chunked()) {
+            (ObjectKind::Blob, false)
+                if self.mode == Mode::Symlink && object.plain.contains(&0) =>
+            {
+                return wrong("a symlink's target may not contain NUL");
+            }
+            (ObjectKind::Blob, false) => (object.plain.len() as u64, Content::Whole(object.plain)),
+            (ObjectKind::ChunkList, true) => match postcard::from_bytes::<ChunkList>(&object.plain)
+            {
+                Ok(list) => {
+                    (list.0.iter().map(|chunk| u64::from(chunk.size)).sum(), Content::Chunked(list))
+                }
+                Err(_) => return wrong("its chunk list is malformed"),
+            },
+            _ => return wrong("it is the wrong kind of object for a file of that size"),
+        };
+        if size == self.size { Ok(content) } else { wrong("its size differs") }
+    }
+}
+
+/// Packs bytes that are in memory. The object that the entry names comes last.
+pub fn pack_content(bytes: &[u8], mode: Mode) -> (FileEntry, Vec<Object>) {
+    let mut objects = Vec::new();
+    let entry = pack_content_from(bytes, mode, |object| {
+        objects.push(object);
+        Ok(())
+    });
+    (entry.expect("memory is readable, and smaller than the largest file"), objects)
+}
+
+/// Packs a file of any size, holding a chunk at a time. The object that the entry names comes last.
+pub fn pack_content_from(
+    reader: impl Read,
+    mode: Mode,
+    mut emit: impl FnMut(Object) -> io::Result<()>,
+) -> io::Result<FileEntry> {
+    split(reader, mode, |kind, plain| {
+        let object = Object::pack(kind, plain);
+        let id = object.id();
+        emit(object).map(|()| id)
+    })
+}
+
+/// The entry that [`pack_content_from`] would give, without the cost of compressing.
+pub fn identify_content(reader: impl Read, mode: Mode) -> io::Result<FileEntry> {
+    split(reader, mode, |kind, plain| Ok(kind.id_of(plain)))
+}
+
+fn split(
+    mut reader: impl Read,
+    mode: Mode,
+    mut name: impl FnMut(ObjectKind, &[u8]) -> io::Result<ObjectId>,
+) -> io::Result<FileEntry> {
+    let mut start = Vec::with_capacity(16 << 10);
+    reader.by_ref().take(BLOB_BYTES_MAX as u64 + 1).read_to_end(&mut start)?;
+    if start.len() <= BLOB_BYTES_MAX {
+        let id = name(ObjectKind::Blob, &start)?;
+        return Ok(FileEntry { content: ContentId(id.0), size: start.len() as u64, mode });
+    }
+    let whole = start.as_slice().chain(reader);
+    let (mut chunks, mut size) = (Vec::new(), 0);
+    for chunk in StreamCDC::new(whole, CHUNK_BYTES_MIN, CHUNK_BYTES_MEAN, BLOB_BYTES_MAX) {
+        let plain = chunk?.data;
+        chunks.push(Chunk { blob: name(ObjectKind::Blob, &plain)?, size: plain.len() as u32 });
+        size += plain.len() as u64;
+    }
+    let list = encode(&ChunkList(chunks));
+    if list.len() > ObjectKind::ChunkList.plain_bytes_max() {
+        return Err(io::Error::new(
+            io::ErrorKind::FileTooLarge,
+            "the file has too many chunks; split it",
+        ));
+    }
+    Ok(FileEntry { content: ContentId(name(ObjectKind::ChunkList, &list)?.0), size, mode })
+}

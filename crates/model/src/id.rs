@@ -1,0 +1,217 @@
+//! A type for each kind of id, so that one cannot be passed for another.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// Text that is not the id that was expected.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidId {
+    /// Not the right number of hexadecimal digits.
+    #[error("expected {0} hexadecimal digits")]
+    Hex(usize),
+    /// A change id that is empty or too long.
+    #[error("a change id must have 1 to {max} bytes, and this one has {0}", max = ChangeId::BYTES_MAX)]
+    ChangeIdLength(usize),
+}
+
+/// A trunk number. 0 is the empty tree, and every landed changeset takes the next.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(transparent)]
+pub struct Seq(pub u64);
+
+impl Seq {
+    /// The empty tree, before the first land.
+    pub const ZERO: Seq = Seq(0);
+
+    /// The number after this one.
+    #[must_use]
+    pub fn next(self) -> Seq {
+        Seq(self.0.saturating_add(1))
+    }
+}
+
+impl fmt::Display for Seq {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl FromStr for Seq {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Seq)
+    }
+}
+
+/// The writer's own name for a change. The trunk lands each at most once.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct ChangeId(String);
+
+impl ChangeId {
+    /// The longest change id.
+    pub const BYTES_MAX: usize = 128;
+
+    /// Accepts any text of 1 to [`Self::BYTES_MAX`] bytes.
+    pub fn new(text: impl Into<String>) -> Result<Self, InvalidId> {
+        let text = text.into();
+        match text.len() {
+            1..=Self::BYTES_MAX => Ok(ChangeId(text)),
+            length => Err(InvalidId::ChangeIdLength(length)),
+        }
+    }
+
+    /// The id as the writer gave it.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for ChangeId {
+    type Error = InvalidId;
+
+    fn try_from(text: String) -> Result<Self, InvalidId> {
+        ChangeId::new(text)
+    }
+}
+
+impl fmt::Display for ChangeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Declares an id of fixed size: hexadecimal in text formats, raw bytes in binary ones.
+macro_rules! binary_id {
+    ($(#[$doc:meta])* $name:ident, $bytes:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $bytes]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{}({})", stringify!($name), hex::encode(&self.0[..6]))
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = InvalidId;
+
+            fn from_str(text: &str) -> Result<Self, InvalidId> {
+                let mut bytes = [0; $bytes];
+                hex::decode_to_slice(text, &mut bytes).map_err(|_| InvalidId::Hex(2 * $bytes))?;
+                Ok($name(bytes))
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    serializer.serialize_bytes(&self.0)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+                } else {
+                    let bytes = <&[u8]>::deserialize(deserializer)?;
+                    bytes.try_into().map($name).map_err(de::Error::custom)
+                }
+            }
+        }
+    };
+}
+
+binary_id!(
+    /// One history. Creating or restoring a cluster draws a new one at random.
+    TrunkId, 16
+);
+binary_id!(
+    /// The hash of an object of any kind: the key in the blob store and in every cache.
+    ObjectId, 32
+);
+binary_id!(
+    /// A file's bytes: the id of its blob or, if it is large, of its chunk list.
+    ContentId, 32
+);
+binary_id!(
+    /// A tree node.
+    TreeId, 32
+);
+binary_id!(
+    /// A landed changeset and, through its parent, all history before it.
+    ChangesetId, 32
+);
+binary_id!(
+    /// A list of file changes, whatever its base. It tells a retry from a reused change id.
+    ChangesDigest, 32
+);
+
+impl ChangesetId {
+    /// The parent of the first changeset.
+    pub const ROOT: ChangesetId = ChangesetId([0; 32]);
+}
+
+impl From<ContentId> for ObjectId {
+    fn from(id: ContentId) -> Self {
+        ObjectId(id.0)
+    }
+}
+
+impl From<TreeId> for ObjectId {
+    fn from(id: TreeId) -> Self {
+        ObjectId(id.0)
+    }
+}
+
+/// What is being hashed. Equal bytes in different domains have unrelated ids.
+#[derive(Clone, Copy)]
+pub(crate) enum Domain {
+    Blob,
+    ChunkList,
+    Tree,
+    Changes,
+    Changeset,
+}
+
+impl Domain {
+    /// The key also holds the version of the encoding, so a new encoding cannot reuse an old id.
+    fn key(self) -> &'static [u8; 32] {
+        match self {
+            Domain::Blob => b"trunkline v1 blob...............",
+            Domain::ChunkList => b"trunkline v1 chunk list.........",
+            Domain::Tree => b"trunkline v1 tree...............",
+            Domain::Changes => b"trunkline v1 changes............",
+            Domain::Changeset => b"trunkline v1 changeset..........",
+        }
+    }
+
+    pub(crate) fn hash(self, bytes: &[u8]) -> [u8; 32] {
+        blake3::keyed_hash(self.key(), bytes).into()
+    }
+
+    pub(crate) fn hasher(self) -> blake3::Hasher {
+        blake3::Hasher::new_keyed(self.key())
+    }
+}
+
+/// The canonical encoding of a value.
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("the model's types always serialise into memory")
+}

@@ -1,0 +1,196 @@
+//! Immutable bytes under their hash, in the one packed form that every tier stores and sends.
+//!
+//! The packed form is a kind byte, the plain length as four little-endian bytes, and the payload.
+//! The payload is zstd if it is shorter than the plain length, and plain otherwise. The id covers
+//! the plain bytes, so it does not depend on the compressor's version.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ObjectId;
+use crate::id::Domain;
+
+/// The largest blob. A larger file is cut into chunks.
+pub const BLOB_BYTES_MAX: usize = 1 << 20;
+/// The largest object of any kind, packed. A chunk list of this size describes about 200 GiB.
+pub const OBJECT_BYTES_MAX: usize = 16 << 20;
+
+const HEADER_BYTES: usize = 5;
+const ZSTD_LEVEL: i32 = 3;
+
+thread_local! {
+    // Making a zstd context costs more than packing a typical source file.
+    static COMPRESSOR: RefCell<zstd::bulk::Compressor<'static>> =
+        RefCell::new(zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
+
+/// What an object holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ObjectKind {
+    /// A small file, or one chunk of a large one.
+    Blob = 1,
+    /// The chunks of a large file.
+    ChunkList = 2,
+    /// A tree node.
+    Tree = 3,
+}
+
+impl ObjectKind {
+    fn from_byte(byte: u8) -> Option<Self> {
+        [Self::Blob, Self::ChunkList, Self::Tree].into_iter().find(|kind| *kind as u8 == byte)
+    }
+
+    pub(crate) fn plain_bytes_max(self) -> usize {
+        match self {
+            Self::Blob => BLOB_BYTES_MAX,
+            Self::ChunkList | Self::Tree => OBJECT_BYTES_MAX - HEADER_BYTES,
+        }
+    }
+
+    /// The id of an object of this kind with these plain bytes.
+    pub fn id_of(self, plain: &[u8]) -> ObjectId {
+        let domain = match self {
+            Self::Blob => Domain::Blob,
+            Self::ChunkList => Domain::ChunkList,
+            Self::Tree => Domain::Tree,
+        };
+        ObjectId(domain.hash(plain))
+    }
+}
+
+/// Bytes that are not the object that they were said to be.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("object {id} is damaged: {reason}")]
+pub struct DamagedObject {
+    /// What the bytes should have been.
+    pub id: ObjectId,
+    /// What is wrong with them.
+    pub reason: &'static str,
+}
+
+/// An object in its packed form, known to match its id. Cloning is cheap.
+#[derive(Clone)]
+pub struct Object {
+    id: ObjectId,
+    kind: ObjectKind,
+    packed: Bytes,
+}
+
+/// An object's plain bytes, known to match its id.
+#[derive(Debug, Clone)]
+pub struct Unpacked {
+    /// The hash of `plain`.
+    pub id: ObjectId,
+    /// What `plain` encodes.
+    pub kind: ObjectKind,
+    /// The bytes.
+    pub plain: Bytes,
+}
+
+impl Object {
+    /// Hashes and compresses. The caller keeps within the kind's size limit.
+    pub(crate) fn pack(kind: ObjectKind, plain: &[u8]) -> Self {
+        assert!(plain.len() <= kind.plain_bytes_max(), "{kind:?} of {} bytes", plain.len());
+        // Trees and chunk lists are mostly hashes, which do not compress.
+        let compressed = (kind == ObjectKind::Blob)
+            .then(|| COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain).ok()))
+            .flatten()
+            .filter(|compressed| compressed.len() < plain.len());
+        let length = (plain.len() as u32).to_le_bytes();
+        let packed = [&[kind as u8][..], &length, compressed.as_deref().unwrap_or(plain)].concat();
+        Object { id: kind.id_of(plain), kind, packed: packed.into() }
+    }
+
+    /// Checks packed bytes from a network or a disk.
+    pub fn verify(id: ObjectId, packed: Bytes) -> Result<Self, DamagedObject> {
+        let (kind, _) = open_verified(id, &packed)?;
+        Ok(Object { id, kind, packed })
+    }
+
+    /// The hash of the plain bytes.
+    pub fn id(&self) -> ObjectId {
+        self.id
+    }
+
+    /// What the plain bytes encode.
+    pub fn kind(&self) -> ObjectKind {
+        self.kind
+    }
+
+    /// The form to store and send.
+    pub fn packed(&self) -> &Bytes {
+        &self.packed
+    }
+
+    /// How many plain bytes there are, without unpacking them.
+    pub fn plain_len(&self) -> usize {
+        header(&self.packed).expect("the header was verified").1
+    }
+
+    /// Decompresses.
+    pub fn unpack(&self) -> Unpacked {
+        let (_, plain) = open(&self.packed).expect("the payload was verified");
+        Unpacked { id: self.id, kind: self.kind, plain: share(plain, &self.packed) }
+    }
+}
+
+impl std::fmt::Debug for Object {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:?} {:?} of {} bytes", self.kind, self.id, self.plain_len())
+    }
+}
+
+impl Unpacked {
+    /// Checks and decompresses in one pass, for those who want the plain bytes.
+    pub fn verify(id: ObjectId, packed: &Bytes) -> Result<Self, DamagedObject> {
+        let (kind, plain) = open_verified(id, packed)?;
+        Ok(Unpacked { id, kind, plain: share(plain, packed) })
+    }
+}
+
+fn share(plain: Cow<'_, [u8]>, packed: &Bytes) -> Bytes {
+    match plain {
+        Cow::Borrowed(payload) => packed.slice_ref(payload),
+        Cow::Owned(decompressed) => decompressed.into(),
+    }
+}
+
+fn header(packed: &[u8]) -> Result<(ObjectKind, usize), &'static str> {
+    let [kind, length @ ..] = *packed.first_chunk::<HEADER_BYTES>().ok_or("it is truncated")?;
+    let kind = ObjectKind::from_byte(kind).ok_or("its kind is unknown")?;
+    Ok((kind, u32::from_le_bytes(length) as usize))
+}
+
+fn open(packed: &[u8]) -> Result<(ObjectKind, Cow<'_, [u8]>), &'static str> {
+    let (kind, length) = header(packed)?;
+    let payload = &packed[HEADER_BYTES..];
+    // Checked before allocating, which is what defuses a decompression bomb.
+    if length > kind.plain_bytes_max() || payload.len() > length {
+        return Err("it is larger than allowed");
+    }
+    if payload.len() == length {
+        return Ok((kind, Cow::Borrowed(payload)));
+    }
+    if kind != ObjectKind::Blob {
+        return Err("it is truncated");
+    }
+    match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(payload, length)) {
+        Ok(plain) if plain.len() == length => Ok((kind, Cow::Owned(plain))),
+        _ => Err("it does not decompress"),
+    }
+}
+
+fn open_verified(
+    id: ObjectId,
+    packed: &[u8],
+) -> Result<(ObjectKind, Cow<'_, [u8]>), DamagedObject> {
+    let (kind, plain) = open(packed).map_err(|reason| DamagedObject { id, reason })?;
+    if kind.id_of(&plain) != id {
+        return Err(DamagedObject { id, reason: "its bytes do not match its hash" });
+    }
+    Ok((kind, plain))
+}

@@ -1,0 +1,42 @@
+//! The part of the repository that a job or a working copy asks for.
+
+use serde::{Deserialize, Serialize};
+
+use crate::RepoPath;
+
+/// A set of files and whole folders. It is sorted, and no path in it covers another.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Vec<RepoPath>")]
+pub struct Selection(Vec<RepoPath>);
+
+impl Selection {
+    /// The whole repository.
+    pub fn everything() -> Self {
+        Selection(vec![RepoPath::root()])
+    }
+
+    /// The selected paths, in order.
+    pub fn paths(&self) -> &[RepoPath] {
+        &self.0
+    }
+
+    /// Whether `path` is selected, itself or through a folder above it.
+    pub fn covers(&self, path: &RepoPath) -> bool {
+        let not_after = self.0.partition_point(|selected| selected <= path);
+        self.0[..not_after].last().is_some_and(|selected| selected.covers(path))
+    }
+}
+
+impl From<Vec<RepoPath>> for Selection {
+    fn from(mut paths: Vec<RepoPath>) -> Self {
+        paths.sort_unstable();
+        paths.dedup_by(|later, kept| kept.covers(later));
+        Selection(paths)
+    }
+}
+
+impl FromIterator<RepoPath> for Selection {
+    fn from_iter<I: IntoIterator<Item = RepoPath>>(paths: I) -> Self {
+        Vec::from_iter(paths).into()
+    }
+}

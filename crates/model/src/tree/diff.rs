@@ -1,0 +1,172 @@
+//! The files that differ between two trees, in path order. Equal nodes are skipped unread.
+//!
+//! Listing a tree is the same walk, against the empty tree.
+
+use std::cmp::Ordering;
+
+use super::walk::deeper;
+use super::{Entry, Item, Shard, TreeNode, Walk};
+use crate::path::{compare, covers};
+use crate::{FileEntry, RepoPath, Selection, TreeId};
+
+/// A path whose file is not the same in two trees.
+pub(crate) struct Difference {
+    pub(crate) path: RepoPath,
+    pub(crate) old: Option<FileEntry>,
+    pub(crate) new: Option<FileEntry>,
+}
+
+/// The first `limit` selected differences whose paths sort after `after`.
+pub(crate) fn diff(
+    walk: &mut Walk<'_>,
+    [old, new]: [Option<TreeId>; 2],
+    selection: &Selection,
+    after: &RepoPath,
+    limit: usize,
+) -> Vec<Difference> {
+    let mut differ =
+        Differ { walk, after: after.as_bytes(), limit, path: Vec::new(), found: Vec::new() };
+    for selected in selection.paths() {
+        selected.as_bytes().clone_into(&mut differ.path);
+        if old != new && !differ.is_done() && !differ.is_behind_cursor() {
+            let (old, new) = (differ.walk.find(old, selected), differ.walk.find(new, selected));
+            differ.items(old, new);
+        }
+    }
+    differ.found
+}
+
+/// What is left to compare of one side of a folder, in reverse order.
+type Stack = Vec<Pending>;
+
+enum Pending {
+    Entry(Entry),
+    Shard { shard: Shard, height: u8 },
+}
+
+impl Pending {
+    /// Of two that differ, the one with the higher rank is opened first.
+    fn rank(&self) -> u8 {
+        match self {
+            Pending::Entry(_) => 0,
+            Pending::Shard { height, .. } => height.saturating_add(1),
+        }
+    }
+}
+
+struct Differ<'a, 's> {
+    walk: &'a mut Walk<'s>,
+    after: &'a [u8],
+    limit: usize,
+    /// Where the walk is.
+    path: Vec<u8>,
+    found: Vec<Difference>,
+}
+
+impl Differ<'_, '_> {
+    fn is_done(&self) -> bool {
+        self.found.len() + self.walk.missed() >= self.limit || self.walk.has_given_up()
+    }
+
+    /// Whether an earlier page held everything at and beneath the current path.
+    fn is_behind_cursor(&self) -> bool {
+        compare(&self.path, self.after).is_lt() && !covers(&self.path, self.after)
+    }
+
+    fn items(&mut self, old: Option<Item>, new: Option<Item>) {
+        if old == new || self.is_behind_cursor() {
+            return;
+        }
+        let (old_file, new_file) = (old.and_then(Item::file), new.and_then(Item::file));
+        if old_file != new_file && compare(&self.path, self.after).is_gt() {
+            self.found.push(Difference {
+                path: RepoPath::of_tree(&self.path),
+                old: old_file,
+                new: new_file,
+            });
+        }
+        let (old, new) = (old.and_then(Item::folder), new.and_then(Item::folder));
+        if old != new {
+            deeper(|| self.folders(old, new));
+        }
+    }
+
+    fn folders(&mut self, old_root: Option<TreeId>, new_root: Option<TreeId>) {
+        let (mut old, mut new) = (Stack::new(), Stack::new());
+        let missed = self.walk.missed();
+        old_root.into_iter().for_each(|root| self.open(root, &mut old));
+        new_root.into_iter().for_each(|root| self.open(root, &mut new));
+        // With one side unknown, all of the other would look changed and be fetched for nothing.
+        if self.walk.missed() > missed {
+            return;
+        }
+        while !self.is_done() {
+            let order = match (old.last(), new.last()) {
+                (None, None) => return,
+                (Some(Pending::Shard { shard: a, .. }), Some(Pending::Shard { shard: b, .. }))
+                    if a == b =>
+                {
+                    old.pop();
+                    new.pop();
+                    continue;
+                }
+                (Some(Pending::Entry(a)), Some(Pending::Entry(b))) => a.name.cmp(&b.name),
+                (a, b) => b.map(Pending::rank).cmp(&a.map(Pending::rank)),
+            };
+            let missed = self.walk.missed();
+            let old_entry = (order != Ordering::Greater).then(|| self.advance(&mut old)).flatten();
+            let new_entry = (order != Ordering::Less).then(|| self.advance(&mut new)).flatten();
+            if self.walk.missed() > missed && old_root.is_some() && new_root.is_some() {
+                return;
+            }
+            self.entries(old_entry, new_entry);
+        }
+    }
+
+    /// Takes the next entry, or opens the next shard in its place.
+    fn advance(&mut self, stack: &mut Stack) -> Option<Entry> {
+        match stack.pop()? {
+            Pending::Entry(entry) => Some(entry),
+            Pending::Shard { shard, .. } => {
+                if !self.within(shard.last.as_bytes(), |differ| differ.is_behind_cursor()) {
+                    self.open(shard.node, stack);
+                }
+                None
+            }
+        }
+    }
+
+    fn open(&mut self, id: TreeId, stack: &mut Stack) {
+        match self.walk.node(id).as_deref() {
+            None => {}
+            Some(TreeNode::Leaf(entries)) => {
+                stack.extend(entries.iter().rev().cloned().map(Pending::Entry))
+            }
+            Some(TreeNode::Index { height, shards }) => {
+                let height = height.saturating_sub(1);
+                stack.extend(
+                    shards.iter().rev().cloned().map(|shard| Pending::Shard { shard, height }),
+                );
+            }
+        }
+    }
+
+    /// Compares two entries of one name, of which either may be absent.
+    fn entries(&mut self, old: Option<Entry>, new: Option<Entry>) {
+        let item = |entry: &Option<Entry>| entry.as_ref().map(|entry| entry.item);
+        if let Some(entry) = old.as_ref().or(new.as_ref()) {
+            self.within(entry.name.as_bytes(), |differ| differ.items(item(&old), item(&new)));
+        }
+    }
+
+    fn within<T>(&mut self, name: &[u8], step: impl FnOnce(&mut Self) -> T) -> T {
+        let length = self.path.len();
+        if length > 0 {
+            self.path.push(b'/');
+        }
+        self.path.extend_from_slice(name);
+        let result = step(self);
+        self.path.truncate(length);
+        result
+    }
+}

@@ -1,0 +1,157 @@
+//! Reading tree nodes without doing I/O: a walk uses what is at hand and names what was not.
+
+use std::collections::HashMap;
+use std::future::Future;
+use std::sync::Arc;
+
+use super::{Entry, Item, TreeNode};
+use crate::{RepoPath, TreeId};
+
+/// A walk that lacks this many nodes gives up early, which bounds one round of fetching.
+const MISSING_MAX: usize = 16_384;
+
+/// The tree nodes that can be had without waiting.
+pub trait TreeSource {
+    /// The node, if it is at hand.
+    fn node(&self, id: TreeId) -> Option<Arc<TreeNode>>;
+}
+
+impl TreeSource for HashMap<TreeId, Arc<TreeNode>> {
+    fn node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
+        self.get(&id).cloned()
+    }
+}
+
+/// A source that can also get the nodes that it lacks.
+pub trait TreeFetcher: TreeSource + Sync {
+    /// Why fetching failed.
+    type Error;
+
+    /// Gets every one of the nodes, in any order, or fails.
+    fn fetch(
+        &self,
+        ids: Vec<TreeId>,
+    ) -> impl Future<Output = Result<Vec<(TreeId, Arc<TreeNode>)>, Self::Error>> + Send;
+}
+
+/// The nodes that a walk needed and its source lacked. Never empty.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{} tree nodes are missing", .0.len())]
+pub struct Missing(pub Vec<TreeId>);
+
+/// Runs `walk` until it lacks nothing, fetching in one batch all that each try lacked.
+pub async fn resolve<F: TreeFetcher + ?Sized, T>(
+    fetcher: &F,
+    walk: impl Fn(&dyn TreeSource) -> Result<T, Missing>,
+) -> Result<T, F::Error> {
+    let mut source = Pinned { fetched: HashMap::new(), fetcher };
+    loop {
+        let Missing(ids) = match walk(&source) {
+            Ok(found) => return Ok(found),
+            Err(missing) => missing,
+        };
+        source.fetched.extend(fetcher.fetch(ids).await?);
+    }
+}
+
+/// Holds on to fetched nodes, so that a small cache cannot evict them between two tries.
+struct Pinned<'a, F: ?Sized> {
+    fetched: HashMap<TreeId, Arc<TreeNode>>,
+    fetcher: &'a F,
+}
+
+impl<F: TreeSource + ?Sized> TreeSource for Pinned<'_, F> {
+    fn node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
+        self.fetched.node(id).or_else(|| self.fetcher.node(id))
+    }
+}
+
+/// One try. It treats a missing node as empty and carries on, to learn of as many as it can, so
+/// its results count only once [`Walk::run`] has found that none was missing.
+pub(crate) struct Walk<'a> {
+    source: &'a dyn TreeSource,
+    missing: Vec<TreeId>,
+}
+
+impl<'a> Walk<'a> {
+    pub(crate) fn run<T>(
+        source: &'a dyn TreeSource,
+        body: impl FnOnce(&mut Self) -> T,
+    ) -> Result<T, Missing> {
+        let mut walk = Walk { source, missing: Vec::new() };
+        let found = body(&mut walk);
+        walk.missing.sort_unstable();
+        walk.missing.dedup();
+        if walk.missing.is_empty() { Ok(found) } else { Err(Missing(walk.missing)) }
+    }
+
+    pub(crate) fn node(&mut self, id: TreeId) -> Option<Arc<TreeNode>> {
+        let node = self.source.node(id);
+        if node.is_none() && self.missing.last() != Some(&id) {
+            self.missing.push(id);
+        }
+        node
+    }
+
+    /// How many nodes were missing so far. Each stands for at least one entry not seen.
+    pub(crate) fn missed(&self) -> usize {
+        self.missing.len()
+    }
+
+    pub(crate) fn has_given_up(&self) -> bool {
+        self.missing.len() >= MISSING_MAX
+    }
+
+    /// What `name` stands for in a folder. Reads only the shards on the way to it.
+    pub(crate) fn child(&mut self, folder: TreeId, name: &[u8]) -> Option<Item> {
+        let mut id = folder;
+        loop {
+            match &*self.node(id)? {
+                TreeNode::Leaf(entries) => {
+                    let at = entries.binary_search_by(|entry| entry.name.as_bytes().cmp(name));
+                    return at.ok().map(|at| entries[at].item);
+                }
+                TreeNode::Index { shards, .. } => {
+                    id = shards
+                        .get(shards.partition_point(|shard| shard.last.as_bytes() < name))?
+                        .node;
+                }
+            }
+        }
+    }
+
+    /// What `path` stands for beneath `root`.
+    pub(crate) fn find(&mut self, root: Option<TreeId>, path: &RepoPath) -> Option<Item> {
+        path.elements().try_fold(Item::Folder(root?), |item, name| self.child(item.folder()?, name))
+    }
+
+    /// Adds a folder's entries that sort after `after` to `found`, until it holds `limit`.
+    pub(crate) fn entries(
+        &mut self,
+        folder: TreeId,
+        after: &[u8],
+        limit: usize,
+        found: &mut Vec<Entry>,
+    ) {
+        match self.node(folder).as_deref() {
+            None => {}
+            Some(TreeNode::Leaf(entries)) => {
+                let later = entries.iter().filter(|entry| entry.name.as_bytes() > after);
+                found.extend(later.take(limit - found.len()).cloned());
+            }
+            Some(TreeNode::Index { shards, .. }) => {
+                for shard in shards.iter().filter(|shard| shard.last.as_bytes() > after) {
+                    if found.len() + self.missed() * super::shard::ITEMS_MIN >= limit {
+                        return;
+                    }
+                    self.entries(shard.node, after, limit, found);
+                }
+            }
+        }
+    }
+}
+
+/// Runs one step of a recursion over folders, which may be 2,048 deep.
+pub(super) fn deeper<T>(step: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(128 << 10, 2 << 20, step)
+}
