@@ -1,0 +1,95 @@
+//! Who may do what, and the requests that only administrators may make.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use trunkline_model::RepoPath;
+
+/// What a token may do. Each role includes those before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Read everything.
+    Read,
+    /// Also upload and land.
+    Land,
+    /// Also import, manage tokens and change the cluster.
+    Admin,
+}
+
+/// What a token says of its holder.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Recorded with every land, and the handle by which the token is revoked.
+    pub name: String,
+    /// What it may do.
+    pub role: Role,
+    /// Where it may land. Empty means anywhere.
+    pub paths: Vec<RepoPath>,
+}
+
+impl Grant {
+    /// Whether a land by this token may touch `path`.
+    pub fn may_touch(&self, path: &RepoPath) -> bool {
+        self.role >= Role::Land
+            && (self.paths.is_empty() || self.paths.iter().any(|prefix| prefix.covers(path)))
+    }
+}
+
+/// The holder of a token whose signature and expiry have been checked.
+#[derive(Clone)]
+pub struct Caller {
+    /// What the token says.
+    pub grant: Grant,
+    /// Its place among all tokens, in the order in which the log created them. The cluster's first
+    /// tokens have 0.
+    pub serial: u64,
+    /// The token itself, for a cache to forward a write in the caller's name.
+    pub token: String,
+}
+
+impl fmt::Debug for Caller {
+    /// Leaves out the token, so that it cannot reach a log.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Caller").field("grant", &self.grant).finish_non_exhaustive()
+    }
+}
+
+/// For each revoked name, the highest serial that is void. A later token of that name is good, and
+/// no clock is involved.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations(pub BTreeMap<String, u64>);
+
+impl Revocations {
+    /// Whether the token with this name and serial has been revoked.
+    pub fn voids(&self, name: &str, serial: u64) -> bool {
+        self.0.get(name).is_some_and(|through| serial <= *through)
+    }
+}
+
+/// A request that needs [`Role::Admin`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    /// Signs a new token.
+    CreateToken {
+        /// What it may do.
+        grant: Grant,
+        /// How long it lasts.
+        lifetime_s: u64,
+    },
+    /// Voids every token of this name that exists now.
+    RevokeToken {
+        /// The name in their grants.
+        name: String,
+    },
+}
+
+/// The answer to an [`AdminRequest`].
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminReply {
+    /// It has been done.
+    Done,
+    /// The new token.
+    Token(String),
+}

@@ -1,0 +1,133 @@
+//! The one error that crosses the network, and its codes.
+
+use serde::{Deserialize, Serialize};
+use trunkline_model::{InvalidChanges, InvalidId, InvalidPath, RepoPath, Seq, WrongContent};
+
+/// The result of asking a node.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// What kind of failure it was. Scripts rely on these names.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// The request is malformed, or does not fit the files at the head.
+    Invalid,
+    /// The token is missing, forged, expired or revoked.
+    Unauthenticated,
+    /// The token does not allow this.
+    Forbidden,
+    /// There is no such file, folder, object or change.
+    NotFound,
+    /// A land after the base touched the same paths.
+    Conflict,
+    /// The change id has landed with other file changes.
+    ChangeIdReused,
+    /// The caller's numbers belong to another history.
+    WrongTrunk,
+    /// The request is over a size limit.
+    TooLarge,
+    /// A queue is full. Send the same request again.
+    Overloaded,
+    /// The node cannot answer now. A land may or may not have happened: send it again.
+    Unavailable,
+}
+
+impl ErrorCode {
+    /// Whether the same request may succeed later.
+    pub fn is_retryable(self) -> bool {
+        matches!(self, ErrorCode::Overloaded | ErrorCode::Unavailable)
+    }
+
+    /// The HTTP status that carries it.
+    pub fn http_status(self) -> u16 {
+        match self {
+            ErrorCode::Invalid => 400,
+            ErrorCode::Unauthenticated => 401,
+            ErrorCode::Forbidden => 403,
+            ErrorCode::NotFound => 404,
+            ErrorCode::Conflict | ErrorCode::ChangeIdReused | ErrorCode::WrongTrunk => 409,
+            ErrorCode::TooLarge => 413,
+            ErrorCode::Overloaded => 429,
+            ErrorCode::Unavailable => 503,
+        }
+    }
+}
+
+/// A refusal or a failure.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    /// For programs.
+    pub code: ErrorCode,
+    /// For people: what failed and what to do next.
+    pub message: String,
+    /// Of a conflict: every path of the change that conflicts, and no other.
+    pub paths: Vec<RepoPath>,
+    /// Of a conflict: for each of `paths`, the newest land that touched it.
+    pub touched_by: Vec<Seq>,
+    /// The number that a reused change id landed as; or, with no quorum, the newest readable one.
+    pub seq: Option<Seq>,
+}
+
+impl Error {
+    /// An error with no details beyond its message.
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Error {
+            code,
+            message: message.into(),
+            paths: Vec::new(),
+            touched_by: Vec::new(),
+            seq: None,
+        }
+    }
+
+    /// See [`ErrorCode::Invalid`].
+    pub fn invalid(message: impl Into<String>) -> Self {
+        Error::new(ErrorCode::Invalid, message)
+    }
+
+    /// See [`ErrorCode::NotFound`].
+    pub fn not_found(message: impl Into<String>) -> Self {
+        Error::new(ErrorCode::NotFound, message)
+    }
+
+    /// See [`ErrorCode::Overloaded`].
+    pub fn overloaded(message: impl Into<String>) -> Self {
+        Error::new(ErrorCode::Overloaded, message)
+    }
+
+    /// See [`ErrorCode::Unavailable`].
+    pub fn unavailable(message: impl Into<String>) -> Self {
+        Error::new(ErrorCode::Unavailable, message)
+    }
+
+    /// A conflict on these paths, each with the newest land that touched it.
+    pub fn conflict(conflicts: impl IntoIterator<Item = (RepoPath, Seq)>) -> Self {
+        let (paths, touched_by) = conflicts.into_iter().unzip();
+        let message = "lands after the base touched the same paths; pull, then land again";
+        Error { paths, touched_by, ..Error::new(ErrorCode::Conflict, message) }
+    }
+
+    /// Adds the number that the error is about.
+    #[must_use]
+    pub fn with_seq(self, seq: Seq) -> Self {
+        Error { seq: Some(seq), ..self }
+    }
+
+    /// Whether the same request may succeed later.
+    pub fn is_retryable(&self) -> bool {
+        self.code.is_retryable()
+    }
+}
+
+macro_rules! invalid_from {
+    ($($cause:ty),*) => {$(
+        impl From<$cause> for Error {
+            fn from(cause: $cause) -> Self {
+                Error::invalid(cause.to_string())
+            }
+        }
+    )*};
+}
+
+invalid_from!(InvalidChanges, InvalidId, InvalidPath, WrongContent);

@@ -1,0 +1,39 @@
+//! What a writer sends to land.
+
+use serde::{Deserialize, Serialize};
+use trunkline_model::{ChangeId, Changes, Seq, Timestamp};
+
+use crate::PackedObject;
+
+/// A stack of changesets that lands whole, with consecutive numbers, or not at all.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LandRequest {
+    /// The number that the first draft was written against.
+    pub base: Seq,
+    /// Oldest first, and not empty. Each is written against the one before.
+    pub stack: Vec<Draft>,
+    /// Contents that ride along. Any other that the stack names must have been uploaded or landed.
+    pub objects: Vec<PackedObject>,
+}
+
+/// A changeset that has no parent and no number yet.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Draft {
+    /// Makes a retry safe: an id lands at most once.
+    pub change_id: ChangeId,
+    /// Why the change was made.
+    pub message: String,
+    /// For imports, and only from administrators. Otherwise the token and the clock decide.
+    pub authorship: Option<Authorship>,
+    /// The files.
+    pub changes: Changes,
+}
+
+/// Who wrote an imported change, and when.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Authorship {
+    /// As the other system has it, such as `Ada <ada@example.com>`.
+    pub author: String,
+    /// When it was written.
+    pub time: Timestamp,
+}

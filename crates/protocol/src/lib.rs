@@ -1,0 +1,24 @@
+//! What nodes and clients say to each other.
+//!
+//! [`Service`] is everything that a node can be asked. A replica implements it from its log and
+//! a regional cache from its upstream; the server offers either over HTTP, and the client calls
+//! that. The other types are its requests and answers.
+
+mod admin;
+mod error;
+mod feed;
+mod land;
+mod read;
+mod service;
+
+pub use admin::{AdminReply, AdminRequest, Caller, Grant, Revocations, Role};
+pub use error::{Error, ErrorCode, Result};
+pub use feed::{FEED_CHANGES_MAX, FeedEvent, Landed, Summary};
+pub use land::{Authorship, Draft, LandRequest};
+pub use read::{
+    Asker, Freshness, LogRequest, Manifest, ManifestRequest, NodeRole, PackedObject, Status,
+};
+pub use service::{Service, Stream};
+
+/// The version of the encodings between tiers. Peers that differ refuse each other, and say so.
+pub const WIRE_VERSION: u32 = 1;
