@@ -1,0 +1,7 @@
+//! The model against plain maps and hand-made cases.
+
+mod changes;
+mod objects;
+mod repo;
+mod trees;
+mod views;
