@@ -1,0 +1,26 @@
+use serde_json::json;
+
+use crate::context::Context;
+use crate::error::Result;
+
+/// Show the settings in force
+///
+/// Each comes from its flag, then its environment variable, then the file that TRUNKLINE_CONFIG
+/// names or `~/.config/trunkline/config.toml`, whose keys are `url`, `token`, `ca`, `cache_dir` and
+/// `cache_bytes`. If none of them names a cluster, the one made by a plain `trunkline up` is used.
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(context: &Context, _args: Args) -> Result {
+    let settings = context.settings()?;
+    let shown = json!({
+        "url": settings.urls().ok().map(|urls| urls.join(",")),
+        "has_token": settings.token().is_ok(),
+        "ca": settings.ca.as_ref().map(|path| path.to_string_lossy()),
+        "cache_dir": settings.cache_dir.to_string_lossy(),
+        "cache_bytes": settings.cache_bytes,
+    });
+    let fields = shown.as_object().into_iter().flatten().filter(|(_, value)| !value.is_null());
+    let lines: Vec<_> = fields.map(|(name, value)| format!("{name} = {value}")).collect();
+    context.ui.result(&shown, lines.join("\n"))
+}

@@ -1,0 +1,49 @@
+//! What every command is handed.
+
+use std::process::ExitCode;
+use std::sync::OnceLock;
+
+use tokio::runtime::Runtime;
+
+use crate::error::Result;
+use crate::settings::{Settings, SettingsFlags};
+use crate::ui::Ui;
+
+/// The terminal, the settings and the runtime. The last two cost nothing until they are used.
+pub struct Context {
+    /// All output goes through this.
+    pub ui: Ui,
+    flags: SettingsFlags,
+    settings: OnceLock<Settings>,
+    runtime: OnceLock<Runtime>,
+}
+
+impl Context {
+    /// Reads no file and starts no thread.
+    pub fn new(ui: Ui, flags: SettingsFlags) -> Self {
+        Context { ui, flags, settings: OnceLock::new(), runtime: OnceLock::new() }
+    }
+
+    /// Flags, then the environment, then the configuration file.
+    pub fn settings(&self) -> Result<&Settings> {
+        if let Some(settings) = self.settings.get() {
+            return Ok(settings);
+        }
+        let settings = Settings::resolve(&self.flags)?;
+        Ok(self.settings.get_or_init(|| settings))
+    }
+
+    /// Runs a future to its end, on a runtime with a worker for each core.
+    pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
+        let start = || Runtime::new().expect("the system can start threads and poll sockets");
+        self.runtime.get_or_init(start).block_on(work)
+    }
+
+    /// Reports how the command ended, without waiting for tasks that it left running.
+    pub fn finish(self, outcome: Result) -> ExitCode {
+        if let Some(runtime) = self.runtime.into_inner() {
+            runtime.shutdown_background();
+        }
+        self.ui.finish(outcome)
+    }
+}

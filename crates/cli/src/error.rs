@@ -1,0 +1,156 @@
+//! Why a command failed, what to try next, and the exit code that says so to scripts.
+
+use std::fmt::Display;
+use std::io;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+use trunkline_model::{InvalidPath, RepoPath};
+use trunkline_protocol::{Error, ErrorCode};
+
+/// What a command's handler returns.
+pub type Result<T = (), E = CommandError> = std::result::Result<T, E>;
+
+/// A failure, in words for people and in the HTTP API's form for scripts.
+#[derive(Debug)]
+pub struct CommandError {
+    kind: Kind,
+    /// What failed.
+    pub message: String,
+    /// Next steps, one a line.
+    pub hints: Vec<String>,
+}
+
+#[derive(Debug)]
+enum Kind {
+    /// The command line or the settings make no sense.
+    Usage,
+    /// Something went wrong on this machine.
+    Failed,
+    /// A failure with one of the API's codes.
+    Api(Box<Error>),
+    /// Whoever read our output has had enough, as `head` does. That is no failure.
+    OutputClosed,
+}
+
+impl CommandError {
+    fn new(kind: Kind, message: impl Display) -> Self {
+        CommandError { kind, message: message.to_string(), hints: Vec::new() }
+    }
+
+    /// A mistake in the command line or the settings: exit code 2.
+    pub fn usage(message: impl Display) -> Self {
+        CommandError::new(Kind::Usage, message)
+    }
+
+    /// A failure on this machine: exit code 1.
+    pub fn failed(message: impl Display) -> Self {
+        CommandError::new(Kind::Failed, message)
+    }
+
+    /// A failure to write the command's output.
+    pub fn output(cause: io::Error) -> Self {
+        match cause.kind() {
+            io::ErrorKind::BrokenPipe => CommandError::new(Kind::OutputClosed, cause),
+            _ => CommandError::failed(format!("cannot write the output: {cause}")),
+        }
+    }
+
+    /// Suggests a next step.
+    #[must_use]
+    pub fn hint(mut self, hint: impl Display) -> Self {
+        self.hints.push(hint.to_string());
+        self
+    }
+
+    /// 1 failed, 2 bad usage, 3 conflict, 75 try again.
+    pub fn exit_code(&self) -> u8 {
+        match &self.kind {
+            Kind::OutputClosed => 0,
+            Kind::Usage => 2,
+            Kind::Api(error) if error.code == ErrorCode::Conflict => 3,
+            Kind::Api(error) if error.is_retryable() => 75,
+            Kind::Api(_) | Kind::Failed => 1,
+        }
+    }
+
+    /// Lines that go between the message and the hints: the paths of a conflict.
+    pub fn details(&self) -> Vec<String> {
+        let Kind::Api(error) = &self.kind else { return Vec::new() };
+        let line = |(index, path)| match error.touched_by.get(index) {
+            Some(seq) => format!("{path} (touched by {seq})"),
+            None => format!("{path}"),
+        };
+        error.paths.iter().enumerate().map(line).collect()
+    }
+
+    /// The HTTP API's form. A failure on this machine has the code `failed`.
+    pub fn to_json(&self) -> Value {
+        let mut body = json!({"error": "failed", "message": self.message, "retryable": false});
+        match &self.kind {
+            Kind::Usage => body["error"] = json!(ErrorCode::Invalid),
+            Kind::Api(error) => add_api_fields(&mut body, error),
+            Kind::Failed | Kind::OutputClosed => {}
+        }
+        if !self.hints.is_empty() {
+            body["hints"] = json!(self.hints);
+        }
+        body
+    }
+}
+
+fn add_api_fields(body: &mut Value, error: &Error) {
+    body["error"] = json!(error.code);
+    body["retryable"] = json!(error.is_retryable());
+    if let Some(seq) = error.seq {
+        body["seq"] = json!(seq);
+    }
+    if error.code == ErrorCode::Conflict {
+        body["paths"] = error.paths.iter().filter_map(RepoPath::as_str).collect();
+    }
+    let not_text = error.paths.iter().filter(|path| path.as_str().is_none());
+    let encoded: Vec<_> = not_text.map(|path| BASE64_STANDARD.encode(path.as_bytes())).collect();
+    if !encoded.is_empty() {
+        body["paths_base64"] = json!(encoded);
+    }
+}
+
+impl From<Error> for CommandError {
+    fn from(error: Error) -> Self {
+        let hint = match (error.code, error.seq) {
+            (ErrorCode::Unauthenticated, _) => Some(
+                "set TRUNKLINE_TOKEN; an administrator makes one with `trunkline token create`"
+                    .to_owned(),
+            ),
+            (ErrorCode::Unavailable, Some(seq)) => {
+                Some(format!("the newest number that can be read is {seq}: pass `--at {seq}`"))
+            }
+            _ => None,
+        };
+        let message = error.message.clone();
+        CommandError { kind: Kind::Api(Box::new(error)), message, hints: Vec::from_iter(hint) }
+    }
+}
+
+impl From<InvalidPath> for CommandError {
+    fn from(error: InvalidPath) -> Self {
+        CommandError::usage(error)
+    }
+}
+
+impl From<io::Error> for CommandError {
+    fn from(error: io::Error) -> Self {
+        CommandError::failed(error)
+    }
+}
+
+impl From<anyhow::Error> for CommandError {
+    /// Keeps the code of an API error, wherever it is among the causes.
+    fn from(error: anyhow::Error) -> Self {
+        let message = format!("{error:#}");
+        match error.chain().find_map(|cause| cause.downcast_ref::<Error>()) {
+            Some(api) => CommandError { message, ..api.clone().into() },
+            None => CommandError::failed(message),
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! The `trunkline` binary, which plays every role and does all the printing.
+//!
+//! Each file in `commands` holds one command's flags, help text and handler. A handler gets a
+//! [`Context`]: the settings, the terminal, and an async runtime that starts only when it is first
+//! used, because `trunkline checkout` runs 1.5 million times a day and needs none.
+
+mod commands;
+pub mod context;
+pub mod error;
+pub mod settings;
+pub mod ui;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::context::Context;
+use crate::error::CommandError;
+use crate::settings::SettingsFlags;
+use crate::ui::{Ui, UiFlags};
+
+/// Version control for one enormous shared repository.
+///
+/// Start with `trunkline up --detach`, which runs a cluster on this machine and says what to type
+/// next.
+///
+/// Exit codes: 0 done, 1 failed, 2 bad usage, 3 conflict, 75 try again.
+#[derive(Parser)]
+#[command(name = "trunkline", version, max_term_width = 100)]
+pub struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    settings: SettingsFlags,
+    #[command(flatten)]
+    ui: UiFlags,
+}
+
+/// Runs the command line of this process.
+pub fn main() -> ExitCode {
+    let cli = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) => return report_usage(&error),
+    };
+    let context = Context::new(Ui::new(&cli.ui), cli.settings);
+    let outcome = cli.command.run(&context);
+    context.finish(outcome)
+}
+
+/// Prints help, the version or a usage error. The flags did not parse, so `--json` is sought by hand.
+fn report_usage(error: &clap::Error) -> ExitCode {
+    let mut flags = std::env::args_os().take_while(|argument| argument != "--");
+    if !(error.use_stderr() && flags.any(|argument| argument == "--json")) {
+        error.exit();
+    }
+    let text = error.to_string();
+    let message = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
+    let ui = Ui::new(&UiFlags { json: true, ..UiFlags::default() });
+    ui.finish(Err(CommandError::usage(message).hint("see `trunkline --help`")))
+}

@@ -1,0 +1,150 @@
+//! Where a client finds its cluster: flags, then the environment, then a configuration file.
+
+use std::path::{Path, PathBuf};
+use std::{env, fs, io};
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::{CommandError, Result};
+
+/// The settings that every command takes.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Global options")]
+pub struct SettingsFlags {
+    /// The caches or replicas to ask, comma-separated [env: TRUNKLINE_URL]
+    #[arg(long, global = true)]
+    url: Option<String>,
+    /// The access token [env: TRUNKLINE_TOKEN]
+    #[arg(long, global = true)]
+    token: Option<String>,
+    /// The folder of this machine's node cache [env: TRUNKLINE_CACHE_DIR]
+    #[arg(long, global = true, value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
+    /// How much the node cache may hold [env: TRUNKLINE_CACHE_BYTES]
+    #[arg(long, global = true, value_name = "BYTES")]
+    cache_bytes: Option<u64>,
+    /// The certificate, in PEM, of the authority that signed the servers' [env: TRUNKLINE_CA]
+    #[arg(long, global = true, value_name = "FILE")]
+    ca: Option<PathBuf>,
+}
+
+/// The configuration file: `$TRUNKLINE_CONFIG`, or `~/.config/trunkline/config.toml`.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct SettingsFile {
+    pub url: Option<String>,
+    pub token: Option<String>,
+    pub cache_dir: Option<PathBuf>,
+    pub cache_bytes: Option<u64>,
+    pub ca: Option<PathBuf>,
+}
+
+/// The settings in force. Paths are absolute, so that they can be handed to the node cache.
+pub struct Settings {
+    url: Option<String>,
+    token: Option<String>,
+    /// The node cache's folder, which may not exist yet.
+    pub cache_dir: PathBuf,
+    /// How much the node cache may hold, unless its default is to be used.
+    pub cache_bytes: Option<u64>,
+    /// The authority that signed the servers' certificates.
+    pub ca: Option<PathBuf>,
+}
+
+impl Settings {
+    /// Takes each setting from the first place that has it.
+    pub fn resolve(flags: &SettingsFlags) -> Result<Self> {
+        let url = flags.url.clone().or_else(|| variable("TRUNKLINE_URL"));
+        let mut file = match path_variable("TRUNKLINE_CONFIG") {
+            Some(path) => SettingsFile::read(&path)?.ok_or_else(|| {
+                CommandError::usage(format!("TRUNKLINE_CONFIG names no file: {}", path.display()))
+            })?,
+            None => {
+                SettingsFile::read(&user_dir("XDG_CONFIG_HOME", ".config").join("config.toml"))?
+                    .unwrap_or_default()
+            }
+        };
+        // With no cluster named anywhere, use the one that a plain `trunkline up` made.
+        if url.is_none()
+            && file.url.is_none()
+            && let Some(local) = SettingsFile::read(&default_cluster_dir().join("client.toml"))?
+        {
+            file = SettingsFile { url: local.url, token: local.token, ca: local.ca, ..file };
+        }
+        let cache_dir = (flags.cache_dir.clone())
+            .or_else(|| path_variable("TRUNKLINE_CACHE_DIR"))
+            .or(file.cache_dir)
+            .unwrap_or_else(|| user_dir("XDG_CACHE_HOME", ".cache"));
+        let ca = flags.ca.clone().or_else(|| path_variable("TRUNKLINE_CA")).or(file.ca);
+        Ok(Settings {
+            url: url.or(file.url),
+            token: flags.token.clone().or_else(|| variable("TRUNKLINE_TOKEN")).or(file.token),
+            cache_dir: std::path::absolute(cache_dir)?,
+            cache_bytes: flags.cache_bytes.or(cache_bytes_variable()?).or(file.cache_bytes),
+            ca: ca.map(std::path::absolute).transpose()?,
+        })
+    }
+
+    /// The nodes to ask; at least one.
+    pub fn urls(&self) -> Result<Vec<String>> {
+        let listed = self.url.as_deref().unwrap_or_default().split(',').map(str::trim);
+        let urls: Vec<_> = listed.filter(|url| !url.is_empty()).map(str::to_owned).collect();
+        if urls.is_empty() {
+            return Err(CommandError::usage("no cluster is named")
+                .hint("set TRUNKLINE_URL, or start a cluster here with `trunkline up --detach`"));
+        }
+        Ok(urls)
+    }
+
+    /// The access token.
+    pub fn token(&self) -> Result<&str> {
+        self.token.as_deref().ok_or_else(|| {
+            CommandError::usage("no access token is given").hint(
+                "set TRUNKLINE_TOKEN; an administrator makes one with `trunkline token create`",
+            )
+        })
+    }
+}
+
+impl SettingsFile {
+    /// `None` if there is no such file. Relative paths in it start at its folder.
+    fn read(path: &Path) -> Result<Option<Self>> {
+        let unusable = |cause: &dyn std::fmt::Display| {
+            CommandError::usage(format!("cannot use the settings in {}: {cause}", path.display()))
+        };
+        let text = match fs::read_to_string(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            other => other.map_err(|error| unusable(&error))?,
+        };
+        let mut file: SettingsFile = toml::from_str(&text).map_err(|e| unusable(&e.message()))?;
+        for named in [&mut file.cache_dir, &mut file.ca].into_iter().flatten() {
+            *named = path.parent().unwrap_or(path).join(&named);
+        }
+        Ok(Some(file))
+    }
+}
+
+/// Where `up` and `down` work when they are given no folder.
+pub fn default_cluster_dir() -> PathBuf {
+    user_dir("XDG_DATA_HOME", ".local/share").join("cluster")
+}
+
+fn user_dir(xdg_variable: &str, beneath_home: &str) -> PathBuf {
+    let home = || env::home_dir().unwrap_or_else(env::temp_dir).join(beneath_home);
+    path_variable(xdg_variable).unwrap_or_else(home).join("trunkline")
+}
+
+fn variable(name: &str) -> Option<String> {
+    env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+fn path_variable(name: &str) -> Option<PathBuf> {
+    env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from)
+}
+
+fn cache_bytes_variable() -> Result<Option<u64>> {
+    let Some(text) = variable("TRUNKLINE_CACHE_BYTES") else { return Ok(None) };
+    text.parse().map(Some).map_err(|_| {
+        CommandError::usage(format!("TRUNKLINE_CACHE_BYTES is {text:?}, not a number of bytes"))
+    })
+}

@@ -1,0 +1,163 @@
+//! The terminal. Results go to standard output; progress, notes and errors to standard error.
+//!
+//! Colour comes from [`console::style`], which does nothing when the output is not a terminal.
+
+use std::fmt::Display;
+use std::io::{self, BufWriter, IsTerminal, Write};
+use std::process::{Child, Command, ExitCode, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use clap::ColorChoice;
+use console::style;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+use crate::error::{CommandError, Result};
+
+/// How every command prints.
+#[derive(clap::Args, Default)]
+#[command(next_help_heading = "Global options")]
+pub struct UiFlags {
+    /// Print one JSON object (of a stream: one a line), errors included
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// When to use colour
+    #[arg(long, global = true, value_name = "WHEN", default_value = "auto")]
+    pub color: ColorChoice,
+    /// Do not send long output through $PAGER
+    #[arg(long, global = true)]
+    pub no_pager: bool,
+}
+
+/// All that a command prints goes through this.
+pub struct Ui {
+    json: bool,
+    may_page: bool,
+    output: Mutex<Output>,
+}
+
+struct Output {
+    writer: BufWriter<Box<dyn Write + Send>>,
+    pager: Option<Child>,
+}
+
+impl Ui {
+    /// Applies the flags.
+    pub fn new(flags: &UiFlags) -> Self {
+        if flags.color != ColorChoice::Auto {
+            console::set_colors_enabled(flags.color == ColorChoice::Always);
+            console::set_colors_enabled_stderr(flags.color == ColorChoice::Always);
+        }
+        let output = Output { writer: BufWriter::new(Box::new(io::stdout())), pager: None };
+        Ui { json: flags.json, may_page: !flags.json && !flags.no_pager, output: output.into() }
+    }
+
+    /// Whether `--json` was given.
+    pub fn is_json(&self) -> bool {
+        self.json
+    }
+
+    /// Prints a result: `value` with `--json`, and otherwise the line `text`.
+    pub fn result(&self, value: &impl Serialize, text: impl Display) -> Result {
+        if self.json { self.json(value) } else { self.line(text) }
+    }
+
+    /// Prints a value as one line of JSON.
+    pub fn json(&self, value: &impl Serialize) -> Result {
+        self.line(serde_json::to_string(value).map_err(CommandError::failed)?)
+    }
+
+    /// Prints a line of output.
+    pub fn line(&self, text: impl Display) -> Result {
+        writeln!(self.output().writer, "{text}").map_err(CommandError::output)
+    }
+
+    /// Prints exact bytes.
+    pub fn bytes(&self, bytes: &[u8]) -> Result {
+        self.output().writer.write_all(bytes).map_err(CommandError::output)
+    }
+
+    /// Output is buffered until the command ends. One that waits after printing calls this first.
+    pub fn flush(&self) -> Result {
+        self.output().writer.flush().map_err(CommandError::output)
+    }
+
+    /// Tells the user something that is not the result.
+    pub fn note(&self, text: impl Display) {
+        // With standard error gone there is nobody left to tell.
+        let _ = writeln!(io::stderr(), "{text}");
+    }
+
+    /// On a terminal, sends all later output through the user's pager.
+    pub fn page(&self) {
+        if !self.may_page || !io::stdout().is_terminal() {
+            return;
+        }
+        let command_line = std::env::var("PAGER").unwrap_or_else(|_| "less".to_owned());
+        let mut words = command_line.split_whitespace();
+        let Some(program) = words.next() else { return };
+        let mut command = Command::new(program);
+        if std::env::var_os("LESS").is_none() {
+            // Quit if it fits the screen, pass colour through, and leave the text on the screen.
+            command.env("LESS", "FRX");
+        }
+        if let Ok(mut pager) = command.args(words).stdin(Stdio::piped()).spawn() {
+            let input = pager.stdin.take().expect("it was asked for");
+            *self.output() = Output { writer: BufWriter::new(Box::new(input)), pager: Some(pager) };
+        }
+    }
+
+    /// A spinner, or with a `total` a bar. It shows only on a terminal, and goes when dropped.
+    pub fn progress(&self, label: &str, total: Option<u64>) -> ProgressBar {
+        if !io::stderr().is_terminal() {
+            return ProgressBar::hidden();
+        }
+        let template = match total {
+            Some(_) => "{prefix:.bold} {bar:30.cyan/dim} {human_pos}/{human_len} {eta} {wide_msg}",
+            None => "{prefix:.bold} {spinner:.cyan} {wide_msg}",
+        };
+        let bar = total.map_or_else(ProgressBar::new_spinner, ProgressBar::new);
+        bar.set_style(ProgressStyle::with_template(template).expect("the templates are valid"));
+        bar.set_prefix(label.to_owned());
+        bar.enable_steady_tick(Duration::from_millis(100));
+        bar.with_finish(ProgressFinish::AndClear)
+    }
+
+    /// Writes what is left, waits for the pager, and reports an error.
+    pub fn finish(self, outcome: Result) -> ExitCode {
+        let outcome = outcome.and(self.flush());
+        let failure = outcome.err().filter(|error| error.exit_code() != 0);
+        if let Some(error) = failure.as_ref().filter(|_| self.json) {
+            let _ = self.json(&error.to_json()).and_then(|()| self.flush());
+        }
+        self.close_pager();
+        if let Some(error) = failure.as_ref().filter(|_| !self.json) {
+            self.report(error);
+        }
+        ExitCode::from(failure.map_or(0, |error| error.exit_code()))
+    }
+
+    fn close_pager(&self) {
+        let mut output = self.output();
+        if let Some(mut pager) = output.pager.take() {
+            output.writer = BufWriter::new(Box::new(io::sink()));
+            let _ = pager.wait();
+        }
+    }
+
+    fn report(&self, error: &CommandError) {
+        let label = |text| style(text).for_stderr().bold();
+        self.note(format_args!("{} {}", label("Error:").red(), error.message));
+        for detail in error.details() {
+            self.note(format_args!("  {detail}"));
+        }
+        for hint in &error.hints {
+            self.note(format_args!("{} {hint}", label("Hint:").cyan()));
+        }
+    }
+
+    fn output(&self) -> MutexGuard<'_, Output> {
+        self.output.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
