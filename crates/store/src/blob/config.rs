@@ -1,0 +1,135 @@
+//! Where the blob store is, and how a node connects to it.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use serde::{Deserialize, Serialize};
+
+use super::Error;
+
+/// In TOML, `[store]` with `folder = "..."`, or a table `[store.s3]`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Config {
+    /// A folder that every node can reach, created if need be.
+    Folder(PathBuf),
+    /// A bucket behind the S3 API.
+    S3(S3Config),
+}
+
+/// A bucket behind the S3 API.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct S3Config {
+    /// URLs that all serve the bucket. Requests are spread over those that answer.
+    pub endpoints: Vec<String>,
+    /// It must exist.
+    pub bucket: String,
+    /// The region that requests are signed for.
+    pub region: String,
+    /// Names the key. Without it, credentials come from the usual `AWS_*` variables.
+    pub access_key_id: Option<String>,
+    /// A file that holds the key's secret, so that this configuration holds none.
+    pub secret_key_file: Option<PathBuf>,
+    /// Allows `http://` endpoints, which carry contents in the clear.
+    #[serde(default)]
+    pub allow_http: bool,
+    /// How many reads this node may have under way at once, and likewise writes.
+    #[serde(default = "S3Config::default_requests_max")]
+    pub requests_max: usize,
+}
+
+/// Enough concurrent fsyncs for the file system to commit them in large groups.
+const FOLDER_WRITES_MAX: usize = 128;
+const FOLDER_READS_MAX: usize = 32;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The ways into one store, and how hard it may be pushed.
+pub(super) struct Backend {
+    pub(super) doors: Vec<Arc<dyn ObjectStore>>,
+    pub(super) reads_max: usize,
+    pub(super) writes_max: usize,
+    /// A second request can overtake a stalled one on a network, but not on a disk.
+    pub(super) hedges: bool,
+}
+
+impl Config {
+    pub(super) fn connect(&self) -> Result<Backend, Error> {
+        match self {
+            Config::Folder(path) => Ok(Backend {
+                doors: vec![open_folder(path).map_err(|cause| {
+                    Error::Config(format!("cannot use the folder {}: {cause}", path.display()))
+                })?],
+                reads_max: FOLDER_READS_MAX,
+                writes_max: FOLDER_WRITES_MAX,
+                hedges: false,
+            }),
+            Config::S3(s3) if s3.endpoints.is_empty() || s3.requests_max == 0 => {
+                Err(Error::Config("give at least one endpoint, and requests_max above 0".into()))
+            }
+            Config::S3(s3) => Ok(Backend {
+                doors: s3.endpoints.iter().map(|url| s3.open(url)).collect::<Result<_, _>>()?,
+                reads_max: s3.requests_max,
+                writes_max: s3.requests_max,
+                hedges: true,
+            }),
+        }
+    }
+}
+
+fn open_folder(path: &Path) -> std::io::Result<Arc<dyn ObjectStore>> {
+    // Made here, because a put does not sync a folder that another put has only just created.
+    for prefix in 0..=u8::MAX {
+        fs::create_dir_all(path.join(format!("{prefix:02x}")))?;
+    }
+    let path = path.canonicalize()?;
+    for folder in path.ancestors().take(2) {
+        File::open(folder)?.sync_all()?;
+    }
+    Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+}
+
+impl S3Config {
+    /// The default for [`Self::requests_max`].
+    pub fn default_requests_max() -> usize {
+        128
+    }
+
+    fn open(&self, endpoint: &str) -> Result<Arc<dyn ObjectStore>, Error> {
+        let is_plain = endpoint.starts_with("http://");
+        if !(endpoint.starts_with("https://") || is_plain && self.allow_http) {
+            return Err(Error::Config(format!(
+                "the endpoint {endpoint} is not https://; use that, or http:// with allow_http"
+            )));
+        }
+        // This fails only if the process has chosen its provider already.
+        #[allow(deprecated, reason = "ring is the provider of the whole project")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let client = ClientOptions::new()
+            .with_allow_http(is_plain)
+            .with_no_system_certificates(is_plain)
+            .with_connect_timeout(CONNECT_TIMEOUT);
+        let mut builder = AmazonS3Builder::from_env()
+            .with_client_options(client)
+            .with_endpoint(endpoint)
+            .with_bucket_name(&self.bucket)
+            .with_region(&self.region)
+            // Our own retries can go to another endpoint.
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        if let Some(id) = &self.access_key_id {
+            builder = builder.with_access_key_id(id);
+        }
+        if let Some(file) = &self.secret_key_file {
+            let secret = fs::read_to_string(file).map_err(|cause| {
+                Error::Config(format!("cannot read secret_key_file {}: {cause}", file.display()))
+            })?;
+            builder = builder.with_secret_access_key(secret.trim());
+        }
+        Ok(Arc::new(builder.build().map_err(|cause| Error::Config(cause.to_string()))?))
+    }
+}

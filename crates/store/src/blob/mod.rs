@@ -1,0 +1,127 @@
+//! The blob store: one object for each id, in its packed form.
+
+mod config;
+mod doors;
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use metrics::counter;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::sync::Semaphore;
+use trunkline_model::{DamagedObject, OBJECT_BYTES_MAX, Object, ObjectId};
+
+pub use config::{Config, S3Config};
+use doors::Doors;
+
+/// Why the blob store gave no answer. An object that it lacks is not an error.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum Error {
+    /// The store cannot be opened as configured.
+    #[error("the blob store's configuration is wrong: {0}")]
+    Config(String),
+    /// It failed or was silent, through all retries.
+    #[error("the blob store is unavailable ({0}); try again")]
+    Unavailable(String),
+    /// It holds other bytes under this id.
+    #[error("in the blob store, {0}; upload the content again to repair it")]
+    Damaged(DamagedObject),
+}
+
+impl From<Error> for trunkline_protocol::Error {
+    fn from(cause: Error) -> Self {
+        Self::unavailable(cause.to_string())
+    }
+}
+
+/// A connection to the blob store. Clones share its limits, so callers may ask for as much at once
+/// as they like, and are served in turn.
+#[derive(Clone)]
+pub struct BlobStore {
+    reads: Arc<Lane>,
+    writes: Arc<Lane>,
+}
+
+/// Reads and writes have limits of their own, so that a backlog of writes delays no reader.
+struct Lane {
+    doors: Doors,
+    slots: Semaphore,
+    width: usize,
+}
+
+impl Lane {
+    async fn call<T, F>(&self, request: impl Fn(Arc<dyn ObjectStore>) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let _slot = self.slots.acquire().await.expect("the semaphore is never closed");
+        let answer = self.doors.call(request).await;
+        answer.inspect_err(|_| counter!("trunkline_store_errors_total").increment(1))
+    }
+}
+
+impl BlobStore {
+    /// Checks the configuration, and creates a local folder. It sends no request, so a node can
+    /// start while the store is down.
+    pub fn open(config: &Config) -> Result<Self, Error> {
+        let backend = config.connect()?;
+        let lane = |width| {
+            let doors = Doors::new(&backend.doors, backend.hedges);
+            Arc::new(Lane { doors, slots: Semaphore::new(width), width })
+        };
+        Ok(BlobStore { reads: lane(backend.reads_max), writes: lane(backend.writes_max) })
+    }
+
+    /// Where an object lies, relative to the folder or the bucket.
+    pub fn key(id: ObjectId) -> String {
+        format!("{:02x}/{id}", id.0[0])
+    }
+
+    /// How many reads may be under way at once. Asking for more only queues them.
+    pub fn reads_max(&self) -> usize {
+        self.reads.width
+    }
+
+    /// The verified object, or `None` if the store lacks it.
+    pub async fn get(&self, id: ObjectId) -> Result<Option<Object>, Error> {
+        let key = &Path::from(Self::key(id));
+        let read = |store: Arc<dyn ObjectStore>| async move {
+            counter!("trunkline_store_reads_total").increment(1);
+            match store.get(key).await {
+                // Not read, so that it cannot fill the memory. No object is empty, so it will fail.
+                Ok(found) if found.meta.size > OBJECT_BYTES_MAX as u64 => {
+                    Ok(Some(Default::default()))
+                }
+                Ok(found) => found.bytes().await.map(Some),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(cause) => Err(cause),
+            }
+        };
+        let Some(packed) = self.reads.call(read).await? else { return Ok(None) };
+        counter!("trunkline_store_read_bytes_total").increment(packed.len() as u64);
+        Object::verify(id, packed).map(Some).map_err(|damage| {
+            counter!("trunkline_store_damaged_total").increment(1);
+            tracing::error!(%damage, "the blob store holds a damaged object");
+            Error::Damaged(damage)
+        })
+    }
+
+    /// Makes the object durable, replacing whatever was under its id, a damaged copy included.
+    pub async fn put(&self, object: &Object) -> Result<(), Error> {
+        let key = &Path::from(Self::key(object.id()));
+        let write = |store: Arc<dyn ObjectStore>| async move {
+            store.put(key, object.packed().clone().into()).await
+        };
+        self.writes.call(write).await?;
+        counter!("trunkline_store_writes_total").increment(1);
+        counter!("trunkline_store_written_bytes_total").increment(object.packed().len() as u64);
+        Ok(())
+    }
+
+    /// Puts many at once. After an error, any of them may or may not have been stored.
+    pub async fn put_all(&self, objects: Vec<Object>) -> Result<(), Error> {
+        let puts = stream::iter(objects).map(|object| async move { self.put(&object).await });
+        puts.buffer_unordered(self.writes.width).try_collect().await
+    }
+}

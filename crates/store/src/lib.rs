@@ -1,0 +1,13 @@
+//! Where objects are kept: for good in the blob store, and for a while in caches.
+//!
+//! - [`BlobStore`] holds one object for each id, in a local folder or behind any S3 endpoint. A put
+//!   that returns is durable, and what a get returns has been verified.
+//! - [`Flights`] merges concurrent misses, so that a cache asks once for what many want.
+//!
+//! Nothing here knows of trunks or numbers: an id means the same bytes in every history.
+
+mod blob;
+mod flights;
+
+pub use blob::{BlobStore, Config, Error, S3Config};
+pub use flights::{Arrivals, Claim, Flights};

@@ -1,0 +1,35 @@
+use std::fs;
+
+use trunkline_store::{BlobStore, Config, Error};
+
+use crate::object;
+
+#[tokio::test]
+async fn a_folder_keeps_objects_across_opens() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = Config::Folder(folder.path().join("new/blobs"));
+    BlobStore::open(&config).unwrap().put_all((0..300).map(object).collect()).await.unwrap();
+
+    let store = BlobStore::open(&config).unwrap();
+    for expected in (0..300).map(object) {
+        assert_eq!(store.get(expected.id()).await.unwrap().unwrap().packed(), expected.packed());
+    }
+    assert!(store.get(object(300).id()).await.unwrap().is_none());
+}
+
+#[tokio::test]
+async fn damage_is_an_error_until_a_put_repairs_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = BlobStore::open(&Config::Folder(folder.path().into())).unwrap();
+    let (good, other) = (object(1), object(2));
+    let packed = good.packed();
+    let mut flipped = packed.to_vec();
+    flipped[packed.len() / 2] ^= 1;
+
+    for damaged in [&flipped[..], &packed[..packed.len() - 1], &[], other.packed()] {
+        fs::write(folder.path().join(BlobStore::key(good.id())), damaged).unwrap();
+        assert!(matches!(store.get(good.id()).await, Err(Error::Damaged(_))));
+        store.put(&good).await.unwrap();
+        assert_eq!(store.get(good.id()).await.unwrap().unwrap().packed(), packed);
+    }
+}
