@@ -1,39 +1,60 @@
 //! Cuts a folder's sorted entries into nodes.
 //!
-//! A node ends after a name whose hash says so, once it has `ITEMS_MIN` items, and at `ITEMS_MAX`
-//! whatever the names. The shards are cut into index nodes in the same way, up to a single root.
-//! So the shape depends only on the entries, all leaves are equally deep, and chosen names can
-//! neither grow a node nor deepen the tree.
+//! A node ends after a name whose hash says so, once it weighs `NODE_BYTES_MIN`, and at
+//! `NODE_BYTES_MAX` whatever the names. The shards are cut into index nodes in the same way, up to
+//! a single root. So the shape depends only on the names, all leaves are equally deep, and chosen
+//! names can neither grow a node nor make one branch deeper than another.
 
 use std::sync::Arc;
 
 use super::{Entry, Shard, TreeNode};
 use crate::{Name, Object, TreeId};
 
-pub(super) const ITEMS_MIN: usize = 24;
-const ITEMS_MAX: usize = 96;
-/// One name in this many may end a node.
-const CUT_ODDS: u8 = 16;
+/// What an item weighs beside its name: about an id, a size and a mode.
+const ITEM_BYTES: usize = 40;
+const NODE_BYTES_MIN: usize = 1536;
+const NODE_BYTES_MAX: usize = 6144;
+/// About how many entries with everyday names a leaf of a large folder holds.
+pub(super) const LEAF_ENTRIES_USUAL: usize = 40;
 
-fn ends_node(items: usize, last: &Name, height: usize) -> bool {
-    let chosen = || blake3::hash(last.as_bytes()).as_bytes()[height % 32].is_multiple_of(CUT_ODDS);
-    items >= ITEMS_MAX || (items >= ITEMS_MIN && chosen())
+/// The items of a node that has not ended yet.
+struct OpenNode<T> {
+    items: Vec<T>,
+    weight_bytes: usize,
+}
+
+impl<T> Default for OpenNode<T> {
+    fn default() -> Self {
+        OpenNode { items: Vec::new(), weight_bytes: 0 }
+    }
+}
+
+impl<T> OpenNode<T> {
+    /// Adds an item, and says whether the node ends with it.
+    fn push(&mut self, item: T, name: &Name, height: usize) -> bool {
+        let item_bytes = ITEM_BYTES + name.as_bytes().len();
+        self.items.push(item);
+        self.weight_bytes += item_bytes;
+        // The odds grow with the item's weight, for one cut in about 1 KiB whatever the names.
+        let chosen =
+            || usize::from(blake3::hash(name.as_bytes()).as_bytes()[height % 32]) < item_bytes / 4;
+        self.weight_bytes >= NODE_BYTES_MAX || (self.weight_bytes >= NODE_BYTES_MIN && chosen())
+    }
 }
 
 /// Builds one folder from entries and whole old nodes, given in order.
 #[derive(Default)]
 pub(super) struct FolderBuilder {
-    entries: Vec<Entry>,
+    leaf: OpenNode<Entry>,
     /// At `[h]`, the finished nodes of height `h` that have no parent yet.
-    orphans: Vec<Vec<Shard>>,
+    orphans: Vec<OpenNode<Shard>>,
     pub(super) built: Vec<(Object, Arc<TreeNode>)>,
 }
 
 impl FolderBuilder {
     pub(super) fn push_entry(&mut self, entry: Entry) {
-        let ends = ends_node(self.entries.len() + 1, &entry.name, 0);
-        self.entries.push(entry);
-        if ends {
+        let name = entry.name.clone();
+        if self.leaf.push(entry, &name, 0) {
             self.close(0);
         }
     }
@@ -41,16 +62,16 @@ impl FolderBuilder {
     /// Whether a node of this height would start here. An old node that ended by the rule, and
     /// whose entries did not change, would then be built again exactly, and can be reused unread.
     pub(super) fn is_between_nodes(&self, height: usize) -> bool {
-        self.entries.is_empty() && self.orphans.iter().take(height).all(Vec::is_empty)
+        self.leaf.items.is_empty()
+            && self.orphans.iter().take(height).all(|open| open.items.is_empty())
     }
 
     pub(super) fn push_node(&mut self, shard: Shard, height: usize) {
         if self.orphans.len() <= height {
-            self.orphans.resize_with(height + 1, Vec::new);
+            self.orphans.resize_with(height + 1, OpenNode::default);
         }
-        let ends = ends_node(self.orphans[height].len() + 1, &shard.last, height + 1);
-        self.orphans[height].push(shard);
-        if ends {
+        let last = shard.last.clone();
+        if self.orphans[height].push(shard, &last, height + 1) {
             self.close(height + 1);
         }
     }
@@ -59,7 +80,7 @@ impl FolderBuilder {
     pub(super) fn finish(&mut self) -> Option<TreeId> {
         for height in 0.. {
             self.close(height);
-            let mut rest = self.orphans.iter().skip(height).flatten();
+            let mut rest = self.orphans.iter().skip(height).flat_map(|open| &open.items);
             match (rest.next(), rest.next()) {
                 (None, _) => break,
                 (Some(root), None) => return Some(root.node),
@@ -72,10 +93,10 @@ impl FolderBuilder {
     /// Makes a node of this height from the items that wait for one, if there are any.
     fn close(&mut self, height: usize) {
         let (last, node) = if height == 0 {
-            let entries = std::mem::take(&mut self.entries);
+            let entries = std::mem::take(&mut self.leaf).items;
             (entries.last().map(|entry| entry.name.clone()), TreeNode::Leaf(entries))
         } else {
-            let shards = std::mem::take(&mut self.orphans[height - 1]);
+            let shards = std::mem::take(&mut self.orphans[height - 1]).items;
             (
                 shards.last().map(|shard| shard.last.clone()),
                 TreeNode::Index { height: height as u8, shards },

@@ -141,7 +141,7 @@ impl<'a> Walk<'a> {
             }
             Some(TreeNode::Index { shards, .. }) => {
                 for shard in shards.iter().filter(|shard| shard.last.as_bytes() > after) {
-                    if found.len() + self.missed() * super::shard::ITEMS_MIN >= limit {
+                    if found.len() + self.missed() * super::shard::LEAF_ENTRIES_USUAL >= limit {
                         return;
                     }
                     self.entries(shard.node, after, limit, found);

@@ -73,7 +73,7 @@ fn a_folder_of_100_000_entries_is_edited_and_read_in_small_parts() {
 #[test]
 fn names_chosen_never_to_end_a_node_do_not_grow_one() {
     let never_cuts =
-        |path: &RepoPath| !blake3::hash(path.name().unwrap().as_bytes()).as_bytes()[0].is_multiple_of(16);
+        |path: &RepoPath| blake3::hash(path.name().unwrap().as_bytes()).as_bytes()[0] >= 64;
     let files: Files =
         (0..5000).map(numbered).filter(never_cuts).map(|path| (path, file(0))).collect();
     let mut trees = Trees::default();
