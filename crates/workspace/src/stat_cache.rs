@@ -1,0 +1,77 @@
+//! Remembers what files hashed to, so that the next status need not read them again.
+//!
+//! An entry is believed while the file's inode, size, mtime and ctime are as they were. No program
+//! can restore a ctime, so the only edit that could hide is one in the same clock tick as the last.
+//! Hence an entry is kept only if its ctime is older than a reading of the file system's own clock
+//! taken before the file was read: any later edit must then get another ctime.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use trunkline_model::{FileEntry, RepoPath};
+
+use crate::disk::{Disk, Stat};
+use crate::{Result, parallel, state};
+
+type Entries = HashMap<RepoPath, (Stat, FileEntry)>;
+
+/// Hashing this much is quicker than rewriting the cache.
+const WORTH_KEEPING_BYTES: u64 = 256 << 10;
+/// What opening a file costs, in bytes that could be hashed meanwhile.
+const OPENING_BYTES: u64 = 8 << 10;
+
+/// What each of the files holds. The cache is left with these files and no others.
+pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<FileEntry>> {
+    let path = disk.state_folder().join("hashes");
+    let known: Entries = state::read(&path).ok().flatten().unwrap_or_default();
+    let recall = |(path, stat): &(RepoPath, Stat)| {
+        known.get(path).filter(|(then, _)| then == stat).map(|(_, entry)| *entry)
+    };
+    let unknown = files.iter().filter(|file| recall(file).is_none());
+    let cost_bytes: u64 = unknown.map(|(_, stat)| stat.size + OPENING_BYTES).sum();
+    // It is only a cache, and status works in a folder that cannot be written.
+    let next = (cost_bytes >= WORTH_KEEPING_BYTES).then(|| Next::start(&path).ok()).flatten();
+
+    let entries = parallel::map(files, 64, |file| match recall(file) {
+        Some(entry) => Ok(entry),
+        None => disk.identify(&file.0, file.1.mode),
+    })?;
+    if let Some(next) = next {
+        let _ = next.finish(&path, files, &entries);
+    }
+    Ok(entries)
+}
+
+/// The next version of the cache. Its own ctime is the reading of the clock.
+struct Next {
+    path: PathBuf,
+    file: File,
+    started_ns: i128,
+}
+
+impl Next {
+    fn start(cache: &Path) -> io::Result<Self> {
+        let path = cache.with_extension(std::process::id().to_string());
+        let file = File::create(&path)?;
+        let made = file.metadata()?;
+        let started_ns = i128::from(made.ctime()) * 1_000_000_000 + i128::from(made.ctime_nsec());
+        Ok(Next { path, file, started_ns })
+    }
+
+    fn finish(
+        mut self,
+        cache: &Path,
+        files: &[(RepoPath, Stat)],
+        entries: &[FileEntry],
+    ) -> io::Result<()> {
+        let settled =
+            files.iter().zip(entries).filter(|((_, stat), _)| stat.ctime_ns < self.started_ns);
+        let kept: Entries =
+            settled.map(|((path, stat), entry)| (path.clone(), (*stat, *entry))).collect();
+        self.file.write_all(&state::encode(&kept))?;
+        fs::rename(&self.path, cache)
+    }
+}
