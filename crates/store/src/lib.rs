@@ -2,12 +2,15 @@
 //!
 //! - [`BlobStore`] holds one object for each id, in a local folder or behind any S3 endpoint. A put
 //!   that returns is durable, and what a get returns has been verified.
+//! - [`DiskCache`] keeps a bounded number of bytes on a local disk, and may forget any of them.
 //! - [`Flights`] merges concurrent misses, so that a cache asks once for what many want.
 //!
 //! Nothing here knows of trunks or numbers: an id means the same bytes in every history.
 
 mod blob;
+mod disk;
 mod flights;
 
 pub use blob::{BlobStore, Config, Error, S3Config};
+pub use disk::DiskCache;
 pub use flights::{Arrivals, Claim, Flights};

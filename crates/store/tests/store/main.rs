@@ -1,6 +1,7 @@
 //! The blob store and the parts of a cache, through their public interface.
 
 mod blob;
+mod disk;
 mod flights;
 
 use trunkline_model::{Mode, Object, pack_content};
