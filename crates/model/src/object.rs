@@ -150,6 +150,32 @@ impl Unpacked {
         let (kind, plain) = open_verified(id, packed)?;
         Ok(Unpacked { id, kind, plain: share(plain, packed) })
     }
+
+    /// Like [`Self::verify`], but appends the plain bytes to `buffer`. After an error, what it
+    /// appended is rubbish.
+    pub fn verify_onto(
+        id: ObjectId,
+        packed: &[u8],
+        buffer: &mut Vec<u8>,
+    ) -> Result<ObjectKind, DamagedObject> {
+        let damaged = |reason| DamagedObject { id, reason };
+        let (kind, length, payload) = parts(packed).map_err(damaged)?;
+        let start = buffer.len();
+        if payload.len() == length {
+            buffer.extend_from_slice(payload);
+        } else {
+            buffer.resize(start + length, 0);
+            let plain = &mut buffer[start..];
+            let written = DECOMPRESSOR.with_borrow_mut(|z| z.decompress_to_buffer(payload, plain));
+            if written.ok() != Some(length) {
+                return Err(damaged("it does not decompress"));
+            }
+        }
+        if kind.id_of(&buffer[start..]) != id {
+            return Err(damaged("its bytes do not match its hash"));
+        }
+        Ok(kind)
+    }
 }
 
 fn share(plain: Cow<'_, [u8]>, packed: &Bytes) -> Bytes {
@@ -165,18 +191,24 @@ fn header(packed: &[u8]) -> Result<(ObjectKind, usize), &'static str> {
     Ok((kind, u32::from_le_bytes(length) as usize))
 }
 
-fn open(packed: &[u8]) -> Result<(ObjectKind, Cow<'_, [u8]>), &'static str> {
+/// The kind, the plain length and the payload, which is compressed if it is shorter.
+fn parts(packed: &[u8]) -> Result<(ObjectKind, usize, &[u8]), &'static str> {
     let (kind, length) = header(packed)?;
     let payload = &packed[HEADER_BYTES..];
     // Checked before allocating, which is what defuses a decompression bomb.
     if length > kind.plain_bytes_max() || payload.len() > length {
         return Err("it is larger than allowed");
     }
+    if payload.len() < length && kind != ObjectKind::Blob {
+        return Err("it is truncated");
+    }
+    Ok((kind, length, payload))
+}
+
+fn open(packed: &[u8]) -> Result<(ObjectKind, Cow<'_, [u8]>), &'static str> {
+    let (kind, length, payload) = parts(packed)?;
     if payload.len() == length {
         return Ok((kind, Cow::Borrowed(payload)));
-    }
-    if kind != ObjectKind::Blob {
-        return Err("it is truncated");
     }
     match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(payload, length)) {
         Ok(plain) if plain.len() == length => Ok((kind, Cow::Owned(plain))),

@@ -1,0 +1,164 @@
+//! The cache as seen from one trunk: files, ranges and objects, fetched if they are missing.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, Unpacked};
+use trunkline_protocol::{Error, PackedObject, Result, Stream};
+
+use crate::inventory::Key;
+use crate::segment::Segment;
+use crate::{Held, NodeCache, fill};
+
+/// A try fails without being the caller's fault if a segment turns out to be damaged, or if
+/// another caller's fetch, which it had joined, fails.
+const TRIES_MAX: usize = 4;
+/// For laying out objects whose size nobody has said.
+const SIZE_GUESS_BYTES: u64 = 8 << 10;
+
+/// Where misses go.
+pub trait Upstream: Send + Sync + 'static {
+    /// Each of these distinct objects, in batches and in any order. They need not be verified.
+    fn objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>>;
+}
+
+/// One trunk's contents. Cloning is cheap.
+#[derive(Clone)]
+pub struct Contents {
+    pub(crate) cache: NodeCache,
+    pub(crate) trunk: TrunkId,
+    pub(crate) upstream: Arc<dyn Upstream>,
+}
+
+impl Contents {
+    /// Brings these files onto the disk, each in one piece, and keeps them there while the answer
+    /// lives. All that is missing is asked for at once.
+    pub async fn hold(&self, files: &[FileEntry]) -> Result<Held> {
+        let key_of = |file: &FileEntry| match file.is_chunked() {
+            true => Key::Whole(file.content),
+            false => Key::Object(file.content.into()),
+        };
+        let wanted: Vec<_> = files.iter().map(|file| (key_of(file), file.size)).collect();
+        let held = self.hold_keys(&wanted).await?;
+        let fits = |(index, file): &(usize, &FileEntry)| {
+            let slots = held.slots(*index);
+            slots.iter().all(|slot| slot.kind == ObjectKind::Blob)
+                && slots.iter().map(|slot| u64::from(slot.size)).sum::<u64>() == file.size
+        };
+        match files.iter().enumerate().find(|file| !fits(file)) {
+            Some((_, file)) => Err(Error::invalid(format!(
+                "content {} is not a file of {} bytes, as the trunk says; run `trunkline verify`",
+                file.content, file.size
+            ))),
+            None => Ok(held),
+        }
+    }
+
+    /// Objects of any kind, in the order asked for. They are all in memory at once.
+    pub async fn objects(&self, ids: &[ObjectId]) -> Result<Vec<Unpacked>> {
+        let mut found: Vec<_> = ids.iter().map(|id| self.cached(*id)).collect();
+        for _ in 0..TRIES_MAX {
+            let missing = ids.iter().zip(&found).filter(|(_, object)| object.is_none());
+            let wanted: Vec<_> =
+                missing.map(|(id, _)| (Key::Object(*id), SIZE_GUESS_BYTES)).collect();
+            if wanted.is_empty() {
+                return Ok(found.into_iter().flatten().collect());
+            }
+            let _held = self.hold_keys(&wanted).await?;
+            for (id, object) in ids.iter().zip(&mut found).filter(|(_, object)| object.is_none()) {
+                *object = self.read_back(*id);
+            }
+        }
+        Err(self.keeps_failing())
+    }
+
+    /// The object, if it is on the disk and undamaged. Never asks upstream.
+    pub fn cached(&self, id: ObjectId) -> Option<Unpacked> {
+        self.read_back(id).inspect(|_| metrics::counter!("trunkline_cache_hits_total").increment(1))
+    }
+
+    /// Up to `length` bytes of a file. Of a large one, only the chunks in that range are fetched.
+    pub async fn read(&self, file: &FileEntry, offset: u64, length: usize) -> Result<Bytes> {
+        let end = offset.saturating_add(length as u64).min(file.size);
+        if offset >= end {
+            return Ok(Bytes::new());
+        }
+        let object = self.objects(&[file.content.into()]).await?.remove(0);
+        let list = match file.open(object)? {
+            Content::Whole(bytes) => return Ok(bytes.slice(offset as usize..end as usize)),
+            Content::Chunked(list) => list,
+        };
+        let (mut ids, mut ranges, mut start) = (Vec::new(), Vec::new(), 0);
+        for chunk in list.0 {
+            let stop = start + u64::from(chunk.size);
+            if start < end && offset < stop {
+                ids.push(chunk.blob);
+                ranges.push((offset.max(start) - start) as usize..(end.min(stop) - start) as usize);
+            }
+            start = stop;
+        }
+        let mut bytes = Vec::with_capacity((end - offset) as usize);
+        for (chunk, range) in self.objects(&ids).await?.iter().zip(ranges) {
+            let short = || Error::invalid(format!("chunk {} is shorter than listed", chunk.id));
+            bytes.extend_from_slice(chunk.plain.get(range).ok_or_else(short)?);
+        }
+        Ok(bytes.into())
+    }
+
+    fn read_back(&self, id: ObjectId) -> Option<Unpacked> {
+        let place = {
+            let mut inventory = self.cache.0.inventory.lock();
+            let whole = inventory.peek(self.trunk, Key::Object(id));
+            whole.or_else(|| inventory.peek(self.trunk, Key::Chunk(id)))?
+        };
+        let (slot, mut plain) = (place.segment.table()?.slots[place.slot as usize], Vec::new());
+        File::open(&place.segment.path)
+            .and_then(|file| slot.read(&file, &mut plain))
+            .inspect_err(|cause| self.cache.discard_damaged(&place.segment, cause))
+            .ok()?;
+        Some(Unpacked { id, kind: slot.kind, plain: plain.into() })
+    }
+
+    async fn hold_keys(&self, wanted: &[(Key, u64)]) -> Result<Held> {
+        // Kept until the next try has its own pins, so that what did arrive is not evicted.
+        let mut last_try: Option<Held> = None;
+        for _ in 0..TRIES_MAX {
+            let claim = self.cache.0.inventory.lock().claim(self.trunk, wanted.iter().copied());
+            let mut held = Held::new(self.cache.clone(), claim.pins, claim.places);
+            held.fetched_bytes = last_try.take().map_or(0, |last| last.fetched_bytes);
+            let misses: usize = claim.plans.iter().map(|plan| plan.keys.len()).sum();
+            metrics::counter!("trunkline_cache_misses_total").increment(misses as u64);
+            metrics::counter!("trunkline_cache_hits_total")
+                .increment((wanted.len() - misses) as u64);
+
+            held.fetched_bytes += fill::start(self, claim.plans).await?;
+            let checks = held.pinned().map(|segment| self.is_sound(segment));
+            if !futures::future::join_all(checks).await.contains(&false) {
+                return Ok(held);
+            }
+            last_try = Some(held);
+        }
+        Err(self.keeps_failing())
+    }
+
+    /// Waits for a segment to be written. If this gives `false`, the inventory has forgotten it.
+    async fn is_sound(&self, segment: &Arc<Segment>) -> bool {
+        if segment.outcome.wait().await.is_err() {
+            return false;
+        }
+        if segment.is_untouched() {
+            return true;
+        }
+        let suspect = segment.clone();
+        let verdict = self.cache.compute(move || suspect.verify()).await;
+        verdict.inspect_err(|cause| self.cache.discard_damaged(segment, cause)).is_ok()
+    }
+
+    fn keeps_failing(&self) -> Error {
+        let folder = self.cache.0.folder.display();
+        Error::unavailable(format!(
+            "contents keep getting lost on their way into {folder}; try again, and check that disk"
+        ))
+    }
+}

@@ -1,0 +1,132 @@
+//! Files that are on the disk, verified, and safe from eviction.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use crate::NodeCache;
+use crate::inventory::{Pin, Place};
+use crate::segment::{Segment, Slot, Table};
+
+/// The answer to [`Contents::hold`](crate::Contents::hold). Files are named by their index there.
+///
+/// Dropping it evicts what no longer fits, which takes a few milliseconds of unlinking.
+pub struct Held {
+    cache: NodeCache,
+    pins: Vec<Pin>,
+    places: Vec<Place<u32>>,
+    pub(crate) fetched_bytes: u64,
+}
+
+/// Where a file's bytes start. They are followed by zeros up to the next block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Extent {
+    /// An index into [`Held::segments`].
+    pub segment: usize,
+    /// A multiple of [`BLOCK_BYTES`](crate::BLOCK_BYTES).
+    pub offset: u64,
+}
+
+impl Held {
+    pub(crate) fn new(cache: NodeCache, pins: Vec<Pin>, places: Vec<Place<u32>>) -> Self {
+        Held { cache, pins, places, fetched_bytes: 0 }
+    }
+
+    /// What crossed the wire for this caller, leaving out the fetches of others that it joined.
+    pub fn fetched_bytes(&self) -> u64 {
+        self.fetched_bytes
+    }
+
+    /// The files that hold the bytes. They are never written again.
+    pub fn segments(&self) -> impl ExactSizeIterator<Item = &Path> {
+        self.pins.iter().map(|pin| pin.segment.path.as_path())
+    }
+
+    /// Where the file lies.
+    pub fn extent(&self, index: usize) -> Extent {
+        let offset = self.slots(index).first().map_or(0, |slot| slot.offset);
+        Extent { segment: self.places[index].segment as usize, offset }
+    }
+
+    /// For reading files out, on one thread.
+    pub fn copier(&self) -> Copier<'_> {
+        Copier { held: self, open: None, buffer: Vec::new() }
+    }
+
+    /// For a checkout that has opened the segments and may live long. It goes on holding only those
+    /// that are mostly its own, so that a few files from each cannot tie up the whole cache.
+    /// Nothing can be looked up afterwards.
+    pub fn keep_mostly_used(&mut self) {
+        self.places = Vec::new();
+        let mut inventory = self.cache.0.inventory.lock();
+        self.pins.retain(|pin| {
+            let is_kept = pin.used_bytes >= table(&pin.segment).data_bytes() / 2;
+            if !is_kept {
+                inventory.unpin(pin);
+            }
+            is_kept
+        });
+        drop(inventory);
+        self.cache.trim();
+    }
+
+    pub(crate) fn pinned(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.pins.iter().map(|pin| &pin.segment)
+    }
+
+    /// The one blob of a small file, or the chunks of a large one.
+    pub(crate) fn slots(&self, index: usize) -> &[Slot] {
+        let Place { segment, slot } = self.places[index];
+        match table(&self.pins[segment as usize].segment) {
+            Table { whole: Some(_), slots, .. } => slots,
+            Table { slots, .. } => std::slice::from_ref(&slots[slot as usize]),
+        }
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        let mut inventory = self.cache.0.inventory.lock();
+        self.pins.iter().for_each(|pin| inventory.unpin(pin));
+        drop(inventory);
+        self.cache.trim();
+    }
+}
+
+fn table(segment: &Segment) -> &Table {
+    segment.table().expect("a hold is handed out only once its segments are written")
+}
+
+/// Reads held files. It keeps the last segment open, so it is fastest in the order of the hold.
+pub struct Copier<'a> {
+    held: &'a Held,
+    open: Option<(u32, File)>,
+    buffer: Vec<u8>,
+}
+
+impl Copier<'_> {
+    /// Writes a file's bytes, a verified blob at a time.
+    ///
+    /// [`io::ErrorKind::InvalidData`] means that the cache's copy went bad since it was held. It
+    /// has been dropped, so holding the file again fetches it again.
+    pub fn copy(&mut self, index: usize, target: &mut impl Write) -> io::Result<()> {
+        let (held, pin) = (self.held, self.held.places[index].segment);
+        let segment = &held.pins[pin as usize].segment;
+        let damaged = |cause: io::Error| {
+            held.cache.discard_damaged(segment, &cause);
+            let message = format!("cannot read {}: {cause}", segment.path.display());
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        };
+        let file = match self.open.take() {
+            Some((open, file)) if open == pin => file,
+            _ => File::open(&segment.path).map_err(damaged)?,
+        };
+        for slot in held.slots(index) {
+            slot.read(&file, &mut self.buffer).map_err(damaged)?;
+            target.write_all(&self.buffer)?;
+        }
+        self.open = Some((pin, file));
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! Streams large files into segments of their own, a few chunks at a time.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use trunkline_model::{Chunk, ChunkList, ContentId, ObjectId, ObjectKind, Unpacked};
+use trunkline_protocol::{Error, Result};
+
+use crate::Contents;
+use crate::fill::{Answer, Duty, arrived_damaged, left_out, reserve};
+use crate::segment::{BLOCK_BYTES, Slot, Table};
+
+const FILES_AT_ONCE: usize = 32;
+/// About 16 MiB.
+const CHUNKS_IN_REQUEST: usize = 32;
+const REQUESTS_AT_ONCE: usize = 4;
+
+/// Writes each file, and gives the bytes of the chunks that crossed the wire.
+pub(crate) async fn fill(contents: &Contents, files: Vec<(ContentId, Duty)>) -> Result<u64> {
+    let ids: Vec<_> = files.iter().map(|(content, _)| ObjectId::from(*content)).collect();
+    let lists = contents.objects(&ids).await?;
+    let fills = files
+        .into_iter()
+        .zip(lists)
+        .map(|((content, duty), list)| fill_one(contents, content, list, duty).boxed());
+    sum(fills.collect(), FILES_AT_ONCE).await
+}
+
+async fn fill_one(
+    contents: &Contents,
+    content: ContentId,
+    list: Unpacked,
+    duty: Duty,
+) -> Result<u64> {
+    let chunks = (list.kind == ObjectKind::ChunkList).then(|| postcard::from_bytes(&list.plain));
+    let Some(Ok(ChunkList(chunks))) = chunks else {
+        return Err(Error::invalid(format!("content {content} is not a list of chunks")));
+    };
+    let mut table = Table { trunk: contents.trunk, whole: Some(content), slots: Vec::new() };
+    for Chunk { blob, size } in chunks {
+        let offset = table.data_bytes();
+        table.slots.push(Slot { id: blob, kind: ObjectKind::Blob, offset, size });
+    }
+    let disk_error = |cause| contents.cache.disk_error(&cause);
+    let file = Arc::new(duty.segment.create().map_err(disk_error)?);
+    let runs = table.slots.chunks(CHUNKS_IN_REQUEST);
+    let fills = runs.map(|slots| fill_run(contents, &file, slots).boxed());
+    let wire_bytes = sum(fills.collect(), REQUESTS_AT_ONCE).await?;
+    let trailer_at = table.data_bytes().next_multiple_of(BLOCK_BYTES);
+    file.write_all_at(&table.trailer(), trailer_at).map_err(disk_error)?;
+    let file_bytes = duty.segment.seal(&file).map_err(disk_error)?;
+    duty.complete(table, file_bytes);
+    Ok(wire_bytes)
+}
+
+async fn fill_run(contents: &Contents, file: &Arc<File>, slots: &[Slot]) -> Result<u64> {
+    let _room = reserve(&contents.cache, slots.iter().map(|slot| u64::from(slot.size)).sum()).await;
+    let mut places = HashMap::<ObjectId, Vec<Slot>>::default();
+    for slot in slots {
+        places.entry(slot.id).or_default().push(*slot);
+    }
+    let (shared, target) = (contents.clone(), file.clone());
+    // An earlier version of the file, or a mount, may have left most of the chunks here.
+    let reuse = move || {
+        let mut missing = HashMap::default();
+        for (id, slots) in places {
+            match shared.cached(id) {
+                Some(chunk) => put(&shared, &target, &chunk, &slots)?,
+                None => drop(missing.insert(id, slots)),
+            }
+        }
+        Ok::<_, Error>(missing)
+    };
+    let mut missing = contents.cache.compute(reuse).await?;
+    if missing.is_empty() {
+        return Ok(0);
+    }
+    let ids = slots
+        .iter()
+        .filter(|slot| missing.get(&slot.id).is_some_and(|places| places[0].offset == slot.offset));
+    let mut answer = Answer::new(contents, ids.map(|slot| slot.id).collect());
+    while let Some(batch) = answer.next().await? {
+        for object in batch {
+            let Some(slots) = missing.remove(&object.id) else { continue };
+            let (shared, target) = (contents.clone(), file.clone());
+            let write =
+                move || put(&shared, &target, &object.unpack().map_err(arrived_damaged)?, &slots);
+            contents.cache.compute(write).await?;
+        }
+    }
+    missing.keys().next().map_or(Ok(answer.wire_bytes), |id| Err(left_out(*id)))
+}
+
+fn put(contents: &Contents, file: &File, chunk: &Unpacked, slots: &[Slot]) -> Result<()> {
+    for slot in slots {
+        if chunk.kind != slot.kind || chunk.plain.len() != slot.size as usize {
+            return Err(Error::invalid(format!("chunk {} is not what its list says", chunk.id)));
+        }
+        let written = file.write_all_at(&chunk.plain, slot.offset);
+        written.map_err(|cause| contents.cache.disk_error(&cause))?;
+    }
+    Ok(())
+}
+
+async fn sum(fills: Vec<BoxFuture<'_, Result<u64>>>, at_once: usize) -> Result<u64> {
+    let (mut running, mut total) = (stream::iter(fills).buffer_unordered(at_once), 0);
+    while let Some(bytes) = running.try_next().await? {
+        total += bytes;
+    }
+    Ok(total)
+}
