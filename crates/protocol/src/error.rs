@@ -86,6 +86,21 @@ impl Error {
         Error::new(ErrorCode::Invalid, message)
     }
 
+    /// See [`ErrorCode::Unauthenticated`].
+    pub fn unauthenticated(message: impl Into<String>) -> Self {
+        Error::new(ErrorCode::Unauthenticated, message)
+    }
+
+    /// See [`ErrorCode::Forbidden`].
+    pub fn forbidden(message: impl Into<String>) -> Self {
+        Error::new(ErrorCode::Forbidden, message)
+    }
+
+    /// See [`ErrorCode::TooLarge`].
+    pub fn too_large(message: impl Into<String>) -> Self {
+        Error::new(ErrorCode::TooLarge, message)
+    }
+
     /// See [`ErrorCode::NotFound`].
     pub fn not_found(message: impl Into<String>) -> Self {
         Error::new(ErrorCode::NotFound, message)

@@ -6,18 +6,25 @@
 
 mod admin;
 mod error;
+mod error_body;
 mod feed;
 mod land;
 mod read;
+mod region;
+mod request_id;
 mod service;
+pub mod wire;
 
 pub use admin::{AdminReply, AdminRequest, Caller, Grant, Revocations, Role};
 pub use error::{Error, ErrorCode, Result};
+pub use error_body::ErrorBody;
 pub use feed::{FEED_CHANGES_MAX, FeedEvent, Landed, Summary};
 pub use land::{Authorship, Draft, LandRequest};
 pub use read::{
     Asker, Freshness, LogRequest, Manifest, ManifestRequest, NodeRole, PackedObject, Status,
 };
+pub use region::Region;
+pub use request_id::RequestId;
 pub use service::{Service, Stream};
 
 /// The version of the encodings between tiers. Peers that differ refuse each other, and say so.

@@ -1,0 +1,23 @@
+//! Who gets in: tokens, keys and TLS.
+//!
+//! A token is a [`Grant`](trunkline_protocol::Grant), a serial, an expiry and a trunk id, signed with
+//! Ed25519. Replicas hold the [`SigningKey`]. Every node checks tokens with a [`Verifier`], which
+//! needs only the [`PublicKey`] and never asks upstream. Revocations travel in the log, and are the
+//! server's to apply.
+//!
+//! A cluster's [`Authority`] issues a certificate to each node, and [`TlsFiles`] turns those into
+//! configurations for listeners and for the mutual TLS between replicas.
+//!
+//! Files with secrets are made with mode 0600, and no type here shows a secret through `Debug`.
+
+mod authority;
+mod file;
+mod key;
+mod tls;
+mod token;
+
+pub use authority::{Authority, NodeKind};
+pub use file::{KeyError, write_secret};
+pub use key::{PublicKey, SigningKey};
+pub use tls::{TlsFiles, client_tls, replica_server_name};
+pub use token::{Verified, Verifier, claimed_trunk, now};

@@ -1,0 +1,113 @@
+//! TLS 1.3 configurations for listeners, for clients, and between replicas.
+//!
+//! Two marks set a replica's certificate apart from a cache's. Only it may authenticate a client,
+//! so a cache cannot dial a replica's peer port. Only it holds [`REPLICA_NAME`], which a dialling
+//! replica asks for, so a cache cannot pose as that port either.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+
+use crate::file::{KeyError, read};
+
+pub(crate) const REPLICA_NAME: &str = "replica.trunkline.invalid";
+const VERSIONS: &[&rustls::SupportedProtocolVersion] = &[&rustls::version::TLS13];
+
+/// Where a node's PEM files are.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// The cluster's authority, by which other nodes are checked.
+    pub ca: PathBuf,
+    /// This node's certificate.
+    pub certificate: PathBuf,
+    /// Its private key.
+    pub key: PathBuf,
+}
+
+impl TlsFiles {
+    /// For the HTTP listener, whose clients show tokens rather than certificates.
+    pub fn listener(&self) -> Result<Arc<ServerConfig>, KeyError> {
+        let mut config = self.server(WebPkiClientVerifier::no_client_auth())?;
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        Ok(Arc::new(config))
+    }
+
+    /// For the port on which replicas hear from each other. Only replicas pass.
+    pub fn replica_listener(&self) -> Result<Arc<ServerConfig>, KeyError> {
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots(&self.ca)?.into(), ring());
+        self.server(verifier.build().map_err(|cause| KeyError::new(&self.ca, cause))?).map(Arc::new)
+    }
+
+    /// For dialling that port, with [`replica_server_name`].
+    pub fn replica_dialer(&self) -> Result<Arc<ClientConfig>, KeyError> {
+        let config = trusting(roots(&self.ca)?)
+            .with_client_auth_cert(certificates(&self.certificate)?, self.private_key()?);
+        config.map(Arc::new).map_err(|cause| KeyError::new(&self.key, cause))
+    }
+
+    fn server(&self, clients: Arc<dyn ClientCertVerifier>) -> Result<ServerConfig, KeyError> {
+        ServerConfig::builder_with_provider(ring())
+            .with_protocol_versions(VERSIONS)
+            .expect("ring supports TLS 1.3")
+            .with_client_cert_verifier(clients)
+            .with_single_cert(certificates(&self.certificate)?, self.private_key()?)
+            .map_err(|cause| KeyError::new(&self.key, cause))
+    }
+
+    fn private_key(&self) -> Result<PrivateKeyDer<'static>, KeyError> {
+        // The parser's own error may quote the file.
+        PrivateKeyDer::from_pem_slice(read(&self.key)?.as_bytes())
+            .map_err(|_| KeyError::new(&self.key, "it holds no private key in PEM form"))
+    }
+}
+
+/// The name to ask for when dialling a replica's peer port, whatever its host.
+pub fn replica_server_name() -> ServerName<'static> {
+    ServerName::try_from(REPLICA_NAME).expect("it is a valid host name")
+}
+
+/// For an HTTP/2 client that trusts this authority alone, or without one the system's.
+pub fn client_tls(ca: Option<&Path>) -> Result<Arc<ClientConfig>, KeyError> {
+    let system_roots = || {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        Ok(roots)
+    };
+    let mut config = trusting(ca.map_or_else(system_roots, roots)?).with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    Ok(Arc::new(config))
+}
+
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
+fn ring() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn trusting(roots: RootCertStore) -> ConfigBuilder<ClientConfig, rustls::client::WantsClientCert> {
+    ClientConfig::builder_with_provider(ring())
+        .with_protocol_versions(VERSIONS)
+        .expect("ring supports TLS 1.3")
+        .with_root_certificates(roots)
+}
+
+fn roots(ca: &Path) -> Result<RootCertStore, KeyError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(ca)? {
+        roots.add(certificate).map_err(|cause| KeyError::new(ca, cause))?;
+    }
+    Ok(roots)
+}
+
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, KeyError> {
+    let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(read(path)?.as_bytes()).collect();
+    let found = found.ok().filter(|found| !found.is_empty());
+    found.ok_or_else(|| KeyError::new(path, "it holds no certificate in PEM form"))
+}

@@ -1,0 +1,113 @@
+//! The calls that have one answer.
+
+use trunkline_model::{Change, ChangeId, FileChange, Page, RepoPath, Selection, Seq, View};
+use trunkline_protocol::wire::{
+    ChangesCall, FindChangeCall, HeadCall, StatusCall, UploadCall, ViewCall,
+};
+use trunkline_protocol::{
+    AdminReply, AdminRequest, Freshness, LandRequest, LogRequest, Manifest, ManifestRequest,
+    PackedObject, Result, Status, Summary,
+};
+
+use crate::Client;
+
+impl Client {
+    /// One node's account of itself. Its head is not held to the floor.
+    pub async fn status(&self) -> Result<Status> {
+        self.call(StatusCall).await
+    }
+
+    /// The head, which is never below a number that this client has seen.
+    pub async fn head(&self, freshness: Freshness) -> Result<Seq> {
+        self.head_at_least(Seq::ZERO, freshness).await
+    }
+
+    /// Like [`Self::head`], and not below `min` either.
+    pub async fn head_at_least(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
+        let head = self.call(HeadCall(min.max(self.floor().get()), freshness)).await?;
+        Ok(self.floor().raise(head))
+    }
+
+    /// The tree at a number.
+    pub async fn view(&self, at: Seq) -> Result<View> {
+        self.saw(at, self.call(ViewCall(at)).await)
+    }
+
+    /// One page of the selected files that differ between two numbers.
+    pub async fn manifest_page(&self, request: ManifestRequest) -> Result<Manifest> {
+        self.saw(request.at, self.call(request).await)
+    }
+
+    /// All selected files that differ between `since` and `at`, as they are at `at`, in path order.
+    /// Since [`Seq::ZERO`], that is every selected file.
+    pub async fn manifest(
+        &self,
+        at: Seq,
+        since: Seq,
+        selection: &Selection,
+    ) -> Result<Vec<FileChange>> {
+        all_pages(|after| {
+            self.manifest_page(ManifestRequest { at, since, selection: selection.clone(), after })
+        })
+        .await
+    }
+
+    /// Landed changesets without their files, newest first. Only an empty answer ends the history.
+    pub async fn log(&self, request: LogRequest) -> Result<Vec<Summary>> {
+        let summaries = self.call(request).await?;
+        self.saw(summaries.first().map_or(Seq::ZERO, |newest| newest.seq), Ok(summaries))
+    }
+
+    /// The changes of one land whose paths sort after `after` (the root, for the first page).
+    pub async fn changes_page(&self, seq: Seq, after: RepoPath) -> Result<Page<Change, RepoPath>> {
+        self.saw(seq, self.call(ChangesCall(seq, after)).await)
+    }
+
+    /// All changes of one land, in path order.
+    pub async fn changes(&self, seq: Seq) -> Result<Vec<Change>> {
+        all_pages(|after| self.changes_page(seq, after)).await
+    }
+
+    /// The number that a change id landed as.
+    pub async fn find_change(&self, id: ChangeId, freshness: Freshness) -> Result<Option<Seq>> {
+        let found = self.call(FindChangeCall(id, freshness)).await?;
+        self.saw(found.unwrap_or_default(), Ok(found))
+    }
+
+    /// Stores up to 64 MiB of objects for a later land to name. [`Self::stage`] takes any amount.
+    pub async fn upload(&self, objects: Vec<PackedObject>) -> Result<()> {
+        self.call(UploadCall(objects)).await
+    }
+
+    /// Lands a stack, and gives its last number. After a retryable error it may or may not have
+    /// landed: send it again. [`Self::stage`] also packs and uploads the files.
+    pub async fn land(&self, request: LandRequest) -> Result<Seq> {
+        let seq = self.call(request).await?;
+        self.saw(seq, Ok(seq))
+    }
+
+    /// Makes an administrator's request.
+    pub async fn admin(&self, request: AdminRequest) -> Result<AdminReply> {
+        self.call(request).await
+    }
+
+    /// An answer about a number shows that the number exists.
+    fn saw<T>(&self, seq: Seq, answer: Result<T>) -> Result<T> {
+        answer.inspect(|_| {
+            self.floor().raise(seq);
+        })
+    }
+}
+
+async fn all_pages<T, F>(page_after: impl Fn(RepoPath) -> F) -> Result<Vec<T>>
+where
+    F: Future<Output = Result<Page<T, RepoPath>>>,
+{
+    let Page { mut items, mut next } = page_after(RepoPath::root()).await?;
+    while let Some(after) = next {
+        let page = page_after(after).await?;
+        items.extend(page.items);
+        next = page.next;
+    }
+    Ok(items)
+}

@@ -1,0 +1,86 @@
+//! Reading single files and folders, verified.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use trunkline_model::{
+    Content, FileEntry, ObjectId, RepoPath, Seq, TreeFetcher, TreeId, TreeNode, TreeSource,
+    Unpacked,
+};
+use trunkline_protocol::{Asker, Error, PackedObject, Result, Stream};
+
+use crate::Client;
+
+/// How many chunks of a large file are on their way at once.
+const CHUNKS_AHEAD: usize = 16;
+/// Damage on the way is rare and passing, and a cache drops a bad copy when it reads it back.
+const ATTEMPTS_ON_DAMAGE: usize = 3;
+
+impl Client {
+    /// The file at `path`; `None` if there is none, or a folder. It does not fetch the listing.
+    pub async fn find_file(&self, at: Seq, path: &RepoPath) -> Result<Option<FileEntry>> {
+        let view = self.view(at).await?;
+        Ok(match trunkline_model::resolve(self, |trees| view.find(trees, path)).await? {
+            Some(trunkline_model::Found::File(file)) => Some(file),
+            _ => None,
+        })
+    }
+
+    /// A file's bytes, in order. Each piece is verified before it is given out.
+    pub fn read_file(&self, file: FileEntry) -> Stream<Bytes> {
+        let client = self.clone();
+        let pieces = async move {
+            Ok::<_, Error>(match file.open(client.object(file.content.into()).await?)? {
+                Content::Whole(bytes) => stream::iter([Ok(bytes)]).left_stream(),
+                Content::Chunked(list) => {
+                    let chunks = stream::iter(list.0).map(move |chunk| {
+                        let client = client.clone();
+                        async move { Ok(client.object(chunk.blob).await?.plain) }
+                    });
+                    chunks.buffered(CHUNKS_AHEAD).right_stream()
+                }
+            })
+        };
+        stream::once(pieces).try_flatten().boxed()
+    }
+
+    /// One object, verified and unpacked.
+    pub async fn object(&self, id: ObjectId) -> Result<Unpacked> {
+        let mut attempts = 0;
+        loop {
+            attempts += 1;
+            let found: Vec<_> = self.objects(vec![id], Asker::Client).try_concat().await?;
+            match unpack(found.first().expect("a fetch that ends well has brought every object")) {
+                Err(_) if attempts < ATTEMPTS_ON_DAMAGE => {}
+                settled => return settled,
+            }
+        }
+    }
+}
+
+fn unpack(object: &PackedObject) -> Result<Unpacked> {
+    object.unpack().map_err(|damage| Error::unavailable(format!("{damage}; try again")))
+}
+
+impl TreeSource for Client {
+    /// A client keeps no nodes.
+    fn node(&self, _: TreeId) -> Option<Arc<TreeNode>> {
+        None
+    }
+}
+
+/// Lets [`trunkline_model::resolve`] walk a view, with a round trip for each level.
+impl TreeFetcher for Client {
+    type Error = Error;
+
+    async fn fetch(&self, ids: Vec<TreeId>) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
+        let ids = ids.into_iter().map(ObjectId::from).collect();
+        let objects: Vec<_> = self.objects(ids, Asker::Client).try_concat().await?;
+        let decode = |object: &PackedObject| match TreeNode::decode(&unpack(object)?) {
+            Ok(node) => Ok((TreeId(object.id.0), Arc::new(node))),
+            Err(damage) => Err(Error::invalid(damage.to_string())),
+        };
+        objects.iter().map(decode).collect()
+    }
+}

@@ -1,0 +1,64 @@
+//! The JSON form of an error, which is the same over HTTP and on the command line.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Serialize};
+use trunkline_model::{RepoPath, Seq};
+
+use crate::{Error, ErrorCode};
+
+/// A refusal or a failure.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorBody {
+    /// For programs.
+    pub error: ErrorCode,
+    /// For people.
+    pub message: String,
+    /// Whether the same request may succeed later.
+    pub retryable: bool,
+    /// Of a conflict: the paths of the change that conflict.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paths: Option<Vec<String>>,
+    /// Of a conflict: the conflicting paths that are not UTF-8.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub paths_base64: Vec<String>,
+    /// The newest land that touched each of `paths`, then each of `paths_base64`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub touched_by: Vec<u64>,
+    /// The number that a reused change id landed as; or, with no quorum, the newest readable one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seq: Option<u64>,
+}
+
+impl From<&Error> for ErrorBody {
+    fn from(error: &Error) -> Self {
+        let (text, binary): (Vec<_>, Vec<_>) =
+            error.paths.iter().enumerate().partition(|(_, path)| path.as_str().is_some());
+        let touched_by = text.iter().chain(&binary).filter_map(|(at, _)| error.touched_by.get(*at));
+        ErrorBody {
+            error: error.code,
+            message: error.message.clone(),
+            retryable: error.is_retryable(),
+            paths: (error.code == ErrorCode::Conflict || !text.is_empty())
+                .then(|| text.iter().map(|(_, path)| path.to_string()).collect()),
+            paths_base64: (binary.iter())
+                .map(|(_, path)| BASE64_STANDARD.encode(path.as_bytes()))
+                .collect(),
+            touched_by: touched_by.map(|seq| seq.0).collect(),
+            seq: error.seq.map(|seq| seq.0),
+        }
+    }
+}
+
+impl From<ErrorBody> for Error {
+    fn from(body: ErrorBody) -> Self {
+        let text = body.paths.into_iter().flatten().map(String::into_bytes);
+        let binary = body.paths_base64.iter().filter_map(|path| BASE64_STANDARD.decode(path).ok());
+        Error {
+            code: body.error,
+            message: body.message,
+            paths: text.chain(binary).filter_map(|path| RepoPath::new(path).ok()).collect(),
+            touched_by: body.touched_by.into_iter().map(Seq).collect(),
+            seq: body.seq.map(Seq),
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The binary encodings between tiers.
+//!
+//! Each [`Call`] is a `POST` to its route, with the call as the body. The answer is its reply, or
+//! for objects and the feed a stream of [`Frame`]s. A refusal has the public API's JSON form.
+//!
+//! Most messages are postcard. Those that can be large are laid out by hand, so that decoding
+//! shares the body's buffer and no short message can claim much memory.
+
+mod calls;
+mod frame;
+mod land;
+mod manifest;
+mod reader;
+
+use bytes::Bytes;
+pub use calls::{
+    ChangesCall, FeedCall, FindChangeCall, HeadCall, OBJECT_IDS_MAX, ObjectsCall, StatusCall,
+    UploadCall, ViewCall,
+};
+pub use frame::{Frame, FrameReader, encode_objects};
+
+use crate::Result;
+
+/// Carries [`WIRE_VERSION`](crate::WIRE_VERSION).
+pub const VERSION_HEADER: &str = "trunkline-wire";
+/// Carries the trunk id that the caller's numbers belong to. Any request may have it.
+pub const TRUNK_HEADER: &str = "trunkline-trunk";
+/// Carries a [`RequestId`](crate::RequestId), both ways.
+pub const REQUEST_ID_HEADER: &str = "x-request-id";
+
+/// A message with a binary form.
+pub trait Wire: Sized {
+    /// The binary form.
+    fn encode(&self) -> Bytes;
+
+    /// Reads bytes that may be hostile.
+    fn decode(bytes: Bytes) -> Result<Self>;
+}
+
+/// A request between tiers.
+pub trait Call: Wire + Send + 'static {
+    /// Where it is posted.
+    const ROUTE: &'static str;
+    /// The longest body that a server takes.
+    const BYTES_MAX: usize = 64 << 10;
+    /// The answer: one message, or [`Frame`] for a stream of them.
+    type Reply: Send + 'static;
+}
