@@ -41,7 +41,12 @@ pub struct Config {
     /// Their total size, likewise.
     pub log_keep_bytes: u64,
     /// The newest entries are also held in memory, up to this size.
-    pub log_cache_bytes: usize,
+    pub log_cache_bytes: u64,
+    /// Seeds new replica ids and election jitter. It must differ for every start.
+    pub entropy: u64,
+    /// Trusts the disk as plain Raft does, so that a test can show what the guard prevents.
+    #[cfg(feature = "planted-bugs")]
+    pub skip_rollback_guard: bool,
 }
 
 impl Config {
@@ -61,6 +66,9 @@ impl Config {
             log_keep_count: 200_000,
             log_keep_bytes: 256 << 20,
             log_cache_bytes: 64 << 20,
+            entropy: rand::random(),
+            #[cfg(feature = "planted-bugs")]
+            skip_rollback_guard: false,
         }
     }
 }

@@ -1,16 +1,47 @@
 //! A replicated log on `openraft`. Commands and replies are opaque bytes.
 //!
-//! The user supplies a [`Machine`] (the replicated state) and a [`Transport`] (byte streams to
-//! peers).
+//! The user supplies a [`Machine`] (the replicated state), a [`LogStore`] (usually [`DiskLog`])
+//! and a [`Transport`] (byte streams to peers), and gets a [`Consensus`], which takes proposals
+//! and read barriers on any replica. Only [`create_cluster`] makes a cluster; an empty disk waits
+//! to join one.
+//!
+//! Unlike plain Raft, a replica does not trust its disk: it may be empty, damaged or an older
+//! copy. `guard` holds the argument for why that is safe.
+//!
+//! A replica's life, in `supervisor`: open the disk, get a floor from the `guard`, then run a
+//! `session` of Raft until a fault ends it, and start over.
+//!
+//! The crate touches clock, network and disk only through tokio's timer and those three traits,
+//! and takes its randomness from [`Config::entropy`], so a simulation runs it unchanged.
+
+// The storage suite borrows the integration tests' machine, which names this crate.
+#[cfg(test)]
+extern crate self as trunkline_consensus;
 
 mod config;
+mod disk;
 mod error;
+mod guard;
+mod handle;
+mod log;
 mod machine;
+mod node;
+mod peer;
+mod route;
+mod session;
+mod state_machine;
 mod status;
+#[cfg(test)]
+mod storage_suite;
+mod supervisor;
 mod transport;
+mod types;
 
 pub use config::{Config, Member};
+pub use disk::create_cluster;
 pub use error::Error;
+pub use handle::Consensus;
+pub use log::{DiskLog, LogStore, LogWrite, StoredLog};
 pub use machine::{Chunks, Digest, Machine, Snapshot, StagedState};
 pub use status::{MemberStatus, Role, Status};
 pub use transport::{ByteStream, Incoming, Link, TcpTransport, Transport};

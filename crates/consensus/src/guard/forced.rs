@@ -1,0 +1,91 @@
+//! The operator's override: a floor taken from those who answer, when some never will.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{EntryPayload, LogIdOptionExt};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::survey::{addresses_in, gather};
+use super::{Floor, report};
+use crate::Error;
+use crate::disk::Disk;
+use crate::node::Node;
+use crate::peer::{Lane, Request};
+use crate::types::{Entry, Membership, is_quorum, log_id, spent_vote};
+
+/// Puts the new history beyond any term of the missing replicas, so that when they return they
+/// follow it, and notice where their own differs.
+const TERM_LEAP: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Override {
+    floor: Floor,
+    /// Too few voters are left to elect anyone, so the receiver becomes the only one. The other
+    /// seats stay, and their replicas become voters again as they catch up.
+    as_sole_voter: bool,
+}
+
+pub(crate) async fn accept_data_loss(node: &Node) -> Result<(), Error> {
+    let known = node.peer_addresses();
+    let mut reports = gather(node, &known).await;
+    let mut heard_of: BTreeSet<String> = &addresses_in(&reports) - &known;
+    heard_of.remove(&node.config.me.address);
+    reports.extend(gather(node, &heard_of).await);
+    reports.extend(report(node));
+    if reports.iter().any(|report| report.has_leader) {
+        return Err(Error::Refused("the cluster has a leader, and needs no override".into()));
+    }
+    let Some(best) = reports.iter().filter(|r| r.log.is_some()).max_by_key(|r| r.log) else {
+        let advice = "no replica within reach has a log to go on from; restore from a backup";
+        return Err(Error::Refused(advice.into()));
+    };
+    let term = reports.iter().map(|report| report.term).max().unwrap_or(0) + TERM_LEAP;
+    let as_sole_voter = !is_quorum(&best.membership, |id| reports.iter().any(|r| r.id == Some(id)));
+    let order = Override { floor: Floor { term, log: best.log }, as_sole_voter };
+    tracing::warn!(from = best.member.name, as_sole_voter, "the operator accepts a loss of data");
+
+    for receiver in reports.iter().filter(|report| !as_sole_voter || report.id == best.id) {
+        let request = Request::Override(order);
+        if receiver.member == node.config.me {
+            node.answer(request).await?;
+        } else {
+            node.peers.call(&receiver.member.address, Lane::Control, &request).await?;
+        }
+    }
+    Ok(())
+}
+
+pub(crate) async fn next_override(overrides: &mut watch::Receiver<Option<Override>>) -> Override {
+    loop {
+        overrides.changed().await.expect("the node outlives its supervisor");
+        if let Some(order) = *overrides.borrow_and_update() {
+            return order;
+        }
+    }
+}
+
+impl Override {
+    /// Raft must not be running.
+    pub async fn carry_out(self, disk: &Disk) -> io::Result<Floor> {
+        if self.as_sole_voter {
+            let last = disk.last_log_id();
+            if let Some(applied) = last.filter(|_| last > disk.log.last()) {
+                disk.log.clone().purge(applied).await?;
+            }
+            let seats: BTreeMap<_, _> =
+                disk.membership().nodes().map(|(id, member)| (*id, member.clone())).collect();
+            let membership = Membership::new(vec![BTreeSet::from([disk.id])], seats);
+            let entry = Entry {
+                log_id: log_id(self.floor.term, last.next_index()),
+                payload: EntryPayload::Membership(membership.map_err(io::Error::other)?),
+            };
+            disk.log.set_vote(spent_vote(self.floor.term)).await?;
+            disk.log.push([entry], IOFlushed::noop());
+            disk.log.flush().await?;
+        }
+        Ok(self.floor)
+    }
+}

@@ -1,0 +1,111 @@
+//! The rollback guard: what a replica must learn before it takes part in Raft.
+//!
+//! Raft counts on a replica to remember two kinds of promise: the entries it acknowledged and the
+//! terms it voted in. A disk may have been put back to an older copy, and nothing on it says so.
+//! So after every start the replica stays silent until it has a [`Floor`] that is at least as
+//! strict as any promise that it may have forgotten. From then on it
+//!
+//! - follows no leader of a term below the floor's, and votes in no term up to the floor's;
+//! - votes for no log below the floor's, and so does not campaign while its own is.
+//!
+//! It gets a floor in one of two ways, whichever comes first.
+//!
+//! **A marker.** A leader commits a new entry at its request. The replica is silent, so the quorum
+//! does not include it. Whatever it acknowledged before, if that is ever committed, lies before
+//! the marker in that leader's log. An election that it voted in before cannot still be won in a
+//! later term: the winner's quorum meets the marker's in a replica that would either have refused
+//! the marker, or refuses the candidate for lacking it.
+//!
+//! **A survey**, when no leader can commit without it: see `survey`.
+//!
+//! An empty or damaged disk takes a new id, which has promised nothing, and needs a marker.
+
+mod forced;
+mod survey;
+
+use std::time::Duration;
+
+pub(crate) use forced::{Override, accept_data_loss, next_override};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+pub(crate) use survey::{Report, floor_from_survey, report};
+use tokio::time::sleep;
+
+use crate::Role;
+use crate::disk::Disk;
+use crate::node::Node;
+use crate::peer::{Lane, LeaderRequest, Request, Response};
+use crate::types::{LogId, term_of};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// At least as strict as every promise that the replica made before it started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Floor {
+    pub term: u64,
+    pub log: Option<LogId>,
+}
+
+pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
+    #[cfg(feature = "planted-bugs")]
+    if node.config.skip_rollback_guard {
+        return Floor::default();
+    }
+    let surveys = async {
+        loop {
+            match floor_from_survey(node, disk).await {
+                Ok(floor) => return floor,
+                Err(missing) => node.wait_as(
+                    Role::Recovering,
+                    format!("a leader, or else an answer from every replica ({missing})"),
+                ),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        floor = floor_from_marker(node) => floor,
+        floor = surveys => floor,
+    }
+}
+
+/// Keeps asking every peer, since any of them may lead. The answer comes on a connection of this
+/// process, so the marker is known to be newer than its start.
+pub(crate) async fn floor_from_marker(node: &Node) -> Floor {
+    let ask_until_committed = |address: String| async move {
+        loop {
+            let request = Request::Leader(LeaderRequest::Marker);
+            match node
+                .peers
+                .call(&address, Lane::Control, &request)
+                .await
+                .and_then(Response::position)
+            {
+                Ok(marker) => return Floor { term: term_of(&marker), log: Some(marker) },
+                Err(error) => tracing::debug!(address, %error, "no marker"),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    };
+    let mut asked = node.peer_addresses();
+    let mut askers: FuturesUnordered<_> = asked.iter().cloned().map(ask_until_committed).collect();
+    loop {
+        // The leader may be a member that neither the seeds nor this disk have heard of.
+        let look_around = async {
+            sleep(RETRY_PAUSE * 5).await;
+            survey::gather(node, &asked).await
+        };
+        let reports = tokio::select! {
+            biased;
+            Some(floor) = askers.next() => return floor,
+            reports = look_around => reports,
+        };
+        for address in survey::addresses_in(&reports) {
+            if address != node.config.me.address && asked.insert(address.clone()) {
+                askers.push(ask_until_committed(address));
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! The public face of a running replica.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::time::timeout;
+use tokio_util::sync::DropGuard;
+
+use crate::disk::Disk;
+use crate::node::Node;
+use crate::peer::{self, LeaderRequest, Response};
+use crate::route::ask_leader;
+use crate::types::LogId;
+use crate::{
+    Config, Error, LogStore, Machine, Member, MemberStatus, Role, Status, Transport, guard,
+    supervisor,
+};
+
+const BARRIERS_WAITING_MAX: usize = 1 << 16;
+
+type Barrier = oneshot::Sender<Result<LogId, Error>>;
+
+/// One replica of the log. It stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Consensus {
+    node: Arc<Node>,
+    /// Room for proposals, in bytes. Each takes at least its share by count, so one limit is both.
+    room: Arc<Semaphore>,
+    barriers: mpsc::Sender<Barrier>,
+    _stop_on_drop: Arc<DropGuard>,
+}
+
+impl Consensus {
+    /// Opens the disk and returns; [`Self::status`] tells when the replica has caught up. Its
+    /// tasks run on the current runtime. Fails if the disk belongs to another cluster or seat.
+    pub async fn start(
+        config: Config,
+        machine: Arc<dyn Machine>,
+        log: Arc<dyn LogStore>,
+        transport: Arc<dyn Transport>,
+    ) -> io::Result<Self> {
+        let node = Arc::new(Node::new(config, machine, log, transport.clone()));
+        let opened = match Disk::open(&node).await {
+            Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error),
+            opened => opened,
+        };
+        if !matches!(opened, Ok(Some(_))) {
+            node.wait_as(Role::Rebuilding, "a leader to copy from");
+        }
+        let (barriers, waiting) = mpsc::channel(BARRIERS_WAITING_MAX);
+        node.spawn(peer::serve(node.clone(), transport));
+        node.spawn(fetch_read_indexes(node.clone(), waiting));
+        tokio::spawn(supervisor::supervise(node.clone(), opened));
+        Ok(Self {
+            room: Arc::new(Semaphore::new(node.config.pending_bytes_max)),
+            barriers,
+            _stop_on_drop: Arc::new(node.stop.clone().drop_guard()),
+            node,
+        })
+    }
+
+    /// Has `command` committed and applied, and returns the leader's machine's reply. On a
+    /// follower, the local machine may not have applied it yet.
+    ///
+    /// A command is sent again when the leader changes, so it may be applied more than once.
+    pub async fn propose(&self, command: Bytes) -> Result<Bytes, Error> {
+        let config = &self.node.config;
+        if command.len() > config.command_bytes_max {
+            let (size, limit) = (command.len(), config.command_bytes_max);
+            return Err(Error::Refused(format!("a command of {size} bytes is over {limit}")));
+        }
+        self.expect_ready()?;
+        let share = command.len().max(config.pending_bytes_max / config.pending_count_max);
+        let _room = self.room.try_acquire_many(share as u32).map_err(|_| Error::Overloaded)?;
+        match ask_leader(&self.node, LeaderRequest::Propose(command)).await? {
+            Response::Reply(reply) => Ok(reply),
+            _ => Err(peer::unexpected()),
+        }
+    }
+
+    /// Returns once the local machine has applied every command that was answered, anywhere,
+    /// before this call. A quorum confirms the leader each time; no lease is trusted.
+    pub async fn read_barrier(&self) -> Result<(), Error> {
+        self.expect_ready()?;
+        let (barrier, read_index) = oneshot::channel();
+        self.barriers.try_send(barrier).map_err(|_| Error::Overloaded)?;
+        let passed = async {
+            let read_index = read_index.await.map_err(Error::unavailable)??;
+            let progress = self.node.session()?.disk.progress.clone();
+            progress.wait_until_applied(read_index).await;
+            self.expect_ready()
+        };
+        let outcome = timeout(self.node.config.request_timeout, passed).await;
+        outcome.unwrap_or_else(|_| Err(Error::unavailable("this replica lags behind the leader")))
+    }
+
+    /// This replica's role and leader.
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.node.status.subscribe()
+    }
+
+    /// The members that this replica knows of, by name.
+    pub fn members(&self) -> Vec<MemberStatus> {
+        let Some(disk) = self.node.disk() else { return Vec::new() };
+        let session = self.node.session().ok();
+        let membership = disk.membership();
+        let mut members: Vec<MemberStatus> = membership
+            .nodes()
+            .map(|(&id, member)| MemberStatus {
+                member: member.clone(),
+                replica_id: id,
+                is_voter: crate::types::is_voter(&membership, id),
+                lag_entries: session.as_ref().and_then(|session| session.lag_entries(id)),
+                silent_ms: session.as_ref().and_then(|session| session.silent_ms(id)),
+            })
+            .collect();
+        members.sort_by(|a, b| a.member.name.cmp(&b.member.name));
+        members
+    }
+
+    /// Opens a seat. A replica started under that name, before or after, learns the state and
+    /// then becomes a voter.
+    ///
+    /// Replacing a member needs no call: start an empty replica under its name, at any address.
+    pub async fn add_member(&self, member: Member) -> Result<(), Error> {
+        ask_leader(&self.node, LeaderRequest::AddSeat(member)).await.map(drop)
+    }
+
+    /// Closes a seat, if it is there. Its replica should then be stopped.
+    pub async fn remove_member(&self, name: &str) -> Result<(), Error> {
+        ask_leader(&self.node, LeaderRequest::RemoveSeat(name.to_owned())).await.map(drop)
+    }
+
+    /// If this replica leads others, has the most advanced of them take over.
+    pub async fn hand_over(&self) -> Result<(), Error> {
+        match self.node.session() {
+            Ok(session) => session.hand_over(&self.node).await,
+            Err(_) => Ok(()),
+        }
+    }
+
+    /// The operator's override: go on with the replicas that can be reached from here, from the
+    /// best log among them. Whatever only the others hold is lost, acknowledged or not.
+    ///
+    /// It is refused while there is a leader. The missing replicas must be down, not cut off.
+    pub async fn accept_data_loss(&self) -> Result<(), Error> {
+        guard::accept_data_loss(&self.node).await
+    }
+
+    /// Stops the replica, and returns once it has let go of its log and machine.
+    pub async fn shutdown(&self) {
+        self.node.stop.cancel();
+        self.status().wait_for(|status| status.role == Role::Stopped).await.ok();
+    }
+
+    fn expect_ready(&self) -> Result<(), Error> {
+        let status = self.node.status.borrow();
+        if status.role.is_ready() {
+            return Ok(());
+        }
+        let awaited = status.waiting_for.as_deref().unwrap_or("its peers");
+        Err(Error::Unavailable(format!("this replica is waiting for {awaited}")))
+    }
+}
+
+/// One question to the leader serves every barrier that came before it was asked.
+async fn fetch_read_indexes(node: Arc<Node>, mut waiting: mpsc::Receiver<Barrier>) {
+    let mut barriers = Vec::new();
+    while waiting.recv_many(&mut barriers, BARRIERS_WAITING_MAX).await > 0 {
+        let read_index =
+            ask_leader(&node, LeaderRequest::ReadIndex).await.and_then(Response::position);
+        for barrier in barriers.drain(..) {
+            barrier.send(read_index.clone()).ok();
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! The log's files, kept by `raft-engine`.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io, thread};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::RwLock;
+use protobuf::well_known_types::BytesValue;
+use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
+
+use super::{LogStore, LogWrite, StoredLog};
+use crate::types::damaged;
+
+// The header has a group of its own, so that all entries can be dropped without it.
+const ENTRIES_GROUP: u64 = 1;
+const HEADER_GROUP: u64 = 2;
+const HEADER_KEY: &[u8] = b"header.v1";
+
+/// Reading one entry reads and checks the whole batch that it was written in.
+const BATCH_BYTES_MAX: usize = 4 << 20;
+const INDEX_BYTES: usize = size_of::<u64>();
+
+/// `raft-engine` stores protobuf messages; ours is the index followed by the entry.
+struct IndexedBytes;
+
+impl MessageExt for IndexedBytes {
+    type Entry = BytesValue;
+
+    fn index(entry: &BytesValue) -> u64 {
+        entry.value.first_chunk().map_or(u64::MAX, |index| u64::from_le_bytes(*index))
+    }
+}
+
+/// A [`LogStore`] in a folder of its own.
+pub struct DiskLog {
+    folder: PathBuf,
+    engine: Arc<RwLock<Option<Engine>>>,
+}
+
+impl DiskLog {
+    /// The folder is made when the log is first opened.
+    pub fn new(folder: impl Into<PathBuf>) -> Self {
+        Self { folder: folder.into(), engine: Arc::default() }
+    }
+
+    async fn with_engine<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Engine) -> raft_engine::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let engine = self.engine.clone();
+        tokio::task::spawn_blocking(move || match &*engine.read() {
+            Some(engine) => work(engine).map_err(to_io_error),
+            None => Err(io::Error::other("the log is closed")),
+        })
+        .await?
+    }
+
+    async fn reopen(&self, prepare: fn(&Path) -> io::Result<()>) -> io::Result<()> {
+        let (engine, folder) = (self.engine.clone(), self.folder.clone());
+        tokio::task::spawn_blocking(move || {
+            let mut engine = engine.write();
+            *engine = None;
+            prepare(&folder)?;
+            *engine = Some(open_engine(&folder)?);
+            Ok(())
+        })
+        .await?
+    }
+
+    /// Deletes dead files without holding up appends.
+    fn reclaim_space(&self) {
+        let engine = self.engine.clone();
+        tokio::task::spawn_blocking(move || {
+            if let Some(Err(error)) = engine.read().as_ref().map(Engine::purge_expired_files) {
+                tracing::warn!(%error, "could not delete old log files");
+            }
+        });
+    }
+}
+
+#[async_trait]
+impl LogStore for DiskLog {
+    async fn open(&self) -> io::Result<Option<StoredLog>> {
+        self.reopen(|_| Ok(())).await?;
+        self.with_engine(|engine| {
+            Ok(engine.get(HEADER_GROUP, HEADER_KEY).map(|header| StoredLog {
+                header: header.into(),
+                held: held(engine),
+                size_bytes: engine.get_used_size() as u64,
+            }))
+        })
+        .await
+    }
+
+    async fn write(&self, write: LogWrite) -> io::Result<()> {
+        let dropped_entries = self.with_engine(move |engine| write_batches(engine, write)).await?;
+        if dropped_entries {
+            self.reclaim_space();
+        }
+        Ok(())
+    }
+
+    async fn read(&self, indexes: Range<u64>, bytes_max: u64) -> io::Result<Vec<Bytes>> {
+        self.with_engine(move |engine| {
+            let mut entries = Vec::new();
+            let (Range { start, end }, limit) = (indexes, Some(bytes_max as usize));
+            let fetch = || {
+                engine.fetch_entries_to::<IndexedBytes>(
+                    ENTRIES_GROUP,
+                    start,
+                    end,
+                    limit,
+                    &mut entries,
+                )
+            };
+            // raft-engine caches a block in each thread by file number and offset alone, so a
+            // pooled thread could answer with a block of a discarded log.
+            thread::scope(|scope| scope.spawn(fetch).join())
+                .map_err(|_| raft_engine::Error::Corruption("an entry is out of place".into()))??;
+            Ok(entries.into_iter().map(|e| Bytes::from(e.value).slice(INDEX_BYTES..)).collect())
+        })
+        .await
+    }
+
+    async fn discard(&self) -> io::Result<()> {
+        self.reopen(|folder| {
+            // Half a log must never be found under the real name.
+            let doomed = folder.with_extension("discarded");
+            if doomed.exists() {
+                fs::remove_dir_all(&doomed)?;
+            }
+            if folder.exists() {
+                fs::rename(folder, &doomed)?;
+                fs::remove_dir_all(&doomed)?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn close(&self) {
+        let engine = self.engine.clone();
+        tokio::task::spawn_blocking(move || *engine.write() = None).await.ok();
+    }
+}
+
+fn open_engine(folder: &Path) -> io::Result<Engine> {
+    fs::create_dir_all(folder)?;
+    fs::File::open(folder.join(".."))?.sync_all()?;
+    let dir = folder.to_str().ok_or_else(|| io::Error::other("the log's path is not UTF-8"))?;
+    Engine::open(raft_engine::Config {
+        dir: dir.to_owned(),
+        // Contents arrive compressed.
+        batch_compression_threshold: ReadableSize(0),
+        target_file_size: ReadableSize::mb(64),
+        // Well above what the log keeps, so that old files are dead and none is rewritten.
+        purge_threshold: ReadableSize::mb(768),
+        recovery_threads: 1,
+        ..Default::default()
+    })
+    .map_err(to_io_error)
+}
+
+fn held(engine: &Engine) -> Range<u64> {
+    let ends = engine.first_index(ENTRIES_GROUP).zip(engine.last_index(ENTRIES_GROUP));
+    ends.map_or(0..0, |(first, last)| first..last + 1)
+}
+
+/// Returns whether old entries were dropped.
+fn write_batches(engine: &Engine, write: LogWrite) -> raft_engine::Result<bool> {
+    let mut batch = LogBatch::default();
+    let mut messages = Vec::new();
+    let mut size_bytes = 0;
+    for (index, entry) in (write.first_index..).zip(write.entries) {
+        if size_bytes >= BATCH_BYTES_MAX {
+            batch.add_entries::<IndexedBytes>(ENTRIES_GROUP, &std::mem::take(&mut messages))?;
+            engine.write(&mut batch, true)?;
+            size_bytes = 0;
+        }
+        size_bytes += entry.len();
+        let value = [&index.to_le_bytes(), &entry[..]].concat();
+        messages.push(BytesValue { value, ..Default::default() });
+    }
+    let held = held(engine);
+    let drops_entries = !held.is_empty() && held.start < write.keep_from;
+    if drops_entries {
+        let command = if held.end <= write.keep_from {
+            Command::Clean
+        } else {
+            Command::Compact { index: write.keep_from }
+        };
+        batch.add_command(ENTRIES_GROUP, command);
+    }
+    batch.add_entries::<IndexedBytes>(ENTRIES_GROUP, &messages)?;
+    batch.put(HEADER_GROUP, HEADER_KEY.to_vec(), write.header.into())?;
+    engine.write(&mut batch, true)?;
+    Ok(drops_entries)
+}
+
+fn to_io_error(error: raft_engine::Error) -> io::Error {
+    use raft_engine::Error::{Codec, Corruption, Io, Protobuf};
+    match error {
+        Io(error) => error,
+        Corruption(_) | Codec(_) | Protobuf(_) => damaged(format!("the log is damaged: {error}")),
+        other => io::Error::other(format!("the log failed: {other}")),
+    }
+}

@@ -1,0 +1,251 @@
+//! The Raft log: readable as soon as it is appended, and written by one task in group commits.
+
+mod disk_log;
+mod raft_storage;
+mod store;
+mod window;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+pub use disk_log::DiskLog;
+use openraft::storage::IOFlushed;
+use openraft::type_config::TypeConfigExt;
+use openraft::{EntryPayload, LogIdOptionExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+pub use store::{LogStore, LogWrite, StoredLog};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use window::{Window, size_of_entry};
+
+use crate::node::Alarm;
+use crate::types::{
+    Entry, LogId, ReplicaId, StoredMembership, Types, Vote, damaged, decode, encode,
+};
+
+/// The most that one read, and so one append to a peer, carries beyond its first entry.
+const READ_BYTES_MAX: u64 = 1 << 20;
+
+/// Everything but the entries. It is stored with every write.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub cluster_id: String,
+    pub name: String,
+    pub replica_id: ReplicaId,
+    pub vote: Option<Vote>,
+    pub committed: Option<LogId>,
+    /// `None` only until a newcomer has its first snapshot: founders start past index 0.
+    pub purged: Option<LogId>,
+    pub last: Option<LogId>,
+}
+
+impl Header {
+    pub fn term(&self) -> u64 {
+        self.vote.map_or(0, |vote| vote.leader_id.term)
+    }
+
+    fn indexes(&self) -> Range<u64> {
+        self.purged.next_index()..self.last.next_index()
+    }
+}
+
+struct State {
+    header: Header,
+    window: Window,
+    /// The membership entries, at least those that were not applied when the log was opened.
+    memberships: Vec<StoredMembership>,
+    /// Entries before this index are durable.
+    written_end: u64,
+    waiters: Vec<IOFlushed<Types>>,
+    /// Once set, nothing more is written or acknowledged.
+    closed: bool,
+}
+
+impl State {
+    fn note_membership(&mut self, entry: &Entry) {
+        if let EntryPayload::Membership(membership) = &entry.payload {
+            self.memberships.push(StoredMembership::new(Some(entry.log_id), membership.clone()));
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Log {
+    state: Arc<Mutex<State>>,
+    work: Arc<Notify>,
+    store: Arc<dyn LogStore>,
+    alarm: Alarm,
+}
+
+impl Log {
+    pub fn new(store: Arc<dyn LogStore>, header: Header, size_bytes: u64, alarm: Alarm) -> Self {
+        let state = State {
+            window: Window::on_disk(header.indexes(), size_bytes),
+            memberships: Vec::new(),
+            written_end: header.indexes().end,
+            waiters: Vec::new(),
+            closed: false,
+            header,
+        };
+        Self { state: Arc::new(Mutex::new(state)), work: Arc::default(), store, alarm }
+    }
+
+    /// Checks that what the header names is there, and reads all that is yet to be applied.
+    pub async fn verify(&self, held: Range<u64>, applied: Option<LogId>) -> io::Result<()> {
+        let named = self.header().indexes();
+        if !named.is_empty() && (held.start > named.start || held.end < named.end) {
+            return Err(damaged(format!("the log holds entries {held:?}, not all of {named:?}")));
+        }
+        let mut index = applied.next_index().max(named.start);
+        while index < named.end {
+            for entry in self.read_some(index..named.end).await? {
+                self.state.lock().note_membership(&entry);
+                index += 1;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn header(&self) -> Header {
+        self.state.lock().header.clone()
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        self.state.lock().header.last
+    }
+
+    pub fn term_and_committed(&self) -> (u64, Option<LogId>) {
+        let header = &self.state.lock().header;
+        (header.term(), header.committed)
+    }
+
+    pub fn last_membership(&self) -> Option<StoredMembership> {
+        self.state.lock().memberships.last().cloned()
+    }
+
+    /// The count and size of the entries that are not yet both durable and applied.
+    pub fn backlog(&self, applied: Option<LogId>) -> (u64, u64) {
+        let state = self.state.lock();
+        let start = state.written_end.min(applied.next_index());
+        (state.window.indexes().end.saturating_sub(start), state.window.bytes_from(start))
+    }
+
+    /// The start of the longest tail within both limits.
+    pub fn start_of_tail(&self, count_max: u64, bytes_max: u64) -> u64 {
+        self.state.lock().window.start_of_tail(count_max, bytes_max)
+    }
+
+    /// Appends, and calls `waiter` once this and every earlier change is durable.
+    pub fn push(&self, entries: impl IntoIterator<Item = Entry>, waiter: IOFlushed<Types>) {
+        let mut state = self.state.lock();
+        if state.closed {
+            return waiter.io_completed(Err(closed()));
+        }
+        for entry in entries {
+            state.header.last = Some(entry.log_id);
+            state.note_membership(&entry);
+            state.window.push(entry);
+        }
+        state.waiters.push(waiter);
+        self.work.notify_one();
+    }
+
+    /// Waits until every change so far is durable.
+    pub async fn flush(&self) -> io::Result<()> {
+        let (sender, receiver) = Types::oneshot();
+        self.push([], IOFlushed::signal(sender));
+        receiver.await.map_err(|_| closed())?
+    }
+
+    pub async fn set_vote(&self, vote: Vote) -> io::Result<()> {
+        self.state.lock().header.vote = Some(vote);
+        self.flush().await
+    }
+
+    /// Ends `write_until_closed` after the write in progress.
+    pub fn close(&self) {
+        self.state.lock().closed = true;
+        self.work.notify_one();
+    }
+
+    /// The one writer. Whatever arrives during an fsync shares the next.
+    pub async fn write_until_closed(self, cache_bytes: u64) {
+        loop {
+            self.work.notified().await;
+            let (waiters, header, entries, is_closed) = {
+                let mut state = self.state.lock();
+                let entries: Vec<Entry> = state.window.cached(state.written_end).cloned().collect();
+                (std::mem::take(&mut state.waiters), state.header.clone(), entries, state.closed)
+            };
+            if is_closed {
+                return waiters.into_iter().for_each(|waiter| waiter.io_completed(Err(closed())));
+            }
+            if waiters.is_empty() {
+                continue;
+            }
+            let result = self.write(&header, &entries, cache_bytes).await;
+            if let Err(error) = &result {
+                self.alarm.raise(error);
+                self.close();
+            }
+            for waiter in waiters {
+                waiter.io_completed(result.as_ref().copied().map_err(|_| closed()));
+            }
+        }
+    }
+
+    async fn write(&self, header: &Header, entries: &[Entry], cache_bytes: u64) -> io::Result<()> {
+        let started = Instant::now();
+        let indexes = header.indexes();
+        let write = LogWrite {
+            first_index: indexes.end - entries.len() as u64,
+            entries: entries.iter().map(encode).collect(),
+            keep_from: indexes.start,
+            header: encode(header),
+        };
+        self.store.write(write).await?;
+        metrics::histogram!("trunkline_log_write_seconds").record(started.elapsed());
+
+        let mut state = self.state.lock();
+        state.written_end = indexes.end;
+        let cache_from = state.window.start_of_tail(u64::MAX, cache_bytes);
+        state.window.uncache_before(cache_from.min(indexes.end));
+        Ok(())
+    }
+
+    /// The first entries of `indexes`; none only if the log holds none of them.
+    async fn read_some(&self, indexes: Range<u64>) -> io::Result<Vec<Entry>> {
+        let on_disk = {
+            let window = &self.state.lock().window;
+            let held = window.indexes();
+            let (start, end) = (indexes.start.max(held.start), indexes.end.min(held.end));
+            if start >= end.min(window.cached_from()) {
+                let mut size_bytes = 0;
+                let fitting = window.cached(start).take_while(|entry| {
+                    let fits = entry.log_id.index < end && size_bytes < READ_BYTES_MAX;
+                    size_bytes += size_of_entry(entry);
+                    fits
+                });
+                return Ok(fitting.cloned().collect());
+            }
+            start..end.min(window.cached_from())
+        };
+        self.read_from_disk(on_disk).await.inspect_err(|error| self.alarm.raise(error))
+    }
+
+    async fn read_from_disk(&self, indexes: Range<u64>) -> io::Result<Vec<Entry>> {
+        let encoded = self.store.read(indexes.clone(), READ_BYTES_MAX).await?;
+        let entries =
+            encoded.iter().map(|bytes| decode(bytes)).collect::<io::Result<Vec<Entry>>>()?;
+        if entries.first().map(|entry| entry.log_id.index) != Some(indexes.start) {
+            return Err(io::Error::other(format!("log entry {} is missing", indexes.start)));
+        }
+        Ok(entries)
+    }
+}
+
+fn closed() -> io::Error {
+    io::Error::other("the log takes no more writes")
+}

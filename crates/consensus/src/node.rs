@@ -1,0 +1,210 @@
+//! What all of a replica's tasks share.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::disk::Disk;
+use crate::guard::Override;
+use crate::peer::Peers;
+use crate::route::Route;
+use crate::session::Session;
+use crate::types::ReplicaId;
+use crate::{Config, Error, LogStore, Machine, Role, Status, Transport};
+
+/// Why a disk went out of use.
+#[derive(Clone, Debug)]
+pub(crate) enum Fault {
+    /// What it holds is wrong, and must be replaced from peers.
+    Damaged(String),
+    /// It cannot be read or written for now.
+    Failed(String),
+}
+
+impl From<&io::Error> for Fault {
+    fn from(error: &io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::InvalidData => Self::Damaged(error.to_string()),
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+/// Carries a disk's first fault to the supervisor, since `openraft` passes on only its text.
+#[derive(Clone, Default)]
+pub(crate) struct Alarm(watch::Sender<Option<Fault>>);
+
+impl Alarm {
+    pub fn raise(&self, error: &io::Error) {
+        self.0.send_modify(|fault| _ = fault.get_or_insert_with(|| error.into()));
+    }
+
+    pub async fn raised(&self) -> Fault {
+        let mut faults = self.0.subscribe();
+        let fault = faults.wait_for(Option::is_some).await.ok().and_then(|fault| fault.clone());
+        fault.expect("the sender is alive, and the wait ends only with a fault")
+    }
+}
+
+/// What the replica has to work with.
+#[derive(Clone)]
+pub(crate) enum Stage {
+    /// Its disk cannot be read for now, so it cannot say what it holds.
+    Closed,
+    /// Its disk is empty or damaged.
+    Empty,
+    /// Its disk is open, and it is out of Raft.
+    Guarded(Disk),
+    Running(Arc<Session>),
+}
+
+pub(crate) struct Node {
+    pub config: Config,
+    pub machine: Arc<dyn Machine>,
+    pub store: Arc<dyn LogStore>,
+    pub peers: Peers,
+    pub status: watch::Sender<Status>,
+    pub route: watch::Sender<Route>,
+    /// The operator's latest override.
+    pub overrides: watch::Sender<Option<Override>>,
+    /// Held while Raft may apply to the machine.
+    pub machine_turn: Arc<tokio::sync::Mutex<()>>,
+    /// Held while a snapshot is staged.
+    pub staging_turn: tokio::sync::Mutex<()>,
+    pub stop: CancellationToken,
+    stage: RwLock<Stage>,
+    /// The seeds, and the members of the last disk that went out of use.
+    known_addresses: Mutex<BTreeSet<String>>,
+    random: Mutex<StdRng>,
+}
+
+impl Node {
+    pub fn new(
+        config: Config,
+        machine: Arc<dyn Machine>,
+        store: Arc<dyn LogStore>,
+        transport: Arc<dyn Transport>,
+    ) -> Self {
+        let stop = CancellationToken::new();
+        let status = Status { role: Role::Recovering, leader: None, term: 0, waiting_for: None };
+        Self {
+            machine,
+            store,
+            peers: Peers::new(transport, &config.cluster_id, stop.clone()),
+            status: watch::Sender::new(status),
+            route: watch::Sender::new(Route::CutOff),
+            overrides: watch::Sender::new(None),
+            machine_turn: Arc::default(),
+            staging_turn: tokio::sync::Mutex::default(),
+            stop,
+            stage: RwLock::new(Stage::Closed),
+            known_addresses: Mutex::new(config.seeds.iter().cloned().collect()),
+            random: Mutex::new(StdRng::seed_from_u64(config.entropy)),
+            config,
+        }
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.stage.read().clone()
+    }
+
+    pub fn set_stage(&self, stage: Stage) {
+        let addresses = self.peer_addresses();
+        *self.known_addresses.lock() = addresses;
+        *self.stage.write() = stage;
+    }
+
+    pub fn disk(&self) -> Option<Disk> {
+        match &*self.stage.read() {
+            Stage::Closed | Stage::Empty => None,
+            Stage::Guarded(disk) => Some(disk.clone()),
+            Stage::Running(session) => Some(session.disk.clone()),
+        }
+    }
+
+    pub fn session(&self) -> Result<Arc<Session>, Error> {
+        match &*self.stage.read() {
+            Stage::Running(session) => Ok(session.clone()),
+            _ => Err(Error::Unavailable(format!("{} is out of the log", self.config.me.name))),
+        }
+    }
+
+    /// Everywhere that another replica might be.
+    pub fn peer_addresses(&self) -> BTreeSet<String> {
+        let members = self.disk().map(|disk| disk.membership()).unwrap_or_default();
+        let mut addresses: BTreeSet<String> =
+            members.nodes().map(|(_, member)| member.address.clone()).collect();
+        if addresses.is_empty() {
+            addresses = self.known_addresses.lock().clone();
+        }
+        addresses.extend(self.config.seeds.iter().cloned());
+        addresses.remove(&self.config.me.address);
+        addresses
+    }
+
+    /// Takes a role that is not ready, and says why.
+    pub fn wait_as(&self, role: Role, waiting_for: impl Into<String>) {
+        let waiting_for = waiting_for.into();
+        self.status.send_if_modified(|status| {
+            let changed = status.role != role || status.waiting_for.as_ref() != Some(&waiting_for);
+            if changed {
+                tracing::info!(replica = self.config.me.name, ?role, waiting_for);
+                status.role = role;
+                status.waiting_for = Some(waiting_for);
+            }
+            changed
+        });
+    }
+
+    pub fn set_ready(&self) {
+        let role = self.route.borrow().ready_role();
+        self.status.send_if_modified(|status| {
+            let changed = !status.role.is_ready();
+            if changed {
+                tracing::info!(replica = self.config.me.name, "caught up");
+                status.role = role;
+                status.waiting_for = None;
+            }
+            changed
+        });
+    }
+
+    pub fn set_route(&self, route: Route, term: u64) {
+        self.route.send_if_modified(|old| std::mem::replace(old, route.clone()) != route);
+        self.status.send_if_modified(|status| {
+            let old = status.clone();
+            status.term = status.term.max(term);
+            status.leader = match &route {
+                Route::Here { .. } => Some(self.config.me.clone()),
+                Route::Via { leader, .. } => Some(leader.clone()),
+                Route::Electing | Route::CutOff => None,
+            };
+            if status.role.is_ready() {
+                status.role = route.ready_role();
+            }
+            *status != old
+        });
+    }
+
+    /// Founders have the small numbers.
+    pub fn new_replica_id(&self) -> ReplicaId {
+        self.random.lock().random_range(1 << 16..1 << 53)
+    }
+
+    pub fn random_duration(&self, range: Range<Duration>) -> Duration {
+        self.random.lock().random_range(range)
+    }
+
+    /// Runs `task` until it ends or the replica stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+}

@@ -1,0 +1,164 @@
+//! The calling side of a connection.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::framing::{self, Frames, HANDSHAKE_TIMEOUT};
+use super::wire::{Hello, Purpose, Request, Response, WIRE_VERSION};
+use crate::types::encode;
+use crate::{Error, Transport};
+
+/// A peer sends keepalives whatever else it is doing. Without them the link is given up, since
+/// TCP would go on backing off long after a partition has healed.
+const SILENCE_MAX: Duration = Duration::from_millis(1500);
+const QUEUED_CALLS_MAX: usize = 1 << 14;
+
+/// Each lane has a connection of its own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lane {
+    /// Everything small: heartbeats, votes, read indexes, the guard.
+    Control,
+    /// Entries, from the leader.
+    Log,
+    /// Commands, to the leader.
+    Proposals,
+}
+
+type Outcome = Result<Response, Error>;
+
+struct Call {
+    number: u64,
+    frame: Bytes,
+    outcome: oneshot::Sender<Outcome>,
+}
+
+/// Opens links to peers of the same cluster.
+#[derive(Clone)]
+pub(super) struct Dialer {
+    transport: Arc<dyn Transport>,
+    cluster_id: String,
+}
+
+impl Dialer {
+    pub async fn dial(&self, address: &str, purpose: Purpose) -> io::Result<Frames> {
+        let hello =
+            Hello { wire_version: WIRE_VERSION, cluster_id: self.cluster_id.clone(), purpose };
+        let handshake = async {
+            let mut frames = framing::frames(self.transport.connect(address).await?);
+            framing::send(&mut frames, &hello).await?;
+            let welcome: Result<(), String> =
+                framing::receive(&mut frames, HANDSHAKE_TIMEOUT).await?;
+            welcome.map(|()| frames).map_err(io::Error::other)
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+}
+
+pub(crate) struct Peers {
+    pub(super) dialer: Dialer,
+    connections: Mutex<BTreeMap<(String, Lane), mpsc::Sender<Call>>>,
+    next_number: AtomicU64,
+    stop: CancellationToken,
+}
+
+impl Peers {
+    pub fn new(transport: Arc<dyn Transport>, cluster_id: &str, stop: CancellationToken) -> Self {
+        Self {
+            dialer: Dialer { transport, cluster_id: cluster_id.to_owned() },
+            connections: Mutex::default(),
+            next_number: AtomicU64::new(0),
+            stop,
+        }
+    }
+
+    /// Queues `request` before it returns, so calls on a lane arrive in the order they were made.
+    /// The outcome comes in bounded time: peers limit their work, and silent links are dropped.
+    pub fn call(
+        &self,
+        address: &str,
+        lane: Lane,
+        request: &Request,
+    ) -> impl Future<Output = Outcome> + Send + use<> {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        let (outcome, receiver) = oneshot::channel();
+        let call = Call { number, frame: encode(&(number, request)), outcome };
+        let queued = self.connection(address, lane).try_send(call);
+        let is_full = matches!(queued, Err(mpsc::error::TrySendError::Full(_)));
+        async move {
+            if is_full {
+                return Err(Error::Overloaded);
+            }
+            receiver.await.unwrap_or_else(|_| Err(Error::unavailable("the link to a peer closed")))
+        }
+    }
+
+    fn connection(&self, address: &str, lane: Lane) -> mpsc::Sender<Call> {
+        let key = (address.to_owned(), lane);
+        let mut connections = self.connections.lock();
+        if let Some(calls) = connections.get(&key).filter(|calls| !calls.is_closed()) {
+            return calls.clone();
+        }
+        connections.retain(|_, calls| !calls.is_closed());
+        let (calls, queue) = mpsc::channel(QUEUED_CALLS_MAX);
+        let task = run_connection(self.dialer.clone(), address.to_owned(), queue);
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+        connections.insert(key, calls.clone());
+        calls
+    }
+}
+
+type InFlight = Mutex<BTreeMap<u64, oneshot::Sender<Outcome>>>;
+
+async fn run_connection(dialer: Dialer, address: String, mut queue: mpsc::Receiver<Call>) {
+    let in_flight = InFlight::default();
+    let Err(error) = match dialer.dial(&address, Purpose::Calls).await {
+        Ok(frames) => exchange(frames, &mut queue, &in_flight).await,
+        Err(error) => Err(error),
+    };
+    queue.close();
+    let queued = std::iter::from_fn(|| queue.try_recv().ok().map(|call| call.outcome));
+    for outcome in in_flight.into_inner().into_values().chain(queued) {
+        outcome.send(Err(Error::Unavailable(format!("{address}: {error}")))).ok();
+    }
+}
+
+async fn exchange(
+    frames: Frames,
+    queue: &mut mpsc::Receiver<Call>,
+    in_flight: &InFlight,
+) -> io::Result<Infallible> {
+    let (sink, mut source) = frames.split();
+    let calls = stream::poll_fn(|context| queue.poll_recv(context)).filter_map(|call| async move {
+        let is_wanted = !call.outcome.is_closed();
+        is_wanted.then(|| {
+            in_flight.lock().insert(call.number, call.outcome);
+            Ok(call.frame)
+        })
+    });
+    let sending = stream::select(calls.boxed(), framing::keepalives()).forward(sink);
+    let receiving = async {
+        loop {
+            let (number, outcome): (u64, Outcome) =
+                framing::receive(&mut source, SILENCE_MAX).await?;
+            if let Some(caller) = in_flight.lock().remove(&number) {
+                caller.send(outcome).ok();
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        broken = receiving => broken,
+        Err(error) = sending => Err(error),
+    }
+}

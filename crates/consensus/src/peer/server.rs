@@ -1,0 +1,102 @@
+//! The answering side of a connection.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use super::framing::{self, Frames, HANDSHAKE_TIMEOUT};
+use super::snapshot;
+use super::wire::{Hello, LeaderRequest, Purpose, Request, Response, WIRE_VERSION};
+use crate::node::Node;
+use crate::types::encode;
+use crate::{Error, Incoming, Transport, guard};
+
+const CONNECTIONS_MAX: usize = 1024;
+const REQUESTS_AT_ONCE_MAX: usize = 1 << 14;
+const WORK_TIMEOUT: Duration = Duration::from_secs(10);
+/// Long enough for the largest frame on a slow link.
+const SILENCE_MAX: Duration = Duration::from_secs(20);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+pub(crate) async fn serve(node: Arc<Node>, transport: Arc<dyn Transport>) {
+    let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    while let Ok(place) = room.clone().acquire_owned().await {
+        match transport.accept().await {
+            Ok(incoming) => {
+                let connection = serve_connection(node.clone(), incoming);
+                node.spawn(async move {
+                    if let Err(error) = connection.await {
+                        tracing::debug!(%error, "a peer's connection ended");
+                    }
+                    drop(place);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "could not accept a peer");
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn serve_connection(node: Arc<Node>, incoming: Incoming) -> io::Result<()> {
+    let mut frames = framing::frames(timeout(HANDSHAKE_TIMEOUT, incoming).await??);
+    let hello = framing::receive::<Hello>(&mut frames, HANDSHAKE_TIMEOUT);
+    let hello = timeout(HANDSHAKE_TIMEOUT, hello).await??;
+    if let Err(refusal) = check_hello(&node, &hello) {
+        return framing::send(&mut frames, &Err::<(), _>(refusal)).await;
+    }
+    match hello.purpose {
+        Purpose::Calls => answer_calls(&node, frames).await,
+        Purpose::Snapshot { to, vote } => snapshot::receive(&node, frames, to, vote).await,
+    }
+}
+
+fn check_hello(node: &Node, hello: &Hello) -> Result<(), String> {
+    if hello.wire_version != WIRE_VERSION {
+        return Err(format!("it speaks wire version {WIRE_VERSION}, not {}", hello.wire_version));
+    }
+    if hello.cluster_id != node.config.cluster_id {
+        return Err("it belongs to another cluster".into());
+    }
+    Ok(())
+}
+
+/// Requests are begun in the order they came, and answered as they finish.
+async fn answer_calls(node: &Node, mut frames: Frames) -> io::Result<()> {
+    framing::send(&mut frames, &Ok::<(), String>(())).await?;
+    let (sink, source) = frames.split();
+    let requests = stream::try_unfold(source, |mut source| async move {
+        let numbered: (u64, Request) = framing::receive(&mut source, SILENCE_MAX).await?;
+        io::Result::Ok(Some((numbered, source)))
+    });
+    let responses = requests.boxed().map_ok(|(number, request)| async move {
+        let outcome = timeout(WORK_TIMEOUT, node.answer(request)).await;
+        let outcome = outcome.unwrap_or_else(|_| Err(Error::unavailable("a peer took too long")));
+        Ok(encode(&(number, outcome)))
+    });
+    let responses = responses.try_buffer_unordered(REQUESTS_AT_ONCE_MAX).boxed();
+    stream::select(responses, framing::keepalives()).forward(sink).await
+}
+
+impl Node {
+    pub(crate) async fn answer(&self, request: Request) -> Result<Response, Error> {
+        match request {
+            Request::Raft { to, request } => self.session()?.answer(to, request).await,
+            Request::Leader(request) => self.lead(request).await,
+            Request::Report => guard::report(self).map(Response::Report),
+            Request::Override(order) => {
+                self.overrides.send_replace(Some(order));
+                Ok(Response::Done)
+            }
+        }
+    }
+
+    pub(crate) async fn lead(&self, request: LeaderRequest) -> Result<Response, Error> {
+        self.session()?.lead(self, request).await
+    }
+}

@@ -1,0 +1,79 @@
+//! Gets a request to whoever leads, and again when that changes.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use crate::node::Node;
+use crate::peer::{Lane, LeaderRequest, Request, Response};
+use crate::{Error, Member, Role};
+
+const RESEND_PAUSE: Duration = Duration::from_millis(20);
+
+/// Where requests go.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    Here {
+        term: u64,
+    },
+    Via {
+        term: u64,
+        leader: Member,
+    },
+    /// A leader is expected soon, so requests wait.
+    Electing,
+    /// None is expected, so requests fail at once and their clients can try another replica.
+    CutOff,
+}
+
+impl Route {
+    pub fn has_leader(&self) -> bool {
+        matches!(self, Self::Here { .. } | Self::Via { .. })
+    }
+
+    pub fn ready_role(&self) -> Role {
+        if matches!(self, Self::Here { .. }) { Role::Leader } else { Role::Follower }
+    }
+}
+
+/// A request in flight to a leader that is then replaced is sent again, without waiting for it.
+pub(crate) async fn ask_leader(node: &Node, request: LeaderRequest) -> Result<Response, Error> {
+    let mut routes = node.route.subscribe();
+    let attempts = async {
+        loop {
+            let route = routes.borrow_and_update().clone();
+            if route == Route::CutOff {
+                return Err(Error::unavailable("this replica cannot reach a majority"));
+            }
+            tokio::select! {
+                biased;
+                outcome = ask_until_answered(node, &route, &request) => return outcome,
+                _ = routes.changed() => {}
+            }
+        }
+    };
+    let outcome = timeout(node.config.request_timeout, attempts).await;
+    outcome.unwrap_or_else(|_| Err(Error::unavailable("no majority answered in time")))
+}
+
+async fn ask_until_answered(
+    node: &Node,
+    route: &Route,
+    request: &LeaderRequest,
+) -> Result<Response, Error> {
+    loop {
+        let outcome = match route {
+            Route::Here { .. } => node.lead(request.clone()).await,
+            Route::Via { leader, .. } => {
+                let is_bulky = matches!(request, LeaderRequest::Propose(_));
+                let lane = if is_bulky { Lane::Proposals } else { Lane::Control };
+                node.peers.call(&leader.address, lane, &Request::Leader(request.clone())).await
+            }
+            Route::Electing | Route::CutOff => std::future::pending().await,
+        };
+        match outcome {
+            Err(Error::Unavailable(_)) => sleep(RESEND_PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+}

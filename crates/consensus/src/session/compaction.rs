@@ -1,0 +1,45 @@
+//! Cuts the log, so that its memory, disk and restart time do not grow with history.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use tokio::time::sleep;
+
+use super::Session;
+use crate::node::Node;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The log is cut when it is this many times what is kept.
+const CUT_AT: u64 = 2;
+/// For a live peer that is catching up, it may grow to this many times. Otherwise a snapshot
+/// that is slow to send would be out of date on arrival, again and again.
+const STRETCH_MAX: u64 = 16;
+
+pub(super) async fn keep_log_short(session: &Session, node: &Node) -> Infallible {
+    let (config, log) = (&node.config, &session.disk.log);
+    let start_of_tail = |times: u64| {
+        log.start_of_tail(config.log_keep_count * times, config.log_keep_bytes * times)
+    };
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let first_index = log.header().purged.next_index();
+        if start_of_tail(CUT_AT) <= first_index {
+            continue;
+        }
+        let membership = session.disk.membership();
+        let live_peers = membership.nodes().map(|(id, _)| *id).filter(|id| session.is_alive(*id));
+        let needed_from = live_peers.filter_map(|id| session.matched_count(id)).min();
+        let keep_from = start_of_tail(1).min(needed_from.unwrap_or(u64::MAX));
+        let keep_from = keep_from.max(start_of_tail(STRETCH_MAX));
+        if keep_from <= first_index {
+            continue;
+        }
+        // A snapshot syncs the machine, in the background. Raft cuts no further than the last one.
+        let synced_count = session.metrics(|metrics| metrics.snapshot.next_index());
+        if synced_count < keep_from {
+            session.raft.trigger().snapshot().await.ok();
+        }
+        session.raft.trigger().purge_log(keep_from - 1).await.ok();
+    }
+}

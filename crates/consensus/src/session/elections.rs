@@ -1,0 +1,212 @@
+//! When to campaign, when to stop leading, and where requests go meanwhile.
+//!
+//! Time is counted in ticks that this task was awake for, not read off the clock. A process that
+//! was paused or starved therefore does not mistake its own absence for its peers' silence.
+//!
+//! Beside Raft's heartbeats, whose answers can queue behind an fsync, a leader sends pings that
+//! touch no disk. So a slow disk alone causes no election.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use openraft::alias::SerdeInstantOf;
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use super::{Ending, Session};
+use crate::node::Node;
+use crate::peer::{Lane, RaftRequest, Request};
+use crate::route::Route;
+use crate::types::{LogId, ReplicaId, Types, Vote, is_quorum};
+
+/// All times below are in ticks; this many make one `Config::election_timeout`.
+const ELECTION_TIMEOUT: u32 = 20;
+/// Followers campaign this far apart, in the order of their ids, so that votes rarely split.
+const STAGGER: u32 = 2;
+const PING_INTERVAL: u32 = 4;
+/// A leader steps down when a quorum has not answered for this long.
+const QUORUM_TIMEOUT: u32 = 28;
+/// Requests stop waiting for a leader when none has been heard for this long.
+const CUT_OFF_AFTER: u32 = 40;
+/// A leader steps down when its machine applies nothing of what is committed for this long.
+const APPLY_TIMEOUT: u32 = 400;
+
+pub(super) async fn watch_leadership(session: &Session, node: &Node) -> io::Result<Ending> {
+    let tick = node.config.election_timeout / ELECTION_TIMEOUT;
+    let mut ticks = interval(tick);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut follower = Follower::new(node, tick);
+    let mut leader: Option<Leader> = None;
+    loop {
+        ticks.tick().await;
+        let (running, vote, leads, contact) = session.metrics(|metrics| {
+            let leads = metrics.state.is_leader();
+            (metrics.running_state.clone(), metrics.vote, leads, metrics.last_leader_contact)
+        });
+        running.map_err(io::Error::other)?;
+        let term = vote.leader_id.term;
+        if leader.as_ref().map(|leader| leader.term) != leads.then_some(term) {
+            leader = leads.then(|| Leader::new(term));
+            // `openraft`'s own timer is what revives a leader whose hand-over has failed.
+            session.raft.runtime_config().elect(leads);
+        }
+        let route = if let Some(leader) = &mut leader {
+            if let Err(cause) = leader.tick(session, node) {
+                tracing::warn!(term, cause, "stepping down");
+                return Ok(Ending::SteppedDown);
+            }
+            follower.unheard = 0;
+            Route::Here { term }
+        } else {
+            if follower.tick(session, node, vote, contact) && session.may_campaign() {
+                session.raft.trigger().elect(true).await.map_err(io::Error::other)?;
+            }
+            follower.route(session, vote)
+        };
+        if route.has_leader() && term > follower.last_led_term {
+            follower.last_led_term = term;
+            tracing::info!(term, ?route, "there is a leader");
+            metrics::counter!("trunkline_elections_total").increment(leads.into());
+        }
+        node.set_route(route, term);
+    }
+}
+
+struct Follower {
+    tick: Duration,
+    vote: Option<Vote>,
+    /// What changes whenever the leader is heard.
+    last_signs: (Option<SerdeInstantOf<Types>>, u64),
+    unheard: u32,
+    until_campaign: u32,
+    /// Campaigns and terms since a leader was last heard.
+    attempts: u32,
+    last_led_term: u64,
+}
+
+impl Follower {
+    fn new(node: &Node, tick: Duration) -> Self {
+        let mut follower = Self {
+            tick,
+            vote: None,
+            last_signs: (None, 0),
+            unheard: CUT_OFF_AFTER,
+            until_campaign: 0,
+            attempts: 0,
+            last_led_term: 0,
+        };
+        follower.back_off(node);
+        follower
+    }
+
+    /// Returns whether it is time to campaign.
+    fn tick(
+        &mut self,
+        session: &Session,
+        node: &Node,
+        vote: Vote,
+        contact: Option<SerdeInstantOf<Types>>,
+    ) -> bool {
+        let signs = (contact, session.pings.load(Ordering::Relaxed));
+        let is_heard = std::mem::replace(&mut self.last_signs, signs) != signs;
+        let has_voted = self.vote.replace(vote).is_some_and(|old| old != vote);
+        if is_heard && vote.committed {
+            let leader = vote.leader_id.voted_for;
+            let rank = session.metrics(|metrics| {
+                let voters = metrics.membership_config.voter_ids();
+                voters.filter(|id| *id != leader && *id < session.disk.id).count() as u32
+            });
+            self.unheard = 0;
+            self.attempts = 0;
+            self.until_campaign = ELECTION_TIMEOUT + 1 + rank * STAGGER;
+            return false;
+        }
+        self.unheard = self.unheard.saturating_add(1);
+        self.until_campaign = self.until_campaign.saturating_sub(1);
+        let is_due = self.until_campaign == 0 && !has_voted;
+        if is_due || has_voted {
+            self.back_off(node);
+        }
+        is_due
+    }
+
+    /// Waits longer each time, until a round of votes fits in, however slow disks and links are.
+    fn back_off(&mut self, node: &Node) {
+        let shortest = self.tick * (3 + 2 * self.attempts.min(16));
+        let wait = node.random_duration(shortest..shortest * 2);
+        self.until_campaign = wait.div_duration_f64(self.tick) as u32;
+        self.attempts = self.attempts.saturating_add(1);
+    }
+
+    fn route(&self, session: &Session, vote: Vote) -> Route {
+        if self.unheard >= CUT_OFF_AFTER {
+            return Route::CutOff;
+        }
+        let id = vote.leader_id.voted_for;
+        let leader = session.metrics(|metrics| metrics.membership_config.get_node(&id).cloned());
+        match leader.filter(|_| vote.committed && id != session.disk.id) {
+            Some(leader) => Route::Via { term: vote.leader_id.term, leader },
+            None => Route::Electing,
+        }
+    }
+}
+
+struct Leader {
+    term: u64,
+    age: u64,
+    pings: FuturesUnordered<BoxFuture<'static, Option<ReplicaId>>>,
+    /// The age at which each peer last answered.
+    heard_at: BTreeMap<ReplicaId, u64>,
+    applied: Option<LogId>,
+    stalled: u32,
+}
+
+impl Leader {
+    fn new(term: u64) -> Self {
+        let (pings, heard_at) = Default::default();
+        Self { term, age: 0, pings, heard_at, applied: None, stalled: 0 }
+    }
+
+    /// The error says why it should not lead.
+    fn tick(&mut self, session: &Session, node: &Node) -> Result<(), &'static str> {
+        let (stored, committed, applied) = session.metrics(|metrics| {
+            (metrics.membership_config.clone(), metrics.local_committed, metrics.last_applied)
+        });
+        let (membership, me) = (stored.membership(), session.disk.id);
+        while let Some(Some(pong)) = self.pings.next().now_or_never() {
+            if let Some(id) = pong {
+                self.heard_at.insert(id, self.age);
+                session.pongs.lock().insert(id, Instant::now());
+            }
+        }
+        if self.age.is_multiple_of(PING_INTERVAL.into()) {
+            for (&to, member) in membership.nodes().filter(|(id, _)| **id != me) {
+                let ping = Request::Raft { to, request: RaftRequest::Ping { term: self.term } };
+                let pong = node.peers.call(&member.address, Lane::Control, &ping);
+                self.pings.push(pong.map(move |pong| pong.ok().map(|_| to)).boxed());
+                // The first ping may have to connect.
+                self.heard_at.entry(to).or_insert(self.age + u64::from(ELECTION_TIMEOUT));
+            }
+        }
+        self.age += 1;
+        let is_heard = |id| {
+            let silence = self.heard_at.get(&id).map_or(0, |at| self.age.saturating_sub(*at));
+            id == me || silence <= QUORUM_TIMEOUT.into()
+        };
+        if !is_quorum(membership, is_heard) {
+            return Err("no majority answers");
+        }
+
+        let is_stalled = committed > applied && applied == self.applied;
+        self.stalled = if is_stalled { self.stalled + 1 } else { 0 };
+        self.applied = applied;
+        if self.stalled > APPLY_TIMEOUT && membership.voter_ids().count() > 1 {
+            return Err("its state machine has stalled");
+        }
+        Ok(())
+    }
+}

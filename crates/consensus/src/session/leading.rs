@@ -1,0 +1,82 @@
+//! What a replica does for the others while it leads.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::{LogIdOptionExt, ReadPolicy};
+use tokio::time::timeout;
+
+use super::Session;
+use crate::Error;
+use crate::node::Node;
+use crate::peer::{LeaderRequest, Response};
+use crate::route::Route;
+use crate::types::{Command, LogId, ReplicaId};
+
+/// A peer counts as alive while its last answer to a ping is younger than this.
+const ALIVE_FOR: Duration = Duration::from_secs(1);
+
+impl Session {
+    /// On a replica that does not lead, this fails as unavailable.
+    pub async fn lead(&self, node: &Node, request: LeaderRequest) -> Result<Response, Error> {
+        match request {
+            LeaderRequest::Propose(command) => {
+                self.propose(node, command).await.map(Response::Reply)
+            }
+            LeaderRequest::ReadIndex => {
+                let read = self.raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
+                Ok(Response::Position(*read.map_err(Error::unavailable)?.read_log_id().log_id()))
+            }
+            LeaderRequest::Marker => self.write_marker().await.map(Response::Position),
+            LeaderRequest::TakeSeat { id, member } => self.take_seat(id, member).await,
+            LeaderRequest::AddSeat(member) => self.add_seat(node.new_replica_id(), member).await,
+            LeaderRequest::RemoveSeat(name) => self.remove_seat(&name).await,
+        }
+    }
+
+    async fn propose(&self, node: &Node, command: Bytes) -> Result<Bytes, Error> {
+        // Proposers give up and come from every replica, so the log itself is what is measured.
+        let (count, size_bytes) = self.disk.log.backlog(self.disk.progress.applied());
+        let config = &node.config;
+        if count >= config.pending_count_max as u64 || size_bytes >= config.pending_bytes_max as u64
+        {
+            return Err(Error::Overloaded);
+        }
+        let written = self.raft.client_write(Command(command)).await.map_err(Error::unavailable)?;
+        Ok(written.data)
+    }
+
+    pub(super) async fn write_marker(&self) -> Result<LogId, Error> {
+        Ok(self.raft.write_blank().await.map_err(Error::unavailable)?.log_id)
+    }
+
+    /// How many entries the peer is known to hold.
+    pub(super) fn matched_count(&self, id: ReplicaId) -> Option<u64> {
+        self.metrics(|metrics| Some(metrics.replication.as_ref()?.get(&id)?.next_index()))
+    }
+
+    pub fn lag_entries(&self, id: ReplicaId) -> Option<u64> {
+        Some(self.disk.last_log_id().next_index().saturating_sub(self.matched_count(id)?))
+    }
+
+    pub fn silent_ms(&self, id: ReplicaId) -> Option<u64> {
+        let heard = self.pongs.lock().get(&id).copied().filter(|_| self.raft.is_leader());
+        heard.map(|heard| heard.elapsed().as_millis() as u64)
+    }
+
+    pub(super) fn is_alive(&self, id: ReplicaId) -> bool {
+        self.pongs.lock().get(&id).is_some_and(|heard| heard.elapsed() < ALIVE_FOR)
+    }
+
+    pub async fn hand_over(&self, node: &Node) -> Result<(), Error> {
+        let membership = self.disk.membership();
+        let others = membership.voter_ids().filter(|id| *id != self.disk.id);
+        let heir = others.max_by_key(|id| (self.is_alive(*id), self.matched_count(*id)));
+        let Some(heir) = heir.filter(|_| self.raft.is_leader()) else { return Ok(()) };
+        let mut routes = node.route.subscribe();
+        self.raft.trigger().transfer_leader(heir).await.map_err(Error::unavailable)?;
+        let replaced = routes.wait_for(|route| matches!(route, Route::Via { .. }));
+        let replaced = timeout(node.config.request_timeout, replaced).await;
+        replaced.map(drop).map_err(|_| Error::unavailable("no other replica took over in time"))
+    }
+}

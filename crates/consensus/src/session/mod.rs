@@ -1,0 +1,197 @@
+//! One run of Raft on an open disk, and the duties that go with it.
+
+mod audit;
+mod compaction;
+mod elections;
+mod leading;
+mod recovery;
+mod seats;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::VoteRequest;
+use openraft::{RaftMetrics, SnapshotPolicy};
+use parking_lot::Mutex;
+use tokio::task::unconstrained;
+use tokio::time::Instant;
+
+use crate::disk::Disk;
+use crate::guard::{Floor, Override};
+use crate::node::Node;
+use crate::peer::{Network, RaftRequest, Response};
+use crate::state_machine::StateMachine;
+use crate::types::{LogId, Raft, ReplicaId, Types, Vote, damaged, spent_vote, term_of};
+use crate::{Config, Error};
+
+/// Why a session ended with its disk in good order.
+pub(crate) enum Ending {
+    /// `openraft` cannot be told to stop leading, so a leader steps down by starting it again.
+    SteppedDown,
+    Overridden(Override),
+}
+
+pub(crate) struct Session {
+    pub raft: Raft,
+    pub disk: Disk,
+    floor: Mutex<Floor>,
+    /// Counts the pings from the current leader.
+    pings: AtomicU64,
+    /// When each peer last answered this replica's ping.
+    pongs: Mutex<BTreeMap<ReplicaId, Instant>>,
+    /// Held while the membership is changed.
+    seating: tokio::sync::Mutex<()>,
+}
+
+impl Session {
+    pub async fn start(node: &Arc<Node>, disk: Disk, floor: Floor) -> io::Result<Arc<Self>> {
+        // Raft takes the state that it starts with to be durable, and may cut the log behind it.
+        node.machine.sync().await?;
+        // The vote on disk may not be the last one cast in its term.
+        let (term, _) = disk.log.term_and_committed();
+        disk.log.set_vote(spent_vote(term.max(floor.term))).await?;
+
+        let state_machine = StateMachine {
+            machine: node.machine.clone(),
+            progress: disk.progress.clone(),
+            alarm: disk.alarm.clone(),
+            _turn: Arc::new(node.machine_turn.clone().lock_owned().await),
+        };
+        let (config, network) = (raft_config(&node.config)?, Network(node.clone()));
+        let raft = Raft::new(disk.id, config, network, disk.log.clone(), state_machine).await;
+        Ok(Arc::new(Self {
+            raft: raft.map_err(io::Error::other)?,
+            disk,
+            floor: Mutex::new(floor),
+            pings: AtomicU64::new(0),
+            pongs: Mutex::default(),
+            seating: tokio::sync::Mutex::default(),
+        }))
+    }
+
+    pub async fn run(&self, node: &Node) -> io::Result<Ending> {
+        tokio::select! {
+            biased;
+            ending = elections::watch_leadership(self, node) => ending,
+            error = audit::recover_then_audit(self, node) => Err(error),
+            never = audit::write_checkpoints(self, node) => match never {},
+            never = recovery::refresh_floor(self, node) => match never {},
+            never = seats::tend(self, node) => match never {},
+            never = compaction::keep_log_short(self, node) => match never {},
+        }
+    }
+
+    pub fn floor(&self) -> Floor {
+        *self.floor.lock()
+    }
+
+    fn metrics<T>(&self, read: impl FnOnce(&RaftMetrics<Types>) -> T) -> T {
+        read(&self.raft.metrics().borrow_watched())
+    }
+
+    pub async fn answer(&self, to: ReplicaId, request: RaftRequest) -> Result<Response, Error> {
+        if to != self.disk.id {
+            return Err(Error::unavailable("another replica has that address now"));
+        }
+        match request {
+            RaftRequest::Append(append) => {
+                let entries = append.entries.iter().map(|entry| entry.log_id);
+                self.expect_same_history(
+                    &append.vote,
+                    append.prev_log_id.into_iter().chain(entries),
+                )?;
+                // Were this to yield before it is queued, the next append could overtake it.
+                let result = unconstrained(self.raft.append_entries(append)).await;
+                result.map(Response::from_append_result).map_err(Error::unavailable)
+            }
+            RaftRequest::PreVote(request) => {
+                self.expect_above_floor(&request)?;
+                self.raft.pre_vote(request).await.map(Response::Voted).map_err(Error::unavailable)
+            }
+            RaftRequest::Vote(request) => {
+                self.expect_above_floor(&request)?;
+                self.raft.vote(request).await.map(Response::Voted).map_err(Error::unavailable)
+            }
+            RaftRequest::TransferLeader(request) => {
+                if *request.to_node_id() == self.disk.id && !self.may_campaign() {
+                    return Err(Error::unavailable("it has not caught up since it started"));
+                }
+                let response = self.raft.handle_transfer_leader(request).await;
+                response.map(Response::Transferred).map_err(Error::unavailable)
+            }
+            RaftRequest::Ping { term } => {
+                if term < self.disk.log.term_and_committed().0 {
+                    return Err(Error::unavailable("it is in a later term"));
+                }
+                self.pings.fetch_add(1, Ordering::Relaxed);
+                Ok(Response::Done)
+            }
+            RaftRequest::DigestAt(log_id) => {
+                Ok(Response::Digest(self.disk.progress.digest_at(log_id)))
+            }
+        }
+    }
+
+    fn may_campaign(&self) -> bool {
+        self.disk.last_log_id() >= self.floor().log
+    }
+
+    fn expect_above_floor(&self, request: &VoteRequest<Types>) -> Result<(), Error> {
+        if request.last_log_id < self.floor().log {
+            return Err(Error::unavailable(
+                "the candidate may lack entries that this voter forgot",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Only the operator's override can make a leader's log contradict what is committed here.
+    /// This replica then holds a history that was given up, and is rebuilt.
+    pub fn expect_same_history(
+        &self,
+        leader: &Vote,
+        its_entries: impl IntoIterator<Item = LogId>,
+    ) -> Result<(), Error> {
+        let (term, committed) = self.disk.log.term_and_committed();
+        let committed = committed.max(self.disk.progress.applied());
+        let Some(ours) = committed.filter(|_| leader.leader_id.term >= term) else { return Ok(()) };
+        let contradicts = |theirs: LogId| {
+            (theirs.index <= ours.index && term_of(&theirs) > term_of(&ours))
+                || (theirs.index >= ours.index && term_of(&theirs) < term_of(&ours))
+        };
+        if its_entries.into_iter().any(contradicts) {
+            let error = damaged("it holds entries that the cluster has given up");
+            self.disk.alarm.raise(&error);
+            return Err(Error::unavailable(error));
+        }
+        Ok(())
+    }
+}
+
+fn raft_config(config: &Config) -> io::Result<Arc<openraft::Config>> {
+    let election_ms = config.election_timeout.as_millis() as u64;
+    let raft_config = openraft::Config {
+        heartbeat_interval: config.heartbeat.as_millis() as u64,
+        // `elections` decides when to campaign. This is the time for which a follower that has
+        // heard its leader refuses to vote.
+        election_timeout_max: election_ms,
+        election_timeout_min: election_ms.saturating_sub(1),
+        enable_elect: false,
+        enable_pre_vote: Some(true),
+        enable_leader_restore: Some(false),
+        // Safe only because of the guard.
+        allow_log_reversion: Some(true),
+        // `compaction` decides when to cut the log.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        max_payload_entries: 4096,
+        // A full channel would stall heartbeats; the limit on proposals keeps it from filling.
+        state_machine_channel_size: Some(config.pending_count_max as u64 * 4),
+        backoff: Some("100ms".into()),
+        ..Default::default()
+    };
+    raft_config.validate().map(Arc::new).map_err(io::Error::other)
+}

@@ -1,0 +1,86 @@
+//! From having a floor to being fit to answer clients.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{sleep, timeout};
+
+use super::Session;
+use crate::guard::floor_from_survey;
+use crate::node::Node;
+use crate::peer::{Lane, LeaderRequest, Request, Response};
+use crate::route::ask_leader;
+use crate::types::is_voter;
+use crate::{Error, Role};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const RESURVEY_INTERVAL: Duration = Duration::from_secs(1);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns once this replica is the voter of its seat, and has applied an entry newer than its
+/// start. That covers all that it may have shown to a client before.
+pub(super) async fn catch_up(session: &Session, node: &Node) {
+    loop {
+        let awaited = match try_to_catch_up(session, node).await {
+            Ok(true) => return,
+            Ok(false) => "the leader's log or snapshot".to_owned(),
+            Err(Error::Refused(awaited)) => awaited,
+            Err(_) => "a leader".to_owned(),
+        };
+        let has_state = session.disk.progress.applied().is_some();
+        node.wait_as(if has_state { Role::Recovering } else { Role::Rebuilding }, awaited);
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn try_to_catch_up(session: &Session, node: &Node) -> Result<bool, Error> {
+    let (disk, member) = (&session.disk, node.config.me.clone());
+    let Response::Done =
+        find_and_ask_leader(node, LeaderRequest::TakeSeat { id: disk.id, member }).await?
+    else {
+        return Ok(false);
+    };
+    let marker = ask_leader(node, LeaderRequest::Marker).await?.position()?;
+    let applied = timeout(CATCH_UP_TIMEOUT, disk.progress.wait_until_applied(marker)).await;
+    Ok(applied.is_ok() && is_voter(&disk.membership(), disk.id))
+}
+
+/// A replica that is not yet a member hears from no leader, so it has to ask around.
+async fn find_and_ask_leader(node: &Node, request: LeaderRequest) -> Result<Response, Error> {
+    let mut routes = node.route.subscribe();
+    if !routes.borrow().has_leader() {
+        let request = Request::Leader(request.clone());
+        let mut answers: FuturesUnordered<_> = (node.peer_addresses().iter())
+            .map(|address| node.peers.call(address, Lane::Control, &request))
+            .collect();
+        loop {
+            tokio::select! {
+                biased;
+                _ = routes.wait_for(|route| route.has_leader()) => break,
+                answer = answers.next() => match answer {
+                    Some(Err(Error::Unavailable(_))) => {}
+                    Some(answer) => return answer,
+                    None => return Err(Error::unavailable("no peer leads")),
+                },
+            }
+        }
+    }
+    ask_leader(node, request).await
+}
+
+/// A surveyed floor may rest on an entry that was never committed and has since been lost with
+/// its only holder. No candidate could then reach it. Any later survey is as good a floor.
+pub(super) async fn refresh_floor(session: &Session, node: &Node) -> Infallible {
+    loop {
+        sleep(RESURVEY_INTERVAL).await;
+        if !session.may_campaign()
+            && !node.route.borrow().has_leader()
+            && let Ok(surveyed) = floor_from_survey(node, &session.disk).await
+        {
+            let mut floor = session.floor.lock();
+            floor.log = floor.log.min(surveyed.log);
+        }
+    }
+}

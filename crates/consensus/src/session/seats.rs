@@ -1,0 +1,124 @@
+//! Membership. A seat is a name; the disk that fills it has an id.
+//!
+//! A newcomer drives its own admission by asking again and again. The leader keeps nothing about
+//! it outside the log, so a change of leader loses nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use openraft::ChangeMembers;
+use tokio::time::sleep;
+
+use super::Session;
+use crate::node::Node;
+use crate::peer::{LeaderRequest, Response};
+use crate::route::ask_leader;
+use crate::types::{Membership, ReplicaId, is_voter};
+use crate::{Error, Member};
+
+/// A learner this close to the leader's end becomes a voter.
+const PROMOTION_LAG_MAX: u64 = 4096;
+const TEND_INTERVAL: Duration = Duration::from_millis(500);
+
+type Change = ChangeMembers<ReplicaId, Member>;
+
+/// Finishes what a fallen leader or the operator's override left half done.
+pub(super) async fn tend(session: &Session, node: &Node) -> Infallible {
+    loop {
+        sleep(TEND_INTERVAL).await;
+        let (membership, id) = (session.disk.membership(), session.disk.id);
+        if session.raft.is_leader() && membership.get_joint_config().len() > 1 {
+            let _turn = session.seating.lock().await;
+            session.settled_membership().await.ok();
+        }
+        if membership.get_node(&id).is_some() && !is_voter(&membership, id) {
+            let member = node.config.me.clone();
+            ask_leader(node, LeaderRequest::TakeSeat { id, member }).await.ok();
+        }
+    }
+}
+
+impl Session {
+    pub(super) async fn take_seat(&self, id: ReplicaId, member: Member) -> Result<Response, Error> {
+        let _turn = self.seating.lock().await;
+        let membership = self.settled_membership().await?;
+        let mut rivals = ids_named(&membership, &member.name);
+        if rivals.is_empty() {
+            return Err(Error::Refused(format!("{:?} to be added as a member", member.name)));
+        }
+        rivals.remove(&id);
+        let voters: BTreeSet<ReplicaId> = membership.voter_ids().collect();
+        if membership.get_node(&id) != Some(&member) {
+            let seated = Change::SetNodes(BTreeMap::from([(id, member)]));
+            self.change(Change::Batch(vec![Change::RemoveNodes(&rivals - &voters), seated]))
+                .await?;
+        }
+        if !voters.contains(&id) {
+            let has_state = self.matched_count(id).is_some_and(|count| count > 0);
+            if !has_state || self.lag_entries(id).is_none_or(|lag| lag > PROMOTION_LAG_MAX) {
+                return Ok(Response::StillLearning);
+            }
+            let mut voters = &voters - &rivals;
+            voters.insert(id);
+            self.change(Change::ReplaceAllVoters(voters)).await?;
+        }
+        Ok(Response::Done)
+    }
+
+    /// The seat is held by a learner that does not exist, until a replica of that name takes it.
+    pub(super) async fn add_seat(
+        &self,
+        placeholder: ReplicaId,
+        member: Member,
+    ) -> Result<Response, Error> {
+        let _turn = self.seating.lock().await;
+        if ids_named(&self.settled_membership().await?, &member.name).is_empty() {
+            self.change(Change::AddNodes(BTreeMap::from([(placeholder, member)]))).await?;
+        }
+        Ok(Response::Done)
+    }
+
+    pub(super) async fn remove_seat(&self, name: &str) -> Result<Response, Error> {
+        let _turn = self.seating.lock().await;
+        let membership = self.settled_membership().await?;
+        let leaving = ids_named(&membership, name);
+        let voters: BTreeSet<ReplicaId> = membership.voter_ids().collect();
+        let staying = &voters - &leaving;
+        let alive = staying.iter().filter(|id| **id == self.disk.id || self.is_alive(**id)).count();
+        if alive * 2 <= staying.len() {
+            return Err(Error::Refused(format!(
+                "without {name:?} no majority of the voters would be up; bring the others back first"
+            )));
+        }
+        let learners = &leaving - &voters;
+        if !learners.is_empty() {
+            self.change(Change::RemoveNodes(learners)).await?;
+        }
+        if staying != voters {
+            self.change(Change::ReplaceAllVoters(staying)).await?;
+        }
+        Ok(Response::Done)
+    }
+
+    /// The membership, once no change to it is under way.
+    async fn settled_membership(&self) -> Result<Membership, Error> {
+        let membership = self.disk.membership();
+        if !self.raft.is_leader() || *self.disk.applied_membership().membership() != membership {
+            return Err(Error::unavailable("no leader with a settled membership"));
+        }
+        if let [_, .., new_voters] = membership.get_joint_config().as_slice() {
+            self.change(Change::ReplaceAllVoters(new_voters.clone())).await?;
+        }
+        Ok(self.disk.membership())
+    }
+
+    async fn change(&self, change: Change) -> Result<(), Error> {
+        tracing::info!(?change, "changing the membership");
+        self.raft.change_membership(change, false).await.map(drop).map_err(Error::unavailable)
+    }
+}
+
+fn ids_named(membership: &Membership, name: &str) -> BTreeSet<ReplicaId> {
+    membership.nodes().filter(|(_, member)| member.name == name).map(|(id, _)| *id).collect()
+}

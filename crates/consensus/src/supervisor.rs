@@ -1,0 +1,126 @@
+//! A replica's life: open the disk, pass the guard, run Raft, and start over after a fault.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::Role;
+use crate::disk::Disk;
+use crate::guard::{self, Floor};
+use crate::node::{Fault, Node, Stage};
+use crate::route::Route;
+use crate::session::{Ending, Session};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// Runs until the replica is stopped, beginning with what came of opening the disk.
+pub(crate) async fn supervise(node: Arc<Node>, opened: io::Result<Option<Disk>>) {
+    let mut next = opened.map_err(|error| Fault::from(&error));
+    while !node.stop.is_cancelled() {
+        let step = async {
+            match next {
+                Ok(Some(disk)) => Ok((disk, None)),
+                Ok(None) => start_afresh(&node, "its disk is empty").await,
+                Err(Fault::Damaged(cause)) => {
+                    tracing::error!(cause, "this replica will be rebuilt from its peers");
+                    metrics::counter!("trunkline_replica_rebuilds_total").increment(1);
+                    start_afresh(&node, &cause).await
+                }
+                Err(Fault::Failed(cause)) => reopen(&node, &cause).await,
+            }
+        };
+        let Some(step) = node.stop.run_until_cancelled(step).await else { break };
+        next = Err(match step {
+            Ok((disk, floor)) => use_disk(&node, disk, floor).await,
+            Err(error) => Fault::from(&error),
+        });
+    }
+    node.set_stage(Stage::Closed);
+    node.store.close().await;
+    node.wait_as(Role::Stopped, "nothing");
+}
+
+/// What is there is dropped only once the others have shown that they can do without it.
+async fn start_afresh(node: &Node, cause: &str) -> io::Result<(Disk, Option<Floor>)> {
+    node.set_stage(Stage::Empty);
+    node.wait_as(Role::Rebuilding, format!("a leader to copy from, because {cause}"));
+    let floor = guard::floor_from_marker(node).await;
+    Ok((Disk::start_afresh(node).await?, Some(floor)))
+}
+
+async fn reopen(node: &Node, cause: &str) -> io::Result<(Disk, Option<Floor>)> {
+    node.set_stage(Stage::Closed);
+    node.wait_as(Role::Failed, format!("its disk to work again: {cause}"));
+    tokio::time::sleep(RETRY_PAUSE).await;
+    match Disk::open(node).await? {
+        Some(disk) => Ok((disk, None)),
+        None => start_afresh(node, "its disk is empty").await,
+    }
+}
+
+/// Returns once nothing uses the disk any more.
+async fn use_disk(node: &Arc<Node>, disk: Disk, floor: Option<Floor>) -> Fault {
+    let writer = tokio::spawn(disk.log.clone().write_until_closed(node.config.log_cache_bytes));
+    let fault = tokio::select! {
+        biased;
+        () = node.stop.cancelled() => Fault::Failed("the replica is stopping".into()),
+        fault = disk.alarm.raised() => fault,
+        Err(error) = run_sessions(node, &disk, floor) => {
+            disk.alarm.raise(&error);
+            disk.alarm.raised().await
+        }
+    };
+    match &fault {
+        Fault::Damaged(cause) => node.wait_as(Role::Rebuilding, cause),
+        Fault::Failed(_) => node.wait_as(Role::Recovering, "the log to close"),
+    }
+    leave_raft(node, Stage::Closed).await;
+    disk.log.close();
+    writer.await.ok();
+    fault
+}
+
+async fn run_sessions(
+    node: &Arc<Node>,
+    disk: &Disk,
+    floor: Option<Floor>,
+) -> io::Result<Infallible> {
+    let mut overrides = node.overrides.subscribe();
+    node.set_stage(Stage::Guarded(disk.clone()));
+    let mut floor = match floor {
+        Some(floor) => floor,
+        None => tokio::select! {
+            biased;
+            order = guard::next_override(&mut overrides) => order.carry_out(disk).await?,
+            floor = guard::find_floor(node, disk) => floor,
+        },
+    };
+    loop {
+        let session = Session::start(node, disk.clone(), floor).await?;
+        node.set_stage(Stage::Running(session.clone()));
+        let ending = tokio::select! {
+            biased;
+            order = guard::next_override(&mut overrides) => Ending::Overridden(order),
+            ending = session.run(node) => ending?,
+        };
+        floor = session.floor();
+        drop(session);
+        leave_raft(node, Stage::Guarded(disk.clone())).await;
+        match ending {
+            // The process remembers all that it promised, so the guard is not needed again.
+            Ending::SteppedDown => {}
+            Ending::Overridden(order) => floor = order.carry_out(disk).await?,
+        }
+    }
+}
+
+async fn leave_raft(node: &Node, next: Stage) {
+    node.set_route(Route::CutOff, 0);
+    // The session stays in its place until it has stopped, in case this wait is given up.
+    if let Ok(session) = node.session() {
+        session.raft.shutdown().await.ok();
+    }
+    node.set_stage(next);
+    drop(node.machine_turn.lock().await);
+}

@@ -1,0 +1,89 @@
+//! The types that `openraft` is instantiated with, and their encoding.
+
+use std::{fmt, io};
+
+use bytes::Bytes;
+use openraft::alias;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Member;
+use crate::state_machine::StateMachine;
+
+/// Names one disk's life in a seat. An empty disk gets a new one.
+pub(crate) type ReplicaId = u64;
+
+/// No replica has this id, so a vote for it closes a term to every candidate.
+const NOBODY: ReplicaId = 0;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Command(pub Bytes);
+
+// Commands hold users' files and secrets, and `openraft` logs what it can print.
+impl fmt::Debug for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes", self.0.len())
+    }
+}
+
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, f)
+    }
+}
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Command,
+        R = Bytes,
+        NodeId = ReplicaId,
+        Node = Member,
+        // One leader a term, as in the Raft paper; the guard's argument relies on it.
+        LeaderId = openraft::impls::leader_id_std::LeaderId<u64, ReplicaId>,
+        Responder<T> = openraft::impls::OneshotResponder<Self, T>,
+);
+
+pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type Membership = alias::MembershipOf<Types>;
+pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
+
+pub(crate) fn log_id(term: u64, index: u64) -> LogId {
+    LogId::new(term.into(), index)
+}
+
+pub(crate) fn term_of(log_id: &LogId) -> u64 {
+    log_id.committed_leader_id().term
+}
+
+/// Accepts the leader of `term`, and grants a vote only in a later term.
+pub(crate) fn spent_vote(term: u64) -> Vote {
+    Vote::new(term, NOBODY)
+}
+
+pub(crate) fn is_voter(membership: &Membership, id: ReplicaId) -> bool {
+    membership.get_joint_config().iter().any(|voters| voters.contains(&id))
+}
+
+/// Whether those for whom `counts` holds are a majority, of both halves of a joint membership.
+pub(crate) fn is_quorum(membership: &Membership, counts: impl Fn(ReplicaId) -> bool) -> bool {
+    let mut halves = membership.get_joint_config().iter();
+    halves.all(|voters| voters.iter().filter(|id| counts(**id)).count() * 2 > voters.len())
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let buffer = Vec::with_capacity(size.unwrap_or_default());
+    postcard::to_extend(value, buffer).expect("all our types have known lengths").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(damaged)
+}
+
+/// The kind of error that makes a replica replace its disk's contents from its peers.
+pub(crate) fn damaged(what: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what.to_string())
+}
