@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::sync::OnceLock;
 
 use tokio::runtime::Runtime;
+use trunkline_client::Client;
 
 use crate::error::Result;
 use crate::settings::{Settings, SettingsFlags};
@@ -31,6 +32,11 @@ impl Context {
         }
         let settings = Settings::resolve(&self.flags)?;
         Ok(self.settings.get_or_init(|| settings))
+    }
+
+    /// A client of the cluster that the settings name. It connects when it is first used.
+    pub fn client(&self) -> Result<Client> {
+        Ok(Client::new(self.settings()?.client_config()?)?)
     }
 
     /// Runs a future to its end, on a runtime with a worker for each core.

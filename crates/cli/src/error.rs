@@ -3,10 +3,9 @@
 use std::fmt::Display;
 use std::io;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
-use trunkline_model::{InvalidPath, RepoPath};
-use trunkline_protocol::{Error, ErrorCode};
+use trunkline_model::InvalidPath;
+use trunkline_protocol::{Error, ErrorBody, ErrorCode};
 
 /// What a command's handler returns.
 pub type Result<T = (), E = CommandError> = std::result::Result<T, E>;
@@ -89,7 +88,9 @@ impl CommandError {
         let mut body = json!({"error": "failed", "message": self.message, "retryable": false});
         match &self.kind {
             Kind::Usage => body["error"] = json!(ErrorCode::Invalid),
-            Kind::Api(error) => add_api_fields(&mut body, error),
+            Kind::Api(error) => {
+                body = json!(ErrorBody { message: self.message.clone(), ..(&**error).into() });
+            }
             Kind::Failed | Kind::OutputClosed => {}
         }
         if !self.hints.is_empty() {
@@ -99,34 +100,10 @@ impl CommandError {
     }
 }
 
-fn add_api_fields(body: &mut Value, error: &Error) {
-    body["error"] = json!(error.code);
-    body["retryable"] = json!(error.is_retryable());
-    if let Some(seq) = error.seq {
-        body["seq"] = json!(seq);
-    }
-    if error.code == ErrorCode::Conflict {
-        body["paths"] = error.paths.iter().filter_map(RepoPath::as_str).collect();
-    }
-    let not_text = error.paths.iter().filter(|path| path.as_str().is_none());
-    let encoded: Vec<_> = not_text.map(|path| BASE64_STANDARD.encode(path.as_bytes())).collect();
-    if !encoded.is_empty() {
-        body["paths_base64"] = json!(encoded);
-    }
-}
-
 impl From<Error> for CommandError {
     fn from(error: Error) -> Self {
-        let hint = match (error.code, error.seq) {
-            (ErrorCode::Unauthenticated, _) => Some(
-                "set TRUNKLINE_TOKEN; an administrator makes one with `trunkline token create`"
-                    .to_owned(),
-            ),
-            (ErrorCode::Unavailable, Some(seq)) => {
-                Some(format!("the newest number that can be read is {seq}: pass `--at {seq}`"))
-            }
-            _ => None,
-        };
+        let readable = error.seq.filter(|_| error.code == ErrorCode::Unavailable);
+        let hint = readable.map(|seq| format!("the newest number that can be read is {seq}"));
         let message = error.message.clone();
         CommandError { kind: Kind::Api(Box::new(error)), message, hints: Vec::from_iter(hint) }
     }

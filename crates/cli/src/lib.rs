@@ -7,6 +7,8 @@
 mod commands;
 pub mod context;
 pub mod error;
+mod flags;
+mod render;
 pub mod settings;
 pub mod ui;
 

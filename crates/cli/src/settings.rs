@@ -85,6 +85,17 @@ impl Settings {
         })
     }
 
+    /// How to reach the cluster. The highest number seen is kept in the cache folder, so the head
+    /// never goes back from one command to the next.
+    pub fn client_config(&self) -> Result<trunkline_client::Config> {
+        Ok(trunkline_client::Config {
+            urls: self.urls()?,
+            token: self.token()?.trim().to_owned(),
+            ca_file: self.ca.clone(),
+            floor_folder: Some(self.cache_dir.join("heads")),
+        })
+    }
+
     /// The nodes to ask; at least one.
     pub fn urls(&self) -> Result<Vec<String>> {
         let listed = self.url.as_deref().unwrap_or_default().split(',').map(str::trim);

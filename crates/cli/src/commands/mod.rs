@@ -1,7 +1,14 @@
 //! A file for each command. It holds `Args`, whose doc comment is the help text, and `run`.
 
+mod cat;
 mod completions;
 mod config;
+mod head;
+mod log;
+mod ls;
+mod show;
+mod token;
+mod watch;
 
 use crate::context::Context;
 use crate::error::Result;
@@ -14,10 +21,17 @@ pub enum Command {
     // Working in a working copy.
 
     // Reading the trunk.
+    Head(head::Args),
+    Log(log::Args),
+    Show(show::Args),
+    Cat(cat::Args),
+    Ls(ls::Args),
+    Watch(watch::Args),
 
     // Git.
 
     // Running a cluster.
+    Token(token::Args),
 
     // The rest.
     Config(config::Args),
@@ -27,8 +41,15 @@ pub enum Command {
 impl Command {
     pub fn run(self, context: &Context) -> Result {
         match self {
+            Command::Cat(args) => context.block_on(cat::run(context, args)),
             Command::Completions(args) => completions::run(context, args),
             Command::Config(args) => config::run(context, args),
+            Command::Head(args) => head::run(context, args),
+            Command::Log(args) => context.block_on(log::run(context, args)),
+            Command::Ls(args) => context.block_on(ls::run(context, args)),
+            Command::Show(args) => context.block_on(show::run(context, args)),
+            Command::Token(args) => context.block_on(token::run(context, args)),
+            Command::Watch(args) => context.block_on(watch::run(context, args)),
         }
     }
 }

@@ -1,0 +1,49 @@
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::TryStreamExt;
+use serde_json::json;
+use trunkline_model::RepoPath;
+use trunkline_protocol::Error;
+
+use crate::context::Context;
+use crate::error::{CommandError, Result};
+use crate::flags::{At, repo_path};
+
+/// JSON is built in memory; plain output is streamed, and has no limit.
+const JSON_BYTES_MAX: u64 = 64 << 20;
+
+/// Print a file of the trunk
+///
+/// A symlink's bytes are its target. With `--json` they are in `text`, or `base64` if not UTF-8.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file, from the root of the repository
+    #[arg(value_parser = repo_path())]
+    path: RepoPath,
+    #[command(flatten)]
+    at: At,
+}
+
+pub async fn run(context: &Context, Args { path, at }: Args) -> Result {
+    let client = context.client()?;
+    let seq = at.resolve(&client).await?;
+    let file = client.find_file(seq, &path).await?.ok_or_else(|| {
+        CommandError::from(Error::not_found(format!("there is no file {path:?} at {seq}")))
+            .hint("`trunkline ls FOLDER` shows what there is")
+    })?;
+    let mut pieces = client.read_file(file);
+    if !context.ui.is_json() {
+        while let Some(piece) = pieces.try_next().await? {
+            context.ui.bytes(&piece)?;
+        }
+        return Ok(());
+    }
+    if file.size > JSON_BYTES_MAX {
+        return Err(Error::too_large("the file has over 64 MiB; read it without --json").into());
+    }
+    let mut body = json!({"seq": seq, "mode": file.mode, "size": file.size});
+    match String::from_utf8(pieces.try_collect::<Vec<_>>().await?.concat()) {
+        Ok(text) => body["text"] = text.into(),
+        Err(binary) => body["base64"] = BASE64_STANDARD.encode(binary.as_bytes()).into(),
+    }
+    context.ui.json(&body)
+}

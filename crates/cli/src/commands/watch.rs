@@ -1,0 +1,33 @@
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use trunkline_model::Seq;
+use trunkline_protocol::{FeedEvent, Freshness};
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::render::{summary_json, summary_line};
+
+/// Print each land as it happens
+///
+/// None is missed or repeated, whichever nodes fail, and it waits out an outage of any length.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Start at this number [default: the one after the head]
+    #[arg(long, value_name = "N")]
+    from: Option<Seq>,
+}
+
+pub async fn run(context: &Context, args: Args) -> Result {
+    let client = context.client()?;
+    // Also with `--from`, so that a cluster which cannot be reached at all is an error.
+    let head = client.head(Freshness::Known).await?;
+    let mut feed = client.with_deadline(Duration::MAX).feed(args.from.unwrap_or(head.next()));
+    while let Some(event) = feed.try_next().await? {
+        if let FeedEvent::Landed(landed) = event {
+            context.ui.result(&summary_json(&landed.summary), summary_line(&landed.summary))?;
+            context.ui.flush()?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,61 @@
+//! How the trunk's paths, files and lands look, as text and in the HTTP API's JSON.
+
+use std::borrow::Cow;
+use std::fmt::Display;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use console::style;
+use serde_json::{Value, json};
+use time::OffsetDateTime;
+use trunkline_model::Timestamp;
+use trunkline_protocol::Summary;
+
+/// Text from the repository, which must not be able to send commands to a terminal.
+pub fn harmless(text: &str) -> Cow<'_, str> {
+    let is_harmful = |c: char| c.is_control() && c != '\t';
+    if !text.contains(is_harmful) {
+        return text.into();
+    }
+    let escape = |c: char| if is_harmful(c) { c.escape_default().to_string() } else { c.into() };
+    text.chars().map(escape).collect::<String>().into()
+}
+
+/// An object with the field `name` if the bytes are UTF-8, and otherwise `name_base64`.
+pub fn named(name: &str, bytes: &[u8]) -> Value {
+    match std::str::from_utf8(bytes) {
+        Ok(text) => json!({name: text}),
+        Err(_) => json!({format!("{name}_base64"): BASE64_STANDARD.encode(bytes)}),
+    }
+}
+
+/// In UTC, to the minute.
+pub fn time(time: Timestamp) -> String {
+    match OffsetDateTime::from_unix_timestamp(time.0) {
+        Ok(at) => format!("{} {:02}:{:02}", at.date(), at.hour(), at.minute()),
+        Err(_) => format!("{} s", time.0),
+    }
+}
+
+/// A land on one line.
+pub fn summary_line(summary: &Summary) -> impl Display {
+    let Summary { seq, header, .. } = summary;
+    let name = header.author.split(" <").next().unwrap_or_default();
+    let subject = harmless(header.message.lines().next().unwrap_or_default());
+    let (seq, when) = (style(seq).yellow().bold(), style(time(header.time)).cyan());
+    format!("{seq}  {when}  {}  {subject}", style(harmless(name)).green())
+}
+
+/// A land without its files.
+pub fn summary_json(summary: &Summary) -> Value {
+    let Summary { seq, id, header, change_count } = summary;
+    json!({
+        "seq": seq,
+        "id": id,
+        "change_id": header.change_id,
+        "author": header.author,
+        "landed_by": header.landed_by,
+        "time": header.time,
+        "message": header.message,
+        "change_count": change_count,
+    })
+}
