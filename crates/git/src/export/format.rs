@@ -1,0 +1,49 @@
+//! The commands of a `git fast-import` stream.
+
+use std::io::{self, Write};
+
+use trunkline_model::{FileEntry, Header, RepoPath};
+
+use crate::mode;
+
+/// With this first, Git refuses a stream that was cut short instead of keeping a part of it.
+pub(super) const START: &[u8] = b"feature done\n";
+pub(super) const END: &[u8] = b"done\n";
+
+pub(super) fn commit(out: &mut impl Write, header: &Header) -> io::Result<()> {
+    let (person, seconds) = (person(&header.author), header.time.0.max(0));
+    let message = header.message.replace('\0', "");
+    writeln!(
+        out,
+        "commit refs/heads/main\ncommitter {person} {seconds} +0000\ndata {}\n{message}",
+        message.len()
+    )
+}
+
+pub(super) fn delete(out: &mut impl Write, path: &RepoPath) -> io::Result<()> {
+    writeln!(out, "D {}", quoted(path))
+}
+
+/// The file's bytes must follow.
+pub(super) fn file(out: &mut impl Write, path: &RepoPath, entry: &FileEntry) -> io::Result<()> {
+    writeln!(out, "M {} inline {}\ndata {}", mode::to_git(entry.mode), quoted(path), entry.size)
+}
+
+pub(super) fn gitlink(out: &mut impl Write, path: &RepoPath, commit: &str) -> io::Result<()> {
+    writeln!(out, "M 160000 {commit} {}", quoted(path))
+}
+
+/// `Name <email>`, from an imported author or from the bare name on a token.
+fn person(author: &str) -> String {
+    let (name, email) = author.split_once('<').unwrap_or((author, ""));
+    let plain = |text: &str| text.replace(['<', '>', '\n', '\0'], "").trim().to_owned();
+    format!("{} <{}>", plain(name), plain(email)).trim_start().to_owned()
+}
+
+fn quoted(path: &RepoPath) -> String {
+    let escape = |&byte: &u8| match byte {
+        b' '..=b'~' if byte != b'"' && byte != b'\\' => char::from(byte).to_string(),
+        _ => format!("\\{byte:03o}"),
+    };
+    format!("\"{}\"", path.as_bytes().iter().map(escape).collect::<String>())
+}
