@@ -3,7 +3,9 @@
 mod cat;
 mod completions;
 mod config;
+mod export;
 mod head;
+mod import;
 mod log;
 mod ls;
 mod show;
@@ -29,6 +31,8 @@ pub enum Command {
     Watch(watch::Args),
 
     // Git.
+    Import(import::Args),
+    Export(export::Args),
 
     // Running a cluster.
     Token(token::Args),
@@ -44,7 +48,9 @@ impl Command {
             Command::Cat(args) => context.block_on(cat::run(context, args)),
             Command::Completions(args) => completions::run(context, args),
             Command::Config(args) => config::run(context, args),
+            Command::Export(args) => context.block_on(export::run(context, args)),
             Command::Head(args) => head::run(context, args),
+            Command::Import(args) => context.block_on(import::run(context, args)),
             Command::Log(args) => context.block_on(log::run(context, args)),
             Command::Ls(args) => context.block_on(ls::run(context, args)),
             Command::Show(args) => context.block_on(show::run(context, args)),

@@ -1,0 +1,32 @@
+use std::io::{self, BufWriter, IsTerminal, Write};
+
+use crate::context::Context;
+use crate::error::{CommandError, Result};
+use crate::git::progress_bar;
+
+/// Write the trunk in another system's format
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    to: System,
+}
+
+#[derive(clap::Subcommand)]
+enum System {
+    /// Write a `git fast-import` stream for `refs/heads/main` to standard output
+    ///
+    /// For example: git init -b main copy && trunkline export git | git -C copy fast-import
+    Git,
+}
+
+pub async fn run(context: &Context, Args { to: System::Git }: Args) -> Result {
+    if io::stdout().is_terminal() {
+        let error =
+            CommandError::usage("the stream holds every file's bytes, so it is not for a terminal");
+        return Err(error.hint("pipe it into `git fast-import`, or redirect it to a file"));
+    }
+    let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
+    trunkline_git::export(&context.client()?, &mut out, &progress_bar(&context.ui, "Exporting"))
+        .await?;
+    out.flush().map_err(CommandError::output)
+}

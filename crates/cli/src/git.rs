@@ -1,0 +1,27 @@
+//! What `import git` and `export git` share.
+
+use indicatif::HumanCount;
+use trunkline_git::{Error, Progress};
+
+use crate::error::CommandError;
+use crate::ui::Ui;
+
+/// A bar that counts commits, with the files beside it. It goes when it is dropped.
+pub fn progress_bar(ui: &Ui, label: &str) -> impl Fn(Progress) + Sync + use<> {
+    let bar = ui.progress(label, Some(0));
+    move |progress| {
+        bar.set_length(progress.commits);
+        bar.set_position(progress.commits_done);
+        bar.set_message(format!("{} files", HumanCount(progress.files_done)));
+    }
+}
+
+impl From<Error> for CommandError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Cluster(error) => error.into(),
+            Error::Output(cause) => CommandError::output(cause),
+            other => CommandError::failed(other),
+        }
+    }
+}
