@@ -25,6 +25,12 @@ impl Selection {
         let not_after = self.0.partition_point(|selected| selected <= path);
         self.0[..not_after].last().is_some_and(|selected| selected.covers(path))
     }
+
+    /// Whether `path` is selected, or is a folder above something that is.
+    pub fn overlaps(&self, path: &RepoPath) -> bool {
+        let next = self.0.get(self.0.partition_point(|selected| selected <= path));
+        self.covers(path) || next.is_some_and(|selected| path.covers(selected))
+    }
 }
 
 impl From<Vec<RepoPath>> for Selection {

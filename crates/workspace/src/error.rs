@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use trunkline_model::{InvalidChanges, InvalidPath, RepoPath, Seq};
+
 /// The result of an operation on a working copy.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -26,6 +28,47 @@ pub enum Error {
     /// A file of the working copy's own state cannot be understood.
     #[error("{} is damaged, or was written by another version", .0.display())]
     Damaged(PathBuf),
+    /// Another command has held the working copy for a long time.
+    #[error("another trunkline command is still at work in this working copy")]
+    Busy,
+    /// Merges that the user has yet to finish.
+    #[error("these files have conflicts that are not resolved")]
+    Unresolved(Vec<RepoPath>),
+    /// The operation would destroy or mix up local work on these paths.
+    #[error("these files have local changes")]
+    LocalChanges(Vec<RepoPath>),
+    /// No file differs from the tip.
+    #[error("nothing has changed")]
+    NothingChanged,
+    /// The stack is empty.
+    #[error("there is no local commit")]
+    NoCommit,
+    /// A number that the working copy does not hold.
+    #[error("{seq} is not among the lands that this working copy holds, which are 1 to {base}")]
+    NotInBase {
+        /// The number asked for.
+        seq: Seq,
+        /// The working copy's base.
+        base: Seq,
+    },
+    /// Only checkouts have a selection.
+    #[error("a mount always holds the whole tree")]
+    NotSparse,
+    /// A path cannot be dropped out of a selected folder.
+    #[error("{0} is not one of the checkout's paths, or a folder above some")]
+    NotSelected(RepoPath),
+}
+
+impl From<InvalidPath> for Error {
+    fn from(cause: InvalidPath) -> Self {
+        Error::Trunk(cause.into())
+    }
+}
+
+impl From<InvalidChanges> for Error {
+    fn from(cause: InvalidChanges) -> Self {
+        Error::Trunk(cause.into())
+    }
 }
 
 /// Names the file in an I/O error.

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
@@ -10,10 +9,13 @@ use trunkline_model::{Mode, Name, RepoPath};
 
 use crate::Result;
 use crate::disk::{Disk, OnDisk};
-use crate::error::At;
+
+/// Gives the text of a `.gitignore` that lies above a sparse checkout's paths, and so is not on disk.
+pub(crate) type OuterRules<'a> = dyn Fn(&RepoPath) -> Option<Vec<u8>> + 'a;
 
 pub(crate) struct Ignores<'a> {
     disk: &'a Disk,
+    outer: &'a OuterRules<'a>,
     by_folder: HashMap<RepoPath, Gitignore>,
     ignored_folders: HashMap<RepoPath, bool>,
 }
@@ -24,8 +26,8 @@ pub(crate) fn rules_path(folder: &RepoPath) -> Option<RepoPath> {
 }
 
 impl<'a> Ignores<'a> {
-    pub(crate) fn new(disk: &'a Disk) -> Self {
-        Ignores { disk, by_folder: HashMap::new(), ignored_folders: HashMap::new() }
+    pub(crate) fn new(disk: &'a Disk, outer: &'a OuterRules<'a>) -> Self {
+        Ignores { disk, outer, by_folder: HashMap::new(), ignored_folders: HashMap::new() }
     }
 
     /// As in Git: the nearest rule decides, and nothing in an ignored folder can be let back in.
@@ -65,14 +67,13 @@ impl<'a> Ignores<'a> {
         Ok(&self.by_folder[&folder])
     }
 
-    fn read(&mut self, path: &RepoPath) -> Result<Vec<u8>> {
-        let mut text = Vec::new();
-        if let Some(OnDisk::File(stat)) = self.disk.look(path)?
-            && stat.mode != Mode::Symlink
-        {
-            self.disk.reader(path, stat.mode)?.read_to_end(&mut text).at(self.disk.shown(path))?;
+    fn read(&self, path: &RepoPath) -> Result<Vec<u8>> {
+        match self.disk.look(path)? {
+            Some(OnDisk::File(stat)) if stat.mode != Mode::Symlink => {
+                self.disk.read(path, stat.mode)
+            }
+            _ => Ok((self.outer)(path).unwrap_or_default()),
         }
-        Ok(text)
     }
 }
 

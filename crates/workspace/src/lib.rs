@@ -1,27 +1,46 @@
 //! A working copy: its state, what changed in it, local commits, landing and pulling.
+//!
+//! A working copy is three layers: the *base*, which is the trunk at one number; a *stack* of local
+//! commits on it, whose result is the *tip*; and the files on disk. [`Workspace`] is the one
+//! implementation of the workflow for plain checkouts, overlayfs checkouts and mounts. It uses
+//! ordinary file operations on all three, and asks a [`Host`] for what differs between them and
+//! for everything on the trunk.
+//!
+//! A command may be killed anywhere. What it is about to do goes into the state file first, in
+//! one atomic write, and the next command finishes it: see `landing` for lands and `steps` for
+//! changes to the files.
 
+mod commit;
+mod conflict;
+mod contents;
 mod disk;
 mod error;
 mod files;
+mod host;
 mod ignores;
+mod landing;
+mod merge;
 mod parallel;
+mod patch;
+mod pull;
+mod rebase;
+mod renames;
 mod scan;
+mod sparse;
 mod stat_cache;
 mod state;
+mod steps;
 mod touched;
+mod undo;
+mod workspace;
 
-use std::path::Path;
-
+pub use contents::Contents;
 pub use error::{Error, Result};
-pub use state::{Layout, Origin, STATE_FOLDER, create, origin};
+pub use files::{Edit, edits_between};
+pub use host::Host;
+pub use landing::Landed;
+pub use patch::{TEXT_BYTES_MAX, patch};
+pub use pull::Pulled;
+pub use state::{Landing, Layout, Origin, STATE_FOLDER, create, origin};
 pub use touched::Touched;
-
-/// Whether a checkout holds local commits or changed files. Needs no network.
-pub fn has_unlanded_work(root: &Path, touched: &Touched) -> Result<bool> {
-    let folder = root.join(STATE_FOLDER);
-    let state = state::State::load(&folder)?;
-    let base = state.load_base(&folder)?;
-    let disk = disk::Disk::open(root)?;
-    let roots = touched.roots(&base)?;
-    Ok(!scan::Scan::new(&disk, &base).run(&roots)?.is_empty())
-}
+pub use workspace::{Status, Workspace, find_root, has_unlanded_work};

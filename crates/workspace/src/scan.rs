@@ -2,23 +2,12 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use trunkline_model::{FileEntry, Mode, RepoPath, Selection};
+use trunkline_model::{Mode, RepoPath, Selection};
 
 use crate::disk::{Disk, OnDisk, Stat};
-use crate::files::Files;
+use crate::files::{Edit, Files};
 use crate::ignores::Ignores;
 use crate::{Result, stat_cache};
-
-/// A file that differs between two trees.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Edit {
-    /// Where it is.
-    pub path: RepoPath,
-    /// `None` if it was added.
-    pub old: Option<FileEntry>,
-    /// `None` if it was deleted.
-    pub new: Option<FileEntry>,
-}
 
 pub(crate) struct Scan<'a> {
     disk: &'a Disk,
@@ -31,8 +20,7 @@ pub(crate) struct Scan<'a> {
 }
 
 impl<'a> Scan<'a> {
-    pub(crate) fn new(disk: &'a Disk, tree: &'a Files) -> Self {
-        let ignores = Ignores::new(disk);
+    pub(crate) fn new(disk: &'a Disk, tree: &'a Files, ignores: Ignores<'a>) -> Self {
         Scan {
             disk,
             tree,
@@ -51,7 +39,7 @@ impl<'a> Scan<'a> {
         while let Some(path) = self.folders_left.pop() {
             let Some(folder) = self.disk.folder(&path)? else { continue };
             for name in folder.names()? {
-                let inner = path.join(&name).map_err(trunkline_protocol::Error::from)?;
+                let inner = path.join(&name)?;
                 self.visit(inner, folder.look(&name)?)?;
             }
         }

@@ -1,15 +1,18 @@
 //! What a working copy remembers, under `.trunkline` at its root.
 
-use std::fs;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use trunkline_model::{FileEntry, RepoPath, Selection, Seq, TrunkId};
+use trunkline_model::{FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId, net_changes};
+use trunkline_protocol::Draft;
 
+use crate::conflict::Conflict;
 use crate::error::At;
 use crate::files::Files;
+use crate::steps::Plan;
 use crate::{Error, Result};
 
 /// The folder at a working copy's root that holds its own state.
@@ -45,6 +48,25 @@ pub(crate) struct State {
     pub(crate) origin: Origin,
     /// Names the file that lists a checkout's base, so that a new list takes effect with the state.
     pub(crate) generation: u64,
+    /// Local commits, oldest first. Their contents are on this disk, or have landed.
+    pub(crate) stack: Vec<Draft>,
+    pub(crate) landing: Landing,
+    /// What is still to be done to the files to bring them in line with the rest of the state.
+    pub(crate) plan: Option<Plan>,
+    pub(crate) conflicts: Vec<Conflict>,
+}
+
+/// How far the last land has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Landing {
+    /// None is under way.
+    Idle,
+    /// The stack may have been sent, and no verdict has come. It must not change.
+    Unanswered,
+    /// The stack has landed with this last number, and the base has yet to move past it.
+    Acknowledged(Seq),
+    /// The base has moved past it, and nothing has been committed or pulled since.
+    Finished(Seq),
 }
 
 /// Makes `root` a working copy whose base holds `files`, given in path order.
@@ -57,7 +79,14 @@ pub fn create<'a>(
 ) -> io::Result<()> {
     let folder = root.join(STATE_FOLDER);
     fs::create_dir_all(&folder)?;
-    let state = State { origin, generation: 0 };
+    let state = State {
+        origin,
+        generation: 0,
+        stack: Vec::new(),
+        landing: Landing::Idle,
+        plan: None,
+        conflicts: Vec::new(),
+    };
     fs::write(folder.join(state.base_name()), encode(&Vec::from_iter(files)))?;
     fs::write(folder.join("state"), encode(&state))
 }
@@ -78,9 +107,44 @@ impl State {
         read(&path)?.map(Files::from_sorted).ok_or(Error::Damaged(path))
     }
 
+    /// Replaces the state on disk, atomically and durably.
+    pub(crate) fn save(&self, folder: &Path) -> Result<()> {
+        let next = folder.join("state.new");
+        write_durably(&next, &encode(self))?;
+        if self.generation == 0 {
+            // A checkout syncs nothing, and this state is worth nothing without its base.
+            sync(&folder.join(self.base_name()))?;
+        }
+        fs::rename(&next, folder.join("state")).at(&next)?;
+        sync(folder)
+    }
+
+    /// Saves the state together with a new list of the base's files.
+    pub(crate) fn save_with_base(&mut self, folder: &Path, base: &Files) -> Result<()> {
+        let old = folder.join(self.base_name());
+        self.generation += 1;
+        write_durably(&folder.join(self.base_name()), &encode(&base.under(&RepoPath::root())))?;
+        self.save(folder)?;
+        fs::remove_file(&old).at(&old)
+    }
+
+    /// The last word of the stack on each path that it touches.
+    pub(crate) fn stack_changes(&self) -> Vec<FileChange> {
+        net_changes(self.stack.iter().flat_map(|commit| commit.changes.iter()))
+    }
+
     fn base_name(&self) -> String {
         format!("base-{}", self.generation)
     }
+}
+
+fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
+    let mut file = File::create(path).at(path)?;
+    file.write_all(bytes).and_then(|()| file.sync_data()).at(path)
+}
+
+pub(crate) fn sync(path: &Path) -> Result<()> {
+    File::open(path).and_then(|file| file.sync_all()).at(path)
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {

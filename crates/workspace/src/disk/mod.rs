@@ -3,6 +3,8 @@
 //! Every path is opened one element at a time from the root. So a symlink in the working copy,
 //! whether the user made it or the trunk did, cannot lead a read or a write out of the folder.
 
+mod change;
+
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{Cursor, Read};
@@ -17,6 +19,8 @@ use trunkline_model::{FileEntry, Mode, Name, RepoPath, identify_content};
 
 use crate::Result;
 use crate::error::At;
+
+pub(crate) use change::Syncing;
 
 /// What is at a path on disk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -104,6 +108,12 @@ impl Disk {
         let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
         let fd = fs::openat(&folder.fd, name.as_bytes(), flags, fs::Mode::empty());
         Ok(Box::new(File::from(fd.at(self.shown(path))?)))
+    }
+
+    pub(crate) fn read(&self, path: &RepoPath, mode: Mode) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.reader(path, mode)?.read_to_end(&mut bytes).at(self.shown(path))?;
+        Ok(bytes)
     }
 
     pub(crate) fn identify(&self, path: &RepoPath, mode: Mode) -> Result<FileEntry> {

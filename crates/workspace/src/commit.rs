@@ -1,0 +1,114 @@
+//! Adding to the local stack, and changing its newest commit.
+
+use std::collections::{BTreeMap, HashSet};
+
+use trunkline_model::{Change, ChangeId, Changes, Selection};
+use trunkline_protocol::Draft;
+
+use crate::disk::Syncing;
+use crate::error::At;
+use crate::files::Files;
+use crate::{Edit, Error, Landing, Result, Workspace, parallel, renames};
+
+impl Workspace<'_> {
+    /// Adds the selected edits to the stack as a new commit, and gives the newest commit.
+    ///
+    /// The resolution of a conflict in a local commit goes into that commit. If there is nothing
+    /// besides, no commit is added.
+    pub fn commit(&mut self, message: &str, selection: &Selection) -> Result<&Draft> {
+        self.settle()?;
+        let resolved = self.take_resolutions()?;
+        if !self.commit_edits(message, selection)? && !resolved {
+            return Err(Error::NothingChanged);
+        }
+        self.state.stack.last().ok_or(Error::NothingChanged)
+    }
+
+    /// Adds the selected edits to the newest commit, which keeps its change id.
+    pub fn amend(&mut self, message: Option<&str>, selection: &Selection) -> Result<&Draft> {
+        self.settle()?;
+        self.take_resolutions()?;
+        let newest = self.state.stack.last().ok_or(Error::NoCommit)?;
+        let mut outcomes: BTreeMap<_, _> =
+            newest.changes.iter().map(|change| (change.path.clone(), change.file)).collect();
+        let edits = self.keep_contents(self.committable_edits(selection)?)?;
+        outcomes.extend(edits.into_iter().map(|edit| (edit.path, edit.new)));
+
+        let mut commit = self.state.stack.pop().expect("it was there a moment ago");
+        let parent = self.tip(&outcomes.keys().cloned().collect())?;
+        let outcomes =
+            outcomes.into_iter().map(|(path, file)| trunkline_model::FileChange { path, file });
+        commit.changes = self.changes_of(parent.edits_by(outcomes))?;
+        commit.message = message.map_or(commit.message, str::to_owned);
+        self.state.stack.push(commit);
+        self.save()?;
+        Ok(self.state.stack.last().expect("it has just been pushed"))
+    }
+
+    /// Takes the newest commit off the stack. Its changes stay in the files, as edits.
+    pub fn drop_commit(&mut self) -> Result<Draft> {
+        self.settle()?;
+        let commit = self.state.stack.pop().ok_or(Error::NoCommit)?;
+        self.save()?;
+        Ok(commit)
+    }
+
+    /// Whether there was anything to commit.
+    pub(crate) fn commit_edits(&mut self, message: &str, selection: &Selection) -> Result<bool> {
+        let edits = self.keep_contents(self.committable_edits(selection)?)?;
+        if edits.is_empty() {
+            return Ok(false);
+        }
+        let change_id = ChangeId::new(format!("{:032x}", rand::random::<u128>()));
+        self.state.stack.push(Draft {
+            change_id: change_id.expect("32 bytes are within the limit"),
+            message: message.to_owned(),
+            authorship: None,
+            changes: self.changes_of(edits)?,
+        });
+        self.state.landing = Landing::Idle;
+        self.save()?;
+        Ok(true)
+    }
+
+    /// The selected edits, and the deletion of any file that a selected folder has replaced.
+    fn committable_edits(&self, selection: &Selection) -> Result<Vec<Edit>> {
+        let mut edits = self.edits(&Selection::everything())?;
+        let selected = edits.iter().filter(|edit| selection.covers(&edit.path));
+        let written = Files::of_manifest(selected.map(Edit::outcome).collect());
+        edits.retain(|edit| selection.covers(&edit.path) || written.has_folder(&edit.path));
+        Ok(edits)
+    }
+
+    /// Copies the edits' new contents into the state. A file may have changed again since it was
+    /// looked at, so the edits that come back are the ones to believe.
+    pub(crate) fn keep_contents(&self, edits: Vec<Edit>) -> Result<Vec<Edit>> {
+        if edits.is_empty() {
+            return Ok(edits);
+        }
+        let known: HashSet<_> = edits.iter().filter_map(|edit| Some(edit.old?.content)).collect();
+        let syncing = Syncing::suited_to(self.state.origin.layout, edits.len());
+        self.contents.prepare(&self.disk)?;
+        let kept = parallel::map(&edits, 4, |edit| {
+            self.host.progress("Committing", edits.len());
+            let Some(file) = edit.new.filter(|file| !known.contains(&file.content)) else {
+                return Ok(edit.clone());
+            };
+            let bytes = self.disk.reader(&edit.path, file.mode)?;
+            let file = self.contents.keep(&self.disk, bytes, file.mode, syncing);
+            Ok(Edit { new: Some(file.at(self.disk.shown(&edit.path))?), ..edit.clone() })
+        })?;
+        self.contents.sync(&self.disk, syncing)?;
+        Ok(kept)
+    }
+
+    fn changes_of(&self, edits: Vec<Edit>) -> Result<Changes> {
+        let mut sources = renames::find(&edits, &self.contents);
+        let change = |edit: Edit| Change {
+            copied_from: sources.remove(&edit.path),
+            path: edit.path,
+            file: edit.new,
+        };
+        Ok(Changes::new(edits.into_iter().map(change).collect())?)
+    }
+}

@@ -1,0 +1,44 @@
+//! What a working copy needs from outside its folder.
+
+use bytes::Bytes;
+use trunkline_model::{ChangeId, FileChange, FileEntry, Selection, Seq};
+use trunkline_protocol::{Freshness, LandRequest, PackedObject, Result};
+
+use crate::Touched;
+
+/// The trunk, and whatever puts the base's files in the folder. Every call ends in bounded time.
+pub trait Host: Sync {
+    /// A head that is at least `min`.
+    fn head(&self, min: Seq, freshness: Freshness) -> Result<Seq>;
+
+    /// The selected files that differ between two numbers, as they are at `at`, in path order.
+    fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Vec<FileChange>>;
+
+    /// Brings these contents to this machine in one go, to be read next.
+    fn prefetch(&self, files: &[FileEntry]) -> Result<()>;
+
+    /// Up to `length` verified bytes of a landed file.
+    fn read(&self, file: &FileEntry, offset: u64, length: usize) -> Result<Bytes>;
+
+    /// Stores contents for a later land to name.
+    fn upload(&self, objects: Vec<PackedObject>) -> Result<()>;
+
+    /// Lands a stack, and gives the number of its last changeset.
+    fn land(&self, request: LandRequest) -> Result<Seq>;
+
+    /// The number that a change landed as, confirmed by a quorum.
+    fn find_change(&self, id: &ChangeId) -> Result<Option<Seq>>;
+
+    /// Where the folder may differ from its base.
+    fn touched(&self) -> Result<Touched>;
+
+    /// Of a mount: the selected files of its base, in path order.
+    fn mounted_files(&self, selection: &Selection) -> Result<Vec<FileChange>>;
+
+    /// Of a mount: shows `base` from now on, wherever it is not touched. `changes` holds every
+    /// file that differs from its last base. Does nothing if it shows `base` already.
+    fn move_mount(&self, base: Seq, changes: Vec<FileChange>) -> Result<()>;
+
+    /// One more of `total` items of long work has been done.
+    fn progress(&self, label: &'static str, total: usize);
+}

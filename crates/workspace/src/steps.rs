@@ -1,0 +1,231 @@
+//! Changing the working files in a way that can be killed and taken up again.
+//!
+//! A step says what a file is expected to hold and what it should hold. One that finds the second
+//! is done. One that finds neither has met the user's work: it merges, and the step from what it
+//! found to the result replaces it on disk before any file is written. So running a plan twice does
+//! no harm, and an edit made between the two runs is merged like any other.
+
+use std::collections::{BTreeSet, HashSet};
+
+use serde::{Deserialize, Serialize};
+use trunkline_model::{FileEntry, Mode, Name, RepoPath, Selection};
+
+use crate::conflict::Sign;
+use crate::disk::{OnDisk, Syncing};
+use crate::files::Files;
+use crate::merge::Merged;
+use crate::{Edit, Error, Layout, Result, Workspace, parallel};
+
+/// A file that changes under this many attempts in a row is being written all the time.
+const ATTEMPTS_MAX: usize = 5;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Plan {
+    /// In path order.
+    pub(crate) steps: Vec<Edit>,
+    /// The steps are the change of a mount's base, which the mount itself makes where it has not
+    /// been touched.
+    pub(crate) moves_mount: bool,
+}
+
+/// A step, with what was on disk when it was decided.
+struct Due {
+    step: Edit,
+    seen: Option<OnDisk>,
+}
+
+impl Workspace<'_> {
+    pub(crate) fn apply(&mut self, steps: Vec<Edit>) -> Result<()> {
+        self.contents.prefetch(steps.iter().filter_map(|step| step.new))?;
+        self.state.plan = Some(Plan { steps, moves_mount: false });
+        self.save()?;
+        self.carry_out_plan()
+    }
+
+    pub(crate) fn carry_out_plan(&mut self) -> Result<()> {
+        let Some(Plan { mut steps, moves_mount }) = self.state.plan.clone() else { return Ok(()) };
+        if moves_mount {
+            self.host
+                .move_mount(self.state.origin.base, steps.iter().map(Edit::outcome).collect())?;
+            // Asked only now, so that a file which was edited a moment ago is not passed over.
+            let touched = self.touched_in_mount()?;
+            steps.retain(|step| touched.as_ref().is_none_or(|it| it.overlaps(&step.path)));
+        }
+        steps.retain(|step| step.old != step.new);
+        for _ in 0..ATTEMPTS_MAX {
+            let due = self.decide(&mut steps)?;
+            if self.write(&due, &steps)? {
+                self.state.plan = None;
+                return self.save();
+            }
+        }
+        Err(Error::Busy)
+    }
+
+    pub(crate) fn touched_in_mount(&self) -> Result<Option<Selection>> {
+        let is_mount = self.state.origin.layout == Layout::Mount;
+        is_mount.then(|| self.host.touched()?.roots(&Files::default())).transpose()
+    }
+
+    /// Looks at the files, merges where the user has been, and gives the steps that are still due.
+    fn decide(&mut self, steps: &mut [Edit]) -> Result<Vec<Due>> {
+        if steps.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.contents.prepare(&self.disk)?;
+        let written = Files::of_manifest(steps.iter().map(Edit::outcome).collect());
+        let found = parallel::map(steps, 64, |step| self.find(step))?;
+        let (mut due, mut replanned) = (Vec::new(), false);
+        for (step, (seen, ours)) in steps.iter_mut().zip(found) {
+            if ours != step.old && ours != step.new {
+                replanned = true;
+                // An edited file in the way of another is not merged, but moved aside.
+                let new = if written.obstructs(&step.path) {
+                    ours
+                } else {
+                    self.merge_into_file(step, ours)?
+                };
+                (step.old, step.new) = (ours, new);
+            }
+            if let Some(conflict) = self.state.conflict_at(&step.path)
+                && matches!(conflict.sign, Sign::Unchanged(_))
+            {
+                conflict.sign = Sign::Unchanged(step.new);
+            }
+            if ours != step.new {
+                due.push(Due { step: step.clone(), seen });
+            }
+        }
+        if replanned {
+            self.state.plan = Some(Plan { steps: steps.to_vec(), moves_mount: false });
+            self.save()?;
+        }
+        Ok(due)
+    }
+
+    fn find(&self, step: &Edit) -> Result<(Option<OnDisk>, Option<FileEntry>)> {
+        let seen = self.disk.look(&step.path)?;
+        let file = match seen {
+            Some(OnDisk::File(stat)) => Some(self.disk.identify(&step.path, stat.mode)?),
+            Some(OnDisk::Folder) => step.old.filter(|file| file.mode == Mode::Gitlink),
+            _ => None,
+        };
+        Ok((seen, file))
+    }
+
+    /// What the file should hold, given that it holds `ours`.
+    fn merge_into_file(
+        &mut self,
+        step: &Edit,
+        ours: Option<FileEntry>,
+    ) -> Result<Option<FileEntry>> {
+        let mut kept = ours;
+        if ours.is_some() {
+            let edit = Edit { path: step.path.clone(), old: None, new: ours };
+            kept = self.keep_contents(vec![edit])?[0].new;
+        }
+        let (file, sign) = match self.merge(step, kept)? {
+            Merged::Clean(file) => return Ok(file),
+            Merged::Markers(file) => (Some(file), Sign::Markers),
+            Merged::Impossible => (ours, Sign::Unchanged(ours)),
+        };
+        self.state.note_conflict(&step.path, sign);
+        Ok(file)
+    }
+
+    /// Whether all were done. A file that has changed since it was looked at is left alone.
+    fn write(&mut self, due: &[Due], all: &[Edit]) -> Result<bool> {
+        let mut all_done = true;
+        for Due { step, seen } in
+            due.iter().filter(|due| due.step.new.is_none_or(|new| new.mode == Mode::Gitlink))
+        {
+            match self.disk.look(&step.path)? {
+                now if now != *seen => all_done = false,
+                Some(OnDisk::Folder) => drop(self.disk.remove_empty_folder(&step.path)?),
+                Some(_) => self.disk.remove_file(&step.path)?,
+                None => {}
+            }
+        }
+        if !all_done {
+            return Ok(false);
+        }
+        // Of all steps, since a killed run may have removed a file and not yet its folder.
+        for step in all.iter().rev().filter(|step| step.new.is_none()) {
+            let mut above = step.path.parent();
+            while let Some(folder) = above.filter(|folder| !folder.is_root()) {
+                above = folder
+                    .parent()
+                    .filter(|_| self.disk.remove_empty_folder(&folder).unwrap_or(false));
+            }
+        }
+
+        let mut folders = HashSet::new();
+        let mut files = Vec::new();
+        for Due { step, seen } in due {
+            let Some(file) = step.new else { continue };
+            if file.mode == Mode::Gitlink {
+                self.make_folders(&step.path, &mut folders)?;
+                continue;
+            }
+            self.make_folders(&step.path.parent().unwrap_or_default(), &mut folders)?;
+            let is_file = matches!(seen, Some(OnDisk::File(_)));
+            if seen.is_some() && !is_file {
+                self.clear_away(&step.path)?;
+            }
+            files.push((&step.path, file, seen.filter(|_| is_file)));
+        }
+        let syncing = Syncing::suited_to(self.state.origin.layout, all.len());
+        let done = parallel::map(&files, 2, |(path, file, seen)| {
+            let staged = self.disk.stage(file, &self.contents, syncing)?;
+            self.host.progress("Writing files", files.len());
+            let is_as_seen = self.disk.look(path)? == *seen;
+            is_as_seen.then(|| self.disk.put(&staged, path)).transpose()
+        })?;
+        self.sync_folders_of(all, syncing)?;
+        Ok(done.iter().all(Option::is_some))
+    }
+
+    fn make_folders(&mut self, path: &RepoPath, made: &mut HashSet<RepoPath>) -> Result<()> {
+        let upward = std::iter::successors(Some(path.clone()), RepoPath::parent);
+        let unknown: Vec<_> = upward.take_while(|it| !it.is_root() && !made.contains(it)).collect();
+        for folder in unknown.into_iter().rev() {
+            if self.disk.look(&folder)? != Some(OnDisk::Folder) {
+                self.clear_away(&folder)?;
+                self.disk.make_folder(&folder)?;
+            }
+            made.insert(folder);
+        }
+        Ok(())
+    }
+
+    /// Moves whatever of the user's is at `path` to `path~local`, as a conflict.
+    fn clear_away(&mut self, path: &RepoPath) -> Result<()> {
+        if self.disk.look(path)?.is_none() || self.disk.remove_hollow_folder(path)? {
+            return Ok(());
+        }
+        let (folder, name) = path.parent().zip(path.name()).expect("the root is never in the way");
+        let stem = &name.as_bytes()[..name.as_bytes().len().min(230)];
+        for attempt in 1.. {
+            let suffix =
+                if attempt == 1 { "~local".to_owned() } else { format!("~local{attempt}") };
+            let aside = folder.join(&Name::new([stem, suffix.as_bytes()].concat())?)?;
+            if self.disk.look(&aside)?.is_none() {
+                self.state.note_conflict(&aside, Sign::Exists);
+                self.save()?;
+                return self.disk.rename(path, &aside);
+            }
+        }
+        unreachable!("a folder holds finitely many names")
+    }
+
+    /// The plan may be forgotten only once the files are durable: an old file under a new base
+    /// would look like an edit that undoes someone's land.
+    fn sync_folders_of(&self, steps: &[Edit], syncing: Syncing) -> Result<()> {
+        if syncing == Syncing::AllAtOnce {
+            return self.disk.sync_all();
+        }
+        let above = |step: &Edit| std::iter::successors(step.path.parent(), RepoPath::parent);
+        let folders = Vec::from_iter(steps.iter().flat_map(above).collect::<BTreeSet<_>>());
+        parallel::map(&folders, 8, |folder| self.disk.sync_folder(folder)).map(drop)
+    }
+}

@@ -1,0 +1,41 @@
+//! Undoing edits that have not been committed, and changes that have landed.
+
+use trunkline_model::{RepoPath, Selection, Seq};
+use trunkline_protocol::Draft;
+
+use crate::conflict::Sign;
+use crate::{Edit, Error, Result, Workspace, edits_between};
+
+impl Workspace<'_> {
+    /// Makes the selected files as they are at the tip, and names those that were not. Added files
+    /// are deleted, and ignored ones left alone.
+    pub fn revert(&mut self, selection: &Selection) -> Result<Vec<RepoPath>> {
+        let edits = self.edits(selection)?;
+        let paths = edits.iter().map(|edit| edit.path.clone()).collect();
+        for conflict in self.state.conflicts.iter_mut().filter(|it| selection.covers(&it.path)) {
+            conflict.sign = Sign::Resolved;
+        }
+        self.apply(edits.into_iter().map(Edit::reversed).collect())?;
+        Ok(paths)
+    }
+
+    /// Adds a local commit that undoes the land `seq`, merged with whatever has changed since. If
+    /// that does not merge, the files are left with their markers and nothing is committed.
+    pub fn back_out(&mut self, seq: Seq, message: &str) -> Result<&Draft> {
+        self.settle()?;
+        self.take_resolutions()?;
+        let base = self.state.origin.base;
+        if seq == Seq::ZERO || seq > base {
+            return Err(Error::NotInBase { seq, base });
+        }
+        let steps = edits_between(self.host, seq, Seq(seq.0 - 1), &Selection::everything())?;
+        let paths = steps.iter().map(|step| step.path.clone()).collect();
+        let edited = self.edits(&paths)?;
+        if !edited.is_empty() {
+            return Err(Error::LocalChanges(edited.into_iter().map(|edit| edit.path).collect()));
+        }
+        self.select(&paths)?;
+        self.apply(steps)?;
+        self.commit(message, &paths)
+    }
+}

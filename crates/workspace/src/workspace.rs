@@ -1,0 +1,192 @@
+//! An open working copy, and what differs in it.
+
+use std::fs::{File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use trunkline_model::{FileEntry, RepoPath, Selection};
+use trunkline_protocol::Draft;
+
+use crate::disk::Disk;
+use crate::error::At;
+use crate::files::Files;
+use crate::ignores::{Ignores, OuterRules};
+use crate::scan::Scan;
+use crate::sparse::OuterIgnores;
+use crate::state::State;
+use crate::{Contents, Edit, Error, Host, Landing, Layout, Origin, Result, STATE_FOLDER, Touched};
+
+const LOCK_WAIT: Duration = Duration::from_secs(60);
+
+/// A working copy, held against other commands until this is dropped.
+pub struct Workspace<'a> {
+    pub(crate) host: &'a dyn Host,
+    pub(crate) disk: Disk,
+    pub(crate) contents: Contents<'a>,
+    pub(crate) state: State,
+    lock: File,
+}
+
+/// What has not been committed.
+#[derive(Debug, Clone)]
+pub struct Status {
+    /// How the files differ from the tip, in path order.
+    pub edits: Vec<Edit>,
+    /// Files whose merge the user has yet to finish.
+    pub unresolved: Vec<RepoPath>,
+}
+
+/// The root of the working copy that holds the folder `start`.
+pub fn find_root(start: &Path) -> Result<PathBuf> {
+    let root = start.ancestors().find(|folder| folder.join(STATE_FOLDER).join("state").exists());
+    root.map(Path::to_owned).ok_or_else(|| Error::NotAWorkingCopy(start.to_owned()))
+}
+
+/// Whether a checkout holds local commits or changed files. Needs no network.
+pub fn has_unlanded_work(root: &Path, touched: &Touched) -> Result<bool> {
+    let disk = Disk::open(root)?;
+    let state = State::load(&disk.state_folder())?;
+    if state.has_unlanded_commits() || state.plan.is_some() {
+        return Ok(true);
+    }
+    let base = state.load_base(&disk.state_folder())?;
+    let roots = state.with_stack_paths(&touched.roots(&base)?);
+    let outer = OuterIgnores::new(&disk, &state.origin, None);
+    Ok(!scan(&disk, &base.with(state.stack_changes()), &roots, &|path| outer.text(path))?
+        .is_empty())
+}
+
+fn scan(disk: &Disk, tree: &Files, roots: &Selection, outer: &OuterRules<'_>) -> Result<Vec<Edit>> {
+    Scan::new(disk, tree, Ignores::new(disk, outer)).run(roots)
+}
+
+impl State {
+    fn has_unlanded_commits(&self) -> bool {
+        !self.stack.is_empty() && !matches!(self.landing, Landing::Acknowledged(_))
+    }
+
+    fn with_stack_paths(&self, paths: &Selection) -> Selection {
+        let committed = self.stack_changes().into_iter().map(|change| change.path);
+        paths.paths().iter().cloned().chain(committed).collect()
+    }
+}
+
+impl<'a> Workspace<'a> {
+    /// Opens the working copy at `root`, and finishes what a killed command was doing to its files.
+    pub fn open(root: &Path, host: &'a dyn Host) -> Result<Self> {
+        let disk = Disk::open(root)?;
+        let lock = lock(&disk.state_folder())?;
+        let state = State::load(&disk.state_folder())?;
+        let contents = Contents::of(host, &disk);
+        let mut workspace = Workspace { host, disk, contents, state, lock };
+        workspace.carry_out_plan()?;
+        Ok(workspace)
+    }
+
+    /// What it is a copy of.
+    pub fn origin(&self) -> &Origin {
+        &self.state.origin
+    }
+
+    /// The local commits, oldest first.
+    pub fn stack(&self) -> &[Draft] {
+        &self.state.stack
+    }
+
+    /// How far the last land has come.
+    pub fn landing(&self) -> Landing {
+        self.state.landing
+    }
+
+    /// What has not been committed.
+    pub fn status(&self) -> Result<Status> {
+        Ok(Status { edits: self.edits(&Selection::everything())?, unresolved: self.unresolved()? })
+    }
+
+    /// Whether there are local commits or changed files.
+    pub fn has_unlanded_work(&self) -> Result<bool> {
+        Ok(self.state.has_unlanded_commits() || !self.edits(&Selection::everything())?.is_empty())
+    }
+
+    /// How the selected files differ from the tip, in path order.
+    pub fn edits(&self, selection: &Selection) -> Result<Vec<Edit>> {
+        let touched = self.host.touched()?;
+        let listed = self.listed_base()?;
+        let roots = touched.roots(listed.as_ref().unwrap_or(&Files::default()))?;
+        let roots = intersect(&self.state.with_stack_paths(&roots), selection);
+        let base = listed.map_or_else(|| self.base(&roots), Ok)?;
+        let outer = OuterIgnores::new(&self.disk, &self.state.origin, Some(self.host));
+        scan(&self.disk, &base.with(self.state.stack_changes()), &roots, &|path| outer.text(path))
+    }
+
+    /// How the selected files differ from the base: the stack and the edits together.
+    pub fn edits_since_base(&self, selection: &Selection) -> Result<Vec<Edit>> {
+        let mut changes = std::collections::BTreeMap::new();
+        let uncommitted = self.edits(selection)?;
+        let committed =
+            self.state.stack_changes().into_iter().filter(|it| selection.covers(&it.path));
+        for change in committed.chain(uncommitted.iter().map(Edit::outcome)) {
+            changes.insert(change.path.clone(), change);
+        }
+        let base = self.base(&changes.keys().cloned().collect())?;
+        Ok(base.edits_by(changes.into_values()))
+    }
+
+    /// Lets other commands in, for one that only reads from now on and may wait for a pager.
+    pub fn unlock(&self) -> Result<()> {
+        self.lock.unlock().at(self.disk.state_folder())
+    }
+
+    /// The contents of the base and of the stack.
+    pub fn contents(&self) -> &Contents<'a> {
+        &self.contents
+    }
+
+    /// The bytes of the new side of one of the edits above.
+    pub fn read_working_file(&self, path: &RepoPath, file: &FileEntry) -> Result<Vec<u8>> {
+        self.disk.read(path, file.mode)
+    }
+
+    /// The base's files: at least those that are selected.
+    pub(crate) fn base(&self, selection: &Selection) -> Result<Files> {
+        match self.listed_base()? {
+            Some(all) => Ok(all),
+            None if selection.paths().is_empty() => Ok(Files::default()),
+            None => Ok(Files::of_manifest(self.host.mounted_files(selection)?)),
+        }
+    }
+
+    /// The tip's files: at least those that are selected.
+    pub(crate) fn tip(&self, selection: &Selection) -> Result<Files> {
+        Ok(self.base(selection)?.with(self.state.stack_changes()))
+    }
+
+    /// All the base's files, if the state lists them.
+    pub(crate) fn listed_base(&self) -> Result<Option<Files>> {
+        let is_listed = self.state.origin.layout == Layout::Checkout;
+        is_listed.then(|| self.state.load_base(&self.disk.state_folder())).transpose()
+    }
+
+    pub(crate) fn save(&self) -> Result<()> {
+        self.state.save(&self.disk.state_folder())
+    }
+}
+
+/// The paths that both cover.
+fn intersect(left: &Selection, right: &Selection) -> Selection {
+    let of_left = left.paths().iter().filter(|path| right.covers(path));
+    of_left.chain(right.paths().iter().filter(|path| left.covers(path))).cloned().collect()
+}
+
+fn lock(folder: &Path) -> Result<File> {
+    let file = File::open(folder).at(folder)?;
+    let deadline = Instant::now() + LOCK_WAIT;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::Error(error)) => return Err(error).at(folder),
+            Err(TryLockError::WouldBlock) if Instant::now() > deadline => return Err(Error::Busy),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
+        }
+    }
+}
