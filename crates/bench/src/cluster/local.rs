@@ -1,0 +1,109 @@
+//! A cluster on this machine, for the length of one run.
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use serde::de::IgnoredAny;
+
+use super::{Address, Cluster, Trunkline, command, run_json};
+use crate::random::Random;
+use crate::report::Import;
+
+/// The shape of a cluster on this machine.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct LocalOptions {
+    /// Replicas
+    #[arg(long, default_value_t = 3)]
+    pub replicas: u16,
+    /// Regional caches in each region
+    #[arg(long, default_value_t = 2)]
+    pub caches: u16,
+    /// Regions, with no delay between them
+    #[arg(long, default_value_t = 1)]
+    pub regions: u16,
+    /// Use plain HTTP instead of TLS
+    #[arg(long)]
+    pub no_tls: bool,
+    /// The first port [default: any free range]
+    #[arg(long)]
+    pub port: Option<u16>,
+}
+
+/// The folder of a cluster that `trunkline up` runs.
+pub struct LocalCluster {
+    dir: PathBuf,
+    trunkline: Trunkline,
+}
+
+impl LocalCluster {
+    /// Starts nothing yet.
+    pub fn new(dir: PathBuf, trunkline: Trunkline) -> Self {
+        Self { dir, trunkline }
+    }
+
+    /// Starts the nodes. Call [`LocalCluster::down`] afterwards, even if this fails.
+    pub async fn up(&self, options: &LocalOptions) -> Result<Cluster> {
+        let &LocalOptions { replicas, caches, regions, no_tls, port } = options;
+        let port = port.or_else(|| free_ports(4 * (replicas + caches * regions)));
+        let port = port.context("found no free ports; give --port")?;
+        let mut up = self.trunkline.command();
+        up.args(["up", "--detach", "--dir"]).arg(&self.dir).args((!no_tls).then_some("--tls"));
+        for (flag, value) in [("replicas", replicas), ("caches", caches), ("regions", regions)] {
+            up.arg(format!("--{flag}={value}"));
+        }
+        up.arg(format!("--port={port}"));
+        run_json::<IgnoredAny>(up).await?;
+        Cluster::new(Address::read(&self.dir.join("cluster.json"))?, self.trunkline.clone())
+    }
+
+    /// Stops the nodes.
+    pub async fn down(&self) -> Result<()> {
+        let mut down = self.trunkline.command();
+        down.args(["down", "--dir"]).arg(&self.dir);
+        run_json::<IgnoredAny>(down).await.map(drop)
+    }
+
+    /// Imports a repository, and waits until the blob store has all of it.
+    pub async fn import(&self, cluster: &Cluster, repo: &Path) -> Result<Import> {
+        let started = Instant::now();
+        let mut import = cluster.command(0, &self.dir.join("importer"));
+        import.args(["import", "git"]).arg(repo);
+        let (name, child) = command::spawn(import).await?;
+        let (importer, mut importer_peak_bytes) = (child.id().unwrap_or(0), 0);
+        let mut ended = std::pin::pin!(child.wait_with_output());
+        let output = loop {
+            importer_peak_bytes = peak_resident_bytes(importer).unwrap_or(importer_peak_bytes);
+            if let Ok(output) = tokio::time::timeout(Duration::from_millis(50), &mut ended).await {
+                break output?;
+            }
+        };
+        command::finish::<IgnoredAny>(&name, output)?;
+        let seconds = started.elapsed().as_secs_f64();
+        cluster.drain(Duration::from_secs(3_600)).await?;
+        let pids = cluster.address.nodes.iter().filter_map(|node| node.pid);
+        Ok(Import {
+            seconds,
+            seconds_until_stored: started.elapsed().as_secs_f64(),
+            importer_peak_bytes,
+            server_peak_bytes: pids.filter_map(peak_resident_bytes).max().unwrap_or(0),
+        })
+    }
+}
+
+/// The most memory that a process on this machine has held.
+pub fn peak_resident_bytes(pid: u32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+/// The first of `count` free ports, below those that the kernel gives to outgoing connections.
+fn free_ports(count: u16) -> Option<u16> {
+    let mut random = Random::new(u64::from(std::process::id()));
+    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut firsts = (0..100).map(|_| 10_000 + random.below(20_000) as u16);
+    firsts.find(|&first| (first..first + count).all(is_free))
+}

@@ -1,0 +1,35 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use trunkline_bench::check::Start;
+use trunkline_bench::generate::Manifest;
+use trunkline_bench::record::Record;
+use trunkline_bench::report::Report;
+use trunkline_bench::trace::Trace;
+
+use super::ReportFlags;
+
+/// Checks the records of all slices of one run together. It needs no cluster
+#[derive(clap::Args)]
+pub struct Args {
+    /// The Git repository that the cluster had imported
+    #[arg(long, value_name = "GITDIR")]
+    repo: PathBuf,
+    /// The trace that the slices played
+    #[arg(long, value_name = "FILE")]
+    trace: PathBuf,
+    /// The records. Events that none of them holds count as failed
+    #[arg(required = true)]
+    records: Vec<PathBuf>,
+    #[command(flatten)]
+    report: ReportFlags,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let records = self.records.iter().map(|file| Record::read(file));
+        let (records, trace) = (records.collect::<Result<Vec<_>>>()?, Trace::read(&self.trace)?);
+        let (start, manifest) = (Start::from_git(&self.repo)?, Manifest::beside(&self.trace));
+        self.report.publish(Report::new(&trace, &records, start, manifest)?)
+    }
+}

@@ -1,0 +1,92 @@
+//! One file for each command, and the flags that several share.
+
+pub mod generate;
+pub mod merge;
+pub mod read;
+pub mod replay;
+pub mod run;
+pub mod slice;
+pub mod warm;
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use trunkline_bench::cluster::{Address, Cluster, Node, Trunkline};
+use trunkline_bench::report::Report;
+
+/// Says where a running cluster is.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct ClusterFlags {
+    /// A cluster.json, in place of the flags below
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// The URLs of a cluster with one region, separated by commas
+    #[arg(long, env = "TRUNKLINE_URL")]
+    url: Option<String>,
+    /// The URLs of one region's caches. Give it for every region, the replicas' own first
+    #[arg(long, value_name = "URLS")]
+    region: Vec<String>,
+    /// Other nodes whose metrics to report, such as the replicas
+    #[arg(long, value_name = "URLS", value_delimiter = ',')]
+    nodes: Vec<String>,
+    /// A token that may read and land
+    #[arg(long, env = "TRUNKLINE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// The certificate to trust for https
+    #[arg(long, env = "TRUNKLINE_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+    #[command(flatten)]
+    trunkline: Trunkline,
+}
+
+impl ClusterFlags {
+    fn cluster(self) -> Result<Arc<Cluster>> {
+        let split = |urls: &String| urls.split(',').map(str::to_owned).collect();
+        let address = match &self.cluster {
+            Some(file) => Address::read(file)?,
+            None => Address {
+                url: self.url.unwrap_or_default(),
+                token: self.token.unwrap_or_default(),
+                ca: self.ca,
+                regions: self.region.iter().map(split).collect(),
+                nodes: self.nodes.into_iter().map(|url| Node { url, pid: None }).collect(),
+            },
+        };
+        Ok(Arc::new(Cluster::new(address, self.trunkline)?))
+    }
+}
+
+/// Says what becomes of a report.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Report")]
+pub struct ReportFlags {
+    /// Where to write the whole report, as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// The commit being measured [default: that of the Git checkout which holds this program]
+    #[arg(long)]
+    commit: Option<String>,
+}
+
+impl ReportFlags {
+    /// Writes the report and prints its summary. A wrong answer is an error.
+    fn publish(self, mut report: Report) -> Result<()> {
+        report.commit = self.commit.or_else(commit_of_this_program);
+        if let Some(file) = &self.report {
+            report.write(file)?;
+        }
+        println!("{report}");
+        ensure!(report.wrong == 0, "the cluster gave {} wrong answers", report.wrong);
+        Ok(())
+    }
+}
+
+fn commit_of_this_program() -> Option<String> {
+    let mut git = Command::new("git");
+    git.current_dir(std::env::current_exe().ok()?.parent()?);
+    let output = git.args(["describe", "--always", "--dirty", "--exclude=*"]).output().ok()?;
+    output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
+}

@@ -1,0 +1,18 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use trunkline_bench::folder;
+
+/// Reads every byte in a folder and prints a fingerprint. This is the process that a job runs
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder
+    dir: PathBuf,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        println!("{}", serde_json::to_string(&folder::read(&self.dir)?)?);
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow, ensure};
+use trunkline_bench::cluster::{Cluster, LocalCluster, LocalOptions, Trunkline};
+use trunkline_bench::generate::Manifest;
+use trunkline_bench::replay::{Limits, warm_regions};
+use trunkline_bench::report::{Import, Report};
+
+use super::ReportFlags;
+use super::generate::WorkloadFlags;
+use super::replay::replay_and_check;
+
+/// Runs a workload on a fresh cluster on this machine: up, generate, import, replay, check, down
+#[derive(clap::Args)]
+pub struct Args {
+    /// Keep the workload, and the stopped cluster with its logs
+    #[arg(long)]
+    keep: bool,
+    #[command(flatten)]
+    trunkline: Trunkline,
+    #[command(flatten)]
+    workload: WorkloadFlags,
+    #[command(flatten)]
+    cluster: LocalOptions,
+    #[command(flatten)]
+    limits: Limits,
+    #[command(flatten)]
+    report: ReportFlags,
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let mut scratch = self.limits.scratch()?;
+        scratch.disable_cleanup(self.keep);
+        let dir = scratch.path();
+        if self.keep {
+            eprintln!("working in {}", dir.display());
+        }
+        let manifest = self.workload.generate(dir, true)?;
+        let local = LocalCluster::new(dir.join("cluster"), self.trunkline.clone());
+        let report = self.measure(&local, dir, &manifest).await;
+        let stopped = local.down().await;
+        let report = report?;
+        stopped?;
+        let failed = report.failed;
+        self.report.publish(report)?;
+        ensure!(failed == 0, "{failed} lands and jobs failed");
+        Ok(())
+    }
+
+    async fn measure(
+        &self,
+        local: &LocalCluster,
+        dir: &Path,
+        manifest: &Manifest,
+    ) -> Result<Report> {
+        let (repo, trace) = (dir.join("repo.git"), dir.join("trace.jsonl"));
+        // The replay deals with an interrupt itself, since it has jobs to clean up.
+        let (cluster, import) = tokio::select! {
+            prepared = self.prepare(local, &repo, manifest) => prepared?,
+            _ = tokio::signal::ctrl_c() => return Err(anyhow!("interrupted")),
+        };
+        let report =
+            replay_and_check(cluster, &repo, &trace, manifest.warm_up_ms, self.limits.clone());
+        let mut report = report.await?;
+        report.import = Some(import);
+        Ok(report)
+    }
+
+    async fn prepare(
+        &self,
+        local: &LocalCluster,
+        repo: &Path,
+        manifest: &Manifest,
+    ) -> Result<(Arc<Cluster>, Import)> {
+        let cluster = Arc::new(local.up(&self.cluster).await?);
+        eprintln!("importing");
+        let import = local.import(&cluster, repo).await?;
+        if manifest.regions_warm {
+            eprintln!("filling the regional caches");
+            warm_regions(&cluster, &Vec::from_iter(0..cluster.regions()), &self.limits).await?;
+        }
+        Ok((cluster, import))
+    }
+}

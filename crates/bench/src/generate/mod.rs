@@ -1,0 +1,88 @@
+//! Makes a workload from a seed: a Git repository, a trace, and a note of how to run them.
+
+mod distributions;
+mod jobs;
+mod lands;
+mod layout;
+mod repo;
+mod workloads;
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub use self::layout::{File, Layout};
+pub use self::repo::write_repo;
+pub use self::workloads::{Name, Options, Workload};
+use crate::trace::Trace;
+
+/// What a replay should know about a generated trace. It lies beside it as `workload.json`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The workload's name.
+    pub name: String,
+    /// The seed of the trace.
+    pub seed: u64,
+    /// The seed of the repository.
+    pub repo_seed: u64,
+    /// Events before this time fill the node caches and are not scored.
+    pub warm_up_ms: u64,
+    /// The limit for each node cache: a tenth of the head's bytes.
+    pub node_cache_bytes: Option<u64>,
+    /// Machines whose numbers differ by a multiple of this succeed each other on one host.
+    pub machine_stride: usize,
+    /// Whether the regional caches are meant to start holding the head.
+    pub regions_warm: bool,
+}
+
+impl Manifest {
+    const FILE_NAME: &str = "workload.json";
+
+    /// The manifest beside a trace, if it has one.
+    pub fn beside(trace: &Path) -> Option<Self> {
+        serde_json::from_slice(&std::fs::read(trace.with_file_name(Self::FILE_NAME)).ok()?).ok()
+    }
+}
+
+/// A generated workload, before it is written.
+pub struct Generated {
+    /// The files of the repository.
+    pub layout: Layout,
+    /// The lands and jobs.
+    pub trace: Trace,
+    /// How to run them.
+    pub manifest: Manifest,
+}
+
+impl Generated {
+    /// Draws a workload. The same arguments give the same result on any machine.
+    pub fn new(workload: &Workload, seed: u64, repo_seed: u64) -> Self {
+        let layout = Layout::new(workload.repo, repo_seed);
+        let mut trace = Trace::default();
+        lands::add_steady(&mut trace, workload, &layout, seed);
+        jobs::add_all(&mut trace, workload, &layout, seed);
+        trace.sort();
+        for (number, job) in trace.jobs.iter_mut().enumerate() {
+            job.job = number as u64;
+        }
+        let manifest = Manifest {
+            name: workload.name.to_string(),
+            seed,
+            repo_seed,
+            warm_up_ms: workload.fleet.warm_up_ms(),
+            node_cache_bytes: Some(layout.bytes() / 10),
+            machine_stride: workload.fleet.stride(),
+            regions_warm: workload.regions_warm,
+        };
+        Self { layout, trace, manifest }
+    }
+
+    /// Writes `trace.jsonl` and `workload.json` into `out`.
+    pub fn write_trace(&self, out: &Path) -> Result<()> {
+        std::fs::create_dir_all(out).with_context(|| format!("creating {}", out.display()))?;
+        self.trace.write(&out.join("trace.jsonl"))?;
+        let manifest = serde_json::to_vec_pretty(&self.manifest)?;
+        Ok(std::fs::write(out.join(Manifest::FILE_NAME), manifest)?)
+    }
+}

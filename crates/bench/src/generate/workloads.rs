@@ -1,0 +1,322 @@
+//! The named workloads, and the flags that bend them.
+
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+
+use super::layout::Shape;
+
+/// A named workload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Name {
+    /// A few seconds of everything on a small repository, with odd and refused lands
+    Smoke,
+    /// 80 lands a second from 2,000 writers
+    Lands,
+    /// 2,400 lands a second offered by 23,000 writers, on stale bases
+    Peak,
+    /// As many lands of 1 to 10 files of 2 KB as --rate says
+    Ceiling,
+    /// Lands whose bases are by turns 1 and 100,000 lands old
+    OldBases,
+    /// The standard burst
+    Burst,
+    /// 200 jobs at once on 20 machines, with every cache cold
+    Cold,
+    /// 10,000 jobs of 400 files on 95 machines, at a land of 500 new files that all of them read
+    Fanout,
+    /// Small lands while a change of 50,000 files lands
+    BigChange,
+    /// Small lands while a file of 1 GiB lands and 100 jobs read it
+    BigFile,
+    /// Edits and reads of single files in a folder of 100,000 entries
+    Wide,
+    /// Lands and jobs of 60,000 files in a repository of 3 million
+    Huge,
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("none is hidden").get_name())
+    }
+}
+
+/// Changes to a named workload.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Workload")]
+pub struct Options {
+    /// Multiplies the machines, writers and jobs, but not the repository or the land rate
+    #[arg(long)]
+    pub scale: Option<f64>,
+    /// Files in the repository
+    #[arg(long)]
+    pub files: Option<usize>,
+    /// Lands offered a second
+    #[arg(long)]
+    pub rate: Option<f64>,
+    /// Writers, each with its own connection
+    #[arg(long)]
+    pub writers: Option<usize>,
+    /// How long lands and background jobs go on [default: past the last burst, or 60]
+    #[arg(long)]
+    pub seconds: Option<f64>,
+    /// The mean number of lands that a base is behind
+    #[arg(long)]
+    pub base_lag: Option<f64>,
+    /// CI machines at any one time
+    #[arg(long)]
+    pub machines: Option<usize>,
+    /// Bursts of jobs
+    #[arg(long)]
+    pub bursts: Option<usize>,
+    /// Jobs in each burst
+    #[arg(long)]
+    pub burst_jobs: Option<usize>,
+    /// Seconds from the start of one burst to the start of the next
+    #[arg(long)]
+    pub spacing_s: Option<f64>,
+    /// Files that a job reads
+    #[arg(long)]
+    pub job_files: Option<usize>,
+    /// The share of jobs that name scattered files instead of projects
+    #[arg(long)]
+    pub scattered: Option<f64>,
+    /// The size of the file that `big-file` lands
+    #[arg(long)]
+    pub big_file_bytes: Option<u64>,
+    /// The regional caches start empty, and no job warms the node caches
+    #[arg(long)]
+    pub cold: bool,
+}
+
+/// What the steady stream of lands looks like.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Mix {
+    /// The sizes, counts and popularity of a real repository.
+    Realistic,
+    /// The same, plus odd names and modes, large files, and lands that must be refused.
+    Awkward,
+    /// Edits of 1 to 10 files of 2 KB, all files equally popular.
+    Small,
+    /// New files only, since on a very old base nearly every edit would be refused.
+    OldBases,
+    /// An edit of one file in the wide folder.
+    Wide,
+}
+
+/// What the land that sets off a burst brings.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Trigger {
+    /// New files, which every job of the burst reads.
+    Read { files: usize },
+    /// New files, which no job reads.
+    Unread { files: usize },
+    /// One file, which every job of the burst reads.
+    BigFile { bytes: u64 },
+}
+
+/// The CI machines and their jobs.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Fleet {
+    pub machines: usize,
+    pub job_files: usize,
+    pub scattered_share: f64,
+    /// Unscored jobs that each machine runs first.
+    pub warm_up_jobs: usize,
+    pub background_per_s: f64,
+    pub bursts: usize,
+    pub burst_jobs: usize,
+    pub burst_ms: u64,
+    pub spacing_ms: u64,
+    /// The share of machines replaced by empty ones at each burst.
+    pub replaced_share: f64,
+    pub trigger: Trigger,
+}
+
+impl Fleet {
+    pub const WARM_UP_JOB_GAP_MS: u64 = 3_000;
+
+    /// Leaves time for the last warm-up jobs to finish, since slices cannot wait for each other.
+    pub fn warm_up_ms(&self) -> u64 {
+        match self.warm_up_jobs as u64 {
+            0 => 0,
+            jobs => (jobs + 2) * Self::WARM_UP_JOB_GAP_MS,
+        }
+    }
+
+    /// A multiple of three, so that a machine's successor is in its region.
+    pub fn stride(&self) -> usize {
+        self.machines.next_multiple_of(3)
+    }
+
+    /// When a burst starts, counted from the end of the warm-up.
+    pub fn burst_offset_ms(&self, burst: usize) -> u64 {
+        (self.spacing_ms / 4).min(5_000) + burst as u64 * self.spacing_ms
+    }
+}
+
+/// Everything that decides a workload, except its seeds.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    pub(super) name: Name,
+    pub(super) repo: Shape,
+    pub(super) mix: Mix,
+    pub(super) lands_per_s: f64,
+    pub(super) writers: usize,
+    pub(super) base_lag_mean: f64,
+    pub(super) duration_ms: u64,
+    pub(super) fleet: Fleet,
+    pub(super) regions_warm: bool,
+}
+
+impl Workload {
+    /// The named workload with the options applied.
+    pub fn new(name: Name, options: &Options) -> Result<Self> {
+        let mut workload = Self::named(name);
+        workload.apply(options);
+        let Self { repo, fleet, writers, .. } = &workload;
+        ensure!(repo.projects >= 4, "--files must be at least {}", 4 * repo.files_in_project);
+        ensure!(fleet.machines > 0 && *writers > 0, "there must be a machine and a writer");
+        let most = (repo.projects - 1) * repo.files_in_project;
+        ensure!(fleet.job_files <= most, "--job-files must be at most {most} for so few --files");
+        Ok(workload)
+    }
+
+    fn named(name: Name) -> Self {
+        let burst = Fleet {
+            machines: 950,
+            job_files: 4_000,
+            scattered_share: 0.05,
+            warm_up_jobs: 4,
+            background_per_s: 17.0,
+            bursts: 5,
+            burst_jobs: 10_000,
+            burst_ms: 10_000,
+            spacing_ms: 20_000,
+            replaced_share: 0.2,
+            trigger: Trigger::Read { files: 5 },
+        };
+        let idle =
+            Fleet { machines: 1, warm_up_jobs: 0, background_per_s: 0.0, bursts: 0, ..burst };
+        let once = Fleet { bursts: 1, burst_ms: 0, replaced_share: 0.0, ..idle };
+        let lands = Self {
+            name,
+            repo: Shape { projects: 500, files_in_project: 400, wide_files: 0 },
+            mix: Mix::Realistic,
+            lands_per_s: 80.0,
+            writers: 2_000,
+            base_lag_mean: 10.0,
+            duration_ms: 60_000,
+            fleet: idle,
+            regions_warm: false,
+        };
+        let with = |fleet| Self { fleet, duration_ms: 30_000, ..lands.clone() };
+        match name {
+            Name::Smoke => Self {
+                repo: Shape { projects: 40, files_in_project: 20, wide_files: 0 },
+                mix: Mix::Awkward,
+                lands_per_s: 25.0,
+                writers: 12,
+                fleet: Fleet {
+                    machines: 3,
+                    job_files: 80,
+                    scattered_share: 0.25,
+                    background_per_s: 2.0,
+                    bursts: 2,
+                    burst_jobs: 8,
+                    burst_ms: 1_000,
+                    spacing_ms: 2_000,
+                    replaced_share: 0.34,
+                    ..idle
+                },
+                ..lands
+            },
+            Name::Lands => lands,
+            Name::Peak => {
+                Self { lands_per_s: 2_400.0, writers: 23_000, base_lag_mean: 30.0, ..lands }
+            }
+            Name::Ceiling => {
+                Self { mix: Mix::Small, lands_per_s: 10_000.0, duration_ms: 20_000, ..lands }
+            }
+            Name::OldBases => Self { mix: Mix::OldBases, lands_per_s: 2_500.0, ..lands },
+            Name::Burst => Self { writers: 23_000, regions_warm: true, ..with(burst) },
+            Name::Cold => {
+                Self { lands_per_s: 0.0, ..with(Fleet { machines: 20, burst_jobs: 200, ..once }) }
+            }
+            Name::Fanout => {
+                let trigger = Trigger::Read { files: 500 };
+                let fleet = Fleet { machines: 95, job_files: 400, bursts: 1, trigger, ..burst };
+                let fleet = Fleet { background_per_s: 2.0, ..fleet };
+                Self { writers: 2_300, regions_warm: true, ..with(fleet) }
+            }
+            Name::BigChange => {
+                with(Fleet { burst_jobs: 0, trigger: Trigger::Unread { files: 50_000 }, ..once })
+            }
+            Name::BigFile => {
+                let trigger = Trigger::BigFile { bytes: 1 << 30 };
+                let fleet = Fleet { machines: 10, job_files: 0, burst_jobs: 100, trigger, ..once };
+                with(Fleet { burst_ms: 10_000, ..fleet })
+            }
+            Name::Wide => Self {
+                repo: Shape { projects: 4, files_in_project: 400, wide_files: 100_000 },
+                mix: Mix::Wide,
+                lands_per_s: 20.0,
+                writers: 20,
+                duration_ms: 10_000,
+                fleet: Fleet { job_files: 1, background_per_s: 1.0, ..idle },
+                ..lands
+            },
+            Name::Huge => Self {
+                repo: Shape { projects: 7_500, ..lands.repo },
+                ..with(Fleet { machines: 3, job_files: 60_000, background_per_s: 0.3, ..idle })
+            },
+        }
+    }
+
+    fn apply(&mut self, options: &Options) {
+        let scale = options.scale.unwrap_or(1.0);
+        let scaled = |count: usize| ((count as f64 * scale).round() as usize).max(count.min(1));
+        let milliseconds = |seconds: f64| (seconds * 1e3) as u64;
+        let fleet = &mut self.fleet;
+        if let Some(files) = options.files {
+            let projects = files / self.repo.files_in_project;
+            fleet.job_files = (fleet.job_files * projects).div_ceil(self.repo.projects);
+            self.repo.projects = projects;
+        }
+        self.lands_per_s = options.rate.unwrap_or(self.lands_per_s);
+        self.writers = options.writers.unwrap_or(scaled(self.writers));
+        self.base_lag_mean = options.base_lag.unwrap_or(self.base_lag_mean);
+        fleet.machines = options.machines.unwrap_or(scaled(fleet.machines));
+        fleet.background_per_s = match fleet.background_per_s * scale {
+            rate if rate > 1.0 => rate.round(),
+            rate => rate,
+        };
+        fleet.bursts = options.bursts.unwrap_or(fleet.bursts);
+        fleet.burst_jobs = options.burst_jobs.unwrap_or(scaled(fleet.burst_jobs));
+        fleet.spacing_ms = options.spacing_s.map_or(fleet.spacing_ms, milliseconds);
+        fleet.job_files = options.job_files.unwrap_or(fleet.job_files);
+        fleet.scattered_share = options.scattered.unwrap_or(fleet.scattered_share);
+        if let Some(bytes) = options.big_file_bytes {
+            fleet.trigger = Trigger::BigFile { bytes };
+        }
+        if options.cold {
+            (self.regions_warm, fleet.warm_up_jobs) = (false, 0);
+        }
+        if fleet.bursts > 0 && fleet.background_per_s > 0.0 {
+            let tail_ms = fleet.burst_ms + fleet.burst_offset_ms(0);
+            self.duration_ms = fleet.burst_offset_ms(fleet.bursts - 1) + tail_ms;
+        }
+        self.duration_ms = options.seconds.map_or(self.duration_ms, milliseconds);
+    }
+
+    /// Arrival times of a Poisson process that starts after the warm-up.
+    pub(super) fn arrivals_ms(&self, per_s: f64, random: &mut crate::random::Random) -> Vec<u64> {
+        let count = (per_s * self.duration_ms as f64 / 1e3).round() as usize;
+        let start_ms = self.fleet.warm_up_ms();
+        let offsets = (0..count).map(|_| start_ms + random.below(self.duration_ms as usize) as u64);
+        let mut times: Vec<u64> = offsets.collect();
+        times.sort_unstable();
+        times
+    }
+}

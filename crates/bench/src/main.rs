@@ -1,0 +1,53 @@
+//! `trunkline-bench`: generates workloads, replays them against a cluster, and checks the answers.
+
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "this is the part that prints")]
+
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::{generate, merge, read, replay, run, slice, warm};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Generates workloads, replays them against a Trunkline cluster, and checks every answer.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    Run(run::Args),
+    Generate(generate::Args),
+    Replay(replay::Args),
+    Warm(warm::Args),
+    Slice(slice::Args),
+    Merge(merge::Args),
+    Read(read::Args),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Run(args) => block_on(args.run()),
+        Command::Generate(args) => args.run(),
+        Command::Replay(args) => block_on(args.run()),
+        Command::Warm(args) => block_on(args.run()),
+        Command::Slice(args) => block_on(args.run()),
+        Command::Merge(args) => args.run(),
+        Command::Read(args) => args.run(),
+    };
+    outcome.map_or_else(
+        |error| {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        },
+        |()| ExitCode::SUCCESS,
+    )
+}
+
+/// Only some commands get a runtime: `read` starts once for every job, and must start quickly.
+fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(threads).enable_all().build()?.block_on(command)
+}

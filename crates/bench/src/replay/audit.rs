@@ -1,0 +1,88 @@
+//! Reads the trunk's log after a run, which tells the checker the order of the lands and the fate
+//! of those whose answer was lost.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::now_us;
+use crate::cluster::{Cluster, Pool, escape};
+use crate::record::{Audit, Inherited, Logged, listing_digest};
+use crate::trace::Mode;
+
+const REQUESTS_AT_ONCE: usize = 32;
+const STILLNESS: Duration = Duration::from_millis(300);
+
+#[derive(Deserialize)]
+struct Changeset {
+    seq: u64,
+    change_id: String,
+    changes: Vec<Listed>,
+}
+
+#[derive(Deserialize)]
+struct Listed {
+    path: String,
+    mode: Option<Mode>,
+    size: Option<u64>,
+}
+
+impl Listed {
+    fn written(&self) -> Option<(Mode, u64)> {
+        self.mode.zip(self.size)
+    }
+}
+
+pub async fn read(cluster: &Cluster, imported: u64, start: u64) -> Result<Audit> {
+    let (mut read_at_us, mut head) = (0, u64::MAX);
+    // Lands that their writers gave up on may still be on their way.
+    for _ in 0..100 {
+        read_at_us = now_us();
+        if std::mem::replace(&mut head, cluster.head().await?) == head {
+            break;
+        }
+        tokio::time::sleep(STILLNESS).await;
+    }
+    let pool = cluster.pool(0, 0, REQUESTS_AT_ONCE);
+    let log = changesets(&pool, start + 1..=head).map_ok(|changeset| {
+        let Changeset { seq, change_id, changes } = changeset;
+        let listing = listing_digest(changes.iter().map(|it| (it.path.as_str(), it.written())));
+        Logged { seq, change_id, listing }
+    });
+    let (log, inherited) = (log.try_collect().await?, inherited(&pool, imported, start).await?);
+    Ok(Audit { imported, start, head, read_at_us, inherited, log })
+}
+
+/// In order. A number that the cluster does not have is left out, for the checker to find.
+fn changesets(pool: &Pool, seqs: RangeInclusive<u64>) -> impl Stream<Item = Result<Changeset>> {
+    let get = move |seq| async move {
+        let body = pool.get(&format!("/v1/changeset/{seq}")).await?.found()?;
+        Ok(body.map(|json| serde_json::from_slice(&json)).transpose()?)
+    };
+    let found = |changeset: Result<_>| std::future::ready(changeset.transpose());
+    stream::iter(seqs).map(get).buffered(REQUESTS_AT_ONCE).filter_map(found)
+}
+
+/// Takes the cluster's word for what earlier runs changed, so that one import serves many runs.
+async fn inherited(pool: &Pool, imported: u64, start: u64) -> Result<Vec<Inherited>> {
+    let mut last = BTreeMap::new();
+    let earlier = changesets(pool, imported + 1..=start).try_for_each(|changeset| {
+        last.extend(changeset.changes.into_iter().map(|change| (change.path.clone(), change)));
+        std::future::ready(Ok(()))
+    });
+    earlier.await?;
+    let hashed = |change: Listed| async move {
+        let Some((mode, size)) = change.written() else {
+            return Ok(Inherited { path: change.path, file: None });
+        };
+        let bytes =
+            pool.get(&format!("/v1/file/{start}/{}", escape(&change.path))).await?.found()?;
+        Ok(Inherited { path: change.path, file: bytes.map(|bytes| (mode, size, xxh3_64(&bytes))) })
+    };
+    stream::iter(last.into_values()).map(hashed).buffered(REQUESTS_AT_ONCE).try_collect().await
+}

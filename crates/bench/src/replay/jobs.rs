@@ -1,0 +1,154 @@
+//! Runs CI jobs: wait for the number, check out, read every byte in another process, release.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use super::machine::Machine;
+use super::news::News;
+use super::{Stage, clock, now_us};
+use crate::cluster::run_json;
+use crate::content::INCOMPRESSIBLE_BYTES;
+use crate::record::{JobRead, JobRecord, Target, Usage};
+use crate::trace::Job;
+
+/// One job in this many damages a file of its own afterwards, which no later job may see.
+const VANDAL_EVERY: usize = 8;
+
+struct Hosted {
+    machine: Machine,
+    jobs_left: AtomicUsize,
+}
+
+pub struct Jobs {
+    stage: Arc<Stage>,
+    scratch: TempDir,
+    /// This program, whose `read` command is the jobs' reader.
+    reader: PathBuf,
+    machines: BTreeMap<usize, Hosted>,
+    /// When the last of this slice's machines has its first job.
+    last_arrival_ms: u64,
+    retired: Mutex<Vec<Usage>>,
+}
+
+impl Jobs {
+    pub fn new(stage: &Arc<Stage>) -> Result<Self> {
+        let Stage { cluster, trace, plan, .. } = &**stage;
+        let scratch = plan.limits.scratch()?;
+        let (mut machines, mut last_arrival_ms) = (BTreeMap::new(), 0);
+        for (_, job) in plan.jobs(trace) {
+            let hosted = machines.entry(job.machine).or_insert_with(|| {
+                last_arrival_ms = job.at_ms;
+                let dir = scratch.path().join(format!("machine{}", job.machine));
+                let region = job.machine % cluster.regions();
+                let machine = Machine::new(cluster, region, dir, plan.limits.node_cache_bytes);
+                Hosted { machine, jobs_left: 0.into() }
+            });
+            *hosted.jobs_left.get_mut() += 1;
+        }
+        let (stage, reader) = (Arc::clone(stage), std::env::current_exe()?);
+        Ok(Self { stage, scratch, reader, machines, last_arrival_ms, retired: Mutex::default() })
+    }
+
+    pub fn regions(&self) -> BTreeSet<usize> {
+        self.machines.keys().map(|machine| machine % self.stage.cluster.regions()).collect()
+    }
+
+    pub async fn start_counting(&self) {
+        self.retired.lock().clear();
+        let machines = stream::iter(self.machines.values());
+        machines.for_each_concurrent(16, |hosted| hosted.machine.start_counting()).await;
+    }
+
+    /// Stops and deletes the node caches that are left, and returns the usage of all.
+    pub async fn retire_all(&self) -> Vec<Usage> {
+        let machines = stream::iter(self.machines.values());
+        machines.for_each_concurrent(8, |hosted| self.retire(&hosted.machine)).await;
+        std::mem::take(&mut self.retired.lock())
+    }
+
+    async fn retire(&self, machine: &Machine) {
+        let usage = machine.retire().await;
+        self.retired.lock().extend(usage);
+    }
+
+    pub async fn run(&self, index: usize, due_us: u64, news: &News) -> JobRecord {
+        let job = &self.stage.trace.jobs[index];
+        let Hosted { machine, jobs_left } = &self.machines[&job.machine];
+        let dir = self.scratch.path().join(format!("job{index}"));
+
+        let target = news.target(job, due_us).await;
+        let timeout = Duration::from_secs(self.stage.plan.limits.job_timeout_s);
+        let timed = self.checkout_and_read(job, machine, &dir, target, due_us);
+        let read = tokio::time::timeout_at(clock::deadline(due_us, timeout), timed).await;
+        let mut outcome = read.unwrap_or_else(|_| Err(anyhow!("timed out after {timeout:?}")));
+
+        if index.is_multiple_of(VANDAL_EVERY) && outcome.is_ok() {
+            let folder = dir.clone();
+            let damaged = tokio::task::spawn_blocking(move || damage_a_file(&folder)).await;
+            let damaged = damaged.unwrap_or_else(|error| Err(error.into()));
+            outcome = damaged.context("the job's folder is not writable").and(outcome);
+        }
+        let read_at_us = now_us();
+        let released = machine.release(&dir).await;
+        let release_us = now_us() - read_at_us;
+        let outcome = outcome.and_then(|read| released.map(|()| JobRead { release_us, ..read }));
+
+        // A host's next machine takes this one's place, and should have its disk and memory.
+        if jobs_left.fetch_sub(1, Ordering::Relaxed) == 1 && job.at_ms < self.last_arrival_ms {
+            self.retire(machine).await;
+        }
+        JobRecord { job: index, due_us, target, outcome: outcome.map_err(|it| format!("{it:#}")) }
+    }
+
+    async fn checkout_and_read(
+        &self,
+        job: &Job,
+        machine: &Machine,
+        dir: &Path,
+        target: Target,
+        due_us: u64,
+    ) -> Result<JobRead> {
+        let known_at_us = now_us().max(due_us);
+        let at = if let Target::At(seq) = target { Some(seq) } else { None };
+        let checkout = machine.checkout(dir, at, &job.paths).await?;
+        let checked_out_at_us = now_us();
+        let mut reader = Command::new(&self.reader);
+        reader.arg("read").arg(dir);
+        Ok(JobRead {
+            seq: checkout.seq,
+            fetched_bytes: checkout.fetched_bytes,
+            found: run_json(reader).await?,
+            wait_us: known_at_us - due_us,
+            checkout_us: checked_out_at_us - known_at_us,
+            read_us: now_us() - checked_out_at_us,
+            release_us: 0,
+        })
+    }
+}
+
+/// Overwrites the start of the first small file, in place. Returns whether there was one.
+fn damage_a_file(folder: &Path) -> io::Result<bool> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let metadata = entry.metadata()?;
+        if metadata.is_file() && metadata.len() < INCOMPRESSIBLE_BYTES {
+            OpenOptions::new().write(true).open(entry.path())?.write_all(b"DAMAGED")?;
+            return Ok(true);
+        }
+        if metadata.is_dir() && entry.file_name() != ".trunkline" && damage_a_file(&entry.path())? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,120 @@
+//! Which part of a trace a replayer plays, and how.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use crate::generate::Manifest;
+use crate::trace::{Job, Land, Trace};
+
+/// The machines or writers whose number leaves this remainder, written `remainder/modulus`.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    remainder: usize,
+    modulus: usize,
+}
+
+impl Share {
+    /// Every number.
+    pub const ALL: Self = Self { remainder: 0, modulus: 1 };
+
+    /// Whether a number is in the share.
+    pub fn has(self, number: usize) -> bool {
+        number % self.modulus == self.remainder
+    }
+}
+
+impl FromStr for Share {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let numbers = text.split_once('/').map(|(part, whole)| (part.parse(), whole.parse()));
+        match numbers {
+            Some((Ok(remainder), Ok(modulus))) if remainder < modulus => {
+                Ok(Self { remainder, modulus })
+            }
+            _ => Err("write K/N with K below N, such as 0/3".into()),
+        }
+    }
+}
+
+/// What a replay may use, and how long it waits.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Replay")]
+pub struct Limits {
+    /// The limit of each node cache [default: a generated workload's, or else the product's]
+    #[arg(long, value_name = "B")]
+    pub node_cache_bytes: Option<u64>,
+    /// Where node caches and jobs' folders go [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    pub work_dir: Option<PathBuf>,
+    /// A land with no verdict after this long has failed. One too large for JSON gets ten times it
+    #[arg(long, default_value_t = 30)]
+    pub land_timeout_s: u64,
+    /// A job that has not read its files after this long has failed
+    #[arg(long, default_value_t = 120)]
+    pub job_timeout_s: u64,
+}
+
+impl Limits {
+    /// Fills in what the flags left open from a generated workload.
+    pub fn or_from(self, manifest: Option<&Manifest>) -> Self {
+        let node_cache_bytes = self.node_cache_bytes.or_else(|| manifest?.node_cache_bytes);
+        Self { node_cache_bytes, ..self }
+    }
+
+    /// A fresh folder in the work folder, which goes away when it is dropped.
+    pub fn scratch(&self) -> anyhow::Result<tempfile::TempDir> {
+        let parent = self.work_dir.clone().unwrap_or_else(std::env::temp_dir);
+        std::fs::create_dir_all(&parent)?;
+        Ok(tempfile::Builder::new().prefix("bench-").tempdir_in(std::path::absolute(parent)?)?)
+    }
+}
+
+/// One replayer's part in a run.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The machines that it plays.
+    pub machines: Option<Share>,
+    /// The writers that it plays. It also probes their regions.
+    pub writers: Option<Share>,
+    /// When the trace's time 0 is. Without one, it starts when it is ready, and lets the warm-up
+    /// finish before it goes on.
+    pub start_at_us: Option<u64>,
+    /// Events before this time in the trace are not scored.
+    pub warm_up_ms: u64,
+    /// The head after the import, if this replayer reads the servers' metrics and the trunk's log.
+    pub audit_from: Option<u64>,
+    /// With a start time, how long it keeps watching after the trace's last event.
+    pub linger: Duration,
+    /// Its limits.
+    pub limits: Limits,
+}
+
+impl Plan {
+    /// A plan for one replayer that plays a whole trace.
+    pub fn whole(imported: u64, warm_up_ms: u64, limits: Limits) -> Self {
+        let (machines, writers) = (Some(Share::ALL), Some(Share::ALL));
+        let (audit_from, linger) = (Some(imported), Duration::ZERO);
+        Self { machines, writers, start_at_us: None, warm_up_ms, audit_from, linger, limits }
+    }
+
+    pub(super) fn plays_writer(&self, writer: usize) -> bool {
+        self.writers.is_some_and(|share| share.has(writer))
+    }
+
+    pub(super) fn lands<'a>(&self, trace: &'a Trace) -> impl Iterator<Item = (usize, &'a Land)> {
+        trace.lands.iter().enumerate().filter(|(_, land)| self.plays_writer(land.writer))
+    }
+
+    pub(super) fn jobs<'a>(&self, trace: &'a Trace) -> impl Iterator<Item = (usize, &'a Job)> {
+        let plays = |machine| self.machines.is_some_and(|share| share.has(machine));
+        trace.jobs.iter().enumerate().filter(move |(_, job)| plays(job.machine))
+    }
+
+    /// How long a land may take.
+    pub(super) fn land_timeout(&self, land: &Land) -> Duration {
+        let patience = if super::bulk::is_needed(land) { 10 } else { 1 };
+        Duration::from_secs(patience * self.limits.land_timeout_s)
+    }
+}

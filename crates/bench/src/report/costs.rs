@@ -1,0 +1,121 @@
+//! What a run cost, by the nodes' own metrics. A figure that no node reported is null, not zero.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::{ratio, rounded};
+use crate::check::{Amount, Demand};
+use crate::cluster::{names, total};
+use crate::record::{Record, Usage};
+
+/// All processes of one role.
+#[derive(Serialize)]
+pub struct Role {
+    pub processes: usize,
+    pub cpu_s: Option<f64>,
+    /// All of the role's CPU over the accepted lands, so it is a land's cost only in a run of lands.
+    pub cpu_ms_per_land: Option<f64>,
+    /// All of the role's CPU over the jobs, likewise.
+    pub cpu_ms_per_job: Option<f64>,
+    /// Of the largest process, since it started.
+    pub peak_bytes: Option<u64>,
+    pub hit_rate: Option<f64>,
+    /// How much every counter grew, summed over the processes.
+    pub counters: BTreeMap<String, f64>,
+    /// The highest value of every gauge in any process.
+    pub peaks: BTreeMap<String, f64>,
+}
+
+pub fn roles(records: &[Record], lands: usize, jobs: usize) -> BTreeMap<String, Role> {
+    let mut by_role: BTreeMap<String, Vec<&Usage>> = BTreeMap::new();
+    for usage in records.iter().flat_map(|record| &record.usage) {
+        by_role.entry(usage.role.clone()).or_default().push(usage);
+    }
+    let role = |processes: Vec<&Usage>| {
+        let (mut counters, mut peaks) = (BTreeMap::new(), BTreeMap::new());
+        for usage in &processes {
+            for (key, value) in &usage.counters {
+                let sum = counters.entry(key.clone()).or_insert(0.0);
+                *sum = rounded(*sum + value);
+            }
+            for (key, &value) in &usage.peaks {
+                let peak = peaks.entry(key.clone()).or_insert(value);
+                *peak = value.max(*peak);
+            }
+        }
+        let cpu_s = total(&counters, names::CPU, "");
+        let (hits, misses) =
+            (total(&counters, names::HITS, ""), total(&counters, names::MISSES, ""));
+        let asked = hits.unwrap_or(0.0) + misses.unwrap_or(0.0);
+        Role {
+            processes: processes.len(),
+            cpu_s,
+            cpu_ms_per_land: ratio(cpu_s, lands as f64 / 1e3),
+            cpu_ms_per_job: ratio(cpu_s, jobs as f64 / 1e3),
+            peak_bytes: total(&peaks, names::PEAK_MEMORY, "").map(|bytes| bytes as u64),
+            hit_rate: ratio(hits.or(Some(0.0)), asked),
+            counters,
+            peaks,
+        }
+    };
+    by_role.into_iter().map(|(name, processes)| (name, role(processes))).collect()
+}
+
+/// What the regional caches took from the blob store and the replicas.
+#[derive(Serialize)]
+pub struct Traffic {
+    /// All regions.
+    pub origin: Flow,
+    /// The regions but the first, whose every fetch crosses between regions.
+    pub between_regions: Flow,
+    pub by_region: Vec<Flow>,
+}
+
+#[derive(Serialize)]
+pub struct Flow {
+    /// Objects of every kind: contents, chunks and trees.
+    pub reads: Option<f64>,
+    pub bytes: Option<f64>,
+    /// The file contents that were read there and were not there before.
+    pub lacked_and_read: Amount,
+    /// Those, and the contents that landed during the run.
+    pub lacked: Amount,
+    pub reads_over_lacked: Option<f64>,
+    pub bytes_over_lacked: Option<f64>,
+}
+
+impl Traffic {
+    pub fn new(records: &[Record], demand: &Demand) -> Self {
+        let regions = demand.read.len();
+        let flow = |regions: std::ops::Range<usize>| {
+            let from_origin = |name| {
+                let caches = records.iter().flat_map(|record| &record.usage);
+                let caches = caches.filter(|it| it.region.is_some_and(|it| regions.contains(&it)));
+                let sources = caches.flat_map(|cache| {
+                    ["\"store\"", "\"replica\""].map(|source| total(&cache.counters, name, source))
+                });
+                sources.flatten().reduce(|sum, value| sum + value)
+            };
+            let sum = |amounts: &[Amount]| Amount {
+                objects: amounts[regions.clone()].iter().map(|amount| amount.objects).sum(),
+                bytes: amounts[regions.clone()].iter().map(|amount| amount.bytes).sum(),
+            };
+            let reads = from_origin(names::UPSTREAM_OBJECTS);
+            let (bytes, lacked) = (from_origin(names::UPSTREAM_BYTES), sum(&demand.read_or_landed));
+            Flow {
+                reads,
+                bytes,
+                lacked_and_read: sum(&demand.read),
+                lacked,
+                reads_over_lacked: ratio(reads, lacked.objects as f64),
+                bytes_over_lacked: ratio(bytes, lacked.bytes as f64),
+            }
+        };
+        Self {
+            origin: flow(0..regions),
+            between_regions: flow(1..regions),
+            by_region: (0..regions).map(|region| flow(region..region + 1)).collect(),
+        }
+    }
+}
