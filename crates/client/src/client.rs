@@ -72,6 +72,8 @@ pub(crate) enum Persistence {
     Once,
     /// New attempts start for this long.
     For(Duration),
+    /// Likewise, but a refusal for overload ends the call.
+    Relaying(Duration),
 }
 
 pub(crate) struct Shared {
@@ -149,6 +151,13 @@ impl Client {
     #[must_use]
     pub fn with_deadline(&self, deadline: Duration) -> Self {
         Client { persistence: Persistence::For(deadline), ..self.clone() }
+    }
+
+    /// Like [`Self::with_deadline`], for a node that asks on behalf of others. A refusal for overload
+    /// is theirs to wait out, or each tier would multiply the retries.
+    #[must_use]
+    pub fn relaying(&self, deadline: Duration) -> Self {
+        Client { persistence: Persistence::Relaying(deadline), ..self.clone() }
     }
 
     /// A client that shows another token of the same trunk, as a cache does to forward a write.

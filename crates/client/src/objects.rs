@@ -59,6 +59,12 @@ impl Client {
         stream::once(start).try_flatten().boxed()
     }
 
+    /// Tells a standby that these objects can be copied from their owner. See [`Asker::Owner`].
+    pub async fn offer(&self, ids: Vec<ObjectId>) -> Result<()> {
+        let outgoing = Outgoing::new(&ObjectsCall(ids, Asker::Owner), RequestId::current())?;
+        self.exchange(&self.nodes[0], &outgoing).await.map(drop)
+    }
+
     /// Finds the region's caches and connects to them. Called beside a request for a manifest, it
     /// takes those round trips out of the first fetch.
     pub async fn connect_to_owners(&self) -> Result<()> {

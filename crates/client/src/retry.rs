@@ -41,7 +41,9 @@ impl Backoff {
     fn is_over(&self) -> bool {
         match self.persistence {
             Persistence::Once => true,
-            Persistence::For(deadline) => self.began.elapsed() >= deadline,
+            Persistence::For(deadline) | Persistence::Relaying(deadline) => {
+                self.began.elapsed() >= deadline
+            }
         }
     }
 
@@ -53,6 +55,9 @@ impl Backoff {
             return None;
         }
         let pause = match error.code {
+            ErrorCode::Overloaded if matches!(self.persistence, Persistence::Relaying(_)) => {
+                return None;
+            }
             ErrorCode::Overloaded => self.began.elapsed().clamp(OVERLOAD_PAUSE_MIN, PAUSE_MAX),
             _ if self.failures < self.node_count => Duration::ZERO,
             _ => (self.began.elapsed() / 10).clamp(PAUSE_MIN, PAUSE_MAX),

@@ -80,6 +80,10 @@ pub enum Asker {
     Client,
     /// Another cache, which takes this node for the owner. It is never passed to a third.
     Peer,
+    /// Likewise, for objects that only the replicas should have: tree nodes and fresh contents.
+    PeerForUnstored,
+    /// The keys' owner, which has just got them and wants no answer: its standby fetches copies.
+    Owner,
 }
 
 /// An object as it travels: nobody has checked that the bytes match the id.
