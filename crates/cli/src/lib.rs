@@ -6,8 +6,10 @@
 
 mod commands;
 pub mod context;
+mod daemon;
 pub mod error;
 mod flags;
+mod git;
 mod render;
 pub mod settings;
 pub mod ui;

@@ -1,13 +1,16 @@
 //! A file for each command. It holds `Args`, whose doc comment is the help text, and `run`.
 
 mod cat;
+mod checkout;
 mod completions;
 mod config;
+mod daemon;
 mod export;
 mod head;
 mod import;
 mod log;
 mod ls;
+mod release;
 mod show;
 mod token;
 mod watch;
@@ -19,6 +22,8 @@ use crate::error::Result;
 #[derive(clap::Subcommand)]
 pub enum Command {
     // Getting files.
+    Checkout(checkout::Args),
+    Release(release::Args),
 
     // Working in a working copy.
 
@@ -38,6 +43,7 @@ pub enum Command {
     Token(token::Args),
 
     // The rest.
+    Daemon(daemon::Args),
     Config(config::Args),
     Completions(completions::Args),
 }
@@ -46,13 +52,16 @@ impl Command {
     pub fn run(self, context: &Context) -> Result {
         match self {
             Command::Cat(args) => context.block_on(cat::run(context, args)),
+            Command::Checkout(args) => checkout::run(context, args),
             Command::Completions(args) => completions::run(context, args),
             Command::Config(args) => config::run(context, args),
+            Command::Daemon(args) => daemon::run(context, args),
             Command::Export(args) => context.block_on(export::run(context, args)),
             Command::Head(args) => head::run(context, args),
             Command::Import(args) => context.block_on(import::run(context, args)),
             Command::Log(args) => context.block_on(log::run(context, args)),
             Command::Ls(args) => context.block_on(ls::run(context, args)),
+            Command::Release(args) => release::run(context, args),
             Command::Show(args) => context.block_on(show::run(context, args)),
             Command::Token(args) => context.block_on(token::run(context, args)),
             Command::Watch(args) => context.block_on(watch::run(context, args)),

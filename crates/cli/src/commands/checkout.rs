@@ -1,0 +1,92 @@
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use serde_json::json;
+use trunkline_daemon::{CheckedOut, CheckoutRequest, Failure, Reply, Request};
+use trunkline_model::{RepoPath, Selection, Seq};
+
+use crate::context::Context;
+use crate::daemon;
+use crate::error::{CommandError, Result};
+use crate::flags::repo_path;
+use crate::render::harmless;
+
+const WARNINGS_MAX: usize = 10;
+
+/// Make a working copy that holds some files and folders
+///
+/// Only what this machine lacks is fetched. Paths at which the trunk has nothing are left out, with
+/// a warning. Remove the working copy with `trunkline release`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to put it: a new or empty folder
+    dir: PathBuf,
+    /// Files and folders, from the root of the repository [default: everything]
+    #[arg(value_name = "PATH", value_parser = repo_path())]
+    paths: Vec<RepoPath>,
+    /// Read this trunk number [default: the head]
+    #[arg(long, value_name = "N")]
+    at: Option<Seq>,
+    /// Also take the paths in this file, one a line; `-` is standard input
+    #[arg(long, value_name = "FILE")]
+    paths_from: Option<PathBuf>,
+}
+
+pub fn run(context: &Context, args: Args) -> Result {
+    let Args { dir, mut paths, at, paths_from } = args;
+    match paths_from {
+        Some(list) => paths.extend(read_paths(&list)?),
+        None if paths.is_empty() => paths.push(RepoPath::root()),
+        None => {}
+    }
+    let folder = std::path::absolute(&dir)?.into();
+    let request = CheckoutRequest { folder, at, selection: Selection::from(paths) };
+    let CheckedOut { seq, files, fetched_bytes, absent } = ask_daemon(context, request)?;
+
+    for path in absent.iter().take(WARNINGS_MAX) {
+        let path = path.to_string();
+        context.ui.note(format_args!("warning: trunk {seq} has no {}", harmless(&path)));
+    }
+    if let Some(more @ 1..) = absent.len().checked_sub(WARNINGS_MAX) {
+        context.ui.note(format_args!("warning: {more} more paths are left out too"));
+    }
+    context.ui.result(
+        &json!({"seq": seq, "files": files, "fetched_bytes": fetched_bytes}),
+        format_args!(
+            "Checked out {files} file{} of trunk {seq} into {}.",
+            if files == 1 { "" } else { "s" },
+            dir.display()
+        ),
+    )
+}
+
+/// If the daemon dies on the way, a new one clears what it left and starts over.
+fn ask_daemon(context: &Context, request: CheckoutRequest) -> Result<CheckedOut> {
+    let (settings, folder) = (context.settings()?, request.folder.clone());
+    let was_vacant = trunkline_checkout::is_vacant(Path::new(&folder));
+    let request = Request::Checkout(daemon::access(settings)?, request);
+    let _spinner = context.ui.progress("Checking out", None);
+    let mut reply = daemon::connect(settings)?.call(&request);
+    if was_vacant && matches!(reply, Err(Failure::Lost)) {
+        let mut connection = daemon::connect(settings)?;
+        // This fails if nothing was left; and if it fails otherwise, the checkout says so.
+        let _ = connection.call(&Request::Release { folder, force: true });
+        reply = connection.call(&request);
+    }
+    match reply? {
+        Reply::CheckedOut(done) => Ok(done),
+        other => Err(daemon::unexpected(&other)),
+    }
+}
+
+fn read_paths(list: &Path) -> Result<Vec<RepoPath>> {
+    let mut text = Vec::new();
+    let read = match list == Path::new("-") {
+        true => io::stdin().read_to_end(&mut text),
+        false => fs::File::open(list).and_then(|mut file| file.read_to_end(&mut text)),
+    };
+    read.map_err(|cause| CommandError::usage(format!("cannot read {}: {cause}", list.display())))?;
+    let lines = text.split(|&byte| byte == b'\n').filter(|line| !line.is_empty());
+    Ok(lines.map(RepoPath::file_or_folder).collect::<Result<_, _>>()?)
+}

@@ -1,0 +1,48 @@
+//! Reaching this machine's node cache.
+
+use std::process::Command;
+
+use trunkline_daemon::{Access, Connection, Failure, Reply};
+
+use crate::error::{CommandError, Result};
+use crate::settings::Settings;
+
+/// Connects to the cache folder's daemon, which is started if none is running.
+pub fn connect(settings: &Settings) -> Result<Connection> {
+    let daemon = || {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["daemon", "serve", "--cache-dir"]).arg(&settings.cache_dir);
+        command.args(settings.cache_bytes.map(|bytes| format!("--cache-bytes={bytes}")));
+        // Each request brings its own token. A configuration file's path may be relative.
+        command.env_remove("TRUNKLINE_TOKEN").env("TRUNKLINE_CONFIG", "/dev/null");
+        Ok(command)
+    };
+    Ok(Connection::open(&settings.cache_dir, daemon)?)
+}
+
+/// What the daemon needs to ask the cluster in this command's name.
+pub fn access(settings: &Settings) -> Result<Access> {
+    let trunkline_client::Config { urls, token, ca_file, .. } = settings.client_config()?;
+    Ok(Access { urls, token, ca_file: ca_file.map(Into::into), cache_bytes: settings.cache_bytes })
+}
+
+/// For a reply that does not fit its request.
+pub fn unexpected(reply: &Reply) -> CommandError {
+    CommandError::failed(format!("the node cache gave an unexpected answer: {reply:?}"))
+        .hint("run `trunkline daemon stop`; the next command starts a new one")
+}
+
+impl From<Failure> for CommandError {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Trunk(error) => error.into(),
+            Failure::Lost => {
+                CommandError::from(trunkline_protocol::Error::unavailable(failure.to_string()))
+                    .hint("try again; its log is `node/log` in the cache folder")
+            }
+            Failure::Local { message, hint } => {
+                hint.into_iter().fold(CommandError::failed(message), CommandError::hint)
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! A command's end of the socket. It is on every job's clock, so it blocks and uses no runtime.
+
+use std::fs;
+use std::io::{self, Read, Write};
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use rustix::io::{FdFlags, fcntl_setfd};
+
+use crate::home::{Home, RUNNING_LOCK, STARTING_LOCK};
+use crate::message::{HEADER_BYTES, STOP, body_bytes, decode, encode};
+use crate::{Failure, Reply, Request, Result};
+
+const LOG_BYTES_MAX: u64 = 4 << 20;
+
+/// A connection to a cache folder's daemon. Closing it cancels the call that is under way.
+pub struct Connection(UnixStream);
+
+impl Connection {
+    /// Connects, if a daemon is running.
+    pub fn existing(cache_folder: &Path) -> Result<Option<Self>> {
+        Home::find(cache_folder)?.map_or(Ok(None), |home| Connection::to(&home))
+    }
+
+    /// Connects, first running `daemon` if none is running. That command must call
+    /// [`serve`](crate::serve) for the same folder.
+    ///
+    /// The socket is made here and handed over as its standard input. So there is no waiting for
+    /// the daemon to be ready, and if it cannot start, the call fails instead of hanging.
+    pub fn open(cache_folder: &Path, daemon: impl FnOnce() -> io::Result<Command>) -> Result<Self> {
+        if let Some(connection) = Connection::existing(cache_folder)? {
+            return Ok(connection);
+        }
+        let home = Home::find_or_make(cache_folder)?;
+        let _starting = home.lock(STARTING_LOCK)?;
+        if let Some(connection) = Connection::to(&home)? {
+            return Ok(connection);
+        }
+        let _ = fs::remove_file(home.socket());
+        let listener = OwnedFd::from(UnixListener::bind(home.socket())?);
+        let stream = UnixStream::connect(home.socket())?;
+        let log = home.open("log")?;
+        if log.metadata()?.len() > LOG_BYTES_MAX {
+            log.set_len(0)?;
+        }
+        withhold_descriptors()?;
+        daemon()?.current_dir("/").stdin(listener).stdout(Stdio::null()).stderr(log).spawn()?;
+        Ok(Connection(stream))
+    }
+
+    fn to(home: &Home) -> Result<Option<Self>> {
+        use io::ErrorKind::{ConnectionRefused, NotFound};
+        match UnixStream::connect(home.socket()) {
+            Err(error) if matches!(error.kind(), ConnectionRefused | NotFound) => Ok(None),
+            other => Ok(Some(Connection(other?))),
+        }
+    }
+
+    /// Sends a request and waits for its answer.
+    pub fn call(&mut self, request: &Request) -> Result<Reply> {
+        let mut header = [0; HEADER_BYTES];
+        // A daemon that refuses the request may answer and hang up before it is all sent.
+        let _ = self.0.write_all(&encode(request));
+        self.0.read_exact(&mut header).map_err(|_| Failure::Lost)?;
+        let mut body = vec![0; body_bytes(header)?];
+        self.0.read_exact(&mut body).map_err(|_| Failure::Lost)?;
+        decode::<Result<Reply>>(&body)?
+    }
+}
+
+/// Stops a cache folder's daemon, of whatever version, and waits until it has let go of the folder.
+/// Gives whether one was running.
+pub fn stop(cache_folder: &Path) -> Result<bool> {
+    let Some(home) = Home::find(cache_folder)? else { return Ok(false) };
+    let _starting = home.lock(STARTING_LOCK)?;
+    let Some(Connection(mut stream)) = Connection::to(&home)? else { return Ok(false) };
+    // It hangs up once it has heard. Until then it may not even have taken its lock.
+    stream.set_read_timeout(Some(crate::home::LOCK_TIMEOUT))?;
+    let _ = stream.write_all(&STOP).and_then(|()| stream.read(&mut [0]));
+    home.lock(RUNNING_LOCK)?;
+    Ok(true)
+}
+
+/// Keeps the pipes and locks that this process inherited from a daemon that would hold them for
+/// days, while whoever ran the command waits for them to close.
+#[expect(unsafe_code, reason = "inherited descriptors have no owner to borrow them from")]
+fn withhold_descriptors() -> io::Result<()> {
+    for entry in fs::read_dir("/proc/self/fd")? {
+        if let Some(Ok(number @ 3..)) = entry?.file_name().to_str().map(str::parse) {
+            // SAFETY: only a flag is set, which every descriptor that Rust opens has already. If
+            // the number has been closed meanwhile, the call fails and does nothing.
+            let _ = fcntl_setfd(unsafe { BorrowedFd::borrow_raw(number) }, FdFlags::CLOEXEC);
+        }
+    }
+    Ok(())
+}
