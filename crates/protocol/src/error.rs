@@ -7,7 +7,7 @@ use trunkline_model::{InvalidChanges, InvalidId, InvalidPath, RepoPath, Seq, Wro
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// What kind of failure it was. Scripts rely on these names.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     /// The request is malformed, or does not fit the files at the head.

@@ -7,7 +7,7 @@ use trunkline_model::{RepoPath, Seq};
 use crate::{Error, ErrorCode};
 
 /// A refusal or a failure.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct ErrorBody {
     /// For programs.
     pub error: ErrorCode,

@@ -1,0 +1,184 @@
+//! The head, and what has landed.
+
+use axum::Json;
+use axum::body::Body;
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use http::Uri;
+use http::header::CONTENT_TYPE;
+use serde::{Deserialize, Serialize};
+use trunkline_model::{Change, ChangeId, Page, RepoPath, Seq};
+use trunkline_protocol::{Error, Freshness, LogRequest, Result, Summary};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Kind, Number, text_or_base64, to_json, url};
+use crate::failure::Answer;
+use crate::gate::Pass;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct MinQuery {
+    /// The highest number that you have seen. The answer is never lower.
+    min: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct FreshQuery {
+    /// Ask the quorum, so that the answer covers every land acknowledged before this request.
+    fresh: Option<bool>,
+}
+
+fn freshness(uri: &Uri) -> Result<Freshness> {
+    let is_fresh = url::query::<FreshQuery>(uri)?.fresh == Some(true);
+    Ok(if is_fresh { Freshness::Confirmed } else { Freshness::Known })
+}
+
+/// Get the newest number
+#[utoipa::path(get, path = "/v1/head", params(MinQuery, FreshQuery),
+    responses((status = 200, description = "The head", body = Number)))]
+pub(super) async fn head(pass: Pass, uri: Uri) -> Answer<Json<Number>> {
+    let min = Seq(url::query::<MinQuery>(&uri)?.min.unwrap_or(0));
+    Ok(Json(pass.service().head(min, freshness(&uri)?).await?.into()))
+}
+
+/// Find the number that a change id landed as
+#[utoipa::path(get, path = "/v1/change/{change_id}",
+    params(("change_id" = String, Path, example = "fix-parser-1"), FreshQuery),
+    responses((status = 200, description = "Its number", body = Number)))]
+pub(super) async fn change(pass: Pass, uri: Uri) -> Answer<Json<Number>> {
+    let id = String::from_utf8(url::rest(&uri));
+    let id = ChangeId::new(id.map_err(|_| Error::invalid("a change id is UTF-8 text"))?)?;
+    let found = pass.service().find_change(id, freshness(&uri)?).await?;
+    let unknown = || Error::not_found("no land that this node knows has that change id");
+    Ok(Json(found.ok_or_else(unknown)?.into()))
+}
+
+/// A landed change without its files.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Landed<'a> {
+    seq: u64,
+    /// Its link in the hash chain.
+    id: String,
+    change_id: &'a str,
+    /// The name on the token, unless an administrator imported the change.
+    author: &'a str,
+    /// The name on the token.
+    landed_by: &'a str,
+    /// Seconds since 1970.
+    time: i64,
+    message: &'a str,
+    /// How many paths it touched.
+    change_count: u64,
+}
+
+impl<'a> From<&'a Summary> for Landed<'a> {
+    fn from(Summary { seq, id, header, change_count }: &'a Summary) -> Self {
+        Landed {
+            seq: seq.0,
+            id: id.to_string(),
+            change_id: header.change_id.as_str(),
+            author: &header.author,
+            landed_by: &header.landed_by,
+            time: header.time.0,
+            message: &header.message,
+            change_count: *change_count,
+        }
+    }
+}
+
+/// A landed change.
+#[derive(Serialize, ToSchema)]
+struct Changeset<'a> {
+    #[serde(flatten)]
+    landed: Landed<'a>,
+    changes: Vec<ChangedPath>,
+}
+
+/// A path that was written, with its mode and size, or deleted.
+#[derive(Serialize, ToSchema)]
+struct ChangedPath {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    path: Option<String>,
+    /// In place of `path`, if that is not UTF-8.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    path_base64: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    mode: Option<Kind>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    size: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    delete: Option<bool>,
+}
+
+impl From<&Change> for ChangedPath {
+    fn from(Change { path, file, .. }: &Change) -> Self {
+        let (path, path_base64) = text_or_base64(path.as_bytes());
+        let (mode, size) = file.map(|file| (file.mode.into(), file.size)).unzip();
+        ChangedPath { path, path_base64, mode, size, delete: file.is_none().then_some(true) }
+    }
+}
+
+/// Get a landed change
+#[utoipa::path(get, path = "/v1/changeset/{seq}", params(("seq" = u64, Path, example = 1)),
+    responses((status = 200, description = "The change and all its paths", body = Changeset)))]
+pub(super) async fn changeset(pass: Pass, uri: Uri) -> Answer {
+    let (seq, _) = url::seq_and_path(&uri)?;
+    if seq == Seq::ZERO {
+        return Err(Error::not_found("trunk 0 is the empty tree, and has no changeset").into());
+    }
+    let (log, first_page) = futures::try_join!(
+        pass.service().log(LogRequest { from: seq, path: RepoPath::root(), limit: 1 }),
+        pass.service().changes(seq, RepoPath::root()),
+    )?;
+    let summary = log.first().filter(|summary| summary.seq == seq);
+    let summary = summary.ok_or_else(|| Error::unavailable(format!("this node lacks {seq}")))?;
+
+    // A land may have millions of paths, so the list is left open and written a page at a time.
+    let empty = to_json(&Changeset { landed: summary.into(), changes: Vec::new() });
+    let mut list =
+        OpenList { text: empty[..empty.len() - LIST_END.len()].to_owned(), is_empty: true };
+    let (start, next) = list.write(first_page);
+    let start = pass.account.charge(start)?;
+    let body = match next {
+        None => Body::from(start),
+        next => {
+            let rest = stream::try_unfold(
+                (pass.clone(), list, next),
+                move |(pass, mut list, next)| async move {
+                    let Some(after) = next else { return Ok(None) };
+                    let (text, next) = list.write(pass.service().changes(seq, after).await?);
+                    Ok(Some((pass.account.charge(text)?, (pass, list, next))))
+                },
+            );
+            Body::from_stream(stream::iter([Ok(start)]).chain(pass.while_valid(rest.boxed())))
+        }
+    };
+    Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+const LIST_END: &str = "]}";
+
+/// The JSON of a changeset, up to somewhere in its list of changes.
+struct OpenList {
+    /// Not sent yet.
+    text: String,
+    is_empty: bool,
+}
+
+impl OpenList {
+    /// Gives the text to send, and the cursor of the next page.
+    fn write(&mut self, page: Page<Change, RepoPath>) -> (Bytes, Option<RepoPath>) {
+        for change in &page.items {
+            if !std::mem::take(&mut self.is_empty) {
+                self.text.push(',');
+            }
+            self.text += &to_json(&ChangedPath::from(change));
+        }
+        if page.next.is_none() {
+            self.text += LIST_END;
+        }
+        (std::mem::take(&mut self.text).into(), page.next)
+    }
+}

@@ -1,0 +1,89 @@
+//! The public API. Each route's handler, types and OpenAPI description share a file.
+
+mod files;
+mod history;
+mod land;
+mod node;
+mod openapi;
+mod url;
+mod watch;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::routing::{get, post};
+use base64::prelude::{BASE64_STANDARD, Engine};
+pub use land::parse_json_land;
+use serde::Serialize;
+use trunkline_model::{Mode, Seq};
+use utoipa::ToSchema;
+
+use crate::app::App;
+use crate::gate::Policy;
+
+pub(crate) fn routes(app: &Arc<App>) -> Router {
+    let land = Policy { body_bytes_max: land::BODY_BYTES_MAX, ..Policy::WRITE.prompt() };
+    let file = app.guard(Policy::READ, get(files::file));
+    let tree = app.guard(Policy::READ, get(files::tree));
+    Router::new()
+        .route("/v1/land", app.guard(land, post(land::land)))
+        .route("/v1/head", app.guard(Policy::READ.prompt(), get(history::head)))
+        .route("/v1/file/{seq}/", file.clone())
+        .route("/v1/file/{seq}/{*path}", file)
+        .route("/v1/tree/{seq}", tree.clone())
+        .route("/v1/tree/{seq}/", tree.clone())
+        .route("/v1/tree/{seq}/{*path}", tree)
+        .route("/v1/changeset/{seq}", app.guard(Policy::READ, get(history::changeset)))
+        .route("/v1/change/{*change_id}", app.guard(Policy::READ.prompt(), get(history::change)))
+        .route("/v1/watch", app.guard(Policy::STREAM, get(watch::watch)))
+        .route("/v1/status", app.guard(Policy::STATUS, get(node::status)))
+        .route("/healthz", get(node::healthz).with_state(app.clone()))
+        .route("/metrics", get(node::metrics))
+        .route("/openapi.json", get(openapi::document))
+}
+
+/// A trunk number.
+#[derive(Serialize, ToSchema)]
+struct Number {
+    seq: u64,
+}
+
+impl From<Seq> for Number {
+    fn from(seq: Seq) -> Self {
+        Number { seq: seq.0 }
+    }
+}
+
+/// What a name stands for.
+#[derive(Clone, Copy, Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Kind {
+    File,
+    Exec,
+    Symlink,
+    Gitlink,
+    Dir,
+}
+
+impl From<Mode> for Kind {
+    fn from(mode: Mode) -> Self {
+        match mode {
+            Mode::File => Kind::File,
+            Mode::Exec => Kind::Exec,
+            Mode::Symlink => Kind::Symlink,
+            Mode::Gitlink => Kind::Gitlink,
+        }
+    }
+}
+
+/// A name or path for JSON: as text if it is UTF-8, and in base64 otherwise.
+fn text_or_base64(bytes: &[u8]) -> (Option<String>, Option<String>) {
+    match std::str::from_utf8(bytes) {
+        Ok(text) => (Some(text.to_owned()), None),
+        Err(_) => (None, Some(BASE64_STANDARD.encode(bytes))),
+    }
+}
+
+fn to_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("the API's types always serialise")
+}

@@ -1,0 +1,54 @@
+//! How the node itself is doing.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::IntoResponse;
+use http::header::CONTENT_TYPE;
+use serde::Serialize;
+use trunkline_protocol::{Error, NodeRole};
+use utoipa::ToSchema;
+
+use crate::app::App;
+use crate::failure::Answer;
+use crate::gate::Pass;
+
+/// A node's account of itself.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Status {
+    name: String,
+    role: NodeRole,
+    /// The newest number that it has seen.
+    head: u64,
+    /// The id of the history that it serves.
+    trunk: String,
+    /// Whether it would serve a request now.
+    ready: bool,
+}
+
+/// Get the node's role and head
+#[utoipa::path(get, path = "/v1/status",
+    responses((status = 200, description = "Also while it recovers", body = Status)))]
+pub(super) async fn status(pass: Pass) -> Json<Status> {
+    let trunkline_protocol::Status { name, role, head, trunk, ready, .. } = pass.service().status();
+    Json(Status { name, role, head: head.0, trunk: trunk.to_string(), ready })
+}
+
+/// Check that the node is ready
+#[utoipa::path(get, path = "/healthz", security(()),
+    responses((status = 200, description = "It is ready", body = String, content_type = "text/plain")))]
+pub(super) async fn healthz(State(app): State<Arc<App>>) -> Answer<&'static str> {
+    let is_ready = app.service.status().ready && app.service.revocations().is_some();
+    if !is_ready || app.shutdown.is_cancelled() {
+        return Err(Error::unavailable("this node is not ready").into());
+    }
+    Ok("ok\n")
+}
+
+/// Get metrics
+#[utoipa::path(get, path = "/metrics", security(()),
+    responses((status = 200, description = "Prometheus text", body = String, content_type = "text/plain")))]
+pub(super) async fn metrics() -> impl IntoResponse {
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], crate::metrics_text())
+}

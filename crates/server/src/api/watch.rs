@@ -1,0 +1,59 @@
+//! The trunk as server-sent events.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::response::IntoResponse;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use futures::{StreamExt, future};
+use http::{HeaderMap, Uri};
+use serde::Deserialize;
+use trunkline_model::Seq;
+use trunkline_protocol::{Error, ErrorBody, FeedEvent, Freshness};
+use utoipa::IntoParams;
+
+use super::history::Landed;
+use super::{to_json, url};
+use crate::failure::Answer;
+use crate::gate::Pass;
+
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct WatchQuery {
+    /// The first number to send. Without it, the one after the head.
+    from: Option<u64>,
+}
+
+/// Follow the trunk
+///
+/// One event for each land, with none missed or repeated. Its `data` is a changeset without
+/// `changes`, and its `id` the number. When the stream ends, ask again from the next number; a
+/// browser does so by itself, with `Last-Event-ID`.
+#[utoipa::path(get, path = "/v1/watch", params(WatchQuery),
+    responses((status = 200, description = "Events without end", content_type = "text/event-stream")))]
+pub(super) async fn watch(pass: Pass, uri: Uri, headers: HeaderMap) -> Answer {
+    let last_seen = headers.get("last-event-id").map(|id| {
+        let seq = id.to_str().ok().and_then(|id| id.parse::<Seq>().ok());
+        seq.ok_or_else(|| Error::invalid("`Last-Event-ID` must be a trunk number"))
+    });
+    let from = match (last_seen.transpose()?, url::query::<WatchQuery>(&uri)?.from) {
+        (Some(last_seen), _) => last_seen.next(),
+        (None, Some(from)) => Seq(from.max(1)),
+        (None, None) => pass.service().head(Seq::ZERO, Freshness::Known).await?.next(),
+    };
+    let events = pass.while_valid(pass.service().feed(from)).filter_map(|event| {
+        let event = match event {
+            Ok(FeedEvent::Landed(landed)) => {
+                let data = to_json(&Landed::from(&landed.summary));
+                Some(Event::default().data(data).id(landed.summary.seq.to_string()))
+            }
+            Ok(_) => None,
+            // A comment, so that every `data` line that a script reads is a land.
+            Err(error) => Some(Event::default().comment(to_json(&ErrorBody::from(&error)))),
+        };
+        future::ready(event.map(Ok::<_, Infallible>))
+    });
+    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL)).into_response())
+}

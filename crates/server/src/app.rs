@@ -1,0 +1,65 @@
+//! What all requests share, and the router that joins the parts.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::DefaultBodyLimit;
+use axum::middleware::{from_fn, from_fn_with_state};
+use axum::response::IntoResponse;
+use axum::routing::MethodRouter;
+use http::StatusCode;
+use tokio_util::sync::CancellationToken;
+use trunkline_access::{PublicKey, Verifier};
+use trunkline_model::TrunkId;
+use trunkline_protocol::{Error, Service};
+
+use crate::budget::Budget;
+use crate::failure::Failure;
+use crate::gate::{self, Policy};
+use crate::{api, bulk, observe};
+
+pub(crate) struct App {
+    pub(crate) service: Arc<dyn Service>,
+    pub(crate) trunk: TrunkId,
+    pub(crate) verifier: Verifier,
+    pub(crate) budget: Budget,
+    pub(crate) shutdown: CancellationToken,
+}
+
+impl App {
+    pub(crate) fn new(
+        service: Arc<dyn Service>,
+        key: PublicKey,
+        shutdown: CancellationToken,
+    ) -> Arc<Self> {
+        let (trunk, verifier) = (key.trunk(), Verifier::new(key));
+        Arc::new(App { service, trunk, verifier, budget: Budget::new(), shutdown })
+    }
+
+    pub(crate) fn router(self: Arc<Self>, mut extra_routes: Router) -> Router {
+        if extra_routes.has_routes() {
+            let gate = from_fn_with_state((self.clone(), Policy::READ), gate::admit);
+            extra_routes = extra_routes.route_layer(gate);
+        }
+        let unknown_route =
+            async || Failure(Error::not_found("there is no such route; see /openapi.json"));
+        let wrong_method = async || {
+            let error = Error::invalid("this route takes another method; see /openapi.json");
+            (StatusCode::METHOD_NOT_ALLOWED, Failure(error)).into_response()
+        };
+        api::routes(&self)
+            .merge(bulk::routes(&self))
+            .merge(extra_routes)
+            .fallback(unknown_route)
+            .method_not_allowed_fallback(wrong_method)
+            // The gate has read each body already, within its route's own limit.
+            .layer(DefaultBodyLimit::disable())
+            .layer(from_fn(observe::request))
+            .with_state(())
+    }
+
+    /// Puts a handler behind the gate.
+    pub(crate) fn guard(self: &Arc<Self>, policy: Policy, handler: MethodRouter) -> MethodRouter {
+        handler.route_layer(from_fn_with_state((self.clone(), policy), gate::admit))
+    }
+}

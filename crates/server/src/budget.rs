@@ -1,0 +1,174 @@
+//! Bounds on what is in flight, shared fairly between tokens.
+//!
+//! One rule serves every pool: a token may take more only while it holds no more than is free. A
+//! token alone can so use half a pool, each of n greedy ones gets 1/(n+1), and a share is always
+//! left for a newcomer. Nothing waits and nothing is configured for each token.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use quick_cache::sync::Cache;
+use tokio::sync::Semaphore;
+use trunkline_protocol::{Error, RequestId, Result};
+
+const ACCOUNTS_MAX: usize = 65_536;
+
+/// Something of which a node has only so much.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Pool {
+    Reads,
+    Writes,
+    /// Watches and feeds.
+    Streams,
+    BodyBytes,
+    /// Apart from the others, so that an import's last land does not shut out everyday ones.
+    LargeBodyBytes,
+    /// Made, but not yet taken by the client.
+    AnswerBytes,
+}
+
+/// What each pool is called and holds, in the order of [`Pool`].
+const POOLS: [(&str, usize); 6] = [
+    ("reads", 16_384),
+    ("writes", 4096),
+    ("streams", 65_536),
+    ("body bytes", 512 << 20),
+    ("large body bytes", 1 << 30),
+    ("answer bytes", 1 << 30),
+];
+
+type Counts = [AtomicUsize; POOLS.len()];
+
+/// The whole node's resources.
+pub(crate) struct Budget {
+    node: Arc<Node>,
+    accounts: Cache<String, Arc<Account>>,
+}
+
+struct Node {
+    used: Counts,
+    cores: Arc<Semaphore>,
+    core_count: usize,
+}
+
+/// What the tokens of one name hold.
+pub(crate) struct Account {
+    node: Arc<Node>,
+    used: Counts,
+    /// Its places in the queue for cores. They are few, so others never wait behind its backlog.
+    places: Semaphore,
+}
+
+impl Budget {
+    pub(crate) fn new() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = Arc::new(Semaphore::new(core_count));
+        let node = Arc::new(Node { used: Counts::default(), cores, core_count });
+        Budget { node, accounts: Cache::new(ACCOUNTS_MAX) }
+    }
+
+    pub(crate) fn account(&self, name: &str) -> Arc<Account> {
+        let open = || {
+            let (node, places) = (self.node.clone(), Semaphore::new(self.node.core_count));
+            Ok::<_, std::convert::Infallible>(Arc::new(Account {
+                node,
+                used: Counts::default(),
+                places,
+            }))
+        };
+        let Ok(account) = self.accounts.get_or_insert_with(name, open);
+        account
+    }
+}
+
+impl Account {
+    /// Takes `amount` until the share is dropped, or refuses at once.
+    pub(crate) fn take(self: &Arc<Self>, pool: Pool, amount: usize) -> Result<Share> {
+        let mut share = Share { account: self.clone(), pool, amount: 0 };
+        share.grow(amount).map(|()| share)
+    }
+
+    /// Counts an answer's bytes until they have been written out.
+    pub(crate) fn charge(self: &Arc<Self>, answer: Bytes) -> Result<Bytes> {
+        let _share = self.take(Pool::AnswerBytes, answer.len())?;
+        Ok(Bytes::from_owner(Charged { answer, _share }))
+    }
+
+    /// Runs long work off the async threads, one job a core at a time.
+    pub(crate) async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let _place = self.places.acquire().await;
+        let core = self.node.cores.clone().acquire_owned().await;
+        let id = RequestId::current();
+        let job = tokio::task::spawn_blocking(move || {
+            let _core = core;
+            id.enter(work)
+        });
+        job.await.map_err(|cause| Error::unavailable(format!("the node failed: {cause}")))?
+    }
+}
+
+/// A part of a pool, given back when dropped.
+pub(crate) struct Share {
+    account: Arc<Account>,
+    pool: Pool,
+    amount: usize,
+}
+
+impl Share {
+    pub(crate) fn grow(&mut self, more: usize) -> Result<()> {
+        let (pool, account) = (self.pool as usize, &self.account);
+        let ((name, capacity), own) = (POOLS[pool], account.used[pool].load(Relaxed));
+        let fits = |used: usize| (more.max(own) <= capacity - used).then_some(used + more);
+        if more > 0 && account.node.used[pool].fetch_update(Relaxed, Relaxed, fits).is_err() {
+            metrics::counter!("trunkline_http_shed_total", "pool" => name).increment(1);
+            let message = format!("this token has its share of the node's {name}; try again soon");
+            return Err(Error::overloaded(message));
+        }
+        account.used[pool].fetch_add(more, Relaxed);
+        self.amount += more;
+        Ok(())
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.account.used[self.pool as usize].fetch_sub(self.amount, Relaxed);
+        self.account.node.used[self.pool as usize].fetch_sub(self.amount, Relaxed);
+    }
+}
+
+struct Charged {
+    answer: Bytes,
+    _share: Share,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take_all(budget: &Budget, name: &str) -> Vec<Share> {
+        let account = budget.account(name);
+        std::iter::from_fn(|| account.take(Pool::Writes, 1).ok()).collect()
+    }
+
+    #[test]
+    fn greedy_tokens_leave_room_for_a_newcomer_and_give_all_back() {
+        let budget = Budget::new();
+        let greedy: Vec<_> = ["a", "b", "c"].map(|name| take_all(&budget, name)).into();
+        assert_eq!(greedy.iter().map(Vec::len).collect::<Vec<_>>(), [2049, 1024, 512]);
+        assert!(budget.account("modest").take(Pool::Writes, 1).is_ok());
+        drop(greedy);
+        assert_eq!(take_all(&budget, "a").len(), 2049);
+    }
+}

@@ -1,0 +1,253 @@
+//! What stands before every handler that needs a token.
+//!
+//! The cheap refusals come first: wire version, trunk, token, role, size, share of the node. Only
+//! then is the body read.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequestParts, Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use http::header::{AUTHORIZATION, EXPECT};
+use http::request::Parts;
+use http::{HeaderMap, Version};
+use http_body_util::BodyExt;
+use tokio::time::{Instant, timeout, timeout_at};
+use trunkline_access::Verified;
+use trunkline_protocol::wire::{TRUNK_HEADER, VERSION_HEADER};
+use trunkline_protocol::{
+    Caller, Error, ErrorCode, LandRequest, RequestId, Result, Role, Service, Stream, WIRE_VERSION,
+};
+
+use crate::app::App;
+use crate::budget::{Account, Pool, Share};
+use crate::failure::Failure;
+
+/// A longer body must declare its length, and counts against [`Pool::LargeBodyBytes`].
+const USUAL_BODY_BYTES_MAX: usize = 64 << 20;
+/// A body may pause for this long, and fall this far behind [`BODY_BYTES_PER_S_MIN`].
+const BODY_GRACE: Duration = Duration::from_secs(15);
+const BODY_BYTES_PER_S_MIN: f64 = (16 << 10) as f64;
+/// A request with a large body gets more time to be carried out, as if at this rate.
+const WORK_BYTES_PER_S_MIN: usize = 128 << 10;
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(3);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a route asks of a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Policy {
+    pub(crate) role: Role,
+    pub(crate) pool: Pool,
+    pub(crate) body_bytes_max: usize,
+    /// Until the answer begins.
+    pub(crate) timeout: Duration,
+    /// Whether it is answered even by a node that has not yet heard which tokens are revoked.
+    pub(crate) while_recovering: bool,
+}
+
+impl Policy {
+    pub(crate) const READ: Policy = Policy {
+        role: Role::Read,
+        pool: Pool::Reads,
+        body_bytes_max: 4096,
+        timeout: Duration::from_secs(60),
+        while_recovering: false,
+    };
+    pub(crate) const STATUS: Policy = Policy { while_recovering: true, ..Policy::READ };
+    pub(crate) const STREAM: Policy = Policy { pool: Pool::Streams, ..Policy::READ };
+    pub(crate) const WRITE: Policy =
+        Policy { role: Role::Land, pool: Pool::Writes, ..Policy::READ };
+    pub(crate) const ADMIN: Policy = Policy { role: Role::Admin, ..Policy::READ };
+
+    /// For requests that are promised an answer, if only a retryable error, within 5 s.
+    pub(crate) const fn prompt(self) -> Policy {
+        Policy { timeout: Duration::from_millis(4700), ..self }
+    }
+}
+
+/// A request that has been let in: whose it is, and the node that serves it.
+#[derive(Clone)]
+pub(crate) struct Pass {
+    app: Arc<App>,
+    token: Arc<Verified>,
+    pub(crate) account: Arc<Account>,
+}
+
+pub(crate) async fn admit(
+    State((app, policy)): State<(Arc<App>, Policy)>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let (mut head, mut body) = request.into_parts();
+    let admission = async {
+        let pass = Pass::issue(app, &head.headers, policy)?;
+        let slot = pass.account.take(policy.pool, 1)?;
+        let (bytes, room) = read_body(&mut body, &pass.account, policy.body_bytes_max).await?;
+        Ok::<_, Error>((pass, slot, bytes, room))
+    };
+    let (pass, slot, bytes, _room) = match admission.await {
+        Ok(admitted) => admitted,
+        Err(error) => {
+            discard(&head, body).await;
+            return Failure(error).into_response();
+        }
+    };
+    head.extensions.insert(pass);
+    let allowed = policy.timeout + Duration::from_secs((bytes.len() / WORK_BYTES_PER_S_MIN) as u64);
+    let Ok(response) = timeout(allowed, next.run(Request::from_parts(head, bytes.into()))).await
+    else {
+        let message = "the node could not answer in time; send the same request again";
+        return Failure(Error::unavailable(message)).into_response();
+    };
+    response.map(|body| {
+        Body::new(body.map_frame(move |frame| {
+            let _held_to_the_end = &slot;
+            frame
+        }))
+    })
+}
+
+async fn read_body(
+    body: &mut Body,
+    account: &Arc<Account>,
+    limit: usize,
+) -> Result<(Bytes, Share)> {
+    let declared = body.size_hint().exact().map(|length| length as usize);
+    let limit = if declared.is_some() { limit } else { limit.min(USUAL_BODY_BYTES_MAX) };
+    let too_large = || {
+        Error::too_large(format!(
+            "the body may have {limit} bytes; `trunkline land` takes changes of any size"
+        ))
+    };
+    let mut reserved = declared.unwrap_or(0);
+    if reserved > limit {
+        return Err(too_large());
+    }
+    let pool = if reserved > USUAL_BODY_BYTES_MAX { Pool::LargeBodyBytes } else { Pool::BodyBytes };
+    let mut room = account.take(pool, reserved)?;
+    let (mut bytes, began) = (Vec::with_capacity(reserved), Instant::now());
+    loop {
+        let due = began + Duration::from_secs_f64(bytes.len() as f64 / BODY_BYTES_PER_S_MIN);
+        let piece = match timeout_at(due.min(Instant::now()) + BODY_GRACE, body.frame()).await {
+            Ok(None) => return Ok((bytes.into(), room)),
+            Ok(Some(Ok(frame))) => frame.into_data().unwrap_or_default(),
+            Ok(Some(Err(_))) => return Err(Error::invalid("the body is truncated; send it again")),
+            Err(_) => return Err(Error::unavailable("the body came too slowly; send it again")),
+        };
+        let length = bytes.len() + piece.len();
+        if length > limit {
+            return Err(too_large());
+        }
+        room.grow(length.saturating_sub(reserved))?;
+        reserved = reserved.max(length);
+        bytes.extend_from_slice(&piece);
+    }
+}
+
+/// An HTTP/1 client that is still sending when its connection closes sees a reset, not our answer.
+async fn discard(head: &Parts, mut body: Body) {
+    if head.version != Version::HTTP_2 && !head.headers.contains_key(EXPECT) {
+        let _ =
+            timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
+    }
+}
+
+impl Pass {
+    fn issue(app: Arc<App>, headers: &HeaderMap, policy: Policy) -> Result<Self> {
+        let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
+        if let Some(theirs) = text(VERSION_HEADER).filter(|text| text.parse() != Ok(WIRE_VERSION)) {
+            return Err(Error::invalid(format!(
+                "this node speaks wire version {WIRE_VERSION} and its caller {theirs}; upgrade the older"
+            )));
+        }
+        if text(TRUNK_HEADER).is_some_and(|theirs| theirs.parse() != Ok(app.trunk)) {
+            let message = "the working copy, cache or token is from another trunk, or from before a \
+                           restore; get a token for this cluster, and check out anew";
+            return Err(Error::new(ErrorCode::WrongTrunk, message));
+        }
+        let token = text(AUTHORIZATION.as_str())
+            .and_then(|value| value.split_once(' '))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+            .ok_or_else(|| Error::unauthenticated("send a token: `Authorization: Bearer TOKEN`"))?;
+        let token = app.verifier.verify(token.1.trim())?;
+        let pass = Pass { account: app.budget.account(&token.caller.grant.name), app, token };
+        match pass.check_revocation() {
+            Err(error) if error.is_retryable() && policy.while_recovering => {}
+            outcome => outcome?,
+        }
+        if pass.caller().grant.role < policy.role {
+            let needed = format!("{:?}", policy.role).to_lowercase();
+            return Err(Error::forbidden(format!("this needs a token with the role `{needed}`")));
+        }
+        Ok(pass)
+    }
+
+    pub(crate) fn caller(&self) -> &Caller {
+        &self.token.caller
+    }
+
+    pub(crate) fn service(&self) -> &Arc<dyn Service> {
+        &self.app.service
+    }
+
+    fn check_revocation(&self) -> Result<()> {
+        let Caller { grant, serial, .. } = self.caller();
+        match self.service().revocations() {
+            None => Err(Error::unavailable("this node is still starting; try again")),
+            Some(revoked) if revoked.voids(&grant.name, *serial) => {
+                Err(Error::unauthenticated("the token has been revoked; ask for a new one"))
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// Whether the token's grant covers all of a land.
+    pub(crate) fn check_land(&self, request: &LandRequest) -> Result<()> {
+        let grant = &self.caller().grant;
+        if grant.role < Role::Admin && request.stack.iter().any(|draft| draft.authorship.is_some())
+        {
+            return Err(Error::forbidden("only an administrator may name another author"));
+        }
+        let mut changes = request.stack.iter().flat_map(|draft| draft.changes.iter());
+        match changes.find(|change| !grant.may_touch(&change.path)) {
+            None => Ok(()),
+            Some(change) => Err(Error::forbidden(format!(
+                "this token may not land {:?}; it is limited to {:?}",
+                change.path, grant.paths
+            ))),
+        }
+    }
+
+    /// Ends a stream with an error once the token is revoked or expires, or the node shuts down.
+    /// The stream runs within this request's id, although it outlives the handler.
+    pub(crate) fn while_valid<T: Send + 'static>(&self, mut items: Stream<T>) -> Stream<T> {
+        let id = RequestId::current();
+        let items = stream::poll_fn(move |context| id.enter(|| items.poll_next_unpin(context)));
+        stream::try_unfold((self.clone(), items), |(pass, mut items)| async move {
+            loop {
+                let item = timeout(RECHECK_INTERVAL, items.next()).await;
+                pass.token.check_expiry(trunkline_access::now())?;
+                pass.check_revocation()?;
+                if pass.app.shutdown.is_cancelled() {
+                    return Err(Error::unavailable("this node is shutting down; ask another"));
+                }
+                if let Ok(item) = item {
+                    return Ok(item.transpose()?.map(|item| (item, (pass, items))));
+                }
+            }
+        })
+        .boxed()
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Pass {
+    type Rejection = Failure;
+
+    async fn from_request_parts(head: &mut Parts, _: &S) -> Result<Self, Failure> {
+        Ok(head.extensions.remove().expect("a handler that takes a pass is behind the gate"))
+    }
+}

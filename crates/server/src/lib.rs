@@ -1,0 +1,24 @@
+//! Serves any [`Service`](trunkline_protocol::Service) over HTTP/1.1 and HTTP/2.
+//!
+//! Replicas and regional caches both listen through a [`Server`], so they share one public API
+//! (`api`), one set of binary routes for the tiers (`bulk`), and one gate in front of both (`gate`):
+//! token, revocation, role, size and time limits, and a fair share of the node (`budget`).
+//!
+//! Files, listings and manifests are worked out here (`trunk`), from the service's views, tree
+//! nodes and objects. A handler is dropped when its client goes away, so every call of a service
+//! must be safe to cancel.
+
+mod api;
+mod app;
+mod budget;
+mod bulk;
+mod connection;
+mod failure;
+mod gate;
+mod listener;
+mod observe;
+mod trunk;
+
+pub use api::parse_json_land;
+pub use listener::{Config, Server, StartError};
+pub use observe::metrics_text;

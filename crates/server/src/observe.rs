@@ -1,0 +1,92 @@
+//! Request ids, logs and metrics.
+
+use std::fmt::Write;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use axum::extract::{MatchedPath, Request};
+use axum::middleware::Next;
+use axum::response::Response;
+use http::HeaderValue;
+use http::header::X_CONTENT_TYPE_OPTIONS;
+use metrics::{counter, describe_counter, describe_gauge, describe_histogram, histogram};
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use rustix::time::{ClockId, clock_gettime};
+use tracing::Instrument;
+use trunkline_protocol::RequestId;
+use trunkline_protocol::wire::REQUEST_ID_HEADER;
+
+const SECONDS_BUCKETS: [f64; 14] =
+    [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
+/// Samples pile up until they are sorted into buckets, whether or not anyone scrapes.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Makes the `metrics` facade record, once for the process.
+pub(crate) fn install() -> &'static PrometheusHandle {
+    static HANDLE: OnceLock<PrometheusHandle> = OnceLock::new();
+    HANDLE.get_or_init(|| {
+        let recorder = PrometheusBuilder::new()
+            .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &SECONDS_BUCKETS)
+            .expect("there are buckets")
+            .build_recorder();
+        let (handle, upkeep) = (recorder.handle(), recorder.handle());
+        if metrics::set_global_recorder(recorder).is_err() {
+            tracing::warn!("another metrics recorder is installed, so /metrics will show little");
+        }
+        std::thread::spawn(move || {
+            loop {
+                std::thread::sleep(UPKEEP_INTERVAL);
+                upkeep.run_upkeep();
+            }
+        });
+        describe_counter!("trunkline_http_requests_total", "Requests answered");
+        describe_counter!("trunkline_http_shed_total", "Requests refused because a pool was full");
+        describe_gauge!("trunkline_http_connections", "Open connections");
+        describe_histogram!("trunkline_http_request_seconds", "Time until an answer began");
+        handle
+    })
+}
+
+/// The process's metrics as Prometheus text. Recording starts with the first call, or the first
+/// server.
+pub fn metrics_text() -> String {
+    let mut text = install().render();
+    // Written by hand, because the facade's counters cannot hold fractions of a second.
+    let cpu = clock_gettime(ClockId::ProcessCPUTime);
+    let cpu_s = cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9;
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let bytes = |field: &str| {
+        let kib = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"))?;
+        Some(kib.trim().parse::<f64>().ok()? * 1024.0)
+    };
+    for (name, kind, help, value) in [
+        ("process_cpu_seconds_total", "counter", "User and system time", Some(cpu_s)),
+        ("process_resident_memory_bytes", "gauge", "Memory in use", bytes("VmRSS:")),
+        ("process_peak_resident_bytes", "gauge", "The most memory ever in use", bytes("VmHWM:")),
+    ] {
+        if let Some(value) = value {
+            let _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}");
+        }
+    }
+    text
+}
+
+/// Wraps every request. It records the route's pattern and never the URL, which may hold a path.
+pub(crate) async fn request(request: Request, next: Next) -> Response {
+    let began = Instant::now();
+    let given = request.headers().get(REQUEST_ID_HEADER).and_then(|id| id.to_str().ok());
+    let id = given.and_then(RequestId::parse).unwrap_or_else(RequestId::random);
+    let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
+    let span = tracing::info_span!("request", %id, route);
+    let mut response = id.clone().scope(next.run(request)).instrument(span.clone()).await;
+
+    let (status, took) = (response.status(), began.elapsed());
+    tracing::debug!(parent: &span, status = status.as_u16(), ?took, "answered");
+    histogram!("trunkline_http_request_seconds", "route" => route.clone()).record(took);
+    let status = status.as_str().to_owned();
+    counter!("trunkline_http_requests_total", "route" => route, "status" => status).increment(1);
+    let headers = response.headers_mut();
+    headers.insert(REQUEST_ID_HEADER, id.as_str().try_into().expect("an id is plain text"));
+    headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}
