@@ -1,0 +1,52 @@
+//! Times a blob store: `cargo run --release --example throughput -- STORE.toml COUNT [BYTES]`.
+//!
+//! The file holds a `[store]` table, as `scripts/garage` writes it.
+#![allow(clippy::print_stdout)]
+
+use std::time::Instant;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::RngCore;
+use trunkline_model::{Mode, Object, pack_content};
+use trunkline_store::{BlobStore, Config};
+
+#[derive(serde::Deserialize)]
+struct File {
+    store: Config,
+}
+
+fn random_object(bytes: usize) -> Object {
+    let mut plain = vec![0; bytes];
+    rand::rng().fill_bytes(&mut plain);
+    pack_content(&plain, Mode::File).1.remove(0)
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let [file, count, rest @ ..] = &arguments[..] else {
+        anyhow::bail!("usage: throughput STORE.toml COUNT [BYTES]");
+    };
+    let (count, bytes): (usize, _) =
+        (count.parse()?, rest.first().map_or(Ok(3000), |it| it.parse())?);
+    let store = BlobStore::open(&toml::from_str::<File>(&std::fs::read_to_string(file)?)?.store)?;
+    let objects: Vec<_> = (0..count).map(|_| random_object(bytes)).collect();
+    let report = |what: &str, started: Instant| {
+        let seconds = started.elapsed().as_secs_f64();
+        println!(
+            "{count} {what} of {bytes} bytes: {seconds:.1} s, {:.0}/s",
+            count as f64 / seconds
+        );
+    };
+
+    let started = Instant::now();
+    store.put_all(objects.clone()).await?;
+    report("puts", started);
+
+    let started = Instant::now();
+    let gets = stream::iter(&objects).map(|object| store.get(object.id()));
+    let found: Vec<_> = gets.buffer_unordered(store.reads_max()).try_collect().await?;
+    anyhow::ensure!(found.iter().all(Option::is_some), "an object is missing");
+    report("gets", started);
+    Ok(())
+}
