@@ -1,0 +1,134 @@
+//! The way of a miss: the disk, then the key's owner, or the origin if this cache is the owner.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use metrics::{counter, gauge};
+use trunkline_model::{Object, ObjectId};
+use trunkline_protocol::{Asker, ErrorCode};
+
+use super::order::{Order, Source};
+use super::peers::Usable;
+use super::{Holder, Objects, Purpose};
+
+type Claim = trunkline_store::Claim<ObjectId, Object>;
+
+/// One task fetches and verifies this many, so a large miss uses every core.
+const BATCH_IDS_MAX: usize = 1024;
+
+impl Objects {
+    pub(super) async fn fetch(self: Arc<Self>, mut claim: Claim, holder: Holder, purpose: Purpose) {
+        // Some may have come in between the miss and the claim.
+        let ids = claim.keys();
+        claim.deliver(ids.iter().filter_map(|id| Some((*id, self.local.in_memory(*id)?))));
+
+        let usable =
+            if purpose == Purpose::Peer { self.peers.only_me() } else { self.peers.alive() };
+        let on_disk: Vec<_> = ids.into_iter().filter(|id| self.local.may_be_on_disk(*id)).collect();
+        for ids in on_disk.chunks(BATCH_IDS_MAX) {
+            let (objects, usable) = (self.clone(), usable.clone());
+            let mut part = claim.split_off(ids.iter().copied());
+            tokio::spawn(async move {
+                objects.fetch_from_disk(&mut part).await;
+                objects.route(part, holder, purpose, &usable);
+            });
+        }
+        self.route(claim, holder, purpose, &usable);
+        gauge!("trunkline_cache_memory_bytes").set(self.local.memory_bytes() as f64);
+    }
+
+    async fn fetch_from_disk(&self, claim: &mut Claim) {
+        let mut batches = pin!(self.local.read_disk(claim.keys()).ready_chunks(BATCH_IDS_MAX));
+        while let Some(objects) = batches.next().await {
+            counter!("trunkline_cache_disk_hits_total").increment(objects.len() as u64);
+            claim.deliver(objects.into_iter().map(|object| (object.id(), object)));
+        }
+    }
+
+    /// Starts a task for each batch of keys that have the same owner and holder.
+    fn route(
+        self: &Arc<Self>,
+        mut claim: Claim,
+        holder: Holder,
+        purpose: Purpose,
+        usable: &Usable,
+    ) {
+        let mut groups: HashMap<_, Vec<_>> = HashMap::new();
+        let mut fresh = self.fresh.lock();
+        fresh.age();
+        for id in claim.keys() {
+            let holder = if fresh.contains(id) { Holder::Replicas } else { holder };
+            groups.entry((self.peers.owner(id, usable), holder)).or_default().push(id);
+        }
+        drop(fresh);
+        for ((owner, holder), ids) in groups {
+            for ids in ids.chunks(BATCH_IDS_MAX) {
+                let (objects, part) = (self.clone(), claim.split_off(ids.iter().copied()));
+                match owner {
+                    Some(peer) => {
+                        let rest = usable.without(peer);
+                        tokio::spawn(objects.fetch_from_peer(peer, part, holder, purpose, rest))
+                    }
+                    None => tokio::spawn(objects.fetch_from_origin(part, holder, purpose)),
+                };
+            }
+        }
+    }
+
+    async fn fetch_from_peer(
+        self: Arc<Self>,
+        peer: usize,
+        mut claim: Claim,
+        holder: Holder,
+        purpose: Purpose,
+        rest: Usable,
+    ) {
+        let asker = match holder {
+            Holder::BlobStore => Asker::Peer,
+            Holder::Replicas => Asker::PeerForUnstored,
+        };
+        let mut order = Order { claim: &mut claim, local: &self.local };
+        match order.ask(self.peers.client(peer), asker, Source::Peer).await {
+            Ok(()) => {}
+            // Going round an owner that protects the origin would flood it.
+            Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Overloaded) => {
+                claim.fail(&error);
+            }
+            Err(error) => {
+                tracing::debug!(%error, "an owner failed; turning to the next in rank");
+                counter!("trunkline_cache_owner_failures_total").increment(1);
+                self.route(claim, holder, purpose, &rest);
+            }
+        }
+    }
+
+    async fn fetch_from_origin(
+        self: Arc<Self>,
+        mut claim: Claim,
+        holder: Holder,
+        purpose: Purpose,
+    ) {
+        let ids = claim.keys();
+        match self.origin.fill(&mut Order { claim: &mut claim, local: &self.local }, holder).await {
+            Err(error) => claim.fail(&error),
+            Ok(()) if purpose == Purpose::Ahead => {}
+            Ok(()) => self.offer_to_standbys(ids).await,
+        }
+    }
+
+    /// Each standby then fetches a copy from here, when it has time. If it never does, the price
+    /// is one more read of the origin should this cache die.
+    async fn offer_to_standbys(&self, ids: Vec<ObjectId>) {
+        let alive = self.peers.alive();
+        let mut shares: HashMap<_, Vec<_>> = HashMap::new();
+        for id in ids {
+            if let Some(standby) = self.peers.heir(id, &alive) {
+                shares.entry(standby).or_default().push(id);
+            }
+        }
+        let offers = shares.into_iter().map(|(standby, ids)| self.peers.client(standby).offer(ids));
+        futures::future::join_all(offers).await;
+    }
+}

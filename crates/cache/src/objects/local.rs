@@ -1,0 +1,69 @@
+//! The objects that this cache holds: memory over disk.
+
+use futures::{Stream, StreamExt, stream};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use trunkline_model::{Object, ObjectId};
+use trunkline_store::DiskCache;
+
+const USUAL_OBJECT_BYTES: u64 = 3 << 10;
+const DISK_READS_AT_ONCE: usize = 16;
+
+pub(crate) struct Local {
+    memory: Cache<ObjectId, Object, ObjectWeight>,
+    disk: DiskCache,
+}
+
+#[derive(Clone)]
+struct ObjectWeight;
+
+impl Weighter<ObjectId, Object> for ObjectWeight {
+    fn weight(&self, _: &ObjectId, object: &Object) -> u64 {
+        // The entry, its place in the table, and the buffer's reference count.
+        const OVERHEAD_BYTES: usize = 192;
+        (OVERHEAD_BYTES + object.packed().len()) as u64
+    }
+}
+
+impl Local {
+    pub(crate) fn new(memory_bytes: u64, disk: DiskCache) -> Self {
+        Local {
+            memory: crate::memory::bounded(memory_bytes, USUAL_OBJECT_BYTES, ObjectWeight),
+            disk,
+        }
+    }
+
+    pub(super) fn is_in_memory(&self, id: ObjectId) -> bool {
+        self.memory.contains_key(&id)
+    }
+
+    pub(super) fn in_memory(&self, id: ObjectId) -> Option<Object> {
+        self.memory.get(&id)
+    }
+
+    pub(super) fn may_be_on_disk(&self, id: ObjectId) -> bool {
+        self.disk.may_hold(id)
+    }
+
+    /// Brings into memory those of the objects that the disk has intact.
+    pub(super) fn read_disk(&self, ids: Vec<ObjectId>) -> impl Stream<Item = Object> {
+        let reads = stream::iter(ids).map(|id| self.disk.get(id));
+        let found = reads.buffer_unordered(DISK_READS_AT_ONCE).filter_map(std::future::ready);
+        found.inspect(|object| self.memory.insert(object.id(), object.clone()))
+    }
+
+    /// The object must have a buffer of its own, or it would hold on to more than it weighs.
+    pub(super) fn keep(&self, object: &Object) {
+        self.memory.insert(object.id(), object.clone());
+        self.disk.insert(object);
+    }
+
+    pub(super) fn memory_bytes(&self) -> u64 {
+        self.memory.weight()
+    }
+
+    /// Waits until the disk has caught up.
+    pub(crate) async fn flush(&self) {
+        self.disk.flush().await;
+    }
+}

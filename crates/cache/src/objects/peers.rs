@@ -1,0 +1,81 @@
+//! The other caches of the region, and which of them owns a key.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use trunkline_client::Client;
+use trunkline_model::ObjectId;
+use trunkline_protocol::{Region, Result};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct Peers {
+    region: Region,
+    /// One for each cache, this one included, in the region's order.
+    clients: Vec<Client>,
+    me: usize,
+}
+
+/// The caches that count for one round of routing. This one always does.
+#[derive(Clone)]
+pub(super) struct Usable(Vec<bool>);
+
+impl Usable {
+    pub(super) fn without(&self, peer: usize) -> Self {
+        Usable(self.0.iter().enumerate().map(|(at, usable)| *usable && at != peer).collect())
+    }
+}
+
+impl Peers {
+    pub(crate) fn new(client: &Client, urls: &[String], me: usize) -> Result<Self> {
+        let clients = urls.iter().map(|url| client.only(url)).collect::<Result<_>>()?;
+        Ok(Peers { region: Region::new(urls), clients, me })
+    }
+
+    pub(super) fn client(&self, peer: usize) -> &Client {
+        &self.clients[peer]
+    }
+
+    /// Those that were alive when last tried.
+    pub(super) fn alive(&self) -> Usable {
+        let caches = self.clients.iter().enumerate();
+        Usable(caches.map(|(at, client)| at == self.me || !client.is_cut_off()).collect())
+    }
+
+    pub(super) fn only_me(&self) -> Usable {
+        Usable((0..self.clients.len()).map(|at| at == self.me).collect())
+    }
+
+    /// The peer to ask, or `None` if the key is this cache's. A cache only ever asks one that ranks
+    /// above it, so no two can wait for each other, whatever each believes of the rest.
+    pub(super) fn owner(&self, id: ObjectId, usable: &Usable) -> Option<usize> {
+        self.region.owner(id, |at| usable.0[at]).filter(|owner| *owner != self.me)
+    }
+
+    /// The peer that would own the key without this cache.
+    pub(super) fn heir(&self, id: ObjectId, usable: &Usable) -> Option<usize> {
+        self.region.owner(id, |at| at != self.me && usable.0[at])
+    }
+
+    /// Whether this cache is the key's owner or its standby while all are alive.
+    pub(crate) fn is_my_share(&self, id: ObjectId) -> bool {
+        self.region.ranking(id).iter().take(2).any(|at| *at == self.me)
+    }
+
+    /// Whether every peer would serve a request now.
+    pub(crate) async fn are_ready(&self) -> bool {
+        let peers = self.clients.iter().enumerate().filter(|(at, _)| *at != self.me);
+        let statuses = join_all(peers.map(|(_, client)| client.status())).await;
+        statuses.into_iter().all(|status| status.is_ok_and(|status| status.ready))
+    }
+
+    /// Keeps checking on dead peers. Otherwise the first misses after a quiet time would pass over
+    /// one that has long been back.
+    pub(crate) async fn watch(&self) {
+        loop {
+            self.alive();
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Tree nodes, decoded. They travel and are stored as objects like any other.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use trunkline_model::{TreeId, TreeNode};
+use trunkline_protocol::{Error, Result};
+
+use crate::objects::{Holder, Objects, Purpose};
+
+const USUAL_NODE_BYTES: u64 = 2 << 10;
+const AHEAD_BATCH_MAX: usize = 4096;
+const WALKED_IDS_MAX: usize = 1 << 20;
+
+pub(crate) struct Trees {
+    decoded: Cache<TreeId, Arc<TreeNode>, NodeWeight>,
+    objects: Arc<Objects>,
+}
+
+#[derive(Clone)]
+struct NodeWeight;
+
+impl Weighter<TreeId, Arc<TreeNode>> for NodeWeight {
+    fn weight(&self, _: &TreeId, node: &Arc<TreeNode>) -> u64 {
+        node.memory_bytes() as u64
+    }
+}
+
+/// The nodes that fetching ahead has been through, with all that lies beneath them.
+#[derive(Default)]
+pub(crate) struct Walked(HashSet<TreeId>);
+
+impl Trees {
+    pub(crate) fn new(objects: Arc<Objects>, memory_bytes: u64) -> Self {
+        Trees {
+            decoded: crate::memory::bounded(memory_bytes, USUAL_NODE_BYTES, NodeWeight),
+            objects,
+        }
+    }
+
+    pub(crate) fn at_hand(&self, id: TreeId) -> Option<Arc<TreeNode>> {
+        self.decoded.get(&id)
+    }
+
+    pub(crate) async fn fetch(
+        &self,
+        ids: Vec<TreeId>,
+        purpose: Purpose,
+    ) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
+        let mut nodes = Vec::with_capacity(ids.len());
+        let ids = ids.into_iter().map(Into::into).collect();
+        let mut batches = self.objects.get(ids, Holder::Replicas, purpose);
+        // The tree exists, so a replica that lacks a part of it has yet to derive that.
+        let not_yet = |error: Error| Error::unavailable(error.message);
+        while let Some(batch) = batches.try_next().await.map_err(not_yet)? {
+            for object in batch {
+                let id = TreeId(object.id().0);
+                let node = match self.at_hand(id) {
+                    Some(node) => node,
+                    None => {
+                        let node = TreeNode::decode(&object.unpack());
+                        let node = Arc::new(node.map_err(|it| Error::invalid(it.to_string()))?);
+                        self.decoded.insert(id, node.clone());
+                        node
+                    }
+                };
+                nodes.push((id, node));
+            }
+        }
+        Ok(nodes)
+    }
+
+    /// Fetches the nodes of a tree that earlier walks have not seen, a level at a time, until it
+    /// has all of them or they fill most of the memory for trees.
+    pub(crate) async fn fetch_ahead(
+        &self,
+        root: Option<TreeId>,
+        walked: &mut Walked,
+    ) -> Result<()> {
+        if walked.0.len() > WALKED_IDS_MAX {
+            walked.0.clear();
+        }
+        let mut room_bytes = self.decoded.capacity() as usize / 4 * 3;
+        let mut seen = HashSet::new();
+        let mut level = Vec::from_iter(root);
+        while !level.is_empty() {
+            level.retain(|id| !walked.0.contains(id) && seen.insert(*id));
+            for ids in std::mem::take(&mut level).chunks(AHEAD_BATCH_MAX) {
+                if room_bytes == 0 {
+                    break;
+                }
+                for (_, node) in self.fetch(ids.to_vec(), Purpose::Ahead).await? {
+                    room_bytes = room_bytes.saturating_sub(node.memory_bytes());
+                    level.extend(node.children());
+                }
+            }
+        }
+        walked.0.extend(seen);
+        Ok(())
+    }
+}

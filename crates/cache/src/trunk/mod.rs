@@ -1,0 +1,238 @@
+//! The trunk as this cache knows it: the head, recent lands, views and revocations.
+//!
+//! The head never goes back. Within one run it only rises, with every number that the cache hears
+//! of. A new run gives no head until a quorum has confirmed one, which is at least whatever an
+//! earlier run gave, even if the disk was wiped or rolled back in between.
+
+mod feed;
+mod window;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::{RwLock, RwLockReadGuard};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use trunkline_model::{Change, ChangeId, Checkpoint, FileChange, Page, RepoPath, Seq, View};
+use trunkline_protocol::{
+    Error, FeedEvent, Freshness, Landed, LogRequest, Result, Revocations, Summary,
+};
+
+use crate::replicas::Replicas;
+pub(crate) use window::Nodes;
+use window::Window;
+
+/// How long a read waits for a number that the cache has not heard of.
+const HEAD_WAIT: Duration = Duration::from_secs(1);
+/// How long it waits for the feed to bring a number that exists, before it asks upstream.
+const FEED_WAIT: Duration = Duration::from_millis(100);
+const LOG_PAGE_MAX: usize = 256;
+
+pub(crate) struct Trunk {
+    replicas: Arc<Replicas>,
+    window: RwLock<Window>,
+    window_bytes: usize,
+    views: Cache<Seq, Arc<View>, ViewWeight>,
+    /// The highest number known to exist. The window may be behind it.
+    head: watch::Sender<Seq>,
+    is_head_confirmed: AtomicBool,
+    /// Beats with everything that arrives, and holds how many heartbeats have.
+    pulse: watch::Sender<u64>,
+    revocations: RwLock<Option<Arc<Revocations>>>,
+}
+
+#[derive(Clone)]
+struct ViewWeight;
+
+impl Weighter<Seq, Arc<View>> for ViewWeight {
+    fn weight(&self, _: &Seq, view: &Arc<View>) -> u64 {
+        let weigh = |change: &FileChange| size_of::<FileChange>() + change.path.as_bytes().len();
+        (size_of::<View>() + view.overlay().iter().map(weigh).sum::<usize>()) as u64
+    }
+}
+
+impl Trunk {
+    /// Half of `memory_bytes` is for recent lands, and half for views.
+    pub(crate) fn new(replicas: Arc<Replicas>, memory_bytes: u64) -> Self {
+        let half = memory_bytes / 2;
+        Trunk {
+            replicas,
+            window: RwLock::new(Window::new(Checkpoint::default(), half as usize)),
+            window_bytes: half as usize,
+            views: crate::memory::bounded(half, 100 << 10, ViewWeight),
+            head: watch::Sender::default(),
+            is_head_confirmed: AtomicBool::new(false),
+            pulse: watch::Sender::default(),
+            revocations: RwLock::default(),
+        }
+    }
+
+    /// Begins the window at a checkpoint. The feed must go on from the number after it.
+    pub(crate) fn start_at(&self, checkpoint: Checkpoint) {
+        *self.window.write() = Window::new(checkpoint, self.window_bytes);
+        self.saw(checkpoint.seq);
+    }
+
+    pub(crate) fn next_to_hear(&self) -> Seq {
+        self.window.read().newest().next()
+    }
+
+    /// Takes in the next event of the replicas' feed.
+    pub(crate) fn hear(&self, event: FeedEvent) {
+        let is_heartbeat = matches!(event, FeedEvent::Heartbeat(_));
+        match event {
+            FeedEvent::Landed(land) => {
+                let seq = land.summary.seq;
+                self.window.write().push(land);
+                self.saw(seq);
+            }
+            FeedEvent::Checkpoint(checkpoint) => self.note_checkpoint(checkpoint, Nodes::Upstream),
+            FeedEvent::Revocations(heard) => self.revoke(&heard),
+            FeedEvent::Heartbeat(head) => self.saw(head),
+        }
+        self.pulse.send_modify(|heartbeats| *heartbeats += u64::from(is_heartbeat));
+    }
+
+    /// Adds to what is revoked. A replica that lags may know less, and must not undo anything.
+    fn revoke(&self, heard: &Revocations) {
+        let mut known = self.revocations.write();
+        let mut all = known.as_deref().cloned().unwrap_or_default();
+        for (name, through) in &heard.0 {
+            let highest = all.0.entry(name.clone()).or_default();
+            *highest = (*highest).max(*through);
+        }
+        if known.as_deref() != Some(&all) {
+            *known = Some(Arc::new(all));
+        }
+    }
+
+    pub(crate) fn note_checkpoint(&self, checkpoint: Checkpoint, nodes: Nodes) {
+        self.window.write().note_checkpoint(checkpoint, nodes);
+    }
+
+    /// Notes that a number exists. Every number that leaves this cache passes through here first.
+    pub(crate) fn saw(&self, seq: Seq) {
+        self.head.send_if_modified(|head| {
+            let is_newer = seq > *head;
+            *head = seq.max(*head);
+            is_newer
+        });
+    }
+
+    pub(crate) fn revocations(&self) -> Option<Arc<Revocations>> {
+        self.revocations.read().clone()
+    }
+
+    /// The highest number that this run has heard of.
+    pub(crate) fn newest(&self) -> Seq {
+        *self.head.borrow()
+    }
+
+    /// Whether it can check tokens and name a head.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.is_head_confirmed.load(Ordering::Acquire) && self.revocations.read().is_some()
+    }
+
+    pub(crate) async fn head(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
+        if freshness == Freshness::Confirmed || !self.is_head_confirmed.load(Ordering::Acquire) {
+            let confirmed = self.replicas.confirmed_head().await;
+            self.saw(confirmed.map_err(|error| error.with_seq(self.newest()))?);
+            self.is_head_confirmed.store(true, Ordering::Release);
+        }
+        self.hear_of(min).await?;
+        Ok(self.newest())
+    }
+
+    /// Waits briefly until the number is known to exist.
+    async fn hear_of(&self, seq: Seq) -> Result<()> {
+        let mut head = self.head.subscribe();
+        match timeout(HEAD_WAIT, head.wait_for(|head| *head >= seq)).await {
+            Ok(_) => Ok(()),
+            Err(_) => {
+                let head = self.newest();
+                let message = format!("this cache has seen trunk {head}, not {seq}; try again");
+                Err(Error::unavailable(message).with_seq(head))
+            }
+        }
+    }
+
+    /// The window, once it has had a moment to reach the number. It may still be behind.
+    async fn window_at(&self, seq: Seq) -> Result<RwLockReadGuard<'_, Window>> {
+        if self.window.read().newest() < seq {
+            self.hear_of(seq).await?;
+            let mut pulse = self.pulse.subscribe();
+            let reached = async {
+                while self.window.read().newest() < seq && pulse.changed().await.is_ok() {}
+            };
+            let _ = timeout(FEED_WAIT, reached).await;
+        }
+        Ok(self.window.read())
+    }
+
+    /// Built or fetched once, however many ask.
+    pub(crate) async fn view(&self, at: Seq) -> Result<Arc<View>> {
+        if at == Seq::ZERO {
+            return Ok(Arc::default());
+        }
+        if let Some(view) = self.views.get(&at) {
+            return Ok(view);
+        }
+        let recipe = self.window_at(at).await?.recipe(at);
+        let make = async {
+            match recipe {
+                Some(recipe) => Ok(Arc::new(recipe.build())),
+                None => self.replicas.client().view(at).await.map(Arc::new),
+            }
+        };
+        // When the fetch fails, the next asker tries in its turn; none may wait for all the others.
+        let view = timeout(Replicas::READ_TIMEOUT, self.views.get_or_insert_async(&at, make)).await;
+        view.unwrap_or_else(|_| Err(Replicas::too_slow()))
+    }
+
+    pub(crate) async fn log(&self, request: LogRequest) -> Result<Vec<Summary>> {
+        let recent = {
+            let window = self.window_at(request.from).await?;
+            let is_here = request.path.is_root() && request.from <= window.newest();
+            let lands = window.lands(window.edge(), request.from).filter(|_| is_here);
+            let limit = LOG_PAGE_MAX.min(request.limit as usize);
+            let lands = lands.into_iter().flatten().rev().take(limit);
+            lands.map(|land| land.summary.clone()).collect::<Vec<_>>()
+        };
+        if recent.is_empty() { self.replicas.client().log(request).await } else { Ok(recent) }
+    }
+
+    pub(crate) async fn changes(
+        &self,
+        seq: Seq,
+        after: RepoPath,
+    ) -> Result<Page<Change, RepoPath>> {
+        let land = self.land(seq).await?;
+        let Some(changes) = land.as_ref().and_then(|land| land.changes.as_ref()) else {
+            return self.replicas.client().changes_page(seq, after).await;
+        };
+        let items = changes[changes.partition_point(|change| change.path <= after)..].to_vec();
+        Ok(Page { items, next: None })
+    }
+
+    async fn land(&self, seq: Seq) -> Result<Option<Arc<Landed>>> {
+        let window = self.window_at(seq).await?;
+        Ok(seq.0.checked_sub(1).and_then(|before| window.lands(Seq(before), seq)?.next().cloned()))
+    }
+
+    pub(crate) async fn find_change(
+        &self,
+        id: ChangeId,
+        freshness: Freshness,
+    ) -> Result<Option<Seq>> {
+        // That an id has landed is true for ever. Only a replica can say that it has not.
+        let recent = self.window.read().find_change(&id);
+        if recent.is_some() {
+            return Ok(recent);
+        }
+        let found = self.replicas.client().find_change(id, freshness).await?;
+        Ok(found.inspect(|seq| self.saw(*seq)))
+    }
+}

@@ -1,0 +1,210 @@
+//! The most recent lands, from which a cache builds views without asking anyone.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+
+use trunkline_model::{Change, ChangeId, Checkpoint, Seq, View};
+use trunkline_protocol::Landed;
+
+/// A view lays at most this many changes over its checkpoint. Beyond that a replica's is better.
+const OVERLAY_CHANGES_MAX: u64 = 16_384;
+
+/// Consecutive lands up to the newest, within a bound on memory, and the checkpoints among them.
+pub(super) struct Window {
+    newest: Seq,
+    lands: VecDeque<Arc<Landed>>,
+    by_change_id: HashMap<ChangeId, Seq>,
+    bytes: usize,
+    bytes_max: usize,
+    checkpoints: BTreeMap<Seq, (Checkpoint, Nodes)>,
+}
+
+/// Whether a checkpoint's tree nodes are in this cache.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Nodes {
+    Upstream,
+    Fetched,
+}
+
+/// What a view is made of. It is taken under the window's lock, and built outside it.
+pub(super) struct Recipe {
+    at: Seq,
+    checkpoint: Checkpoint,
+    lands: Vec<Arc<Landed>>,
+}
+
+impl Recipe {
+    pub(super) fn build(self) -> View {
+        let changes = self.lands.iter().flat_map(|land| land.changes.as_deref()).flatten();
+        View::new(self.at, self.checkpoint, changes)
+    }
+}
+
+impl Window {
+    /// An empty window, whose first land will be the one after `start`.
+    pub(super) fn new(start: Checkpoint, bytes_max: usize) -> Self {
+        Window {
+            newest: start.seq,
+            lands: VecDeque::new(),
+            by_change_id: HashMap::new(),
+            bytes: 0,
+            bytes_max,
+            checkpoints: BTreeMap::from([(start.seq, (start, Nodes::Upstream))]),
+        }
+    }
+
+    pub(super) fn newest(&self) -> Seq {
+        self.newest
+    }
+
+    /// The number before the oldest land that is held.
+    pub(super) fn edge(&self) -> Seq {
+        Seq(self.newest.0 - self.lands.len() as u64)
+    }
+
+    pub(super) fn push(&mut self, land: Arc<Landed>) {
+        assert_eq!(land.summary.seq, self.newest.next(), "the client checks the feed's order");
+        self.newest = land.summary.seq;
+        self.bytes += memory_bytes(&land);
+        self.by_change_id.insert(land.summary.header.change_id.clone(), self.newest);
+        self.lands.push_back(land);
+        while self.bytes > self.bytes_max
+            && let Some(oldest) = self.lands.pop_front()
+        {
+            self.bytes -= memory_bytes(&oldest);
+            self.by_change_id.remove(&oldest.summary.header.change_id);
+        }
+        let edge = self.edge();
+        while self.checkpoints.first_key_value().is_some_and(|(seq, _)| *seq < edge) {
+            self.checkpoints.pop_first();
+        }
+    }
+
+    pub(super) fn note_checkpoint(&mut self, checkpoint: Checkpoint, nodes: Nodes) {
+        if checkpoint.seq >= self.edge() {
+            let known = self.checkpoints.entry(checkpoint.seq).or_insert((checkpoint, nodes));
+            known.1 = known.1.max(nodes);
+        }
+    }
+
+    /// The newest checkpoint up to `at` whose nodes are at least as near as `nodes`.
+    pub(super) fn checkpoint(&self, at: Seq, nodes: Nodes) -> Option<Checkpoint> {
+        let mut newest_first = self.checkpoints.range(..=at).rev().map(|(_, known)| known);
+        newest_first.find(|known| known.1 >= nodes).map(|known| known.0)
+    }
+
+    /// The lands after `after`, up to `through` or the newest; `None` if the first is too old.
+    pub(super) fn lands(
+        &self,
+        after: Seq,
+        through: Seq,
+    ) -> Option<impl DoubleEndedIterator<Item = &Arc<Landed>> + Clone> {
+        let start = after.0.checked_sub(self.edge().0)? as usize;
+        let count = through.min(self.newest).0.saturating_sub(after.0) as usize;
+        let start = start.min(self.lands.len());
+        Some(self.lands.range(start..start + count))
+    }
+
+    pub(super) fn find_change(&self, id: &ChangeId) -> Option<Seq> {
+        self.by_change_id.get(id).copied()
+    }
+
+    /// How to build the view at `at`, if the window can: by choice on a tree that is here already.
+    pub(super) fn recipe(&self, at: Seq) -> Option<Recipe> {
+        if at > self.newest {
+            return None;
+        }
+        [Nodes::Fetched, Nodes::Upstream].into_iter().find_map(|nodes| {
+            let checkpoint = self.checkpoint(at, nodes)?;
+            let lands = self.lands(checkpoint.seq, at)?;
+            let overlaid: u64 = lands.clone().map(|land| land.summary.change_count).sum();
+            (overlaid <= OVERLAY_CHANGES_MAX && lands.clone().all(|land| land.changes.is_some()))
+                .then(|| Recipe { at, checkpoint, lands: lands.cloned().collect() })
+        })
+    }
+}
+
+fn memory_bytes(land: &Landed) -> usize {
+    // The land's own fields, its short strings, and its entry among the change ids.
+    const FIXED_BYTES: usize = 640;
+    let changes = land.changes.iter().flat_map(|changes| changes.iter());
+    let paths = |change: &Change| {
+        change.path.as_bytes().len()
+            + change.copied_from.as_ref().map_or(0, |from| from.as_bytes().len())
+    };
+    let header = &land.summary.header;
+    let changes_bytes: usize = changes.map(|change| size_of::<Change>() + paths(change)).sum();
+    FIXED_BYTES + header.message.len() + header.author.len() + changes_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use trunkline_model::{Changes, ChangesetId, Header, Mode, TreeId, pack_content};
+    use trunkline_protocol::Summary;
+
+    use super::*;
+
+    fn land(seq: u64, is_listed: bool) -> Arc<Landed> {
+        let path = format!("file-{seq}").parse().unwrap();
+        let changes = Changes::new(vec![Change::write(path, pack_content(b"", Mode::File).0)]);
+        let header = Header {
+            change_id: ChangeId::new(seq.to_string()).unwrap(),
+            author: String::new(),
+            landed_by: String::new(),
+            time: Default::default(),
+            message: String::new(),
+        };
+        let summary = Summary { seq: Seq(seq), id: ChangesetId::ROOT, header, change_count: 1 };
+        Arc::new(Landed { summary, changes: is_listed.then(|| changes.unwrap()) })
+    }
+
+    fn checkpoint(seq: u64) -> Checkpoint {
+        Checkpoint { seq: Seq(seq), root: Some(TreeId([seq as u8; 32])) }
+    }
+
+    /// The checkpoint that the view rests on, and how many changes lie over it.
+    fn view(window: &Window, at: u64) -> Option<(u64, usize)> {
+        let view = window.recipe(Seq(at))?.build();
+        Some((view.checkpoint().seq.0, view.overlay().len()))
+    }
+
+    #[test]
+    fn a_view_moves_to_a_new_checkpoint_only_once_its_nodes_are_here() {
+        let mut window = Window::new(checkpoint(10), usize::MAX);
+        (11..=20).for_each(|seq| window.push(land(seq, true)));
+        window.note_checkpoint(checkpoint(10), Nodes::Fetched);
+        window.note_checkpoint(checkpoint(15), Nodes::Upstream);
+        assert_eq!(view(&window, 18), Some((10, 8)));
+
+        window.note_checkpoint(checkpoint(15), Nodes::Fetched);
+        window.note_checkpoint(checkpoint(15), Nodes::Upstream);
+        let views = [9, 10, 14, 15, 18, 21].map(|at| view(&window, at));
+        assert_eq!(views, [None, Some((10, 0)), Some((10, 4)), Some((15, 0)), Some((15, 3)), None]);
+    }
+
+    #[test]
+    fn no_view_reaches_across_a_land_whose_files_were_left_out() {
+        let mut window = Window::new(checkpoint(10), usize::MAX);
+        window.note_checkpoint(checkpoint(10), Nodes::Fetched);
+        (11..=13).for_each(|seq| window.push(land(seq, seq != 12)));
+        assert_eq!([11, 12, 13].map(|at| view(&window, at)), [Some((10, 1)), None, None]);
+
+        window.note_checkpoint(checkpoint(12), Nodes::Upstream);
+        assert_eq!(view(&window, 13), Some((12, 1)));
+    }
+
+    #[test]
+    fn the_oldest_lands_leave_and_take_their_views_along() {
+        let mut window = Window::new(checkpoint(10), 5 * memory_bytes(&land(11, true)));
+        window.note_checkpoint(checkpoint(16), Nodes::Upstream);
+        (11..=20).for_each(|seq| window.push(land(seq, true)));
+
+        assert_eq!(window.edge(), Seq(15));
+        assert!(window.lands(Seq(14), Seq(20)).is_none());
+        assert_eq!(window.lands(Seq(15), Seq(99)).unwrap().count(), 5);
+        assert_eq!(window.lands(Seq(30), Seq(99)).unwrap().count(), 0);
+        assert_eq!([15, 16, 20].map(|at| view(&window, at)), [None, Some((16, 0)), Some((16, 4))]);
+        let found = ["15", "16"].map(|id| window.find_change(&ChangeId::new(id).unwrap()));
+        assert_eq!(found, [None, Some(Seq(16))]);
+    }
+}
