@@ -1,0 +1,7 @@
+//! The land rule: its fine points one by one, and random histories against a naive model.
+
+mod fine_points;
+mod histories;
+mod log_entries;
+mod naive;
+mod support;
