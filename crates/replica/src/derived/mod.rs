@@ -1,0 +1,159 @@
+//! Data that follows from history: checkpoint trees, path history and the sizes of landed contents.
+//!
+//! It has a database of its own, which the log never reads and no acknowledgement waits for. On any
+//! sign of loss or damage that database is dropped, and derivation starts again from trunk 0 while
+//! readers make do with the checkpoints that are back.
+
+mod checkpoint;
+mod shelf;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use metrics::counter;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use trunkline_model::{Seq, TreeId, TreeNode};
+use trunkline_trunk::Record;
+
+pub(crate) use shelf::{Milestone, Shelf};
+
+use crate::database::{self, blocking, damaged};
+use crate::state::State;
+
+/// How soon a spoiled or deleted shelf is noticed while no checkpoint is due.
+const INSPECTION_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+type NodeCache = Cache<TreeId, Arc<TreeNode>, NodeWeight>;
+
+#[derive(Clone)]
+struct NodeWeight;
+
+impl Weighter<TreeId, Arc<TreeNode>> for NodeWeight {
+    fn weight(&self, _: &TreeId, node: &Arc<TreeNode>) -> u64 {
+        node.memory_bytes() as u64
+    }
+}
+
+/// The shelf in use, and the newest checkpoint on it.
+#[derive(Clone)]
+pub(crate) struct Tip {
+    pub(crate) shelf: Arc<Shelf>,
+    pub(crate) milestone: Milestone,
+}
+
+#[derive(Clone)]
+pub(crate) struct Derived {
+    folder: Arc<PathBuf>,
+    tip: watch::Sender<Tip>,
+    nodes: Arc<NodeCache>,
+}
+
+impl Derived {
+    /// Goes on from what the folder holds, or starts afresh if that cannot be read.
+    pub(crate) fn open(folder: PathBuf, cache_bytes: u64) -> io::Result<Self> {
+        let newest = database::generations(&folder)?.into_iter().max().unwrap_or(0);
+        let resume = |generation| {
+            database::remove_all_but(&folder, generation)?;
+            let shelf = Shelf::open(&folder, generation)?;
+            io::Result::Ok(Tip { milestone: shelf.milestone_through(Seq(u64::MAX))?, shelf })
+        };
+        let tip = resume(newest).or_else(|cause| {
+            tracing::warn!(%cause, "derived data cannot be opened, and will be recomputed");
+            resume(newest + 1)
+        })?;
+        let nodes = Cache::with_weighter((cache_bytes / 2048) as usize, cache_bytes, NodeWeight);
+        Ok(Derived { folder: folder.into(), tip: watch::Sender::new(tip), nodes: nodes.into() })
+    }
+
+    pub(crate) fn tip(&self) -> Tip {
+        self.tip.borrow().clone()
+    }
+
+    pub(crate) fn watch(&self) -> watch::Receiver<Tip> {
+        self.tip.subscribe()
+    }
+
+    /// Waits until the newest checkpoint meets a condition; `None` if that takes too long.
+    pub(crate) async fn reach(
+        &self,
+        patience: Duration,
+        condition: impl Fn(&Milestone) -> bool,
+    ) -> Option<Tip> {
+        let mut tips = self.watch();
+        let reached = tips.wait_for(|tip| !tip.shelf.is_spoiled() && condition(&tip.milestone));
+        Some(timeout(patience, reached).await.ok()?.ok()?.clone())
+    }
+
+    pub(crate) fn cached_node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
+        self.nodes.get(&id)
+    }
+
+    /// Blocks on the disk.
+    pub(crate) fn node(&self, shelf: &Shelf, id: TreeId) -> io::Result<Option<Arc<TreeNode>>> {
+        load_node(shelf, &self.nodes, id)
+    }
+
+    /// Follows the state, for as long as it is polled.
+    pub(crate) async fn keep_deriving(self, state: State) {
+        loop {
+            let last = self.tip().milestone;
+            let due = state.reach(|ledger| last.is_outgrown_at(ledger.head, ledger.change_total));
+            let _ = timeout(INSPECTION_INTERVAL, due).await;
+            let (derived, state) = (self.clone(), state.clone());
+            if let Err(cause) = blocking(move || derived.step(&state)).await {
+                tracing::warn!(%cause, "cannot derive the next checkpoint; trying again");
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+
+    /// Replaces the shelf if it is bad, or else derives a checkpoint if one is due.
+    fn step(&self, state: &State) -> io::Result<()> {
+        let Tip { shelf, milestone: last } = self.tip();
+        if !shelf.database.is_on_disk() {
+            shelf.spoil(io::Error::other("its folder was deleted"));
+        }
+        if shelf.is_spoiled() {
+            return self.replace(&shelf);
+        }
+        let Ok(live) = state.live() else { return Ok(()) };
+        // After a crash the state may be behind the shelf for a while, and lack this record.
+        let record = Record::read(&*live, last.checkpoint.seq)?;
+        if record.is_some_and(|record| record.summary.id != last.changeset) {
+            return Err(shelf.spoil(damaged("it was derived from another history")));
+        }
+        let ledger = state.ledger();
+        if last.is_outgrown_at(ledger.head, ledger.change_total) {
+            let milestone = checkpoint::derive_next(&live, &shelf, &self.nodes, last)?;
+            self.tip.send_replace(Tip { shelf, milestone });
+        }
+        Ok(())
+    }
+
+    fn replace(&self, spoiled: &Shelf) -> io::Result<()> {
+        spoiled.database.keep(false);
+        let generation = spoiled.database.generation + 1;
+        // Also clears what an earlier try left, which on a full disk may be half a database.
+        database::remove_all_but(&self.folder, spoiled.database.generation)?;
+        let shelf = Shelf::open(&self.folder, generation)?;
+        self.tip.send_replace(Tip { shelf, milestone: Milestone::START });
+        counter!("trunkline_derived_rebuilds_total").increment(1);
+        Ok(())
+    }
+}
+
+fn load_node(shelf: &Shelf, cache: &NodeCache, id: TreeId) -> io::Result<Option<Arc<TreeNode>>> {
+    if let Some(node) = cache.get(&id) {
+        return Ok(Some(node));
+    }
+    let Some(object) = shelf.node(id.into())? else { return Ok(None) };
+    let node = Arc::new(TreeNode::decode(&object.unpack()).map_err(damaged)?);
+    cache.insert(id, node.clone());
+    Ok(Some(node))
+}

@@ -1,0 +1,29 @@
+//! A replica: the land rule on the replicated log, and everything that a node can be asked.
+//!
+//! [`create`] prepares the data folder of each founder of a new cluster, once. [`run`] then serves
+//! from it; on an empty folder it joins the cluster that its [`Config`] names.
+//!
+//! The data folder has three parts:
+//!
+//! - `log`, the Raft log. A land is durable once a majority has synced it there.
+//! - `state`, what the log comes to: history, the path index, and the contents that rode in the log
+//!   until `write_behind` has put them in the blob store.
+//! - `derived`, trees and path history. It may be deleted at any time, even while the replica runs.
+//!
+//! `service` answers requests from these. All that a land needs before the log (`admission`,
+//! access, hashes) runs in parallel on whichever replica got it.
+
+mod admission;
+mod chores;
+mod config;
+mod database;
+mod derived;
+mod node;
+mod service;
+mod state;
+mod transport;
+mod write_behind;
+
+pub use config::{Config, Limits};
+pub use node::{Error, create, run};
+pub use trunkline_consensus::Member;

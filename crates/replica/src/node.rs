@@ -1,0 +1,183 @@
+//! Founding, starting and stopping a replica.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use trunkline_access::{KeyError, SigningKey};
+use trunkline_consensus::{
+    self as consensus, Consensus, DiskLog, Machine, TcpTransport, Transport, create_cluster,
+};
+use trunkline_model::Changeset;
+use trunkline_server::Server;
+use trunkline_store::BlobStore;
+
+use crate::derived::Derived;
+use crate::service::Replica;
+use crate::state::State;
+use crate::transport::TlsTransport;
+use crate::{Config, chores, write_behind};
+
+const LOG_THREADS: usize = 3;
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Why a replica could not be created or started.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The configuration contradicts itself.
+    #[error("the replica's configuration is wrong: {0}")]
+    Config(String),
+    /// A key or certificate is unusable.
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    /// The blob store's configuration is wrong.
+    #[error(transparent)]
+    Store(#[from] trunkline_store::Error),
+    /// The port for clients cannot be served.
+    #[error(transparent)]
+    Server(#[from] trunkline_server::StartError),
+    /// The port for peers cannot be opened.
+    #[error("cannot listen for peers on {0}: {1}; free that port or change peer_listen")]
+    PeerPort(SocketAddr, io::Error),
+    /// The data folder cannot be used.
+    #[error("cannot use the data folder {path}: {1}", path = .0.display())]
+    DataFolder(PathBuf, io::Error),
+}
+
+/// Prepares the empty data folder of one of a new cluster's founders, who are `config.members`.
+///
+/// `history` is empty, unless the cluster is restored from a backup. Then it is the same for each
+/// founder, and the blob store already holds its contents.
+pub async fn create(
+    config: &Config,
+    history: impl IntoIterator<Item = io::Result<Changeset>>,
+) -> Result<(), Error> {
+    let trunk = SigningKey::load(&config.signing_key)?.trunk().to_string();
+    let found = async {
+        let _lock = lock(&config.data_dir)?;
+        let state = State::new(config.data_dir.join("state"));
+        state.restore(history).await?;
+        let log = DiskLog::new(config.data_dir.join("log"));
+        create_cluster(&trunk, &config.members, &config.name, &log, &state).await
+    };
+    found.await.map_err(|cause| Error::DataFolder(config.data_dir.clone(), cause))
+}
+
+/// Serves until `shutdown`. A leader then hands over to a peer before it stops.
+pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
+    let in_folder = |cause| Error::DataFolder(config.data_dir.clone(), cause);
+    let server = Server::bind(&config.server)?;
+    let key = SigningKey::load(&config.signing_key)?;
+    let store = BlobStore::open(&config.store)?;
+    let _lock = lock(&config.data_dir).map_err(in_folder)?;
+    let state = State::new(config.data_dir.join("state"));
+    let derived = Derived::open(config.data_dir.join("derived"), config.limits.tree_cache_bytes);
+    let derived = derived.map_err(in_folder)?;
+    let log_runtime = LogRuntime::new().map_err(in_folder)?;
+    let log = log_runtime.start(&config, &key, state.clone()).await?;
+
+    let public_key = key.public();
+    let replica = Replica::new(&config, key, log.clone(), state.clone(), derived.clone(), store);
+    let mut tasks = JoinSet::new();
+    tasks.spawn(state.clone().keep_flushing());
+    tasks.spawn(derived.keep_deriving(state.clone()));
+    tasks.spawn(write_behind::keep_storing(replica.clone()));
+    tasks.spawn(chores::run(replica.clone()));
+
+    let stop_serving = CancellationToken::new();
+    let serving = server.serve(Arc::new(replica), public_key, stop_serving.clone());
+    let stopping = async {
+        shutdown.cancelled().await;
+        if let Ok(Err(cause)) = timeout(HAND_OVER_TIMEOUT, log.hand_over()).await {
+            tracing::warn!(%cause, "stopping without a successor");
+        }
+        stop_serving.cancel();
+    };
+    tokio::join!(serving, stopping);
+    tasks.shutdown().await;
+    log.shutdown().await;
+    // This only shortens the next start: the log holds whatever the state lacks.
+    if let Err(cause) = state.sync().await {
+        tracing::debug!(%cause, "the state was not flushed");
+    }
+    Ok(())
+}
+
+/// Two processes on one folder would each take the other's files for leftovers.
+fn lock(data_dir: &Path) -> io::Result<File> {
+    fs::create_dir_all(data_dir)?;
+    let folder = File::open(data_dir)?;
+    match folder.try_lock() {
+        Ok(()) => Ok(folder),
+        Err(TryLockError::WouldBlock) => Err(io::Error::other("another replica is using it")),
+        Err(TryLockError::Error(cause)) => Err(cause),
+    }
+}
+
+/// Threads for the log alone, so that no load from clients can delay a heartbeat.
+struct LogRuntime(Option<Runtime>);
+
+impl LogRuntime {
+    fn new() -> io::Result<Self> {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(LOG_THREADS).thread_name("log").enable_all();
+        Ok(LogRuntime(Some(builder.build()?)))
+    }
+
+    async fn start(
+        &self,
+        config: &Config,
+        key: &SigningKey,
+        state: State,
+    ) -> Result<Consensus, Error> {
+        let runtime = self.0.as_ref().expect("it is taken only on drop");
+        let me = config.members.iter().find(|member| member.name == config.name);
+        let me = me.ok_or_else(|| Error::Config(format!("add {:?} to members", config.name)))?;
+        let seeds = config.members.iter().map(|member| member.address.clone()).collect();
+        let settings = consensus::Config {
+            log_keep_count: config.limits.log_keep_count,
+            ..consensus::Config::new(key.trunk().to_string(), me.clone(), seeds)
+        };
+        let transport = {
+            let _inside = runtime.enter();
+            open_transport(config)?
+        };
+        let disk = Arc::new(DiskLog::new(config.data_dir.join("log")));
+        let started = runtime.spawn(Consensus::start(settings, Arc::new(state), disk, transport));
+        let started = started.await.unwrap_or_else(|panic| Err(io::Error::other(panic)));
+        started.map_err(|cause| Error::DataFolder(config.data_dir.clone(), cause))
+    }
+}
+
+impl Drop for LogRuntime {
+    fn drop(&mut self) {
+        // A plain drop would block, which tokio forbids inside another runtime.
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+fn open_transport(config: &Config) -> Result<Arc<dyn Transport>, Error> {
+    let address = config.peer_listen;
+    if config.server.tls.is_none() && !address.ip().is_loopback() {
+        return Err(Error::Config(format!(
+            "peer_listen {address} is not loopback; add server.tls"
+        )));
+    }
+    let listen = || {
+        let listener = TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        tokio::net::TcpListener::from_std(listener)
+    };
+    let tcp = TcpTransport::new(listen().map_err(|cause| Error::PeerPort(address, cause))?);
+    Ok(match &config.server.tls {
+        Some(files) => Arc::new(TlsTransport::new(tcp, files)?),
+        None => Arc::new(tcp),
+    })
+}

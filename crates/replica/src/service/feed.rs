@@ -1,0 +1,113 @@
+//! The trunk as a stream. Each follower has a cursor into the state, so a slow one costs no queue.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::watch;
+use trunkline_consensus::Status;
+use trunkline_model::Seq;
+use trunkline_protocol::{FeedEvent, Landed, Result, Stream};
+
+use super::{Replica, disk_error};
+use crate::derived::Tip;
+use crate::state::{Live, Progress};
+
+const BATCH_BYTES: u64 = 1 << 20;
+
+struct Cursor {
+    replica: Replica,
+    next: Seq,
+    revocations_sent: Option<u64>,
+    checkpoint_sent: Option<Seq>,
+    progress: watch::Receiver<Progress>,
+    tips: watch::Receiver<Tip>,
+    status: watch::Receiver<Status>,
+    heartbeat: watch::Receiver<()>,
+}
+
+pub(super) fn feed(replica: Replica, from: Seq) -> Stream<FeedEvent> {
+    let cursor = Cursor {
+        next: from.max(Seq(1)),
+        revocations_sent: None,
+        checkpoint_sent: None,
+        progress: replica.state.watch(),
+        tips: replica.derived.watch(),
+        status: replica.log.status(),
+        heartbeat: replica.heartbeat.subscribe(),
+        replica,
+    };
+    let batches = stream::try_unfold(cursor, |mut cursor| async move {
+        let events = cursor.advance().await?;
+        Result::<_>::Ok(Some((stream::iter(events).map(Ok), cursor)))
+    });
+    batches.try_flatten().boxed()
+}
+
+impl Cursor {
+    /// Waits for the next events.
+    async fn advance(&mut self) -> Result<Vec<FeedEvent>> {
+        loop {
+            let events = self.news().await?;
+            if !events.is_empty() {
+                return Ok(events);
+            }
+            tokio::select! {
+                _ = self.progress.changed() => {}
+                _ = self.tips.changed() => {}
+                _ = self.status.changed() => {}
+                _ = self.heartbeat.changed() => {
+                    let mut events = self.news().await?;
+                    events.push(FeedEvent::Heartbeat(self.replica.state.ledger().head));
+                    return Ok(events);
+                }
+            }
+        }
+    }
+
+    async fn news(&mut self) -> Result<Vec<FeedEvent>> {
+        self.replica.check_ready()?;
+        let Progress { ledger, revocations, .. } = self.progress.borrow_and_update().clone();
+        let mut events = Vec::new();
+        if self.revocations_sent.replace(ledger.revocations_version)
+            != Some(ledger.revocations_version)
+        {
+            events.push(FeedEvent::Revocations(revocations));
+        }
+        if self.next <= ledger.head {
+            let lands = self.read_lands(ledger.head).await?;
+            self.next = Seq(self.next.0 + lands.len() as u64);
+            events.extend(lands.into_iter().map(FeedEvent::Landed));
+        }
+        let checkpoint = self.tips.borrow_and_update().milestone.checkpoint;
+        let is_due = |sent| sent < checkpoint.seq && checkpoint.seq < self.next;
+        if checkpoint.seq <= ledger.head && self.checkpoint_sent.is_none_or(is_due) {
+            self.checkpoint_sent = Some(checkpoint.seq);
+            events.push(FeedEvent::Checkpoint(checkpoint));
+        }
+        Ok(events)
+    }
+
+    /// At least the next land. All who keep up share one decoding of it, and read no disk.
+    async fn read_lands(&self, head: Seq) -> Result<Vec<Arc<Landed>>> {
+        let numbers = (self.next.0..=head.0).map(Seq);
+        let live = self.replica.state.live().map_err(disk_error)?;
+        let recent = numbers.clone().map_while(|seq| live.recent_land(seq).map(Ok));
+        let recent = batch(recent)?;
+        if !recent.is_empty() {
+            return Ok(recent);
+        }
+        let read = |live: &Live| batch(numbers.map(|seq| live.land(seq).map_err(disk_error)));
+        self.replica.compute(move |_, live| read(live)).await
+    }
+}
+
+fn batch(mut lands: impl Iterator<Item = Result<Arc<Landed>>>) -> Result<Vec<Arc<Landed>>> {
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    while bytes < BATCH_BYTES
+        && let Some(land) = lands.next().transpose()?
+    {
+        bytes += Live::memory_bytes(&land);
+        batch.push(land);
+    }
+    Ok(batch)
+}

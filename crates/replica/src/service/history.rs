@@ -1,0 +1,87 @@
+//! Landed changesets: the log of the trunk or of a path, and one land's files.
+
+use std::io;
+
+use trunkline_model::{Change, Page, RepoPath, Seq};
+use trunkline_protocol::{LogRequest, Result, Summary};
+
+use super::views::still_deriving;
+use super::{READ_PATIENCE, Replica, disk_error};
+use crate::derived::{Milestone, Tip};
+use crate::state::Live;
+
+const LOG_ENTRIES_MAX: usize = 1024;
+const LOG_BYTES_MAX: usize = 4 << 20;
+/// Lands since the newest checkpoint are not in the path history yet, and are read one by one.
+const UNINDEXED_LANDS_MAX: u64 = 16_384;
+
+pub(super) async fn log(replica: &Replica, request: LogRequest) -> Result<Vec<Summary>> {
+    let LogRequest { from, path, limit } = request;
+    let limit = LOG_ENTRIES_MAX.min(limit as usize);
+    replica.reach(from).await?;
+    let near =
+        |tip: &Milestone| path.is_root() || tip.checkpoint.seq.0 + UNINDEXED_LANDS_MAX >= from.0;
+    let tip = replica.derived.reach(READ_PATIENCE, near).await.ok_or_else(still_deriving)?;
+    let read = move |live: &Live| summaries(live, touching(live, &tip, &path, from, limit)?);
+    replica.compute(move |_, live| read(live).map_err(disk_error)).await
+}
+
+/// The newest lands at or before `from` that touched `path` or anything beneath it.
+fn touching(
+    live: &Live,
+    tip: &Tip,
+    path: &RepoPath,
+    from: Seq,
+    limit: usize,
+) -> io::Result<Vec<Seq>> {
+    if path.is_root() {
+        return Ok((1..=from.0).rev().take(limit).map(Seq).collect());
+    }
+    let (indexed, mut found) = (tip.milestone.checkpoint.seq.min(from), Vec::new());
+    for seq in (indexed.0 + 1..=from.0).rev().map(Seq) {
+        if found.len() < limit && touches(live, seq, path)? {
+            found.push(seq);
+        }
+    }
+    found.extend(tip.shelf.history(path, indexed, limit - found.len())?);
+    Ok(found)
+}
+
+fn touches(live: &Live, seq: Seq, path: &RepoPath) -> io::Result<bool> {
+    let any = |changes: &[Change]| changes.iter().any(|change| path.covers(&change.path));
+    if let Some(changes) = &live.land(seq)?.changes {
+        return Ok(any(changes));
+    }
+    for page in live.record(seq)?.pages(live) {
+        if any(&page?) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn summaries(live: &Live, numbers: Vec<Seq>) -> io::Result<Vec<Summary>> {
+    let (mut summaries, mut bytes) = (Vec::new(), 0);
+    for seq in numbers {
+        let summary = live.record(seq)?.summary;
+        bytes += summary.header.message.len() + summary.header.author.len();
+        summaries.push(summary);
+        if bytes >= LOG_BYTES_MAX {
+            break;
+        }
+    }
+    Ok(summaries)
+}
+
+pub(super) async fn changes(
+    replica: &Replica,
+    seq: Seq,
+    after: RepoPath,
+) -> Result<Page<Change, RepoPath>> {
+    replica.reach(seq).await?;
+    if seq == Seq::ZERO {
+        return Ok(Page { items: Vec::new(), next: None });
+    }
+    let read = move |live: &Live| live.record(seq)?.changes_after(live, &after);
+    replica.compute(move |_, live| read(live).map_err(disk_error)).await
+}

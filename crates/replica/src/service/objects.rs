@@ -1,0 +1,155 @@
+//! Objects of any kind, by id: unstored contents and tree nodes from here, the rest from the store.
+//!
+//! The order matters. A content leaves the state only after the store holds it, so looking here
+//! first and there second cannot miss one that this replica has applied. An id that is in neither
+//! place is called missing only after a second look, once the replica is known to be current.
+
+use std::collections::VecDeque;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use metrics::counter;
+use trunkline_model::{Object, ObjectId};
+use trunkline_protocol::{Error, PackedObject, Result, Stream};
+
+use super::views::still_deriving;
+use super::{READ_PATIENCE, Replica, disk_error};
+use crate::derived::Milestone;
+use crate::state::Live;
+
+const BATCH_BYTES: usize = 1 << 20;
+const BATCH_LOOKUPS: usize = 2048;
+
+type StoreAnswers = BoxStream<'static, Vec<(ObjectId, Result<Option<Object>>)>>;
+
+struct Search {
+    replica: Replica,
+    /// To look for on this replica.
+    unseen: VecDeque<ObjectId>,
+    /// To ask the store for.
+    not_here: Vec<ObjectId>,
+    from_store: StoreAnswers,
+    /// In neither place.
+    lacking: Vec<ObjectId>,
+    store_failure: Option<Error>,
+    is_second_look: bool,
+}
+
+pub(super) fn objects(replica: Replica, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
+    let search = Search {
+        replica,
+        unseen: ids.into(),
+        not_here: Vec::new(),
+        from_store: stream::empty().boxed(),
+        lacking: Vec::new(),
+        store_failure: None,
+        is_second_look: false,
+    };
+    let batches = stream::try_unfold(search, |mut search| async move {
+        while let Some(found) = search.step().await? {
+            if !found.is_empty() {
+                return Ok(Some((found.into_iter().map(PackedObject::from).collect(), search)));
+            }
+        }
+        Ok(None)
+    });
+    batches.boxed()
+}
+
+impl Search {
+    /// Finds some more, perhaps none. All that can be had is delivered before any error.
+    async fn step(&mut self) -> Result<Option<Vec<Object>>> {
+        self.replica.check_ready()?;
+        if !self.unseen.is_empty() {
+            return self.look_here().await.map(Some);
+        }
+        if !self.not_here.is_empty() {
+            self.from_store = ask_store(&self.replica, std::mem::take(&mut self.not_here));
+        }
+        if let Some(answers) = self.from_store.next().await {
+            return Ok(Some(self.sort_answers(answers)));
+        }
+        match (self.lacking.first(), self.store_failure.take()) {
+            (None, _) => Ok(None),
+            (Some(_), _) if !self.is_second_look => {
+                self.catch_up().await.map(|()| Some(Vec::new()))
+            }
+            (Some(_), Some(failure)) => Err(failure),
+            (Some(id), None) => Err(Error::not_found(format!("there is no object {id}"))),
+        }
+    }
+
+    async fn look_here(&mut self) -> Result<Vec<Object>> {
+        let mut unseen = std::mem::take(&mut self.unseen);
+        let look = move |replica: &Replica, live: &Live| {
+            let shelf = replica.derived.tip().shelf;
+            let (mut found, mut not_here, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while bytes < BATCH_BYTES
+                && found.len() + not_here.len() < BATCH_LOOKUPS
+                && let Some(id) = unseen.pop_front()
+            {
+                // A shelf that fails is being replaced, which the second look waits for.
+                let unstored = live.unstored(id).map_err(disk_error)?;
+                match unstored.or_else(|| shelf.node(id).ok().flatten()) {
+                    Some(object) => {
+                        bytes += object.packed().len();
+                        found.push(object);
+                    }
+                    None => not_here.push(id),
+                }
+            }
+            Ok((found, not_here, unseen))
+        };
+        let (found, not_here, unseen) = self.replica.compute(look).await?;
+        self.not_here.extend(not_here);
+        self.unseen = unseen;
+        Ok(count_served("replica", found))
+    }
+
+    fn sort_answers(&mut self, answers: Vec<(ObjectId, Result<Option<Object>>)>) -> Vec<Object> {
+        let mut found = Vec::new();
+        for (id, answer) in answers {
+            match answer {
+                Ok(Some(object)) => found.push(object),
+                Ok(None) => self.lacking.push(id),
+                Err(failure) => {
+                    self.lacking.push(id);
+                    self.store_failure = Some(failure);
+                }
+            }
+        }
+        count_served("store", found)
+    }
+
+    /// The asker may have heard of a land or a checkpoint from a replica that is further along.
+    async fn catch_up(&mut self) -> Result<()> {
+        self.replica.confirm().await?;
+        let ledger = self.replica.state.ledger();
+        let is_current = |tip: &Milestone| !tip.is_outgrown_at(ledger.head, ledger.change_total);
+        self.replica.derived.reach(READ_PATIENCE, is_current).await.ok_or_else(still_deriving)?;
+        self.unseen = std::mem::take(&mut self.lacking).into();
+        self.is_second_look = true;
+        Ok(())
+    }
+}
+
+/// Reads run as tasks, so that a slow reader of this stream holds none of the store's slots.
+fn ask_store(replica: &Replica, ids: Vec<ObjectId>) -> StoreAnswers {
+    let (store, width) = (replica.store.clone(), replica.store.reads_max());
+    let get = move |id| {
+        let store = store.clone();
+        let read = tokio::spawn(async move { store.get(id).await });
+        async move {
+            let answer = read.await.map_err(|panic| Error::unavailable(panic.to_string()));
+            (id, answer.and_then(|answer| Ok(answer?)))
+        }
+    };
+    stream::iter(ids).map(get).buffer_unordered(width).ready_chunks(width.min(32)).fuse().boxed()
+}
+
+fn count_served(source: &'static str, objects: Vec<Object>) -> Vec<Object> {
+    let bytes: usize = objects.iter().map(|object| object.packed().len()).sum();
+    counter!("trunkline_objects_served_total", "source" => source).increment(objects.len() as u64);
+    counter!("trunkline_object_bytes_served_total", "source" => source).increment(bytes as u64);
+    objects
+}

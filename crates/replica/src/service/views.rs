@@ -1,0 +1,104 @@
+//! The tree at any number: the newest derived checkpoint at or before it, and the changes since.
+
+use std::io;
+use std::sync::Arc;
+
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use trunkline_model::{Seq, TreeId, TreeNode, View};
+use trunkline_protocol::{Error, Result};
+
+use super::{READ_PATIENCE, Replica, disk_error};
+use crate::database::damaged;
+use crate::derived::{Milestone, Shelf};
+use crate::state::Live;
+
+const CACHE_BYTES: u64 = 64 << 20;
+/// With more changes than this to lay over a checkpoint, it is worth waiting for a newer one.
+const OVERLAY_CHANGES_USUAL: u64 = 32_768;
+/// A view with more would take too much memory. That happens only while derivation starts over.
+const OVERLAY_CHANGES_MAX: u64 = 400_000;
+
+/// By the generations of state and shelf, and the number.
+pub(super) type ViewCache = Cache<(u64, u64, Seq), Arc<View>, ViewWeight>;
+
+#[derive(Clone)]
+pub(super) struct ViewWeight;
+
+impl<K> Weighter<K, Arc<View>> for ViewWeight {
+    fn weight(&self, _: &K, view: &Arc<View>) -> u64 {
+        256 + 128 * view.overlay().len() as u64
+    }
+}
+
+pub(super) fn cache() -> ViewCache {
+    Cache::with_weighter(64, CACHE_BYTES, ViewWeight)
+}
+
+pub(super) async fn view(replica: &Replica, at: Seq) -> Result<Arc<View>> {
+    replica.reach(at).await?;
+    if at == Seq::ZERO {
+        return Ok(Arc::default());
+    }
+    let key = (replica.state.progress().generation, replica.derived.tip().shelf.generation(), at);
+    let build = async {
+        let record = replica.compute(move |_, live| live.record(at).map_err(disk_error)).await?;
+        // An empty land costs a read too.
+        let distance = move |from: &Milestone| {
+            let lands = at.0.saturating_sub(from.checkpoint.seq.0);
+            record.change_total.saturating_sub(from.change_total).max(lands)
+        };
+        let near = |tip: &Milestone| distance(tip) <= OVERLAY_CHANGES_USUAL;
+        let tip = replica.derived.reach(READ_PATIENCE, near).await;
+        let tip = tip.unwrap_or_else(|| replica.derived.tip());
+        if distance(&tip.milestone) > OVERLAY_CHANGES_MAX {
+            return Err(still_deriving());
+        }
+        replica.compute(move |_, live| lay_over(live, &tip.shelf, at).map_err(disk_error)).await
+    };
+    replica.views.get_or_insert_async(&key, build).await
+}
+
+fn lay_over(live: &Live, shelf: &Shelf, at: Seq) -> io::Result<Arc<View>> {
+    let checkpoint = shelf.milestone_through(at)?.checkpoint;
+    let (mut lands, mut changes) = (Vec::new(), Vec::new());
+    for seq in (checkpoint.seq.0 + 1..=at.0).map(Seq) {
+        lands.push(live.land(seq)?);
+    }
+    for land in &lands {
+        match &land.changes {
+            Some(list) => changes.extend_from_slice(list),
+            None => {
+                for page in live.record(land.summary.seq)?.pages(live) {
+                    changes.extend(page?);
+                }
+            }
+        }
+    }
+    Ok(Arc::new(View::new(at, checkpoint, &changes)))
+}
+
+/// The ids come from a walk over one of this replica's views, so each has been derived here.
+pub(super) async fn trees(
+    replica: &Replica,
+    ids: Vec<TreeId>,
+) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
+    replica.check_ready()?;
+    let read = move |replica: &Replica, _: &Live| {
+        let (ledger, tip) = (replica.state.ledger(), replica.derived.tip());
+        let load = |id| match replica.derived.node(&tip.shelf, id).map_err(disk_error)? {
+            Some(node) => Ok((id, node)),
+            // The view may be from before derivation started over.
+            None if tip.milestone.is_outgrown_at(ledger.head, ledger.change_total) => {
+                Err(still_deriving())
+            }
+            None => Err(disk_error(tip.shelf.spoil(damaged(format!("tree node {id} is lost"))))),
+        };
+        ids.into_iter().map(load).collect()
+    };
+    replica.compute(read).await
+}
+
+pub(super) fn still_deriving() -> Error {
+    Error::unavailable("this replica is still deriving that tree; retry shortly")
+}

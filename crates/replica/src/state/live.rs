@@ -1,0 +1,157 @@
+//! The state in use: a database, and over it the newest writes, which are still in memory.
+//!
+//! The Raft log has made those durable already, so they go to the database later, many batches at
+//! once. Applying thus never waits for the storage engine, a busy folder's index entry is written
+//! once for a thousand lands, and most contents are stored and dropped without ever reaching it.
+
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use fjall::{PersistMode, Snapshot};
+use parking_lot::{Mutex, RwLock};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use trunkline_model::{Changes, Object, ObjectId, RepoPath, Seq};
+use trunkline_protocol::{FEED_CHANGES_MAX, Landed, PackedObject};
+use trunkline_trunk::{Record, Table, Tables, Writes, unstored_object};
+
+use crate::database::{Database, damaged, io_error};
+
+const RECENT_LANDS_BYTES: u64 = 32 << 20;
+
+pub(crate) struct Live {
+    pub(super) database: Database,
+    unflushed: RwLock<Unflushed>,
+    /// Held through a flush, so that flushes reach the database in order.
+    flush_turn: Mutex<()>,
+    /// The first failure. After one nothing more is written, until the state is opened anew.
+    failure: OnceLock<(ErrorKind, String)>,
+    recent_lands: Cache<Seq, Arc<Landed>, LandWeight>,
+}
+
+#[derive(Default)]
+struct Unflushed {
+    newest: Writes,
+    /// Older than `newest`, and on its way to the database.
+    flushing: Arc<Writes>,
+}
+
+#[derive(Clone)]
+struct LandWeight;
+
+impl Weighter<Seq, Arc<Landed>> for LandWeight {
+    fn weight(&self, _: &Seq, landed: &Arc<Landed>) -> u64 {
+        Live::memory_bytes(landed)
+    }
+}
+
+impl Live {
+    pub(super) fn new(database: Database) -> Self {
+        Live {
+            database,
+            unflushed: RwLock::default(),
+            flush_turn: Mutex::default(),
+            failure: OnceLock::new(),
+            recent_lands: Cache::with_weighter(16_384, RECENT_LANDS_BYTES, LandWeight),
+        }
+    }
+
+    /// Makes the writes visible, and tells how many bytes now wait for a flush.
+    pub(super) fn write(&self, writes: Writes) -> usize {
+        let mut unflushed = self.unflushed.write();
+        unflushed.newest.append(writes);
+        unflushed.newest.bytes()
+    }
+
+    /// Makes all writes so far durable, and gives the database as it then is.
+    pub(super) fn flush(&self) -> io::Result<Snapshot> {
+        let _turn = self.flush_turn.lock();
+        self.check()?;
+        let writes = {
+            let mut unflushed = self.unflushed.write();
+            unflushed.flushing = Arc::new(std::mem::take(&mut unflushed.newest));
+            unflushed.flushing.clone()
+        };
+        // Synced before any table can be written out, so that a power cut cannot part the tables.
+        let mut batch = self.database.engine.batch().durability(Some(PersistMode::SyncData));
+        for (table, keyspace) in Table::ALL.into_iter().zip(&self.database.keyspaces) {
+            let mut sorted: Vec<_> = writes.of(table).collect();
+            sorted.sort_unstable_by_key(|(key, _)| *key);
+            for (key, value) in sorted {
+                match value {
+                    Some(value) => batch.insert(keyspace, key, &value[..]),
+                    None => batch.remove(keyspace, key),
+                }
+            }
+        }
+        batch.commit().map_err(|cause| self.fail(io_error(cause)))?;
+        self.unflushed.write().flushing = Arc::default();
+        Ok(self.database.engine.snapshot())
+    }
+
+    /// Notes a failure, so that the next batch reports it to the log and takes the replica out.
+    pub(crate) fn fail(&self, cause: io::Error) -> io::Error {
+        if self.failure.set((cause.kind(), cause.to_string())).is_ok() {
+            tracing::error!(%cause, "the replicated state has failed");
+        }
+        cause
+    }
+
+    pub(super) fn check(&self) -> io::Result<()> {
+        self.failure.get().map_or(Ok(()), |(kind, cause)| Err(io::Error::new(*kind, cause.clone())))
+    }
+
+    /// The record of a number from 1 to the head.
+    pub(crate) fn record(&self, seq: Seq) -> io::Result<Record> {
+        let record = Record::read(self, seq)?;
+        record.ok_or_else(|| io::Error::other(format!("this replica does not hold land {seq}")))
+    }
+
+    /// A content that rode in the log and that no mark covers yet, verified.
+    pub(crate) fn unstored(&self, id: ObjectId) -> io::Result<Option<Object>> {
+        let verified = unstored_object(self, id)?.map(PackedObject::verify).transpose();
+        verified.map_err(|cause| self.fail(damaged(cause)))
+    }
+
+    /// About how much memory a decoded land takes.
+    pub(crate) fn memory_bytes(landed: &Landed) -> u64 {
+        let changes = landed.changes.iter().flat_map(|changes| changes.iter());
+        let paths: usize = changes.map(|change| 128 + change.path.as_bytes().len()).sum();
+        (512 + landed.summary.header.message.len() + paths) as u64
+    }
+
+    /// A land as the feed carries it, if that takes no disk.
+    pub(crate) fn recent_land(&self, seq: Seq) -> Option<Arc<Landed>> {
+        self.recent_lands.get(&seq)
+    }
+
+    /// A land as the feed carries it.
+    pub(crate) fn land(&self, seq: Seq) -> io::Result<Arc<Landed>> {
+        self.recent_lands.get_or_insert_with(&seq, || {
+            let record = self.record(seq)?;
+            let mut changes = None;
+            if record.summary.change_count <= FEED_CHANGES_MAX {
+                let page = record.changes_after(self, &RepoPath::root())?;
+                changes =
+                    Some(Changes::new(page.items).map_err(|cause| self.fail(damaged(cause)))?);
+            }
+            Ok(Arc::new(Landed { summary: record.summary, changes }))
+        })
+    }
+}
+
+impl Tables for Live {
+    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
+        let unflushed = self.unflushed.read();
+        let found = unflushed.newest.get(table, key).or_else(|| unflushed.flushing.get(table, key));
+        drop(unflushed);
+        if let Some(value) = found {
+            return Ok(value);
+        }
+        match self.database.keyspaces[table as usize].get(key) {
+            Ok(value) => Ok(value.map(|value| Bytes::copy_from_slice(&value))),
+            Err(cause) => Err(self.fail(io_error(cause))),
+        }
+    }
+}

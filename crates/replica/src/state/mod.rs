@@ -1,0 +1,259 @@
+//! The replicated state on disk, as the machine that the log drives.
+//!
+//! The folder holds numbered databases, and a file that names the one in use. Installing a peer's
+//! snapshot fills the next number and then replaces that file, so a crash leaves one or the other.
+
+mod live;
+mod restore;
+mod snapshot;
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use fjall::{KeyspaceCreateOptions, KvSeparationOptions, Readable};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, watch};
+use tokio_util::io::{StreamReader, SyncIoBridge};
+use trunkline_consensus::{Chunks, Digest, Machine, Snapshot, StagedState};
+use trunkline_protocol::Revocations;
+use trunkline_trunk::{Ledger, Reply, Table, Tables, Writes, encode_reply, revocations};
+
+pub(crate) use live::Live;
+
+use crate::database::{self, Database, blocking, damaged, io_error};
+
+const META_KEY: &[u8] = b"log position";
+const CURRENT_FILE: &str = "current";
+const CACHE_BYTES: u64 = 128 << 20;
+const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
+const FLUSH_EARLY_BYTES: usize = 32 << 20;
+/// Beyond this, applying waits for the disk.
+const UNFLUSHED_BYTES_MAX: usize = 256 << 20;
+
+/// Where the state stands.
+#[derive(Clone, Default)]
+pub(crate) struct Progress {
+    pub(crate) ledger: Ledger,
+    pub(crate) revocations: Arc<Revocations>,
+    /// Changes when a peer's snapshot replaces the state.
+    pub(crate) generation: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct State(Arc<Shared>);
+
+struct Shared {
+    folder: PathBuf,
+    /// `None` until the log first asks for its position, and while the state cannot be opened.
+    live: RwLock<Option<Arc<Live>>>,
+    /// Held while `live` is being opened or replaced.
+    opening_turn: Mutex<()>,
+    progress: watch::Sender<Progress>,
+    flush_wanted: Notify,
+}
+
+impl State {
+    pub(crate) fn new(folder: PathBuf) -> Self {
+        State(Arc::new(Shared {
+            folder,
+            live: RwLock::default(),
+            opening_turn: Mutex::default(),
+            progress: watch::Sender::default(),
+            flush_wanted: Notify::new(),
+        }))
+    }
+
+    /// Hold it only for one piece of work: a failed state cannot be opened anew until all let go.
+    pub(crate) fn live(&self) -> io::Result<Arc<Live>> {
+        self.0.live.read().clone().ok_or_else(|| io::Error::other("the state is not open"))
+    }
+
+    /// Reads the state off the async threads.
+    pub(crate) async fn read<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Live) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let live = self.live()?;
+        blocking(move || work(&live)).await
+    }
+
+    pub(crate) fn ledger(&self) -> Ledger {
+        self.0.progress.borrow().ledger
+    }
+
+    pub(crate) fn progress(&self) -> Progress {
+        self.0.progress.borrow().clone()
+    }
+
+    /// Wakes after every batch. What it announces can be read by then.
+    pub(crate) fn watch(&self) -> watch::Receiver<Progress> {
+        self.0.progress.subscribe()
+    }
+
+    /// Waits until the ledger meets a condition.
+    pub(crate) async fn reach(&self, condition: impl Fn(&Ledger) -> bool) -> Ledger {
+        let mut progress = self.watch();
+        let reached = progress.wait_for(|progress| condition(&progress.ledger)).await;
+        reached.expect("`self` holds the sender").ledger
+    }
+
+    /// Moves writes from memory to the database, for as long as it is polled.
+    pub(crate) async fn keep_flushing(self) {
+        loop {
+            let _ = tokio::time::timeout(FLUSH_INTERVAL, self.0.flush_wanted.notified()).await;
+            // A failure is kept by the state, and the next batch reports it.
+            let _ = self.sync().await;
+        }
+    }
+
+    /// Opens the state if it is closed or has failed. The log then replays what was not flushed.
+    fn open(&self) -> io::Result<Arc<Live>> {
+        let _turn = self.0.opening_turn.lock();
+        if let Ok(live) = self.live() {
+            match live.check() {
+                Ok(()) => return Ok(live),
+                Err(cause) if cause.kind() == ErrorKind::InvalidData => return Err(cause),
+                Err(_) => *self.0.live.write() = None,
+            }
+        }
+        let generation = match fs::read_to_string(self.0.folder.join(CURRENT_FILE)) {
+            Ok(text) => text.trim().parse().map_err(damaged)?,
+            Err(cause) if cause.kind() == ErrorKind::NotFound => 0,
+            Err(cause) => return Err(cause),
+        };
+        database::remove_all_but(&self.0.folder, generation)?;
+        self.adopt(Live::new(self.open_database(generation)?))
+    }
+
+    fn open_database(&self, generation: u64) -> io::Result<Database> {
+        let keyspaces = Table::ALL.map(|table| {
+            // A backlog of contents is large and soon dropped, so compaction should not copy it.
+            let apart = (table == Table::Transit)
+                .then(|| KvSeparationOptions::default().compression(fjall::CompressionType::None));
+            (format!("{table:?}"), KeyspaceCreateOptions::default().with_kv_separation(apart))
+        });
+        Database::open(&self.0.folder, generation, CACHE_BYTES, keyspaces)
+    }
+
+    fn adopt(&self, live: Live) -> io::Result<Arc<Live>> {
+        let progress = Progress {
+            ledger: Ledger::read(&live)?,
+            revocations: Arc::new(revocations(&live)?),
+            generation: live.database.generation,
+        };
+        let live = Arc::new(live);
+        let replaced = self.0.live.write().replace(live.clone());
+        self.0.progress.send_replace(progress);
+        if let Some(replaced) = replaced {
+            replaced.database.keep(false);
+        }
+        Ok(live)
+    }
+
+    fn apply_batch(&self, commands: &[Bytes], meta: Option<Bytes>) -> io::Result<Vec<Reply>> {
+        let live = self.live()?;
+        live.check()?;
+        let mut applied = trunkline_trunk::apply(&*live, commands).map_err(|e| live.fail(e))?;
+        applied.writes.set(Table::Singles, META_KEY, meta);
+        let unflushed_bytes = live.write(applied.writes);
+
+        let mut progress = self.progress();
+        if progress.ledger.revocations_version != applied.ledger.revocations_version {
+            progress.revocations = Arc::new(revocations(&*live)?);
+        }
+        if progress.ledger != applied.ledger {
+            self.0.progress.send_replace(Progress { ledger: applied.ledger, ..progress });
+        }
+        if unflushed_bytes > UNFLUSHED_BYTES_MAX {
+            live.flush()?;
+        } else if unflushed_bytes > FLUSH_EARLY_BYTES {
+            self.0.flush_wanted.notify_one();
+        }
+        Ok(applied.replies)
+    }
+
+    fn install(&self, database: Database, meta: Bytes) -> io::Result<()> {
+        let _turn = self.0.opening_turn.lock();
+        let live = Live::new(database);
+        let mut writes = Writes::default();
+        writes.set(Table::Singles, META_KEY, Some(meta));
+        live.write(writes);
+        live.flush()?;
+
+        let (folder, draft) = (File::open(&self.0.folder)?, self.0.folder.join("next"));
+        let mut file = File::create(&draft)?;
+        writeln!(file, "{}", live.database.generation)?;
+        file.sync_all()?;
+        folder.sync_all()?;
+        fs::rename(draft, self.0.folder.join(CURRENT_FILE))?;
+        // From here a restart may find the new state, so this process must not go on with the old.
+        live.database.keep(true);
+        let adopted = folder.sync_all().and_then(|()| self.adopt(live));
+        adopted.map(drop).inspect_err(|_| *self.0.live.write() = None)
+    }
+}
+
+#[async_trait]
+impl Machine for State {
+    async fn meta(&self) -> io::Result<Option<Bytes>> {
+        let state = self.clone();
+        blocking(move || state.open()?.get(Table::Singles, META_KEY)).await
+    }
+
+    async fn apply(&self, commands: Vec<Bytes>, meta: Bytes) -> io::Result<Vec<Bytes>> {
+        let state = self.clone();
+        let apply = move || state.apply_batch(&commands, Some(meta));
+        blocking(move || Ok(apply()?.iter().map(encode_reply).collect())).await
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        self.read(|live| live.flush().map(drop)).await
+    }
+
+    fn digest(&self) -> Digest {
+        self.ledger().digest
+    }
+
+    async fn snapshot(&self) -> io::Result<Snapshot> {
+        let live = self.live()?;
+        blocking(move || {
+            let frozen = live.flush()?;
+            let meta = frozen.get(&live.database.keyspaces[Table::Singles as usize], META_KEY);
+            let meta = meta.map_err(io_error)?.ok_or(io::Error::other("the state is empty"))?;
+            Ok(Snapshot {
+                meta: Bytes::copy_from_slice(&meta),
+                chunks: snapshot::send(live, frozen),
+            })
+        })
+        .await
+    }
+
+    async fn stage(&self, chunks: Chunks) -> io::Result<Box<dyn StagedState>> {
+        let (state, input) = (self.clone(), SyncIoBridge::new(StreamReader::new(chunks)));
+        blocking(move || {
+            let newest = database::generations(&state.0.folder)?.into_iter().max().unwrap_or(0);
+            let database = state.open_database(newest + 1)?;
+            database.keep(false);
+            snapshot::receive(input, &database)?;
+            Ok(Box::new(Staged { state, database }) as _)
+        })
+        .await
+    }
+}
+
+struct Staged {
+    state: State,
+    database: Database,
+}
+
+#[async_trait]
+impl StagedState for Staged {
+    async fn install(self: Box<Self>, meta: Bytes) -> io::Result<()> {
+        blocking(move || self.state.install(self.database, meta)).await
+    }
+}
