@@ -70,3 +70,36 @@ fn raise_in_file(file: &File, seen: Seq) -> io::Result<Seq> {
     file.unlock()?;
     outcome
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TRUNK: TrunkId = TrunkId([1; 16]);
+
+    #[test]
+    fn racing_writers_of_one_file_never_lower_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || HeadFloor::open(folder.path(), TRUNK).unwrap();
+        std::thread::scope(|scope| {
+            for first in 1..=4 {
+                scope.spawn(move || {
+                    let writer = open();
+                    for seen in (first..=2000).step_by(4).map(Seq) {
+                        writer.raise(seen);
+                        assert!(open().get() >= seen);
+                    }
+                });
+            }
+        });
+        assert_eq!(open().get(), Seq(2000));
+        assert_eq!(HeadFloor::open(folder.path(), TrunkId([2; 16])).unwrap().get(), Seq::ZERO);
+    }
+
+    #[test]
+    fn a_damaged_file_does_not_lock_the_client_out() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(format!("{TRUNK}.head")), [0xab; 16]).unwrap();
+        assert_eq!(HeadFloor::open(folder.path(), TRUNK).unwrap().raise(Seq(3)), Seq(3));
+    }
+}

@@ -3,7 +3,6 @@
 //! Writers keep a connection open between lands, so an idle one may stay for long. A request's head
 //! must arrive quickly once it has begun. hyper has one timeout for both, so they are kept here.
 
-use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
@@ -12,8 +11,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::Router;
-use futures::FutureExt;
-use http_body_util::BodyExt;
+use futures::{FutureExt, TryFutureExt};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
@@ -25,6 +23,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
+
+use crate::body::attend;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -96,14 +96,8 @@ impl Connections {
         let activity = Activity::new();
         let service = hyper::service::service_fn(|request| {
             let busy = activity.begin_request();
-            self.router.clone().oneshot(request).map(|response| {
-                Ok::<_, Infallible>(response?.map(|body| {
-                    body.map_frame(move |frame| {
-                        busy.note_progress();
-                        frame
-                    })
-                }))
-            })
+            let response = self.router.clone().oneshot(request);
+            response.map_ok(|response| attend(response, move || busy.note_progress()))
         });
         let socket = TokioIo::new(Watched { socket, activity: activity.clone() });
         let mut connection = pin!(self.http.serve_connection(socket, service));

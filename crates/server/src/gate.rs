@@ -24,6 +24,7 @@ use trunkline_protocol::{
 };
 
 use crate::app::App;
+use crate::body::attend;
 use crate::budget::{Account, Pool, Share};
 use crate::failure::Failure;
 
@@ -103,11 +104,8 @@ pub(crate) async fn admit(
         let message = "the node could not answer in time; send the same request again";
         return Failure(Error::unavailable(message)).into_response();
     };
-    response.map(|body| {
-        Body::new(body.map_frame(move |frame| {
-            let _held_to_the_end = &slot;
-            frame
-        }))
+    attend(response, move || {
+        let _held_to_the_end = &slot;
     })
 }
 

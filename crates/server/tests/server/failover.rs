@@ -1,0 +1,141 @@
+//! A client hides the failure of a node, wherever in a call it comes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use trunkline_client::Source;
+use trunkline_model::{Change, Mode, ObjectId, ObjectKind, Seq, pack_content};
+use trunkline_protocol::{Asker, ErrorCode, FeedEvent, Freshness, PackedObject, Region, RequestId};
+
+use crate::rig::{Fault, HEAD, Node, client, draft, empty_land, start};
+
+const FAULTS: [Fault; 3] = [
+    Fault::Refuse(ErrorCode::Unavailable),
+    Fault::Refuse(ErrorCode::Overloaded),
+    Fault::FallSilent,
+];
+
+#[tokio::test]
+async fn a_land_moves_on_under_the_same_request_id() {
+    for fault in FAULTS {
+        let nodes = start::<2>().await;
+        nodes[0].fail(fault, 0);
+        let (id, client) = (RequestId::random(), client(&nodes));
+        assert_eq!(id.clone().scope(client.land(empty_land())).await, Ok(HEAD));
+        assert_eq!(nodes[1].script.lock().lands[0].0, id);
+    }
+}
+
+#[tokio::test]
+async fn a_verdict_is_not_retried() {
+    let [node] = start().await;
+    node.fail(Fault::Refuse(ErrorCode::Conflict), 0);
+    let refusal = client(std::slice::from_ref(&node)).land(empty_land()).await.unwrap_err();
+    assert_eq!((refusal.code, node.script.lock().lands.len()), (ErrorCode::Conflict, 1));
+}
+
+#[tokio::test]
+async fn with_no_node_to_answer_a_call_ends_as_retryable() {
+    let nodes = start::<3>().await;
+    nodes[0].silence.cancel();
+    nodes[1].shutdown.cancel();
+    nodes[2].fail(Fault::Refuse(ErrorCode::Unavailable), 0);
+    let client = client(&nodes).with_deadline(Duration::from_secs(1));
+    assert!(client.land(empty_land()).await.unwrap_err().is_retryable());
+    let alone = client.only(&nodes[0].url).unwrap();
+    assert!(alone.land(empty_land()).await.unwrap_err().is_retryable());
+    assert!(alone.is_cut_off());
+}
+
+#[tokio::test]
+async fn the_head_never_goes_back() {
+    let nodes = start::<2>().await;
+    nodes[1].script.lock().head = Seq(3);
+    let client = client(&nodes);
+    assert_eq!(client.head(Freshness::Known).await, Ok(HEAD));
+    assert_eq!(client.preferring(&nodes[1].url).head(Freshness::Known).await, Ok(HEAD));
+    client.only(&nodes[1].url).unwrap().head(Freshness::Known).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_feed_resumes_with_nothing_missed_or_repeated() {
+    for fault in FAULTS.into_iter().chain([Fault::Hang]) {
+        let nodes = start::<2>().await;
+        nodes[0].fail(fault, 7);
+        let numbers = client(&nodes).feed(Seq(5)).map(|event| match event {
+            Ok(FeedEvent::Landed(landed)) => landed.summary.seq.0,
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(numbers.take(46).collect::<Vec<_>>().await, Vec::from_iter(5..=HEAD.0));
+    }
+}
+
+/// Makes the nodes a region that holds 300 objects, and gives their ids, sorted.
+fn share_objects(nodes: &[Arc<Node>]) -> Vec<ObjectId> {
+    let objects = (0..300_u32).flat_map(|number| pack_content(&number.to_le_bytes(), Mode::File).1);
+    let objects: Vec<_> = objects.map(|object| (object.id(), PackedObject::from(object))).collect();
+    for node in nodes {
+        node.script.lock().region = nodes.iter().map(|node| node.url.clone()).collect();
+        node.script.lock().objects.extend(objects.clone());
+    }
+    sorted(objects.into_iter().map(|(id, _)| id))
+}
+
+fn sorted(ids: impl IntoIterator<Item = ObjectId>) -> Vec<ObjectId> {
+    std::collections::BinaryHeap::from_iter(ids).into_sorted_vec()
+}
+
+#[tokio::test]
+async fn objects_come_once_each_from_their_owners_or_the_next_in_rank() {
+    for fault in FAULTS {
+        let nodes = start::<3>().await;
+        let ids = share_objects(&nodes);
+        nodes[1].fail(fault, 20);
+        let twice = [ids.clone(), ids.clone()].concat();
+        let got = client(&nodes[..1]).objects(twice, Asker::Client).try_concat().await.unwrap();
+        assert_eq!(sorted(got.iter().map(|object| object.id)), ids);
+
+        let region = Region::new(&nodes[0].script.lock().region);
+        for id in ids {
+            let owner = region.owner(id, |_| true).unwrap();
+            assert!(owner == 1 || nodes[owner].script.lock().asked_for.contains(&id));
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_error_in_mid_stream_reaches_the_reader() {
+    let nodes = start::<1>().await;
+    let ids = share_objects(&nodes);
+    nodes[0].fail(Fault::Refuse(ErrorCode::NotFound), 20);
+    let mut batches: Vec<_> = client(&nodes).objects(ids, Asker::Client).collect().await;
+    assert_eq!(batches.pop().unwrap().unwrap_err().code, ErrorCode::NotFound);
+    assert_eq!(batches.into_iter().flatten().flatten().count(), 20);
+}
+
+#[tokio::test]
+async fn small_files_ride_large_ones_go_ahead_and_damage_is_never_read() {
+    let nodes = start::<1>().await;
+    let large: Vec<u8> =
+        (0..400_000_u32).flat_map(|n| ObjectKind::Blob.id_of(&n.to_le_bytes()).0).collect();
+    let sources =
+        [b"small".to_vec(), large.clone()].map(|bytes| (Source::Bytes(bytes.into()), Mode::File));
+    let client = client(&nodes);
+    let mut staging = client.stage();
+    let [small, chunked] = staging.add_all(sources.into()).await.unwrap()[..] else { panic!() };
+    let changes = vec![
+        Change::write("a".parse().unwrap(), small),
+        Change::write("b".parse().unwrap(), chunked),
+    ];
+    staging.land(HEAD, vec![draft(changes)]).await.unwrap();
+    let rode = sorted(nodes[0].script.lock().lands[0].1.objects.iter().map(|object| object.id));
+    assert_eq!(rode, [small.content.into()]);
+
+    let pieces: Vec<_> = client.read_file(chunked).try_collect().await.unwrap();
+    assert!(pieces.concat() == large);
+    let chunk = ObjectKind::Blob.id_of(&pieces[3]);
+    nodes[0].script.lock().objects.entry(chunk).and_modify(|object| object.packed.truncate(99));
+    let read: Vec<_> = client.read_file(chunked).take(4).collect().await;
+    assert!(read[..3].iter().all(Result::is_ok) && read[3].is_err());
+}
