@@ -10,8 +10,11 @@ mod daemon;
 pub mod error;
 mod flags;
 mod git;
+mod local;
+mod plan;
 mod render;
 pub mod settings;
+mod signals;
 pub mod ui;
 
 use std::process::ExitCode;

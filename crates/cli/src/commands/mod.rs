@@ -5,14 +5,19 @@ mod checkout;
 mod completions;
 mod config;
 mod daemon;
+mod down;
 mod export;
+mod found;
 mod head;
 mod import;
+mod init;
 mod log;
 mod ls;
 mod release;
+mod serve;
 mod show;
 mod token;
+mod up;
 mod watch;
 
 use crate::context::Context;
@@ -40,6 +45,11 @@ pub enum Command {
     Export(export::Args),
 
     // Running a cluster.
+    Up(up::Args),
+    Down(down::Args),
+    Init(init::Args),
+    Found(found::Args),
+    Serve(serve::Args),
     Token(token::Args),
 
     // The rest.
@@ -56,14 +66,19 @@ impl Command {
             Command::Completions(args) => completions::run(context, args),
             Command::Config(args) => config::run(context, args),
             Command::Daemon(args) => daemon::run(context, args),
+            Command::Down(args) => down::run(context, args),
             Command::Export(args) => context.block_on(export::run(context, args)),
+            Command::Found(args) => context.block_on(found::run(context, args)),
             Command::Head(args) => head::run(context, args),
             Command::Import(args) => context.block_on(import::run(context, args)),
+            Command::Init(args) => init::run(context, args),
             Command::Log(args) => context.block_on(log::run(context, args)),
             Command::Ls(args) => context.block_on(ls::run(context, args)),
             Command::Release(args) => release::run(context, args),
+            Command::Serve(args) => context.block_on(serve::run(context, args)),
             Command::Show(args) => context.block_on(show::run(context, args)),
             Command::Token(args) => context.block_on(token::run(context, args)),
+            Command::Up(args) => context.block_on(up::run(context, args)),
             Command::Watch(args) => context.block_on(watch::run(context, args)),
         }
     }

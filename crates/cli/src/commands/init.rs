@@ -1,0 +1,57 @@
+use std::fmt::Write;
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::plan::{self, Description, NodeFolder, Plan, anchor_store};
+
+/// Prepare a cluster for separate machines
+///
+/// From a description such as deploy/cluster.toml it makes the trunk id, keys, certificates, an
+/// administrator's token, and a folder to copy to each node's machine. It starts nothing.
+///
+/// Run on the same folder with a changed description, it keeps the trunk and its keys, and rewrites
+/// the nodes' folders. Keep that folder secret: its keys give all access.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The description, in TOML
+    #[arg(value_name = "FILE")]
+    description: PathBuf,
+    /// The folder to write
+    #[arg(long, value_name = "D")]
+    dir: PathBuf,
+}
+
+pub fn run(context: &Context, args: Args) -> Result {
+    let mut description = Description::read(&args.description)?;
+    anchor_store(&mut description.store, &args.description)?;
+    let plan = Plan::write(&args.dir, description)?;
+    let mut text = "Copy each node's folder to its machine, and run this in it:\n".to_owned();
+    for node in plan.nodes() {
+        let _ = writeln!(text, "\n{} on {}", node.folder.display(), node.host.0);
+        if is_founder(&node) {
+            text += "  trunkline found --config node.toml    # this once, and never again\n";
+        }
+        let _ = writeln!(text, "  trunkline serve {} --config node.toml", node.role);
+    }
+    let settings = plan.settings_file().display().to_string();
+    let _ = write!(text, "\nThen, as the administrator: export TRUNKLINE_CONFIG={settings}");
+    let nodes: Value = plan.nodes().iter().map(node_json).collect();
+    context.ui.result(&json!({"config": settings, "nodes": nodes}), text)
+}
+
+fn is_founder(node: &NodeFolder) -> bool {
+    plan::ticket(&node.config()).exists()
+}
+
+fn node_json(node: &NodeFolder) -> Value {
+    json!({
+        "name": node.name,
+        "role": node.role.to_string(),
+        "url": node.url,
+        "folder": node.folder.to_string_lossy(),
+        "founder": is_founder(node),
+    })
+}

@@ -1,0 +1,66 @@
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use anyhow::Context as _;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::context::Context;
+use crate::error::{CommandError, Result};
+use crate::local;
+use crate::plan::{self, NodeRole, read_toml};
+use crate::signals::stop_requests;
+
+/// openraft warns on every retry to a dead peer, and the storage engines narrate their work.
+const LOG_FILTER: &str = "warn,trunkline=info,openraft=off";
+
+/// Run one node in the foreground
+///
+/// SIGTERM stops it gracefully: a leader hands over first, and requests under way are finished.
+///
+/// It logs to standard error: JSON lines, or text on a terminal. TRUNKLINE_LOG chooses how much,
+/// for example `warn,trunkline=debug`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// What the node is
+    role: NodeRole,
+    /// Its configuration, as `init` writes it. Relative paths in it start at its folder
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub async fn run(context: &Context, Args { role, config: file }: Args) -> Result {
+    let stop = stop_requests()?;
+    let file = file.canonicalize().with_context(|| format!("cannot use {}", file.display()))?;
+    std::env::set_current_dir(file.parent().unwrap_or(&file))?;
+    // Left open, so that the lock goes only when the process does.
+    std::mem::forget(local::claim(&file)?);
+    start_logging(context.ui.is_json() || !io::stderr().is_terminal())?;
+    tracing::info!(%role, config = %file.display(), version = env!("CARGO_PKG_VERSION"), "starting");
+    match role {
+        NodeRole::Cache => trunkline_cache::run(read_toml(&file)?, stop).await?,
+        NodeRole::Replica => {
+            let config: trunkline_replica::Config = read_toml(&file)?;
+            if plan::is_unfounded(&file, &config.data_dir) {
+                tracing::warn!("no data: if the cluster is new, run `trunkline found` first");
+            }
+            trunkline_replica::run(config, stop).await.map_err(CommandError::failed)?;
+        }
+    }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn start_logging(as_json: bool) -> Result {
+    let filter = std::env::var("TRUNKLINE_LOG").unwrap_or_else(|_| LOG_FILTER.to_owned());
+    let filter: Targets = (filter.parse())
+        .map_err(|cause| CommandError::usage(format!("TRUNKLINE_LOG is {filter:?}: {cause}")))?;
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+    let lines = if as_json {
+        lines.json().flatten_event(true).with_span_list(false).boxed()
+    } else {
+        lines.boxed()
+    };
+    tracing_subscriber::registry().with(filter).with(lines).init();
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! Starts the nodes that are not running, and waits until the cluster would accept a land.
+
+use std::fs;
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use trunkline_client::Client;
+use trunkline_protocol::Freshness;
+
+use super::{ports, process};
+use crate::error::{CommandError, Result};
+use crate::plan::{self, NodeFolder, Plan};
+use crate::ui::Ui;
+
+/// After this, a quorum is enough, and nodes that are paused or catching up are not waited for.
+const EVERY_NODE_WAIT: Duration = Duration::from_secs(10);
+const QUORUM_WAIT: Duration = Duration::from_secs(60);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(20);
+
+/// Gives the processes that it started. They are left running even if the wait fails.
+pub async fn start(plan: &Plan, ui: &Ui) -> Result<Vec<Child>> {
+    let nodes = plan.nodes();
+    if let Some(remote) = nodes.iter().find(|node| !node.host.is_loopback()) {
+        return Err(CommandError::usage(format!("{} is on another machine", remote.name))
+            .hint("start each node there with `trunkline serve`"));
+    }
+    for node in nodes.iter().filter(|node| !super::is_running(node)) {
+        node.ports.iter().try_for_each(|port| ports::ensure_freed(*port))?;
+    }
+    let progress = ui.progress("Starting", None);
+    for node in nodes.iter().filter(|node| plan::is_unfounded(&node.config(), &node.data_dir)) {
+        progress.set_message(format!("creating the data of {}", node.name));
+        plan::found(&node.config()).await?;
+    }
+    let client = Client::new(trunkline_client::Config {
+        ca_file: plan.ca(),
+        ..trunkline_client::Config::new(&plan.description.client_url(), &plan.admin_token()?)
+    })?;
+    let mut children = Vec::from_iter(nodes.iter().map(|_| None));
+    let began = Instant::now();
+    loop {
+        // A node that was killed just before `up` began may have seemed alive in the last round.
+        nodes.iter().zip(&mut children).try_for_each(|(node, child)| keep_started(node, child))?;
+        let ready = join_all(nodes.iter().map(|node| is_ready(&client, node))).await;
+        let unready = nodes.iter().zip(&ready).filter(|(_, is_ready)| !**is_ready);
+        let unready = Vec::from_iter(unready.map(|(node, _)| &*node.name)).join(", ");
+        let entry_is_ready = || {
+            let entries = plan.description.client_url();
+            nodes
+                .iter()
+                .zip(&ready)
+                .any(|(n, ready)| *ready && entries.split(',').any(|url| url == n.url))
+        };
+        if unready.is_empty() || began.elapsed() > EVERY_NODE_WAIT && entry_is_ready() {
+            if !unready.is_empty() {
+                progress.suspend(|| ui.note(format!("Not ready yet: {unready}.")));
+            }
+            return Ok(children.into_iter().flatten().collect());
+        }
+        if began.elapsed() > QUORUM_WAIT {
+            let message = format!("the cluster has no quorum; not ready: {unready}");
+            return Err(CommandError::from(trunkline_protocol::Error::unavailable(message))
+                .hint(format!("see the logs in {}/*/node.log", plan.dir.display())));
+        }
+        progress.set_message(format!("waiting for {unready}"));
+        sleep(POLL).await;
+    }
+}
+
+/// Starts a node that is not running, once. If it then exits, its log says why.
+fn keep_started(node: &NodeFolder, child: &mut Option<Child>) -> Result {
+    if super::is_running(node) {
+        return Ok(());
+    }
+    match child {
+        None => *child = Some(process::start(node)?),
+        Some(child) => {
+            if let Some(status) = child.try_wait()? {
+                let log = fs::read(node.log()).unwrap_or_default();
+                let log = String::from_utf8_lossy(&log);
+                let last_words = log.rsplit_once("Error: ").map_or("", |(_, words)| words.trim());
+                let message = format!("{} stopped at once ({status}): {last_words}", node.name);
+                return Err(CommandError::failed(message)
+                    .hint(format!("see {}; the other nodes are running", node.log().display())));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A head that a quorum confirms through this node shows that a land would go through it too.
+async fn is_ready(client: &Client, node: &NodeFolder) -> bool {
+    let probe = async {
+        let client = client.only(&node.url)?;
+        if !client.status().await?.ready {
+            return Ok(false);
+        }
+        client.head(Freshness::Confirmed).await.map(|_| true)
+    };
+    let answer: Result<trunkline_protocol::Result<bool>, _> = timeout(PROBE_TIMEOUT, probe).await;
+    match answer {
+        Ok(Ok(is_ready)) => is_ready,
+        // It is up, and the first token has been revoked or has expired.
+        Ok(Err(refusal)) => !refusal.is_retryable(),
+        Err(_) => false,
+    }
+}

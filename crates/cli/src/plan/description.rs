@@ -1,0 +1,175 @@
+//! The short TOML file that says which nodes a cluster has.
+
+use std::collections::HashSet;
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use trunkline_store as store;
+
+/// A whole cluster. `deploy/cluster.toml` is an example.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Description {
+    /// Only a cluster on loopback can do without.
+    #[serde(default = "yes")]
+    pub tls: bool,
+    pub store: store::Config,
+    pub replicas: Vec<Replica>,
+    #[serde(default)]
+    pub caches: Vec<Cache>,
+    /// The bounds of every replica.
+    #[serde(default)]
+    pub limits: trunkline_replica::Limits,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Replica {
+    pub name: String,
+    pub host: Host,
+    #[serde(default = "default_port")]
+    pub port: u16,
+    #[serde(default = "default_peer_port")]
+    pub peer_port: u16,
+    /// Without it, `data` in the node's folder.
+    pub data_dir: Option<PathBuf>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cache {
+    pub name: String,
+    /// Caches of one region share the keys among them.
+    pub region: String,
+    pub host: Host,
+    #[serde(default = "default_port")]
+    pub port: u16,
+    pub data_dir: Option<PathBuf>,
+    #[serde(default = "trunkline_cache::Config::default_memory_bytes")]
+    pub memory_bytes: u64,
+    #[serde(default = "trunkline_cache::Config::default_disk_bytes")]
+    pub disk_bytes: u64,
+    #[serde(default)]
+    pub warm: bool,
+    /// If not, it reads contents through the replicas, and gets no key to the blob store.
+    #[serde(default = "yes")]
+    pub reads_store: bool,
+}
+
+/// A host name or an IP address, by which other nodes and clients reach a node.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Host(pub String);
+
+/// The port for clients, and the first of a cluster on one machine.
+pub const DEFAULT_PORT: u16 = 7400;
+
+fn yes() -> bool {
+    true
+}
+
+fn default_port() -> u16 {
+    DEFAULT_PORT
+}
+
+fn default_peer_port() -> u16 {
+    DEFAULT_PORT + 1
+}
+
+impl Host {
+    pub fn with_port(&self, port: u16) -> String {
+        match self.0.parse::<IpAddr>() {
+            Ok(address) => SocketAddr::new(address, port).to_string(),
+            Err(_) => format!("{}:{port}", self.0),
+        }
+    }
+
+    /// Loopback stays loopback. Any other name may stand for any of the machine's addresses.
+    pub fn listen_address(&self, port: u16) -> SocketAddr {
+        let address = match self.0.parse::<IpAddr>() {
+            Ok(address) if address.is_loopback() => address,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.0 == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(address, port)
+    }
+
+    pub fn is_loopback(&self) -> bool {
+        self.listen_address(0).ip().is_loopback()
+    }
+}
+
+impl Description {
+    pub fn read(path: &Path) -> Result<Self> {
+        let description: Description = read_toml(path)?;
+        description.check().with_context(|| format!("cannot use {}", path.display()))?;
+        Ok(description)
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(!self.replicas.is_empty(), "it has no replica; add three or five `[[replicas]]`");
+        let replicas = self.replicas.iter().map(|r| (&r.name, &r.host, vec![r.port, r.peer_port]));
+        let caches = self.caches.iter().map(|cache| (&cache.name, &cache.host, vec![cache.port]));
+        let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
+        for (name, host, ports) in replicas.chain(caches) {
+            // It names a folder and a certificate, beside these.
+            let is_reserved = ["", "blobs", "ca", "history", "keys", "signing"].contains(&&**name);
+            let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
+            ensure!(is_plain && !is_reserved, "{name:?} cannot name a node; try one like cache-1");
+            ensure!(names.insert(name), "two nodes are called {name}; give each its own name");
+            ensure!(self.tls || host.is_loopback(), "{name} is not on loopback; set `tls = true`");
+            for port in ports {
+                let is_own = port != 0 && addresses.insert((host, port));
+                ensure!(is_own, "{name} cannot have {}; give it a free port", host.with_port(port));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn url(&self, host: &Host, port: u16) -> String {
+        format!("{}://{}", if self.tls { "https" } else { "http" }, host.with_port(port))
+    }
+
+    pub fn replica_urls(&self) -> Vec<String> {
+        self.replicas.iter().map(|replica| self.url(&replica.host, replica.port)).collect()
+    }
+
+    pub fn region_urls(&self, region: &str) -> Vec<String> {
+        let caches = self.caches.iter().filter(|cache| cache.region == region);
+        caches.map(|cache| self.url(&cache.host, cache.port)).collect()
+    }
+
+    /// The URLs of each region, in the order in which the regions first appear.
+    pub fn regions(&self) -> Vec<Vec<String>> {
+        let mut seen = HashSet::new();
+        let firsts = self.caches.iter().filter(|cache| seen.insert(&cache.region));
+        firsts.map(|cache| self.region_urls(&cache.region)).collect()
+    }
+
+    /// The value for `TRUNKLINE_URL`: the first region, or the replicas if there is no cache.
+    pub fn client_url(&self) -> String {
+        self.regions().into_iter().next().unwrap_or_else(|| self.replica_urls()).join(",")
+    }
+}
+
+/// Errors name the file, and show the line that is wrong.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
+    read().with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Makes the paths of a store that the file `named_in` describes absolute.
+pub fn anchor_store(store: &mut store::Config, named_in: &Path) -> Result<()> {
+    let path = match store {
+        store::Config::Folder(folder) => Some(folder),
+        store::Config::S3(s3) => s3.secret_key_file.as_mut(),
+    };
+    if let Some(path) = path {
+        *path = std::path::absolute(named_in.with_file_name(&path))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! A cluster's secrets, and each node's share of them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use trunkline_access::{Authority, NodeKind, SigningKey, TlsFiles};
+use trunkline_model::TrunkId;
+use trunkline_protocol::{Grant, Role};
+
+use super::{Host, replace_file};
+
+/// As long as the certificates. Tokens for people and jobs come from `token create`.
+const FIRST_TOKENS_LIFETIME_S: u64 = 3653 * 24 * 3600;
+
+pub struct Keys {
+    folder: PathBuf,
+    signing: SigningKey,
+    authority: Option<Authority>,
+}
+
+impl Keys {
+    /// Keys that exist are never replaced.
+    pub fn open(folder: &Path, may_create: bool, tls: bool) -> Result<Self> {
+        let signing_file = folder.join("signing.key");
+        if may_create && !signing_file.exists() {
+            SigningKey::generate(TrunkId(rand::random())).save(&signing_file)?;
+        }
+        let open = if folder.join("ca.pem").exists() { Authority::open } else { Authority::create };
+        let authority = tls.then(|| open(folder)).transpose()?;
+        Ok(Keys { folder: folder.to_owned(), signing: SigningKey::load(&signing_file)?, authority })
+    }
+
+    pub fn admin_token(&self) -> String {
+        self.token("admin", Role::Admin)
+    }
+
+    /// Gives a replica the signing key. Like all that follow, it returns the file's name.
+    pub fn give_signing_key(&self, node: &Path) -> Result<PathBuf> {
+        copy_into(node, &self.folder.join("signing.key"), "signing.key")
+    }
+
+    pub fn give_public_key(&self, node: &Path) -> Result<PathBuf> {
+        if !node.join("public.key").exists() {
+            self.signing.public().save(&node.join("public.key"))?;
+        }
+        Ok("public.key".into())
+    }
+
+    /// Gives a cache a token for reading, which `token revoke cache:NAME` voids.
+    pub fn give_token(&self, node: &Path, name: &str) -> Result<PathBuf> {
+        if !node.join("token").exists() {
+            replace_file(&node.join("token"), self.token(&format!("cache:{name}"), Role::Read))?;
+        }
+        Ok("token".into())
+    }
+
+    /// Issues a certificate each time, since the host may have changed.
+    pub fn give_certificate(
+        &self,
+        node: &Path,
+        name: &str,
+        kind: NodeKind,
+        host: &Host,
+    ) -> Result<Option<TlsFiles>> {
+        let Some(authority) = &self.authority else { return Ok(None) };
+        let issued = authority.issue(name, kind, std::slice::from_ref(&host.0))?;
+        let files = TlsFiles {
+            ca: copy_into(node, &issued.ca, "ca.pem")?,
+            certificate: copy_into(node, &issued.certificate, "node.pem")?,
+            key: copy_into(node, &issued.key, "node.key")?,
+        };
+        fs::remove_file(issued.certificate)?;
+        fs::remove_file(issued.key)?;
+        Ok(Some(files))
+    }
+
+    fn token(&self, name: &str, role: Role) -> String {
+        let grant = Grant { name: name.to_owned(), role, paths: Vec::new() };
+        self.signing.sign(&grant, 0, FIRST_TOKENS_LIFETIME_S)
+    }
+}
+
+/// Copies a file into a node's folder, and gives its name there.
+pub fn copy_into(node: &Path, source: &Path, name: &str) -> Result<PathBuf> {
+    let content = fs::read(source).with_context(|| format!("cannot read {}", source.display()))?;
+    replace_file(&node.join(name), content)?;
+    Ok(name.into())
+}

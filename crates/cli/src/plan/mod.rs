@@ -1,0 +1,104 @@
+//! A cluster's folder: from a [`Description`], keys and a folder for each node.
+//!
+//! ```text
+//! cluster.toml      the description; written last, so it marks the folder as complete
+//! client.toml       settings for an administrator
+//! keys/             the signing key, which names the trunk, and the certificate authority
+//! NAME/node.toml    one node's configuration, beside the keys that it may have
+//! NAME/node.founder of a founding replica, until its data has been created
+//! ```
+//!
+//! `init` stops there, and the node folders are copied to their machines. `up` runs them in place.
+
+mod description;
+mod founding;
+mod keys;
+mod nodes;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+pub use description::{Cache, DEFAULT_PORT, Description, Host, Replica, anchor_store, read_toml};
+pub use founding::{found, is_unfounded, ticket};
+use keys::Keys;
+pub use nodes::{NodeFolder, NodeRole};
+
+use crate::settings::SettingsFile;
+
+const DESCRIPTION: &str = "cluster.toml";
+
+/// A complete cluster folder.
+pub struct Plan {
+    /// Absolute.
+    pub dir: PathBuf,
+    pub description: Description,
+}
+
+impl Plan {
+    /// `None` if the folder holds no cluster.
+    pub fn open(dir: &Path) -> Result<Option<Plan>> {
+        if !dir.join(DESCRIPTION).try_exists()? {
+            return Ok(None);
+        }
+        let description = Description::read(&dir.join(DESCRIPTION))?;
+        Ok(Some(Plan { dir: dir.canonicalize()?, description }))
+    }
+
+    /// Makes a new trunk in `dir`. If it has one already, that is kept with its keys, and only the
+    /// nodes' folders are brought up to date.
+    pub fn write(dir: &Path, description: Description) -> Result<Plan> {
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let plan = Plan { dir: dir.canonicalize()?, description };
+        let is_new = !(plan.dir.join(DESCRIPTION).exists() && plan.settings_file().exists());
+        let keys = Keys::open(&plan.dir.join("keys"), is_new, plan.description.tls)?;
+        nodes::write_all(&plan, &keys)?;
+        if is_new {
+            founding::issue_tickets(&plan)?;
+        }
+        let token = if is_new { keys.admin_token() } else { plan.admin_token()? };
+        let settings = SettingsFile {
+            url: Some(plan.description.client_url()),
+            token: Some(token),
+            ca: plan.description.tls.then(|| "keys/ca.pem".into()),
+            ..SettingsFile::default()
+        };
+        replace_file(&plan.settings_file(), toml::to_string(&settings)?)?;
+        replace_file(&plan.dir.join(DESCRIPTION), toml::to_string(&plan.description)?)?;
+        Ok(plan)
+    }
+
+    /// The replicas, then the caches.
+    pub fn nodes(&self) -> Vec<NodeFolder> {
+        nodes::list(self)
+    }
+
+    /// The value for `TRUNKLINE_CONFIG`.
+    pub fn settings_file(&self) -> PathBuf {
+        self.dir.join("client.toml")
+    }
+
+    pub fn admin_token(&self) -> Result<String> {
+        let settings: SettingsFile = read_toml(&self.settings_file())?;
+        settings.token.with_context(|| format!("{} has no token", self.settings_file().display()))
+    }
+
+    pub fn ca(&self) -> Option<PathBuf> {
+        self.description.tls.then(|| self.dir.join("keys/ca.pem"))
+    }
+}
+
+/// Puts a file in place whole and durably, for its owner alone: most of these hold secrets.
+pub fn replace_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
+    let write = || {
+        let folder = path.parent().unwrap_or(path);
+        fs::create_dir_all(folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(content.as_ref())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

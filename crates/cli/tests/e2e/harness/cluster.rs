@@ -1,0 +1,139 @@
+//! A cluster from `trunkline up --detach`, and ways to hurt it.
+
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Sandbox, wait_until};
+
+/// A sandbox whose commands reach the cluster in its folder `cluster`, as its administrator.
+pub struct Cluster {
+    sandbox: Sandbox,
+    land_count: AtomicU64,
+}
+
+/// `cluster.json`, read as an outside script would.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+pub struct Manifest {
+    pub url: String,
+    pub token: String,
+    pub ca: Option<String>,
+    pub regions: Vec<Vec<String>>,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub url: String,
+    pub pid: Option<i32>,
+    pub data_dir: PathBuf,
+    pub command: Vec<String>,
+}
+
+impl Cluster {
+    /// Three replicas and two caches.
+    pub fn start() -> Self {
+        Cluster::with("")
+    }
+
+    /// One replica and one cache, for tests that hurt no node.
+    pub fn small() -> Self {
+        Cluster::with("--replicas 1 --caches 1")
+    }
+
+    /// With these flags of `up`.
+    pub fn with(flags: &str) -> Self {
+        Cluster::in_sandbox(Sandbox::new(), flags)
+    }
+
+    pub fn in_sandbox(sandbox: Sandbox, flags: &str) -> Self {
+        sandbox.run(&format!("up --detach --dir cluster --port {} {flags}", sandbox.port(0))).ok();
+        let mut cluster = Cluster { sandbox, land_count: AtomicU64::new(0) };
+        let manifest = cluster.manifest();
+        cluster.sandbox.set_variable("TRUNKLINE_URL", manifest.url);
+        cluster.sandbox.set_variable("TRUNKLINE_TOKEN", manifest.token);
+        cluster.sandbox.set_variable("TRUNKLINE_CA", manifest.ca.unwrap_or_default());
+        cluster
+    }
+
+    pub fn manifest(&self) -> Manifest {
+        serde_json::from_str(&self.read("cluster/cluster.json")).unwrap()
+    }
+
+    /// By name: `replica-1`, `cache-2`.
+    #[track_caller]
+    pub fn node(&self, name: &str) -> Node {
+        let found = self.manifest().nodes.into_iter().find(|node| node.name == name);
+        found.unwrap_or_else(|| panic!("there is no node {name}"))
+    }
+
+    /// Waits for a leader, and gives its name.
+    pub fn leader(&self) -> String {
+        let leads = |node: &Node| {
+            let answer = self.get(&node.name, "/v1/status");
+            answer.status == 200 && answer.json()["role"] == "leader"
+        };
+        let mut leader = None;
+        wait_until("a replica leads", || {
+            leader = self.manifest().nodes.into_iter().find(leads);
+            leader.is_some()
+        });
+        leader.unwrap().name
+    }
+
+    /// Sends a node a signal that ends it (`KILL` is a crash), and waits until it has gone.
+    pub fn stop(&self, name: &str, signal: Signal) {
+        let pid = self.node(name).pid.expect("the node is running");
+        kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+        // A zombie that nobody reaps counts as gone, once its other threads have.
+        wait_until("the node has gone", || {
+            let status = std::fs::read_to_string(format!("/proc/{pid}/status"));
+            status
+                .ok()
+                .is_none_or(|text| text.contains("State:\tZ") && text.contains("Threads:\t1\n"))
+        });
+    }
+
+    /// Starts the nodes that are not running, and waits until a land would be accepted.
+    pub fn restart(&self) {
+        self.run("up --detach --dir cluster").ok();
+    }
+
+    /// Writes these files, as paths and texts, on top of the head. Gives the land's number.
+    #[track_caller]
+    pub fn land(&self, message: &str, files: &[(&str, &str)]) -> u64 {
+        let write = |(path, text): &(&str, &str)| json!({"path": path, "text": text});
+        self.land_changes(message, files.iter().map(write).collect())
+    }
+
+    /// Lands changes in the HTTP API's form on top of the head, trying each node until one decides.
+    #[track_caller]
+    pub fn land_changes(&self, message: &str, changes: Value) -> u64 {
+        let id = format!("change-{}", self.land_count.fetch_add(1, Ordering::Relaxed) + 1);
+        let base = self.run("head --json").json()["seq"].clone();
+        let body = json!({"change_id": id, "base": base, "message": message, "changes": changes});
+        let mut nodes = self.manifest().nodes.into_iter().rev().cycle();
+        let mut verdict = None;
+        wait_until("a node decides the land", || {
+            let answer = self.post(&nodes.next().unwrap().name, "/v1/land", &body);
+            verdict = (![0, 429, 503].contains(&answer.status)).then(|| answer.json());
+            verdict.is_some()
+        });
+        let verdict = verdict.unwrap();
+        verdict["seq"].as_u64().filter(|_| verdict["error"].is_null()).expect(&verdict.to_string())
+    }
+}
+
+impl Deref for Cluster {
+    type Target = Sandbox;
+
+    fn deref(&self) -> &Sandbox {
+        &self.sandbox
+    }
+}

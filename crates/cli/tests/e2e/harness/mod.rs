@@ -1,0 +1,35 @@
+//! What every end-to-end test stands on.
+//!
+//! A [`Sandbox`] is a folder with its own home, node cache and ports. A [`Cluster`] is a sandbox in
+//! which `trunkline up --detach` has run. Whatever a test starts or mounts in one is cleaned up,
+//! even if the test is killed. When a test fails, the end of each node's log is printed.
+
+mod cluster;
+mod http;
+mod run;
+mod sandbox;
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+pub use cluster::Cluster;
+pub use run::{Run, Running};
+pub use sandbox::Sandbox;
+
+/// Long enough for a busy machine. No test passes by waiting it out.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Waits for a condition, and fails the test if it never holds.
+#[track_caller]
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "waited in vain until {what}");
+        sleep(Duration::from_millis(20));
+    }
+}
+
+/// The root of the source tree.
+pub fn repository() -> &'static std::path::Path {
+    std::path::Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
+}

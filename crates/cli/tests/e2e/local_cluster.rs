@@ -1,0 +1,134 @@
+//! `up` and `down`.
+
+use std::fs;
+use std::net::TcpListener;
+
+use insta::assert_snapshot;
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, Running, Sandbox, wait_until};
+
+#[test]
+fn up_says_what_to_type_and_later_commands_need_no_settings() {
+    let sandbox = Sandbox::new();
+    assert_snapshot!(sandbox.run("head"), @"
+    [stderr]
+    Error: no cluster is named
+    Hint: set TRUNKLINE_URL, or start a cluster here with `trunkline up --detach`
+    [exit 2]
+    ");
+    assert_snapshot!(sandbox.run(&format!("up --detach --port {}", sandbox.port(0))), @"
+    Trunkline is up at http://127.0.0.1:$PORT+3,http://127.0.0.1:$PORT+4
+
+    To bring in a Git repository, check out a part of it and land an edit:
+
+      trunkline import git PATH/TO/REPOSITORY
+      trunkline ls
+      trunkline checkout work SOME/FOLDER
+      cd work     # and edit something
+      trunkline land -m 'My first change'
+
+    To stop it: trunkline down
+    ");
+    assert_eq!(sandbox.run("head").ok(), "0\n");
+    assert_snapshot!(sandbox.run("down"), @"Stopped 5 of 5 nodes.");
+    assert_eq!(sandbox.run("down --json").json()["stopped"], 0);
+}
+
+#[test]
+fn up_again_starts_only_dead_nodes() {
+    let cluster = Cluster::start();
+    cluster.land("First", &[("a", "one")]);
+    let before = cluster.manifest();
+    cluster.run(&format!("up --detach --dir cluster --replicas 3 --port {}", cluster.port(0))).ok();
+    assert_eq!(cluster.manifest(), before);
+
+    let dead = [cluster.leader(), "cache-1".to_owned()];
+    dead.iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    cluster.restart();
+    for (old, new) in before.nodes.iter().zip(cluster.manifest().nodes) {
+        assert_eq!(old.pid != new.pid, dead.contains(&old.name), "{}", old.name);
+    }
+    assert_eq!(cluster.land("Second", &[("a", "two")]), 2);
+}
+
+#[test]
+fn a_cluster_comes_back_whole_after_down() {
+    let cluster = Cluster::with("--tls --regions 2 --caches 1");
+    cluster.land("First", &[("a", "one")]);
+    assert_eq!(cluster.run("down --dir cluster --json").json()["stopped"], 5);
+    assert!(cluster.manifest().nodes.iter().all(|node| node.pid.is_none()));
+    cluster.restart();
+    let regions = cluster.manifest().regions;
+    assert_eq!(regions, [[cluster.node("cache-1").url], [cluster.node("cache-2").url]]);
+    assert!(regions[1][0].starts_with("https://"));
+    assert_eq!(cluster.run(&format!("cat a --url {}", regions[1][0])).ok(), "one");
+}
+
+#[test]
+fn a_wiped_replica_rejoins_the_same_trunk() {
+    let cluster = Cluster::start();
+    cluster.land("First", &[("a", "one")]);
+    cluster.stop("replica-1", Signal::KILL);
+    fs::remove_dir_all(cluster.node("replica-1").data_dir).unwrap();
+    cluster.restart();
+    wait_until("it serves the file", || cluster.get("replica-1", "/v1/file/1/a").body == b"one");
+    assert_eq!(cluster.land("Second", &[("a", "two")]), 2);
+}
+
+#[test]
+fn a_node_started_by_hand_is_found_and_a_stale_pid_is_left_alone() {
+    let cluster = Cluster::small();
+    let cache = cluster.node("cache-1");
+    cluster.stop("cache-1", Signal::KILL);
+    let mut by_hand = Running::start(cluster.command(&cache.command[0]).args(&cache.command[1..]));
+    wait_until("it is healthy", || cluster.get("cache-1", "/healthz").status == 200);
+    cluster.restart();
+    assert_eq!(cluster.node("cache-1").pid, Some(by_hand.child.id() as i32));
+
+    let mut bystander = Running::start(cluster.command("sleep").arg("600"));
+    let field = |child: &Running| format!("\"pid\": {}", child.child.id());
+    let recycled =
+        cluster.read("cluster/cluster.json").replace(&field(&by_hand), &field(&bystander));
+    assert!(recycled.contains(&field(&bystander)));
+    cluster.write("cluster/cluster.json", recycled);
+    cluster.run("down --dir cluster").ok();
+    assert!(by_hand.child.wait().unwrap().success());
+    assert!(bystander.child.try_wait().unwrap().is_none());
+}
+
+#[test]
+fn a_taken_port_changes_nothing() {
+    let sandbox = Sandbox::new();
+    let _squatter = TcpListener::bind(("127.0.0.1", sandbox.port(1))).unwrap();
+    assert_snapshot!(sandbox.run(&format!("up --detach --dir c --port {}", sandbox.port(0))), @"
+    [stderr]
+    Error: cannot listen on port $PORT+1: Address already in use (os error 98)
+    Hint: stop what is using it, or give a new cluster other ports: `--port 0` picks free ones
+    [exit 1]
+    ");
+    assert!(!sandbox.path("c").exists());
+}
+
+#[test]
+fn flags_that_contradict_the_cluster_are_refused() {
+    let cluster = Cluster::small();
+    assert_snapshot!(cluster.run("up --detach --dir cluster --tls"), @"
+    [stderr]
+    Error: the cluster in this folder was made with another --tls
+    Hint: leave the flag out to start it as it is, or pass `--dir` for a new cluster
+    [exit 2]
+    ");
+}
+
+#[test]
+fn in_the_foreground_it_stops_its_nodes_when_interrupted() {
+    let sandbox = Sandbox::new();
+    let flags = format!("up --json --dir c --replicas 1 --caches 0 --port {}", sandbox.port(0));
+    let mut up = Running::start(&mut sandbox.trunkline(&flags));
+    let manifest: serde_json::Value = serde_json::from_str(&up.next_line()).unwrap();
+    assert_eq!(manifest["url"], manifest["nodes"][0]["url"]);
+    sandbox.shell(&format!("kill -INT {}", up.child.id())).ok();
+    assert!(up.child.wait().unwrap().success());
+    TcpListener::bind(("127.0.0.1", sandbox.port(0))).expect("the replica has gone");
+}

@@ -1,0 +1,7 @@
+//! The real binary against real clusters. A module for each topic; see [`harness`] to add one.
+
+mod harness;
+
+mod house_rules;
+mod local_cluster;
+mod main_job;
