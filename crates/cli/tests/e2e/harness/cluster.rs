@@ -126,7 +126,8 @@ impl Cluster {
             verdict.is_some()
         });
         let verdict = verdict.unwrap();
-        verdict["seq"].as_u64().filter(|_| verdict["error"].is_null()).expect(&verdict.to_string())
+        assert!(verdict["error"].is_null(), "{verdict}");
+        verdict["seq"].as_u64().unwrap()
     }
 }
 

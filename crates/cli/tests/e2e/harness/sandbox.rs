@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
+use std::io::{self, Write};
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -113,7 +114,7 @@ impl Sandbox {
 
     fn print_logs(&self) {
         let script = "find . -xdev -maxdepth 3 -name '*.log' -exec tail -v -n 25 {} +";
-        eprintln!("{}", self.shell(script).stdout());
+        let _ = io::stderr().write_all(&self.shell(script).output.stdout);
     }
 }
 
