@@ -18,6 +18,17 @@ pub enum Error {
     /// Releasing would lose changes or local commits.
     #[error("{} holds work that has not landed", .0.display())]
     UnlandedWork(PathBuf),
+    /// The files of an overlay checkout are out of sight until it is mounted again.
+    #[error("{} is a checkout that is no longer mounted, as happens at a reboot", .0.display())]
+    Dormant(PathBuf),
+    /// The kernel would not mount an overlay checkout.
+    #[error("cannot mount a checkout at {}: {cause}", root.display())]
+    CannotMount {
+        /// The checkout.
+        root: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
     /// A file or folder could not be read or written.
     #[error("cannot use {}: {cause}", path.display())]
     Io {

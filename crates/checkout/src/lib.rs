@@ -1,59 +1,32 @@
 //! How files reach a folder, and leave it.
 //!
-//! A [`Target`] is an empty folder that one checkout has claimed. [`fill`] makes it a working copy
-//! from the node cache's contents; if that fails or is cancelled, nothing is left behind.
-//! [`release`] removes a working copy. No symlink within the folder is ever followed.
+//! A [`Target`] is an empty folder that one checkout has claimed. [`Checkouts::fill`] makes it a
+//! working copy; if that fails or is cancelled, nothing is left behind. There are two [`Method`]s:
+//!
+//! - *Plain* writes every file. Creating and removing the inodes costs several times as much as
+//!   reading them, but it needs no privileges and leaves an ordinary folder.
+//! - *Overlay* creates none. It mounts a small image whose inodes point into the node cache's
+//!   segments, with overlayfs on top to take the writes. See `overlay`.
+//!
+//! Either way the folder is writable, what is written there reaches neither the cache nor another
+//! checkout, and no symlink within it is ever followed.
 
+mod checkouts;
+mod chores;
 mod error;
+mod overlay;
 mod plain;
 mod remove;
 mod target;
 
-use std::path::Path;
 use std::sync::Arc;
 
 use trunkline_model::{FileEntry, RepoPath};
-use trunkline_nodecache::Contents;
-use trunkline_workspace::{Origin, Touched};
 
+pub use checkouts::{Checkouts, Method};
 pub use error::{Error, Result};
+pub use overlay::{Layers, is_dormant};
 pub use target::{Target, is_vacant};
-
-use crate::error::At;
 
 /// The files of a checkout, in path order.
 pub type Listing = Arc<[(RepoPath, FileEntry)]>;
-
-/// Makes the target a working copy that holds `files`.
-pub async fn fill(
-    target: Target,
-    origin: Origin,
-    files: Listing,
-    contents: &Contents,
-) -> Result<()> {
-    let target = Arc::new(target);
-    plain::write(&target, &files, contents).await?;
-    blocking(move || {
-        let files = files.iter().map(|(path, file)| (path, file));
-        trunkline_workspace::create(target.root(), origin, files).at(target.root())?;
-        target.keep()
-    })
-    .await
-}
-
-/// Removes a working copy, unless it holds unlanded work and `force` is off. This blocks.
-pub fn release(root: &Path, force: bool) -> Result<()> {
-    let root = &target::working_copy_at(root)?;
-    if !force && trunkline_workspace::has_unlanded_work(root, &Touched::Anywhere)? {
-        return Err(Error::UnlandedWork(root.to_owned()));
-    }
-    remove::working_copy(root).at(root)
-}
-
-/// Runs file system work off the runtime's threads.
-async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    let stopped = |_| trunkline_protocol::Error::unavailable("the node cache is stopping");
-    tokio::task::spawn_blocking(work).await.map_err(stopped)?
-}

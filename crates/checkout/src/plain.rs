@@ -17,8 +17,9 @@ use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, RepoPath};
 use trunkline_nodecache::{Contents, Copier, Held};
 
+use crate::chores::blocking;
 use crate::error::At;
-use crate::{Error, Listing, Result, Target, blocking};
+use crate::{Error, Listing, Result, Target};
 
 /// How much is held in the cache at a time, so that a huge checkout is not on the disk twice.
 const BATCH_BYTES: u64 = 1 << 30;

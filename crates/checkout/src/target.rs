@@ -4,9 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, io};
 
+use rustix::fs::AtFlags;
 use trunkline_workspace::STATE_FOLDER;
 
 use crate::error::At;
+use crate::overlay::is_dormant;
 use crate::{Error, Result, remove};
 
 /// In the state folder while a checkout is being made, so that one cut short can be released.
@@ -20,6 +22,8 @@ pub struct Target {
     root: PathBuf,
     /// The folders that did not exist, innermost first.
     made: Vec<PathBuf>,
+    /// The state folder, which a mount may come to hide.
+    state: Option<fs::File>,
     is_ours_to_empty: AtomicBool,
 }
 
@@ -45,13 +49,15 @@ impl Target {
     pub fn claim(path: &Path) -> Result<Self> {
         let is_missing = |folder: &&Path| folder.symlink_metadata().is_err();
         let made: Vec<_> = path.ancestors().take_while(is_missing).map(Path::to_owned).collect();
-        let mut target = Target { root: path.to_owned(), made, is_ours_to_empty: false.into() };
+        let mut target =
+            Target { root: path.to_owned(), made, state: None, is_ours_to_empty: false.into() };
         if !target.made.is_empty() {
             fs::create_dir_all(path).at(path)?;
         }
         // Checked after making it, because `missing/..` names a folder that was there all along.
         if !is_vacant(path) {
-            return Err(Error::Occupied(path.to_owned()));
+            let error = if is_dormant(path) { Error::Dormant } else { Error::Occupied };
+            return Err(error(path.to_owned()));
         }
         target.root = path.canonicalize().at(path)?;
         let state = target.root.join(STATE_FOLDER);
@@ -63,6 +69,7 @@ impl Target {
         }
         target.is_ours_to_empty = true.into();
         fs::File::create(state.join(UNFINISHED)).at(path)?;
+        target.state = Some(fs::File::open(&state).at(path)?);
         Ok(target)
     }
 
@@ -73,7 +80,9 @@ impl Target {
 
     /// Declares the checkout finished.
     pub(crate) fn keep(&self) -> Result<()> {
-        fs::remove_file(self.root.join(STATE_FOLDER).join(UNFINISHED)).at(&self.root)?;
+        if let Some(state) = &self.state {
+            rustix::fs::unlinkat(state, UNFINISHED, AtFlags::empty()).at(&self.root)?;
+        }
         self.is_ours_to_empty.store(false, Ordering::Relaxed);
         Ok(())
     }

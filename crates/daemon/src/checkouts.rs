@@ -1,17 +1,20 @@
-//! Making and releasing checkouts.
+//! Making and resuming checkouts.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use trunkline_checkout::{Error, Listing, Target};
+use trunkline_checkout::{Checkouts, Error, Layers, Listing, Target};
 use trunkline_model::{FileChange, RepoPath, Selection, Seq};
-use trunkline_protocol::Freshness;
+use trunkline_protocol::{ErrorCode, Freshness};
 use trunkline_workspace::{Layout, Origin};
 
 use crate::node::Remote;
 use crate::{CheckedOut, CheckoutRequest, Failure, Result};
 
-pub(crate) async fn create(remote: &Remote, request: CheckoutRequest) -> Result<CheckedOut> {
-    let CheckoutRequest { folder, at, selection } = request;
+pub(crate) async fn create(
+    checkouts: &Checkouts,
+    remote: &Remote,
+    CheckoutRequest { folder, at, selection, method }: CheckoutRequest,
+) -> Result<CheckedOut> {
     let target = Target::claim(Path::new(&folder))?;
     // Beside the manifest, so that a cold machine's first fetch finds its connections open.
     let client = remote.client.clone();
@@ -20,18 +23,38 @@ pub(crate) async fn create(remote: &Remote, request: CheckoutRequest) -> Result<
         Some(seq) => seq,
         None => remote.client.head(Freshness::Confirmed).await?,
     };
-    let manifest = remote.client.manifest(base, Seq::ZERO, &selection).await?;
-    let present = |change: FileChange| Some((change.path, change.file?));
-    let files: Listing = manifest.into_iter().filter_map(present).collect();
-    let (count, absent) = (files.len() as u64, absent(&selection, &files));
     let origin = Origin { trunk: remote.client.trunk(), base, selection, layout: Layout::Checkout };
-    trunkline_checkout::fill(target, origin, files, &remote.contents).await?;
-    Ok(CheckedOut { seq: base, files: count, fetched_bytes: remote.fetched_bytes(), absent })
+    let listing = list(remote, &origin).await?;
+    let (files, absent) = (listing.len() as u64, absent(&origin.selection, &listing));
+    let method = checkouts.fill(target, origin, listing, &remote.contents, method).await?;
+    Ok(CheckedOut { seq: base, files, fetched_bytes: remote.fetched_bytes(), method, absent })
 }
 
-pub(crate) async fn release(root: PathBuf, force: bool) -> Result<()> {
-    let released = tokio::task::spawn_blocking(move || trunkline_checkout::release(&root, force));
-    Ok(released.await.map_err(|_| Failure::Lost)??)
+pub(crate) async fn resume(checkouts: &Checkouts, remote: &Remote, root: &Path) -> Result<()> {
+    let layers = match Layers::find(root)? {
+        Some(layers) if !layers.is_mounted() => layers,
+        // Mounted already, or plain. So a script can resume all of its checkouts after a reboot.
+        _ => return trunkline_workspace::origin(root).map(drop).map_err(|_| no_checkout(root)),
+    };
+    let origin = layers.origin()?;
+    if origin.trunk != remote.client.trunk() {
+        let message = format!(
+            "{} is a checkout of another trunk; its README says where its changed files are",
+            root.display()
+        );
+        return Err(trunkline_protocol::Error::new(ErrorCode::WrongTrunk, message).into());
+    }
+    Ok(checkouts.resume(layers, list(remote, &origin).await?, &remote.contents).await?)
+}
+
+fn no_checkout(root: &Path) -> Failure {
+    Error::NotAWorkingCopy(root.to_owned()).into()
+}
+
+async fn list(remote: &Remote, origin: &Origin) -> Result<Listing> {
+    let manifest = remote.client.manifest(origin.base, Seq::ZERO, &origin.selection).await?;
+    let present = |change: FileChange| Some((change.path, change.file?));
+    Ok(manifest.into_iter().filter_map(present).collect())
 }
 
 fn absent(selection: &Selection, files: &Listing) -> Vec<RepoPath> {
@@ -49,6 +72,12 @@ impl From<Error> for Failure {
             Error::Occupied(_) => "name a new folder, or `trunkline release` the one that is there",
             Error::NotAWorkingCopy(_) => "name the folder that was given to `checkout` or `mount`",
             Error::UnlandedWork(_) => "see it with `trunkline status`; land it, or pass --force",
+            Error::Dormant(_) => {
+                "bring it back with `trunkline checkout --resume`, or `trunkline release --force` it"
+            }
+            Error::CannotMount { .. } => {
+                "overlays need root, Linux 6.15 with EROFS, and a cache folder on a local disk"
+            }
             Error::State(_) => "`trunkline release --force` removes it regardless",
             Error::Io { .. } => "",
         };

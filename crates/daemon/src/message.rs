@@ -5,6 +5,7 @@ use std::io;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use trunkline_checkout::Method;
 use trunkline_model::{RepoPath, Selection, Seq};
 
 /// Raised whenever a message changes, since a daemon may outlive the binary that started it.
@@ -37,6 +38,8 @@ pub enum Request {
     Status,
     /// Answered by [`Reply::CheckedOut`].
     Checkout(Access, CheckoutRequest),
+    /// Mounts the dormant checkout in this folder again. Answered by [`Reply::Done`].
+    Resume(Access, OsString),
     /// Removes a working copy. Answered by [`Reply::Done`].
     Release {
         /// Its root.
@@ -55,6 +58,8 @@ pub struct CheckoutRequest {
     pub at: Option<Seq>,
     /// The files and folders.
     pub selection: Selection,
+    /// How they should get there.
+    pub method: Method,
 }
 
 /// What a request gave.
@@ -82,6 +87,8 @@ pub struct CheckedOut {
     pub files: u64,
     /// What crossed the wire for it, the manifest included.
     pub fetched_bytes: u64,
+    /// How they got there.
+    pub method: Method,
     /// The selected paths at which that number has nothing.
     pub absent: Vec<RepoPath>,
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use quick_cache::sync::Cache;
+use trunkline_checkout::Checkouts;
 use trunkline_client::{Client, Config};
 use trunkline_model::ObjectId;
 use trunkline_nodecache::{Contents, NodeCache, Upstream};
@@ -18,6 +19,7 @@ const CLIENTS_MAX: usize = 64;
 
 pub(crate) struct Node {
     cache: NodeCache,
+    checkouts: Checkouts,
     floor_folder: PathBuf,
     clients: Cache<Access, Client>,
 }
@@ -44,6 +46,7 @@ impl Node {
         let capacity_bytes = cache_bytes.unwrap_or(CAPACITY_BYTES_DEFAULT);
         Ok(Node {
             cache: NodeCache::open(&home.join("segments"), capacity_bytes)?,
+            checkouts: Checkouts::default(),
             floor_folder: cache_folder.join("heads"),
             clients: Cache::new(CLIENTS_MAX),
         })
@@ -55,12 +58,23 @@ impl Node {
                 Ok(Reply::Status { pid: std::process::id(), metrics: String::new() })
             }
             Request::Checkout(access, request) => {
-                checkouts::create(&self.remote(access)?, request).await.map(Reply::CheckedOut)
+                let remote = self.remote(access)?;
+                checkouts::create(&self.checkouts, &remote, request).await.map(Reply::CheckedOut)
+            }
+            Request::Resume(access, folder) => {
+                checkouts::resume(&self.checkouts, &self.remote(access)?, folder.as_ref()).await?;
+                Ok(Reply::Done)
             }
             Request::Release { folder, force } => {
-                checkouts::release(folder.into(), force).await.map(|()| Reply::Done)
+                self.checkouts.release(folder.into(), force).await?;
+                Ok(Reply::Done)
             }
         }
+    }
+
+    /// Called about once a second.
+    pub fn keep_house(&self) {
+        self.checkouts.forget_unmounted();
     }
 
     fn remote(&self, mut access: Access) -> Result<Remote> {

@@ -83,7 +83,7 @@ async fn accept(listener: UnixListener, home: &Home, node: &Arc<Node>) -> Result
                     housekeeping.tick().await;
                 }
             },
-            _ = housekeeping.tick() => if home.is_gone() { stopping.cancel() },
+            _ = housekeeping.tick() => if home.is_gone() { stopping.cancel() } else { node.keep_house() },
             _ = terminate.recv() => stopping.cancel(),
             () = stopping.cancelled() => {}
         }

@@ -38,9 +38,14 @@ impl Held {
         self.fetched_bytes
     }
 
-    /// The files that hold the bytes. They are never written again.
+    /// The folder of the segments.
+    pub fn folder(&self) -> &Path {
+        &self.cache.0.folder
+    }
+
+    /// The names of the files that hold the bytes. They are never written again.
     pub fn segments(&self) -> impl ExactSizeIterator<Item = &Path> {
-        self.pins.iter().map(|pin| pin.segment.path.as_path())
+        self.pins.iter().map(|pin| Path::new(pin.segment.path.file_name().unwrap_or_default()))
     }
 
     /// Where the file lies.
@@ -55,20 +60,12 @@ impl Held {
     }
 
     /// For a checkout that has opened the segments and may live long. It goes on holding only those
-    /// that are mostly its own, so that a few files from each cannot tie up the whole cache.
-    /// Nothing can be looked up afterwards.
-    pub fn keep_mostly_used(&mut self) {
+    /// that are mostly its own, so that a few files from each cannot tie up the whole cache. Both
+    /// holds are then good only for dropping.
+    pub fn split_off_sparsely_used(&mut self) -> Held {
         self.places = Vec::new();
-        let mut inventory = self.cache.0.inventory.lock();
-        self.pins.retain(|pin| {
-            let is_kept = pin.used_bytes >= table(&pin.segment).data_bytes() / 2;
-            if !is_kept {
-                inventory.unpin(pin);
-            }
-            is_kept
-        });
-        drop(inventory);
-        self.cache.trim();
+        let is_sparse = |pin: &mut Pin| pin.used_bytes < table(&pin.segment).data_bytes() / 2;
+        Held::new(self.cache.clone(), self.pins.extract_if(.., is_sparse).collect(), Vec::new())
     }
 
     pub(crate) fn pinned(&self) -> impl Iterator<Item = &Arc<Segment>> {

@@ -2,7 +2,9 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
+use trunkline_checkout::Method;
 use trunkline_daemon::{CheckedOut, CheckoutRequest, Failure, Reply, Request};
 use trunkline_model::{RepoPath, Selection, Seq};
 
@@ -17,7 +19,7 @@ const WARNINGS_MAX: usize = 10;
 /// Make a working copy that holds some files and folders
 ///
 /// Only what this machine lacks is fetched. Paths at which the trunk has nothing are left out, with
-/// a warning. Remove the working copy with `trunkline release`.
+/// a warning. Remove the working copy with `trunkline release`, since it may be a mount.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where to put it: a new or empty folder
@@ -31,18 +33,32 @@ pub struct Args {
     /// Also take the paths in this file, one a line; `-` is standard input
     #[arg(long, value_name = "FILE")]
     paths_from: Option<PathBuf>,
+    /// How the files get there. `auto` mounts an overlay if there are 256 or more and the system
+    /// allows it, which is several times faster; `plain` always gives an ordinary folder
+    #[arg(long, env = "TRUNKLINE_CHECKOUT_METHOD", default_value = "auto", value_parser = method())]
+    method: Method,
+    /// Mount the overlay checkout in DIR again after a reboot, with all its local work
+    #[arg(long, conflicts_with_all = ["paths", "at", "paths_from"])]
+    resume: bool,
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
-    let Args { dir, mut paths, at, paths_from } = args;
+    let Args { dir, mut paths, at, paths_from, mut method, resume } = args;
+    if resume {
+        return run_resume(context, &dir);
+    }
+    // A shell that is in the folder would go on seeing what a mount hides.
+    if method == Method::Auto && dir.canonicalize().ok() == std::env::current_dir().ok() {
+        method = Method::Plain;
+    }
     match paths_from {
         Some(list) => paths.extend(read_paths(&list)?),
         None if paths.is_empty() => paths.push(RepoPath::root()),
         None => {}
     }
     let folder = std::path::absolute(&dir)?.into();
-    let request = CheckoutRequest { folder, at, selection: Selection::from(paths) };
-    let CheckedOut { seq, files, fetched_bytes, absent } = ask_daemon(context, request)?;
+    let request = CheckoutRequest { folder, at, selection: Selection::from(paths), method };
+    let CheckedOut { seq, files, fetched_bytes, method, absent } = ask_daemon(context, request)?;
 
     for path in absent.iter().take(WARNINGS_MAX) {
         let path = path.to_string();
@@ -52,13 +68,32 @@ pub fn run(context: &Context, args: Args) -> Result {
         context.ui.note(format_args!("warning: {more} more paths are left out too"));
     }
     context.ui.result(
-        &json!({"seq": seq, "files": files, "fetched_bytes": fetched_bytes}),
+        &json!({"seq": seq, "files": files, "fetched_bytes": fetched_bytes, "method": method}),
         format_args!(
             "Checked out {files} file{} of trunk {seq} into {}.",
             if files == 1 { "" } else { "s" },
             dir.display()
         ),
     )
+}
+
+fn run_resume(context: &Context, dir: &Path) -> Result {
+    let (settings, folder) = (context.settings()?, std::path::absolute(dir)?.into());
+    match daemon::connect(settings)?.call(&Request::Resume(daemon::access(settings)?, folder))? {
+        Reply::Done => context.ui.result(
+            &json!({"resumed": true}),
+            format_args!("Resumed {}. A shell that is in it must `cd` there anew.", dir.display()),
+        ),
+        other => Err(daemon::unexpected(&other)),
+    }
+}
+
+fn method() -> impl TypedValueParser<Value = Method> {
+    PossibleValuesParser::new(["auto", "plain", "overlay"]).map(|name| match name.as_str() {
+        "plain" => Method::Plain,
+        "overlay" => Method::Overlay,
+        _ => Method::Auto,
+    })
 }
 
 /// If the daemon dies on the way, a new one clears what it left and starts over.

@@ -83,7 +83,8 @@ fn disk_bytes(folder: &TempDir) -> u64 {
 /// Reads as the kernel would: straight from the extent, with no check.
 fn raw(held: &Held, index: usize, size: usize) -> Vec<u8> {
     let (extent, mut bytes) = (held.extent(index), vec![0; size]);
-    let segment = fs::File::open(held.segments().nth(extent.segment).unwrap()).unwrap();
+    let segment =
+        fs::File::open(held.folder().join(held.segments().nth(extent.segment).unwrap())).unwrap();
     segment.read_exact_at(&mut bytes, extent.offset).unwrap();
     bytes
 }

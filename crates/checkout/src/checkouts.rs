@@ -1,0 +1,157 @@
+//! A machine's checkouts: choosing the method, and what the running ones hold in the cache.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use trunkline_nodecache::{Contents, Held};
+use trunkline_workspace::{Origin, Touched};
+
+use crate::chores::{Chores, blocking};
+use crate::error::At;
+use crate::overlay::{self, Layers};
+use crate::{Error, Listing, Result, Target, plain, remove, target};
+
+/// Fewer files are written in a few milliseconds, which does not make up for being a mount.
+const OVERLAY_FILES_MIN: usize = 256;
+
+/// How files reach the folder.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Method {
+    /// An overlay, if there are many files and the system allows it; otherwise plain.
+    #[default]
+    Auto,
+    /// Every file is written.
+    Plain,
+    /// An overlay, or an error.
+    Overlay,
+}
+
+/// Makes and releases checkouts. Those that it has made do not depend on it. Cloning is cheap.
+#[derive(Clone, Default)]
+pub struct Checkouts {
+    /// The segments of mounted checkouts. Evicting those would free no space.
+    mounted: Arc<Mutex<HashMap<PathBuf, Held>>>,
+    chores: Chores,
+}
+
+impl Checkouts {
+    /// Makes the target a working copy that holds `files`, and says by which method.
+    pub async fn fill(
+        &self,
+        target: Target,
+        origin: Origin,
+        files: Listing,
+        contents: &Contents,
+        method: Method,
+    ) -> Result<Method> {
+        let target = Arc::new(target);
+        if method == Method::Overlay
+            || method == Method::Auto && files.len() >= OVERLAY_FILES_MIN && overlay::is_allowed()
+        {
+            match self.overlay(&target, &origin, &files, contents).await {
+                Err(error @ Error::CannotMount { .. }) if method == Method::Auto => {
+                    tracing::warn!(%error, "writing plain files instead");
+                }
+                other => return other.map(|()| Method::Overlay),
+            }
+        }
+        plain::write(&target, &files, contents).await?;
+        blocking(move || {
+            let files = files.iter().map(|(path, file)| (path, file));
+            trunkline_workspace::create(target.root(), origin, files).at(target.root())?;
+            target.keep().map(|()| Method::Plain)
+        })
+        .await
+    }
+
+    async fn overlay(
+        &self,
+        target: &Arc<Target>,
+        origin: &Origin,
+        files: &Listing,
+        contents: &Contents,
+    ) -> Result<()> {
+        let held = hold(files, contents).await?;
+        let (this, target, origin, files) =
+            (self.clone(), target.clone(), origin.clone(), files.clone());
+        blocking(move || {
+            let unsynced = overlay::create(target.root(), &origin, &files, &held)?;
+            this.chores.start(move || unsynced.sync());
+            this.remember(target.root(), held);
+            target.keep()
+        })
+        .await
+    }
+
+    /// Mounts a dormant checkout again, with all its local work. `files` are those of
+    /// [`Layers::origin`].
+    pub async fn resume(&self, layers: Layers, files: Listing, contents: &Contents) -> Result<()> {
+        let (this, held) = (self.clone(), hold(&files, contents).await?);
+        blocking(move || {
+            layers.mount(&files, &held)?;
+            this.remember(layers.root(), held);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Removes a working copy, unless it holds unlanded work and `force` is off.
+    pub async fn release(&self, root: PathBuf, force: bool) -> Result<()> {
+        let this = self.clone();
+        blocking(move || this.release_now(&root, force)).await
+    }
+
+    fn release_now(&self, path: &Path, force: bool) -> Result<()> {
+        let refuse_to_lose = |root: &Path, touched: Touched| match !force
+            && trunkline_workspace::has_unlanded_work(root, &touched)?
+        {
+            true => Err(Error::UnlandedWork(root.to_owned())),
+            false => Ok(()),
+        };
+        let Some(layers) = Layers::find(path)? else {
+            let root = target::working_copy_at(path)?;
+            refuse_to_lose(&root, Touched::Anywhere)?;
+            return remove::working_copy(&root).at(&root);
+        };
+        let root = layers.root().to_owned();
+        if !layers.is_mounted() {
+            return if force {
+                remove::working_copy(&root).at(&root)
+            } else {
+                Err(Error::Dormant(root))
+            };
+        }
+        refuse_to_lose(&root, Touched::InUpperFolder(layers.upper()))?;
+        let mount = layers.detach()?;
+        let held = self.mounted.lock().remove(&root);
+        let removed = remove::working_copy(&root).at(&root);
+        // Evicting comes first, or unmounting would sync segments that are about to be removed.
+        self.chores.start(move || drop((held, layers, mount)));
+        removed
+    }
+
+    /// Lets go of the segments of checkouts that somebody else has unmounted.
+    pub fn forget_unmounted(&self) {
+        let mounted = self.mounted.clone();
+        self.chores.start(move || {
+            let is_gone = |root: &PathBuf, _: &mut Held| !overlay::is_mounted(root);
+            let gone: Vec<_> = mounted.lock().extract_if(is_gone).collect();
+            drop(gone);
+        });
+    }
+
+    fn remember(&self, root: &Path, mut held: Held) {
+        let spare = held.split_off_sparsely_used();
+        let replaced = self.mounted.lock().insert(root.to_owned(), held);
+        self.chores.start(move || drop((spare, replaced)));
+    }
+}
+
+async fn hold(files: &Listing, contents: &Contents) -> Result<Held> {
+    let entries: Vec<_> = files.iter().map(|(_, file)| *file).collect();
+    Ok(contents.hold(&entries).await?)
+}

@@ -1,0 +1,38 @@
+//! File system work, kept off the runtime's threads and, where it can be, off a job's clock.
+
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+
+use crate::Result;
+
+const CHORES_MAX: usize = 64;
+
+/// Work that nobody waits for.
+#[derive(Clone)]
+pub(crate) struct Chores(Arc<Semaphore>);
+
+impl Default for Chores {
+    fn default() -> Self {
+        Chores(Arc::new(Semaphore::new(CHORES_MAX)))
+    }
+}
+
+impl Chores {
+    /// Starts the work. If too much is under way already, the caller does it instead.
+    pub fn start(&self, work: impl FnOnce() + Send + 'static) {
+        let Ok(slot) = self.0.clone().try_acquire_owned() else { return work() };
+        tokio::task::spawn_blocking(move || {
+            work();
+            drop(slot);
+        });
+    }
+}
+
+/// Work that the caller waits for. It runs to its end even if the caller stops waiting.
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let stopped = |_| trunkline_protocol::Error::unavailable("the node cache is stopping");
+    tokio::task::spawn_blocking(work).await.map_err(stopped)?
+}

@@ -1,0 +1,177 @@
+//! A checkout that creates no inode for its files.
+//!
+//! The lower layer is an EROFS `image` that points into the node cache's segments. The upper layer
+//! takes all writes, and lies *beneath the mount*, in the very folder that was asked for:
+//!
+//! ```text
+//! ROOT/README                     what to do if you see this
+//! ROOT/.trunkline/layers/origin   what the image was made from
+//! ROOT/.trunkline/layers/upper/   local work, and the working copy's own `.trunkline`
+//! ROOT/.trunkline/layers/work/    overlayfs's
+//! ```
+//!
+//! So local work is on the disk that its owner chose, `fsync` means what it says, and neither the
+//! daemon nor the cache folder is needed to keep it. A reboot leaves the checkout *dormant*; making
+//! the image again from `origin` brings it back.
+
+mod image;
+mod kernel;
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use rustix::process::{getegid, geteuid};
+use trunkline_model::{FileEntry, RepoPath};
+use trunkline_nodecache::Held;
+use trunkline_workspace::{Origin, STATE_FOLDER};
+
+pub(crate) use self::kernel::{is_allowed, is_overlay as is_mounted};
+use crate::error::At;
+use crate::{Error, Result};
+
+const LAYERS: &str = ".trunkline/layers";
+const README: &str = "\
+This is a Trunkline checkout that is not mounted, as happens at a reboot. Nothing is lost.
+To bring it back, run `trunkline checkout --resume` with this folder, and enter the folder anew.
+Files that were changed here can also be read in .trunkline/layers/upper.
+";
+
+/// Whether `root` is an overlay checkout that is not mounted.
+pub fn is_dormant(root: &Path) -> bool {
+    root.join(LAYERS).is_dir()
+}
+
+/// The layers of an overlay checkout, mounted or dormant.
+pub struct Layers {
+    root: PathBuf,
+    folder: PathBuf,
+    /// While the checkout is mounted, `folder` can be reached only through this.
+    uncovered_parent: Option<OwnedFd>,
+}
+
+impl Layers {
+    /// `None` if `root` is not an overlay checkout, or is one that this user may not look beneath.
+    pub fn find(root: &Path) -> Result<Option<Self>> {
+        if is_dormant(root) {
+            return Ok(Some(Layers::of_unmounted(root.canonicalize().at(root)?)));
+        }
+        if !kernel::is_overlay(root) {
+            return Ok(None);
+        }
+        let root = root.canonicalize().at(root)?;
+        let parent = match kernel::uncovered_parent(&root) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(None),
+            other => other.at(&root)?,
+        };
+        let beneath = kernel::path_of(&parent).join(root.file_name().unwrap_or_default());
+        let folder = beneath.join(LAYERS);
+        Ok(folder.is_dir().then_some(Layers { root, folder, uncovered_parent: Some(parent) }))
+    }
+
+    fn of_unmounted(root: PathBuf) -> Self {
+        Layers { folder: root.join(LAYERS), root, uncovered_parent: None }
+    }
+
+    /// The checkout's real path.
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// Whether it was mounted when it was found.
+    pub fn is_mounted(&self) -> bool {
+        self.uncovered_parent.is_some()
+    }
+
+    /// The upper folder. The path is good in this process, for as long as `self` lives.
+    pub fn upper(&self) -> PathBuf {
+        self.folder.join("upper")
+    }
+
+    /// What the lower layer holds. Pulls since then are in the upper.
+    pub fn origin(&self) -> Result<Origin> {
+        let path = self.folder.join("origin");
+        let origin = postcard::from_bytes(&fs::read(&path).at(&path)?);
+        Ok(origin.map_err(|_| trunkline_workspace::Error::Damaged(path))?)
+    }
+
+    pub(crate) fn mount(&self, files: &[(RepoPath, FileEntry)], held: &Held) -> Result<()> {
+        let mount = || {
+            let lower = mount_image(files, held)?;
+            kernel::mount_overlay(&lower, &self.upper(), &self.folder.join("work"), &self.root)
+        };
+        mount().map_err(|cause| Error::CannotMount { root: self.root.clone(), cause })
+    }
+
+    pub(crate) fn detach(&self) -> Result<OwnedFd> {
+        kernel::detach(&self.root).at(&self.root)
+    }
+
+    fn write(&self, origin: &Origin, files: &[(RepoPath, FileEntry)]) -> io::Result<Unsynced> {
+        let upper = self.upper();
+        for folder in [&self.folder, &upper, &self.folder.join("work")] {
+            fs::create_dir(folder)?;
+        }
+        // The mount's root looks like the upper folder, which must thus look like the one it hides.
+        let hidden = self.root.metadata()?;
+        std::os::unix::fs::chown(&upper, Some(hidden.uid()), Some(hidden.gid()))?;
+        fs::set_permissions(&upper, hidden.permissions())?;
+        fs::write(self.root.join("README"), README)?;
+        let record = postcard::to_stdvec(origin).expect("an origin serialises into memory");
+        fs::write(self.folder.join("origin"), record)?;
+        let files = files.iter().map(|(path, file)| (path, file));
+        trunkline_workspace::create(&upper, origin.clone(), files)?;
+
+        let mut unsynced = vec![File::open(self.folder.join("origin"))?];
+        for entry in fs::read_dir(upper.join(STATE_FOLDER))? {
+            unsynced.push(File::open(entry?.path())?);
+        }
+        Ok(Unsynced(unsynced))
+    }
+}
+
+/// The files without which a checkout could not be resumed.
+pub(crate) struct Unsynced(Vec<File>);
+
+impl Unsynced {
+    pub fn sync(self) {
+        if let Err(cause) = self.0.iter().try_for_each(File::sync_all) {
+            tracing::warn!(%cause, "cannot sync a checkout's state");
+        }
+    }
+}
+
+/// Makes and mounts the layers. If it cannot mount them, the folder is left as it was.
+pub(crate) fn create(
+    root: &Path,
+    origin: &Origin,
+    files: &[(RepoPath, FileEntry)],
+    held: &Held,
+) -> Result<Unsynced> {
+    let layers = Layers::of_unmounted(root.to_owned());
+    let unsynced = layers.write(origin, files).at(root)?;
+    if let Err(error) = layers.mount(files, held) {
+        fs::remove_dir_all(&layers.folder).at(root)?;
+        fs::remove_file(root.join("README")).at(root)?;
+        return Err(error);
+    }
+    Ok(unsynced)
+}
+
+fn mount_image(files: &[(RepoPath, FileEntry)], held: &Held) -> io::Result<OwnedFd> {
+    let segments = held.segments();
+    if segments.len() > image::SEGMENTS_MAX {
+        return Err(io::Error::other("its files lie in too many segments of the cache"));
+    }
+    let attributes = image::Attributes {
+        uid: geteuid().as_raw(),
+        gid: getegid().as_raw(),
+        modified_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+    };
+    let image = image::build(files, |index| held.extent(index), segments.len(), attributes)
+        .ok_or_else(|| io::Error::other("its list of files names a path twice"))?;
+    kernel::mount_image(&image, held.folder(), segments)
+}

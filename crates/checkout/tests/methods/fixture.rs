@@ -1,0 +1,135 @@
+//! A machine with a real node cache, which fetches from memory.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use trunkline_checkout::{Checkouts, Error, Listing, Method, Result, Target};
+use trunkline_model::{Mode, ObjectId, RepoPath, Selection, Seq, TrunkId, pack_content};
+use trunkline_nodecache::{Contents, NodeCache, Upstream};
+use trunkline_protocol::{PackedObject, Stream};
+use trunkline_workspace::{Layout, Origin};
+
+const TRUNK: TrunkId = TrunkId([1; 16]);
+
+pub type Tree = BTreeMap<Vec<u8>, (Mode, Vec<u8>)>;
+
+#[derive(Default)]
+struct Region(Mutex<HashMap<ObjectId, PackedObject>>);
+
+impl Upstream for Region {
+    fn objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
+        let objects = self.0.lock();
+        futures::stream::iter([Ok(ids.iter().map(|id| objects[id].clone()).collect())]).boxed()
+    }
+}
+
+pub struct Machine {
+    pub checkouts: Checkouts,
+    pub contents: Contents,
+    region: Arc<Region>,
+    roots: Mutex<Vec<PathBuf>>,
+    folder: TempDir,
+}
+
+impl Machine {
+    pub fn new(capacity_bytes: u64) -> Self {
+        Machine::within(&std::env::temp_dir(), capacity_bytes)
+    }
+
+    pub fn within(parent: &Path, capacity_bytes: u64) -> Self {
+        let (folder, region) = (TempDir::new_in(parent).unwrap(), Arc::<Region>::default());
+        let cache = NodeCache::open(&folder.path().join("cache"), capacity_bytes).unwrap();
+        let contents = cache.contents(TRUNK, region.clone());
+        Machine { checkouts: Checkouts::default(), contents, region, roots: <_>::default(), folder }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// The methods that work here, the fastest last.
+    pub async fn methods(&self) -> Vec<Method> {
+        let root = self.path("probe");
+        match self.checkout(&root, &Tree::new(), Method::Overlay).await {
+            Err(Error::CannotMount { .. }) if !self.must_mount() => vec![Method::Plain],
+            outcome => {
+                outcome.unwrap();
+                self.checkouts.release(root, false).await.unwrap();
+                vec![Method::Plain, Method::Overlay]
+            }
+        }
+    }
+
+    /// Where all is known to be in place, a refusal is a bug and not a reason to test less.
+    fn must_mount(&self) -> bool {
+        const EXT4: u32 = 0xEF53;
+        let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+        let version: Vec<u32> = release.split('.').map_while(|part| part.parse().ok()).collect();
+        version >= vec![6, 15]
+            && rustix::mount::fsopen("erofs", rustix::mount::FsOpenFlags::FSOPEN_CLOEXEC).is_ok()
+            && rustix::fs::statfs(self.folder.path()).unwrap().f_type as u32 == EXT4
+    }
+
+    pub fn list(&self, tree: &Tree) -> Listing {
+        let pack = |(path, (mode, bytes)): (&Vec<u8>, &(Mode, Vec<u8>))| {
+            let (file, objects) = pack_content(bytes, *mode);
+            self.region.0.lock().extend(objects.into_iter().map(|one| (one.id(), one.into())));
+            (RepoPath::new(path).unwrap(), file)
+        };
+        let mut files: Vec<_> = tree.iter().map(pack).collect();
+        files.sort_by(|left, right| left.0.cmp(&right.0));
+        files.into()
+    }
+
+    pub async fn checkout(&self, root: &Path, tree: &Tree, method: Method) -> Result<Method> {
+        self.roots.lock().push(root.to_owned());
+        let selection = Selection::everything();
+        let origin = Origin { trunk: TRUNK, base: Seq(1), selection, layout: Layout::Checkout };
+        let (target, files) = (Target::claim(root)?, self.list(tree));
+        self.checkouts.fill(target, origin, files, &self.contents, method).await
+    }
+
+    pub fn wipe_cache(&self) {
+        for segment in fs::read_dir(self.path("cache")).unwrap() {
+            fs::remove_file(segment.unwrap().path()).unwrap();
+        }
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        for root in self.roots.get_mut() {
+            let _ = rustix::mount::unmount(&*root, rustix::mount::UnmountFlags::DETACH);
+        }
+    }
+}
+
+/// All but the working copy's own state. An empty folder counts as a submodule link.
+pub fn read_tree(root: &Path) -> Tree {
+    let (mut tree, mut unread) = (Tree::new(), vec![root.to_owned()]);
+    while let Some(path) = unread.pop() {
+        let metadata = path.symlink_metadata().unwrap();
+        let file = if metadata.is_dir() {
+            let before = unread.len();
+            let entries = fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path());
+            unread.extend(entries.filter(|path| !path.ends_with(".trunkline")));
+            if unread.len() > before {
+                continue;
+            }
+            (Mode::Gitlink, Vec::new())
+        } else if metadata.is_symlink() {
+            (Mode::Symlink, fs::read_link(&path).unwrap().into_os_string().into_encoded_bytes())
+        } else {
+            let is_executable = metadata.permissions().mode() & 0o100 != 0;
+            (if is_executable { Mode::Exec } else { Mode::File }, fs::read(&path).unwrap())
+        };
+        tree.insert(path.strip_prefix(root).unwrap().as_os_str().as_encoded_bytes().to_vec(), file);
+    }
+    tree
+}

@@ -1,0 +1,155 @@
+//! Both methods against the real kernel. Where this user may not mount, overlays must be refused
+//! cleanly, and `Auto` must give a plain folder.
+
+mod fixture;
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+
+use fixture::{Machine, Tree, read_tree};
+use trunkline_checkout::{Error, Layers, Method, Target, is_dormant};
+use trunkline_model::Mode;
+
+/// Every mode, sizes around the block and chunk limits, odd names, and a folder of many blocks.
+fn awkward_tree() -> Tree {
+    let mut tree = Tree::new();
+    let bytes = |size: usize| (0..size).map(|at| (at * at / 7 + size) as u8).collect::<Vec<_>>();
+    let mut add = |path: &[u8], mode, bytes: Vec<u8>| tree.insert(path.to_vec(), (mode, bytes));
+    for size in [0, 1, 511, 512, 513, 4096, 70_000, 1 << 20, (3 << 20) + 5] {
+        add(format!("sizes/{size}").as_bytes(), Mode::File, bytes(size));
+    }
+    for number in 0..400 {
+        add(
+            format!("wide/{}{number}", "n".repeat(number % 250)).as_bytes(),
+            Mode::File,
+            bytes(number),
+        );
+    }
+    for name in
+        [&b"!"[..], b"-", b".a", b"a.b", b"a/b", b"a b", b"\xff\xfe", b"README", &[b'x'; 255]]
+    {
+        add(name, Mode::File, name.to_vec());
+    }
+    add(("d/".repeat(300) + "deep").as_bytes(), Mode::Exec, b"#!/bin/sh\necho ran\n".to_vec());
+    add(b"links/out", Mode::Symlink, b"/etc".to_vec());
+    add(b"links/long", Mode::Symlink, vec![b'y'; 4095]);
+    add(b"links/module", Mode::Gitlink, Vec::new());
+    tree
+}
+
+#[tokio::test]
+async fn every_method_gives_exactly_the_tree_and_releases_it() {
+    let (machine, tree) = (Machine::new(0), awkward_tree());
+    for method in machine.methods().await {
+        let root = machine.path("new/job");
+        assert_eq!(machine.checkout(&root, &tree, method).await.unwrap(), method);
+        assert!(read_tree(&root) == tree, "{method:?}");
+        let script = root.join("d/".repeat(300) + "deep");
+        assert_eq!(std::process::Command::new(script).output().unwrap().stdout, b"ran\n");
+        machine.checkouts.release(root.clone(), false).await.unwrap();
+        assert!(!root.exists());
+    }
+}
+
+#[tokio::test]
+async fn auto_takes_an_overlay_only_for_many_files_and_where_it_can() {
+    let (machine, many) = (Machine::new(1 << 30), awkward_tree());
+    let few: Tree = many.clone().into_iter().take(5).collect();
+    let best = *machine.methods().await.last().unwrap();
+    for (name, tree, expected) in [("few", &few, Method::Plain), ("many", &many, best)] {
+        let method = machine.checkout(&machine.path(name), tree, Method::Auto).await.unwrap();
+        assert_eq!(method, expected);
+    }
+    // No kernel takes an image from tmpfs, so this fails late, after the layers have been made.
+    let machine = Machine::within("/dev/shm".as_ref(), 1 << 30);
+    let root = machine.path("job");
+    let refusal = machine.checkout(&root, &many, Method::Overlay).await;
+    assert!(matches!(refusal, Err(Error::CannotMount { .. })) && !root.exists());
+    assert_eq!(machine.checkout(&root, &many, Method::Auto).await.unwrap(), Method::Plain);
+    assert!(read_tree(&root) == many && !is_dormant(&root));
+}
+
+#[tokio::test]
+async fn a_job_changes_neither_its_neighbour_nor_the_cache_and_keeps_its_work() {
+    let (machine, tree) = (Machine::new(1 << 30), awkward_tree());
+    for method in machine.methods().await {
+        let [vandal, neighbour, later] =
+            ["a", "b", "c"].map(|n| machine.path(&format!("{method:?}{n}")));
+        machine.checkout(&vandal, &tree, method).await.unwrap();
+        machine.checkout(&neighbour, &tree, method).await.unwrap();
+        let mut file = fs::File::options().write(true).open(vandal.join("sizes/70000")).unwrap();
+        file.write_all(b"scribble").unwrap();
+        fs::rename(vandal.join("wide"), vandal.join("moved")).unwrap();
+        fs::remove_file(vandal.join("sizes/1")).unwrap();
+        machine.checkout(&later, &tree, method).await.unwrap();
+        assert!(read_tree(&neighbour) == tree && read_tree(&later) == tree);
+
+        let changed = read_tree(&vandal);
+        let refusal = machine.checkouts.release(vandal.clone(), false).await;
+        assert!(matches!(refusal, Err(Error::UnlandedWork(_))) && read_tree(&vandal) == changed);
+        machine.checkouts.release(vandal.clone(), true).await.unwrap();
+        assert!(!vandal.exists());
+    }
+}
+
+#[tokio::test]
+async fn a_crafted_listing_cannot_write_through_a_symlink() {
+    let machine = Machine::new(1 << 30);
+    let outside = machine.path("outside");
+    fs::create_dir(&outside).unwrap();
+    let link = (Mode::Symlink, outside.as_os_str().as_encoded_bytes().to_vec());
+    let tree = Tree::from([(b"a".to_vec(), link), (b"a/b".to_vec(), (Mode::File, b"x".to_vec()))]);
+    for method in machine.methods().await {
+        assert!(machine.checkout(&machine.path("new/job"), &tree, method).await.is_err());
+        assert_eq!(fs::read_dir(&outside).unwrap().count(), 0);
+        assert!(!machine.path("new").exists(), "a failed checkout leaves nothing");
+    }
+}
+
+#[tokio::test]
+async fn other_peoples_folders_are_left_alone() {
+    let machine = Machine::new(1 << 30);
+    let home = machine.path("home");
+    fs::create_dir_all(home.join(".trunkline/namesake")).unwrap();
+    for path in [home.clone(), home.join("missing/..")] {
+        assert!(matches!(Target::claim(&path), Err(Error::Occupied(_))));
+    }
+    let refusal = machine.checkouts.release(home.clone(), true).await;
+    assert!(matches!(refusal, Err(Error::NotAWorkingCopy(_))));
+    assert!(home.join(".trunkline/namesake").exists() && !home.join("missing").exists());
+
+    let claimed = Target::claim(&machine.path("job")).unwrap();
+    assert!(matches!(Target::claim(claimed.root()), Err(Error::Occupied(_))));
+}
+
+#[tokio::test]
+async fn an_overlay_outlives_its_cache_and_comes_back_with_its_work() {
+    let (machine, tree) = (Machine::new(1 << 30), awkward_tree());
+    if !machine.methods().await.contains(&Method::Overlay) {
+        return;
+    }
+    let root = machine.path("job");
+    fs::create_dir(&root).unwrap();
+    fs::set_permissions(&root, fs::Permissions::from_mode(0o700)).unwrap();
+    machine.checkout(&root, &tree, Method::Overlay).await.unwrap();
+    assert_eq!(root.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    machine.wipe_cache();
+    assert!(read_tree(&root) == tree);
+    fs::write(root.join("sizes/513"), "edited").unwrap();
+    fs::rename(root.join("wide"), root.join("a/moved")).unwrap();
+    fs::remove_file(root.join("-")).unwrap();
+    let changed = read_tree(&root);
+
+    rustix::mount::unmount(&root, rustix::mount::UnmountFlags::DETACH).unwrap();
+    assert!(matches!(Target::claim(&root), Err(Error::Dormant(_))));
+    assert!(matches!(machine.checkouts.release(root.clone(), false).await, Err(Error::Dormant(_))));
+    let layers = Layers::find(&root).unwrap().unwrap();
+    machine.checkouts.resume(layers, machine.list(&tree), &machine.contents).await.unwrap();
+    assert!(read_tree(&root) == changed);
+
+    // `rm -rf` takes all but the mount, which must still be releasable.
+    assert!(fs::remove_dir_all(&root).is_err());
+    machine.checkouts.release(root.clone(), true).await.unwrap();
+    assert!(!root.exists());
+}
