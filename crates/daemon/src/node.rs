@@ -54,9 +54,10 @@ impl Node {
 
     pub async fn answer(self: &Arc<Self>, request: Request) -> Result<Reply> {
         match request {
-            Request::Status => {
-                Ok(Reply::Status { pid: std::process::id(), metrics: String::new() })
-            }
+            Request::Status => Ok(Reply::Status {
+                pid: std::process::id(),
+                metrics: trunkline_server::metrics_text(),
+            }),
             Request::Checkout(access, request) => {
                 let remote = self.remote(access)?;
                 checkouts::create(&self.checkouts, &remote, request).await.map(Reply::CheckedOut)

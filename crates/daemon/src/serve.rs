@@ -38,6 +38,8 @@ pub fn serve(cache_folder: &Path, cache_bytes: Option<u64>) -> Result<()> {
     let _ = rustix::process::setsid();
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    // The first call installs the recorder.
+    trunkline_server::metrics_text();
 
     let home = Home::find_or_make(cache_folder)?;
     let _running = home.lock(RUNNING_LOCK)?;

@@ -64,7 +64,7 @@ pub(super) fn mount_overlay(
     // Folders can be renamed, and all files have one device number. The upper folder holds whole
     // files and no handles into the image, so it stays readable by itself and fits a new image.
     for (key, value) in
-        [("redirect_dir", "on"), ("xino", "auto"), ("index", "off"), ("metacopy", "off")]
+        [("redirect_dir", "on"), ("xino", "on"), ("index", "off"), ("metacopy", "off")]
     {
         fsconfig_set_string(&context, key, value)?;
     }
