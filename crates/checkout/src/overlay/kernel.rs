@@ -68,9 +68,6 @@ pub(super) fn mount_overlay(
     {
         fsconfig_set_string(&context, key, value)?;
     }
-    if std::env::var_os("VOLATILE").is_some() {
-        fsconfig_set_flag(&context, "volatile")?;
-    }
     fsconfig_create(&context)?;
     let mount = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
     Ok(rustix::mount::move_mount(mount, "", CWD, root, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
