@@ -1,5 +1,6 @@
 //! The real binary against real clusters. A module for each topic; see [`harness`] to add one.
 
+mod git;
 mod harness;
 
 mod house_rules;

@@ -1,0 +1,99 @@
+//! Import and export, with Git's own answers as the expected results.
+
+use crate::harness::{Cluster, wait_until};
+
+const GIT: &str =
+    "export GIT_{AUTHOR,COMMITTER}_NAME=Ada GIT_{AUTHOR,COMMITTER}_EMAIL=ada@example.com";
+
+/// Runs a script in the repository `source`, where `save MESSAGE` commits everything.
+fn in_source(cluster: &Cluster, script: &str) {
+    let save = r#"save() { git add -A; git commit -q --allow-empty -m "$1"; }"#;
+    cluster.shell(&format!("{GIT}; {save}; git init -q -b main source; cd source; {script}")).ok();
+}
+
+fn assert_export_has_the_same_trees(cluster: &Cluster) {
+    cluster.shell("rm -rf copy; git init -q -b main copy; trunkline export git | git -C copy fast-import --quiet").ok();
+    let history = |repository| {
+        cluster
+            .shell(&format!("git -C {repository} log --first-parent --format='%T %an %at %s'"))
+            .ok()
+    };
+    assert_eq!(history("copy"), history("source"));
+}
+
+#[test]
+fn an_awkward_history_comes_back_with_the_same_trees() {
+    let cluster = Cluster::small();
+    in_source(
+        &cluster,
+        r#"
+        mkdir -p src/deep; echo one > src/deep/a; echo run > run; chmod +x run; : > empty; save first
+        for name in $'new\nline' $'caf\xe9' 'sp ace' '"quoted"' 'back\slash' ':colon' '-dash'; do echo odd > "./$name"; done
+        ln -s ../outside link; head -c 3000000 /dev/urandom > large; save 'odd names'
+        git checkout -q -b side; echo side > side; save 'on a branch'; git checkout -q main
+        chmod -x run; save 'only a mode'
+        git merge -q --no-ff -m merge side
+        save nothing
+        git mv src/deep/a moved; rm -r src; echo file > src; save 'a file for a folder'
+        rm src link; mkdir src link; echo b > src/b; echo c > link/c; save 'folders for a file and a link'
+        git update-index --add --cacheinfo 160000,0123456789012345678901234567890123456789,vendor/library
+        git commit -qm submodule
+        git rm -rq --cached .; git commit -qm 'nothing left'
+        "#,
+    );
+    assert_eq!(cluster.run("import git source --json").json()["head"], 9);
+    assert_export_has_the_same_trees(&cluster);
+}
+
+#[test]
+fn a_second_run_brings_in_only_new_commits_or_says_why_not() {
+    let cluster = Cluster::small();
+    in_source(&cluster, "echo 1 > a; save one; echo 2 > a; save two; echo 3 > b; save three");
+    insta::assert_snapshot!(cluster.run("import git source --ref HEAD~1"), @"Imported 2 commits. The head is 2.");
+    insta::assert_snapshot!(cluster.run("import git source"), @"Imported 1 commit. The head is 3.");
+    insta::assert_snapshot!(cluster.run("import git source"), @"Nothing new to import. The head is 3.");
+    assert_export_has_the_same_trees(&cluster);
+
+    in_source(&cluster, "git branch before; git commit -q --amend -m rewritten");
+    insta::assert_snapshot!(cluster.run("import git source"), @"
+    [stderr]
+    Error: the trunk agrees with this Git history only up to 2, and has gone on to 3 with other lands, so its files would not equal Git's; import into a new cluster, or land the newer changes from a working copy
+    [exit 1]
+    ");
+
+    cluster.land("Not from Git", &[("c", "4")]);
+    in_source(&cluster, "git reset -q --hard before; echo 5 > d; save four");
+    assert_eq!(cluster.run("import git source").code(), 1);
+    assert_eq!(cluster.run("head --json").json()["seq"], 4);
+}
+
+#[test]
+fn a_killed_import_is_finished_by_the_next() {
+    let cluster = Cluster::small();
+    let commit = r"commit refs/heads/main\ncommitter A <a@b> $n +0000\ndata 0\nM 644 inline f$((n % 50))\ndata <<E\n$n\nE";
+    in_source(
+        &cluster,
+        &format!(r#"for n in $(seq 3000); do echo -e "{commit}"; done | git fast-import --quiet"#),
+    );
+    let mut first = cluster.trunkline("import git source").spawn().unwrap();
+    wait_until("the import has begun", || cluster.run("head --json").json()["seq"] != 0);
+    first.kill().unwrap();
+    first.wait().unwrap();
+
+    assert_eq!(cluster.run("import git source --json").json()["head"], 3000);
+    assert_export_has_the_same_trees(&cluster);
+}
+
+#[test]
+fn what_cannot_be_imported_is_named() {
+    let cluster = Cluster::small();
+    in_source(&cluster, "mkdir .trunkline; echo 1 > .trunkline/state; save reserved");
+    let message =
+        |arguments| cluster.run(arguments).error_json(1)["message"].as_str().unwrap().to_owned();
+    assert!(message("import git nowhere --json").contains("check the path and --ref"));
+    assert!(message("import git source --ref nothing --json").contains("check the path and --ref"));
+    assert!(
+        message("import git source --json").contains(r#"".trunkline/state" is not a valid path"#)
+    );
+    assert_eq!(cluster.run("head --json").json()["seq"], 0);
+}
