@@ -34,30 +34,33 @@ impl Fingerprint {
     }
 }
 
-/// Reads everything under `root` except the working copy's own state.
-pub fn read(root: &Path) -> Result<Fingerprint> {
+/// Reads everything under `root` except the working copy's own state, in `state_folder`.
+pub fn read(root: &Path, state_folder: &str) -> Result<Fingerprint> {
     let folder = fs::open(root, OFlags::DIRECTORY, fs::Mode::empty())
         .with_context(|| format!("opening {}", root.display()))?;
-    let mut reader = Reader { path: Vec::new(), buffer: vec![0; 256 << 10], seen: <_>::default() };
+    let (path, buffer) = (Vec::new(), vec![0; 256 << 10]);
+    let mut reader = Reader { state_folder, path, buffer, seen: Fingerprint::default() };
     let outcome = reader.folder(folder);
     outcome.with_context(|| format!("reading {}", String::from_utf8_lossy(&reader.path)))?;
     Ok(reader.seen)
 }
 
-struct Reader {
+struct Reader<'a> {
+    state_folder: &'a str,
     path: Vec<u8>,
     buffer: Vec<u8>,
     seen: Fingerprint,
 }
 
-impl Reader {
+impl Reader<'_> {
     fn folder(&mut self, folder: OwnedFd) -> rustix::io::Result<()> {
         let prefix = self.path.len();
         let mut listing = Dir::new(folder)?;
         while let Some(entry) = listing.read() {
             let (entry, folder) = (entry?, listing.fd()?);
             let name = entry.file_name();
-            if name == c"." || name == c".." || (prefix == 0 && name == c".trunkline") {
+            let is_state = prefix == 0 && name.to_bytes() == self.state_folder.as_bytes();
+            if name == c"." || name == c".." || is_state {
                 continue;
             }
             self.path.truncate(prefix);

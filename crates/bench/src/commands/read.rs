@@ -8,11 +8,14 @@ use trunkline_bench::folder;
 pub struct Args {
     /// The folder
     dir: PathBuf,
+    /// The folder at the top to leave out, which holds the working copy's own state
+    #[arg(long, value_name = "NAME", default_value = ".trunkline")]
+    skip: String,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        println!("{}", serde_json::to_string(&folder::read(&self.dir)?)?);
+        println!("{}", serde_json::to_string(&folder::read(&self.dir, &self.skip)?)?);
         Ok(())
     }
 }

@@ -102,7 +102,7 @@ impl Story {
             fs::write(dir.path().join(path), content(seed).bytes()).unwrap();
         }
         tamper(dir.path());
-        self.job().found = folder::read(dir.path()).unwrap();
+        self.job().found = folder::read(dir.path(), ".trunkline").unwrap();
     }
 
     fn job(&mut self) -> &mut JobRead {
