@@ -1,0 +1,280 @@
+"""Git, Subversion and Trunkline behind one small interface, each tuned as well as we know how.
+
+Every system is loaded from the same generated Git repository, serves from the same disk with fsync
+on, and is driven by its own command line client.
+"""
+import http.client
+import json
+import os
+import socket
+import ssl
+import subprocess
+import time
+import urllib.parse
+import uuid
+from pathlib import Path
+
+os.environ.update(GIT_CONFIG_GLOBAL=os.devnull, GIT_CONFIG_NOSYSTEM="1", LC_ALL="C")
+# Otherwise svn sleeps until the next whole second after each checkout and update.
+os.environ["SVN_I_LOVE_CORRUPTED_WORKING_COPIES_SO_DISABLE_SLEEP_FOR_TIMESTAMPS"] = "yes"
+
+
+def sh(*argv, **options):
+    """Runs a command and returns what it printed."""
+    done = subprocess.run([str(word) for word in argv], capture_output=True, **options)
+    if done.returncode:
+        raise RuntimeError(f"{argv[:6]} exited {done.returncode}: {(done.stdout + done.stderr).decode()[-500:]}")
+    return done.stdout.decode()
+
+
+def cpu_seconds(pids):
+    """The CPU time of these processes and of the children that they have waited for."""
+    stats = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    return sum(int(ticks) for stat in stats for ticks in stat[11:15]) / os.sysconf("SC_CLK_TCK")
+
+
+class Daemons:
+    """Servers that are plain child processes, one for each port."""
+
+    def serve(self, commands):
+        servers = {port: subprocess.Popen(argv, stderr=subprocess.DEVNULL) for port, argv in commands.items()}
+        self.pids = [server.pid for server in servers.values()]
+        for port, server in servers.items():
+            while socket.socket().connect_ex(("127.0.0.1", port)):
+                assert server.poll() is None, f"nothing could listen on port {port}; give another --port"
+                time.sleep(0.05)
+
+    def stop(self):
+        for pid in self.pids:
+            os.kill(pid, 15)
+
+    def release(self, where):
+        sh("rm", "-rf", where)
+
+    def between_tests(self):
+        pass
+
+
+class Git(Daemons):
+    name, state_folder = "git", ".git"
+    checkouts = ["blobless", "blobless-shallow"]
+    landers = ["process"]
+    DAEMONS = 16  # git daemon queues only five connections
+    CLIENT = ["core.fsync=none", "gc.auto=0", "maintenance.auto=false", "checkout.workers=4", "index.sparse=true",
+              "push.useBitmaps=false"]
+    SERVER = ["core.fsync=all", "gc.auto=0", "receive.autogc=false", "receive.denyNonFastForwards=true",
+              "daemon.receivepack=true", "uploadpack.allowFilter=true", "uploadpack.allowAnySHA1InWant=true",
+              "pack.writeBitmapLookupTable=true", "pack.threads=1"]
+
+    def __init__(self, source, work, port):
+        self.repo, self.port = work / "served.git", port
+        sh("git", "clone", "-q", "--bare", source, self.repo)
+        for setting in self.SERVER:
+            sh("git", "-C", self.repo, "config", *setting.split("="))
+        # The generated files share nothing, so a search for deltas would only take time.
+        sh("git", "-C", self.repo, "repack", "-adbq", "--window=0")
+        daemon = [sh("git", "--exec-path").strip() + "/git-daemon", "--listen=127.0.0.1", "--reuseaddr",
+                  "--export-all", "--max-connections=0", f"--base-path={work}"]
+        self.serve({it: daemon + [f"--port={it}"] for it in range(port, port + self.DAEMONS)})
+
+    def git(self, where, *argv, **options):
+        return sh("git", "-C", where, *(word for it in self.CLIENT for word in ("-c", it)), *argv, **options)
+
+    def url(self, client):
+        return f"git://127.0.0.1:{self.port + client % self.DAEMONS}/served.git"
+
+    def head(self):
+        return int(self.git(self.repo, "rev-list", "--count", "main"))
+
+    def between_tests(self):
+        sh("git", "-C", self.repo, "repack", "-dq", "--geometric=2", "--write-midx", "--write-bitmap-index")
+        sh("git", "-C", self.repo, "commit-graph", "write", "--reachable")
+
+    def checkout(self, how, client, where, folders):
+        depth = ["--depth=1"] if how == "blobless-shallow" else []
+        self.git("/", "clone", "-qn", "--template=", "--filter=blob:none", *depth, self.url(client), where)
+        self.git(where, "sparse-checkout", "set", "--cone", "--sparse-index", *folders)
+        self.git(where, "checkout", "-q", "main")
+
+    def update(self, how, client, where):
+        self.git(where, "fetch", "-q", "--no-tags")
+        self.git(where, "reset", "-q", "--hard", "origin/main")
+
+    def lander(self, how, client, where, folder):
+        """In Git's favour, a writer borrows the server's objects and never looks for conflicts."""
+        sh("git", "clone", "-q", "--bare", "--shared", self.repo, where)
+
+        def land(files):
+            self.git(where, "-c", "protocol.version=0", "fetch", "-q", "--no-tags", self.url(client), "main:main")
+            stream = "commit refs/heads/mine\ncommitter W <w@example.com> now\ndata 0\nfrom refs/heads/main\n"
+            stream += "".join(f"M 100644 inline {path}\ndata {len(text)}\n{text}\n" for path, text in files.items())
+            self.git(where, "fast-import", "--quiet", "--force", "--date-format=now", input=stream.encode())
+            try:
+                self.git(where, "push", "-q", self.url(client), "mine:main")
+            except RuntimeError as error:
+                if "rejected" not in str(error):
+                    raise
+                return False
+            return True
+        return land
+
+
+class Subversion(Daemons):
+    name, state_folder = "svn", ".svn"
+    checkouts = ["export", "sparse"]
+    landers = ["process"]
+    CLIENT = ["-q", "--non-interactive", "--config-option=config:working-copy:exclusive-locking=true"]
+
+    def __init__(self, source, work, port):
+        self.repo, self.url = work / "served.svn", f"svn://127.0.0.1:{port}"
+        sh("svnadmin", "create", self.repo)
+        (self.repo / "conf/svnserve.conf").write_text("[general]\nanon-access = write\n")
+        load = ["svnadmin", "load", "-q", "-M", "1024", "--no-flush-to-disk", self.repo]
+        with subprocess.Popen(load, stdin=subprocess.PIPE) as loader:
+            loader.stdin.writelines(self.dump(source))
+        assert loader.returncode == 0
+        self.serve({port: ["svnserve", "-d", "--foreground", "--listen-host=127.0.0.1", f"--listen-port={port}",
+                           "-r", self.repo, "--threads", "--min-threads=128", "--memory-cache-size=4096",
+                           "--compression=1", "--cache-txdeltas=yes", "--cache-fulltexts=yes",
+                           "--cache-revprops=yes", "--client-speed=10000"]})
+
+    @staticmethod
+    def dump(source):
+        """The head of a Git repository as a dump file, with a revision for each project."""
+        def section(headers, properties=b"", text=None):
+            properties += b"PROPS-END\n"
+            headers += b"Prop-content-length: %d\n" % len(properties)
+            headers += b"" if text is None else b"Text-content-length: %d\n" % len(text)
+            body = properties + (text or b"")
+            return b"%sContent-length: %d\n\n%s\n" % (headers, len(body), body)
+
+        yield b"SVN-fs-dump-format-version: 2\n\n"
+        revision, pipes = 0, dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        with subprocess.Popen(["git", "-C", source, "cat-file", "--batch"], **pipes) as blobs:
+            for line in sh("git", "-C", source, "ls-tree", "-rt", "HEAD").encode().splitlines():
+                mode, kind, blob, path = line.split()
+                if revision == 0 or (kind == b"tree" and path.count(b"/") == 1):
+                    revision += 1
+                    yield section(b"Revision-number: %d\n" % revision)
+                node = b"Node-path: %s\nNode-kind: %s\nNode-action: add\n"
+                if kind == b"tree":
+                    yield section(node % (path, b"dir"))
+                    continue
+                blobs.stdin.write(blob + b"\n")
+                blobs.stdin.flush()
+                text = blobs.stdout.read(int(blobs.stdout.readline().split()[2]) + 1)[:-1]
+                executable = b"K 14\nsvn:executable\nV 1\n*\n" if mode == b"100755" else b""
+                yield section(node % (path, b"file"), executable, text)
+
+    def head(self):
+        return int(sh("svnlook", "youngest", self.repo))
+
+    def between_tests(self):
+        sh("svnadmin", "pack", "-q", self.repo)
+
+    def checkout(self, how, client, where, folders):
+        if how == "export":
+            for folder in folders:
+                sh("svn", "export", *self.CLIENT, f"{self.url}/{folder}", where / folder)
+        else:
+            sh("svn", "checkout", *self.CLIENT, "--depth=empty", self.url, where)
+            sh("svn", "update", *self.CLIENT, "--parents", "--set-depth=infinity", *(where / it for it in folders))
+
+    def update(self, how, client, where):
+        sh("svn", "update", *self.CLIENT, where)
+
+    def lander(self, how, client, where, folder):
+        where.mkdir()
+        base = self.head()
+
+        def land(files):
+            nonlocal base
+            puts = []
+            for number, (path, text) in enumerate(files.items()):
+                (where / str(number)).write_text(text)
+                puts += ["put", where / str(number), path]
+            answer = sh("svnmucc", "--non-interactive", "-m", "Edit", "-r", base, "-U", self.url, *puts)
+            base = int(answer.split()[0].lstrip("r"))
+            return True
+        return land
+
+
+class Trunkline:
+    """Three replicas and two regional caches, with TLS and a token, which neither peer pays for."""
+    name, state_folder = "trunkline", ".trunkline"
+    checkouts = ["one-node-cache", "node-cache-each"]
+    landers = ["connection", "process"]
+
+    def __init__(self, source, work, port, programs, clients):
+        self.program, self.dir, self.caches = programs / "trunkline", work / "cluster", clients / "caches"
+        sh(self.program, "up", "--detach", "--tls", "--dir", self.dir, "--port", port)
+        self.cluster = json.loads((self.dir / "cluster.json").read_text())
+        self.pids = [node["pid"] for node in self.cluster["nodes"]]
+        try:
+            self.cli("shared", "import", "git", source)
+            sh(programs / "trunkline-bench", "warm", "--cluster", self.dir / "cluster.json", "--work-dir", work)
+        except BaseException:
+            self.stop()
+            raise
+
+    def cli(self, cache, *argv, **options):
+        settings = dict(TRUNKLINE_URL=self.cluster["url"], TRUNKLINE_TOKEN=self.cluster["token"],
+                        TRUNKLINE_CA=self.cluster["ca"], TRUNKLINE_CACHE_DIR=str(self.caches / str(cache)))
+        return json.loads(sh(self.program, "--json", *argv, env=os.environ | settings, **options))
+
+    @staticmethod
+    def cache_of(how, client):
+        return client if how == "node-cache-each" else "shared"
+
+    def stop(self):
+        self.between_tests()
+        sh(self.program, "down", "--dir", self.dir)
+
+    def head(self):
+        return self.cli("shared", "head")["seq"]
+
+    def between_tests(self):
+        """Every test starts with no node cache, on disk or running."""
+        for cache in list(self.caches.glob("*")):
+            self.cli(cache.name, "daemon", "stop")
+            sh("rm", "-rf", cache)
+
+    def checkout(self, how, client, where, folders):
+        self.cli(self.cache_of(how, client), "checkout", where, *folders)
+
+    def update(self, how, client, where):
+        self.cli(self.cache_of(how, client), "pull", cwd=where)
+
+    def release(self, where):
+        if (where / self.state_folder).exists():
+            self.cli("shared", "release", "--force", where)
+
+    def lander(self, how, client, where, folder):
+        return self.process_lander(where, folder) if how == "process" else self.connection_lander(client)
+
+    def process_lander(self, where, folder):
+        self.cli("shared", "checkout", where, folder)
+
+        def land(files):
+            for path, text in files.items():
+                (where / path).write_text(text)
+            return bool(self.cli("shared", "land", "-m", "Edit", cwd=where))
+        return land
+
+    def connection_lander(self, client):
+        urls = self.cluster["url"].split(",")
+        trust = ssl.create_default_context(cafile=self.cluster["ca"])
+        link = http.client.HTTPSConnection(urllib.parse.urlsplit(urls[client % len(urls)]).netloc, context=trust)
+        headers = {"Authorization": f"Bearer {self.cluster['token']}", "Content-Type": "application/json"}
+        base = self.head()
+
+        def land(files):
+            nonlocal base
+            changes = [{"path": path, "text": text} for path, text in files.items()]
+            request = {"change_id": uuid.uuid4().hex, "base": base, "message": "Edit", "changes": changes}
+            link.request("POST", "/v1/land", json.dumps(request).encode(), headers)
+            answer = json.load(link.getresponse())
+            assert "error" not in answer, answer
+            base = answer["seq"]
+            return True
+        return land
