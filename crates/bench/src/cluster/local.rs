@@ -1,14 +1,12 @@
 //! A cluster on this machine, for the length of one run.
 
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::de::IgnoredAny;
 
 use super::{Address, Cluster, Trunkline, command, run_json};
-use crate::random::Random;
 use crate::report::Import;
 
 /// The shape of a cluster on this machine.
@@ -27,9 +25,9 @@ pub struct LocalOptions {
     /// Use plain HTTP instead of TLS
     #[arg(long)]
     pub no_tls: bool,
-    /// The first port [default: any free range]
-    #[arg(long)]
-    pub port: Option<u16>,
+    /// A TOML file with a `[store.s3]` table [default: a local folder]
+    #[arg(long, value_name = "FILE")]
+    pub store: Option<PathBuf>,
 }
 
 /// The folder of a cluster that `trunkline up` runs.
@@ -46,15 +44,17 @@ impl LocalCluster {
 
     /// Starts the nodes. Call [`LocalCluster::down`] afterwards, even if this fails.
     pub async fn up(&self, options: &LocalOptions) -> Result<Cluster> {
-        let &LocalOptions { replicas, caches, regions, no_tls, port } = options;
-        let port = port.or_else(|| free_ports(4 * (replicas + caches * regions)));
-        let port = port.context("found no free ports; give --port")?;
+        let &LocalOptions { replicas, caches, regions, no_tls, ref store } = options;
         let mut up = self.trunkline.command();
-        up.args(["up", "--detach", "--dir"]).arg(&self.dir).args((!no_tls).then_some("--tls"));
+        up.args(["up", "--detach", "--port=0", "--dir"])
+            .arg(&self.dir)
+            .args((!no_tls).then_some("--tls"));
         for (flag, value) in [("replicas", replicas), ("caches", caches), ("regions", regions)] {
             up.arg(format!("--{flag}={value}"));
         }
-        up.arg(format!("--port={port}"));
+        if let Some(store) = store {
+            up.arg("--store").arg(store);
+        }
         run_json::<IgnoredAny>(up).await?;
         Cluster::new(Address::read(&self.dir.join("cluster.json"))?, self.trunkline.clone())
     }
@@ -98,12 +98,4 @@ pub fn peak_resident_bytes(pid: u32) -> Option<u64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
     Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-}
-
-/// The first of `count` free ports, below those that the kernel gives to outgoing connections.
-fn free_ports(count: u16) -> Option<u16> {
-    let mut random = Random::new(u64::from(std::process::id()));
-    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut firsts = (0..100).map(|_| 10_000 + random.below(20_000) as u16);
-    firsts.find(|&first| (first..first + count).all(is_free))
 }

@@ -18,6 +18,10 @@ pub mod names {
     pub const UPSTREAM_OBJECTS: &str = "trunkline_cache_upstream_objects_total";
     /// Their bytes.
     pub const UPSTREAM_BYTES: &str = "trunkline_cache_upstream_bytes_total";
+    /// Objects that a replica sent.
+    pub const SERVED_OBJECTS: &str = "trunkline_objects_served_total";
+    /// Reads that a node sent to the blob store.
+    pub const STORE_READS: &str = "trunkline_store_reads_total";
     /// What a replica has yet to write to the blob store.
     pub const BACKLOG: &str = "trunkline_write_behind_backlog";
     /// Tree data that a replica derived.

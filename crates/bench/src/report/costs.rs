@@ -70,6 +70,9 @@ pub struct Traffic {
     /// The regions but the first, whose every fetch crosses between regions.
     pub between_regions: Flow,
     pub by_region: Vec<Flow>,
+    /// The origin's reads counted where they leave: objects that replicas sent, and the caches'
+    /// requests to the blob store. Unlike `origin.reads`, it has those that never arrived.
+    pub origin_asked: Option<f64>,
 }
 
 #[derive(Serialize)]
@@ -112,7 +115,14 @@ impl Traffic {
                 bytes_over_lacked: ratio(bytes, lacked.bytes as f64),
             }
         };
+        let asked = records.iter().flat_map(|record| &record.usage).filter_map(|node| {
+            match node.role.as_str() {
+                "replica" => total(&node.counters, names::SERVED_OBJECTS, ""),
+                _ => total(&node.counters, names::STORE_READS, ""),
+            }
+        });
         Self {
+            origin_asked: asked.reduce(|sum, value| sum + value),
             origin: flow(0..regions),
             between_regions: flow(1..regions),
             by_region: (0..regions).map(|region| flow(region..region + 1)).collect(),

@@ -58,7 +58,7 @@ impl Report {
             }
             writeln!(out)?;
         }
-        writeln!(out, "origin {}", self.traffic.origin)?;
+        writeln!(out, "origin {} asked={}", self.traffic.origin, shown(self.traffic.origin_asked))?;
         if self.readable.len() > 1 {
             writeln!(out, "between_regions {}", self.traffic.between_regions)?;
         }
