@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
 use serde::de::IgnoredAny;
 
 use super::{Address, Cluster, Trunkline, command, run_json};
@@ -57,6 +58,19 @@ impl LocalCluster {
         }
         run_json::<IgnoredAny>(up).await?;
         Cluster::new(Address::read(&self.dir.join("cluster.json"))?, self.trunkline.clone())
+    }
+
+    /// Starts the regional caches again with nothing, since they fetch ahead during an import.
+    pub async fn empty_caches(&self, cluster: &Cluster, options: &LocalOptions) -> Result<Cluster> {
+        for cache in cluster.address.nodes.iter().filter(|node| node.role == "cache") {
+            let pid = cache.pid.context("cluster.json gives no process id")?;
+            kill_process(Pid::from_raw(pid as i32).context("a process id is 0")?, Signal::KILL)?;
+            while peak_resident_bytes(pid).is_some() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            tokio::fs::remove_dir_all(&cache.data_dir).await?;
+        }
+        self.up(options).await
     }
 
     /// Stops the nodes.

@@ -35,13 +35,17 @@ pub struct Address {
 }
 
 /// One server process.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
 pub struct Node {
     /// Its URL.
     pub url: String,
     /// Its process id, which means something only on its own machine.
-    #[serde(default)]
     pub pid: Option<u32>,
+    /// `replica` or `cache`.
+    pub role: String,
+    /// Where its state is, on its own machine.
+    pub data_dir: PathBuf,
 }
 
 impl Address {

@@ -52,7 +52,7 @@ impl ClusterFlags {
                 token: self.token.unwrap_or_default(),
                 ca: self.ca,
                 regions: self.region.iter().map(split).collect(),
-                nodes: self.nodes.into_iter().map(|url| Node { url, pid: None }).collect(),
+                nodes: self.nodes.into_iter().map(|url| Node { url, ..Node::default() }).collect(),
             },
         };
         Ok(Arc::new(Cluster::new(address, self.trunkline)?))
@@ -66,7 +66,7 @@ pub struct ReportFlags {
     /// Where to write the whole report, as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
-    /// The commit being measured [default: that of the Git checkout which holds this program]
+    /// The commit being measured [default: that of the current folder]
     #[arg(long)]
     commit: Option<String>,
 }
@@ -74,7 +74,7 @@ pub struct ReportFlags {
 impl ReportFlags {
     /// Writes the report and prints its summary. A wrong answer is an error.
     fn publish(self, mut report: Report) -> Result<()> {
-        report.commit = self.commit.or_else(commit_of_this_program);
+        report.commit = self.commit.or_else(current_commit);
         if let Some(file) = &self.report {
             report.write(file)?;
         }
@@ -84,9 +84,8 @@ impl ReportFlags {
     }
 }
 
-fn commit_of_this_program() -> Option<String> {
+fn current_commit() -> Option<String> {
     let mut git = Command::new("git");
-    git.current_dir(std::env::current_exe().ok()?.parent()?);
     let output = git.args(["describe", "--always", "--dirty", "--exclude=*"]).output().ok()?;
     output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
 }

@@ -77,10 +77,11 @@ impl Args {
         let cluster = Arc::new(local.up(&self.cluster).await?);
         eprintln!("importing");
         let import = local.import(&cluster, repo).await?;
-        if manifest.regions_warm {
-            eprintln!("filling the regional caches");
-            warm_regions(&cluster, &Vec::from_iter(0..cluster.regions()), &self.limits).await?;
+        if !manifest.regions_warm {
+            return Ok((Arc::new(local.empty_caches(&cluster, &self.cluster).await?), import));
         }
+        eprintln!("filling the regional caches");
+        warm_regions(&cluster, &Vec::from_iter(0..cluster.regions()), &self.limits).await?;
         Ok((cluster, import))
     }
 }
