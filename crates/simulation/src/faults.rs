@@ -1,0 +1,146 @@
+//! Faults drawn at random. They overlap freely, with one limit, which is the promise's own: at
+//! most a minority of disks has forgotten something at a time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::{Image, World};
+
+const FAULTS_END: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fault {
+    Kill,
+    PowerLoss,
+    PowerLossOfAll,
+    Pause,
+    ClockJump,
+    Partition,
+    PartialPartition,
+    OneWayPartition,
+    BadLinks,
+    ConnectionReset,
+    SlowDisk,
+    FullDisk,
+    Rollback,
+    Wipe,
+    DamagedLog,
+    /// Lands reach a bare majority; one of it is rolled back; the rest of it is cut off.
+    RollbackOfWitness,
+    HandOver,
+}
+
+impl Fault {
+    const ALL: [Self; 17] = [
+        Self::Kill,
+        Self::PowerLoss,
+        Self::PowerLossOfAll,
+        Self::Pause,
+        Self::ClockJump,
+        Self::Partition,
+        Self::PartialPartition,
+        Self::OneWayPartition,
+        Self::BadLinks,
+        Self::ConnectionReset,
+        Self::SlowDisk,
+        Self::FullDisk,
+        Self::Rollback,
+        Self::Wipe,
+        Self::DamagedLog,
+        Self::RollbackOfWitness,
+        Self::HandOver,
+    ];
+}
+
+/// Injects faults for a while, restarts every host, and returns how many there were of each kind.
+pub(crate) fn inject(world: &mut World) -> BTreeMap<Fault, u64> {
+    // A few kinds a run: with all at once, most runs would be one long outage.
+    let kind_count = world.random.random_range(2..=8);
+    let kinds: Vec<Fault> = Fault::ALL.choose_multiple(&mut world.random, kind_count).copied().collect();
+    let gap_ms_max = *[300, 1000, 2500].choose(&mut world.random).expect("there are choices");
+    let hosts = world.all_but(&[]);
+    let mut copies: Vec<Vec<Image>> = hosts.iter().map(|host| vec![world.copy_disk(*host)]).collect();
+    let mut counts = BTreeMap::new();
+    while world.now() < FAULTS_END {
+        let gap_ms = world.random.random_range(0..gap_ms_max);
+        world.run_for_ms(gap_ms);
+        for &host in &hosts {
+            if world.random.random_bool(0.2) && !world.hosts[host].has_forgotten {
+                world.hosts[host].disk.write_back();
+                copies[host].push(world.copy_disk(host));
+            }
+            if world.random.random_bool(0.6) {
+                world.start(host);
+            }
+        }
+        if world.random.random_bool(0.4) {
+            tracing::info!(now = ?world.now(), "calm");
+            world.calm();
+        }
+        if world.random.random_bool(0.3) {
+            continue;
+        }
+        let fault = *kinds.choose(&mut world.random).expect("there are at least two");
+        let leader = world.leader().filter(|_| world.random.random_bool(0.4));
+        let host = leader.unwrap_or_else(|| world.random.random_range(0..hosts.len()));
+        if strike(world, fault, host, &copies[host]) {
+            tracing::info!(now = ?world.now(), ?fault, host);
+            *counts.entry(fault).or_default() += 1;
+        }
+        if world.random.random_bool(0.5) {
+            world.start(host);
+        }
+    }
+    hosts.iter().for_each(|host| world.start(*host));
+    counts
+}
+
+/// Returns whether the fault was within the limit.
+fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> bool {
+    let mut others = world.all_but(&[host]);
+    others.shuffle(&mut world.random);
+    let minority = others.len() / 2;
+    let may_forget = others.iter().filter(|other| world.hosts[**other].has_forgotten).count() < minority;
+    let random = &mut world.random;
+    let (some, coin, time_ms) = (random.random_range(0..minority), random.random(), random.random_range(10..900));
+    let copy = copies.choose(random).expect("the first copy is made at the start");
+    match fault {
+        Fault::Kill => world.kill(host),
+        Fault::PowerLoss => world.cut_power(host),
+        Fault::PowerLossOfAll => others.iter().chain([&host]).for_each(|host| world.cut_power(*host)),
+        Fault::Pause => world.set_paused(host, true),
+        Fault::ClockJump => {
+            let process = world.hosts[host].process.as_mut();
+            process.into_iter().for_each(|process| process.unseen += Duration::from_millis(time_ms * 100));
+        }
+        Fault::Partition => world.cut(&[&others[..some], &[host]].concat(), &others[some..]),
+        Fault::PartialPartition => world.cut(&[host], &others[some + 1..]),
+        Fault::OneWayPartition if coin => world.cut_one_way(&[host], &others[some..]),
+        Fault::OneWayPartition => world.cut_one_way(&others[some..], &[host]),
+        Fault::BadLinks => world.degrade_links(host, time_ms / 3, if coin { 0.1 } else { 0.0 }),
+        Fault::ConnectionReset => world.network.lock().reset(host),
+        Fault::SlowDisk => world.slow_disk(host, time_ms),
+        Fault::FullDisk => world.set_disk_full(host, true),
+        Fault::HandOver => drop(world.hosts[host].call(|replica| async move { replica.hand_over().await })),
+        _ if !may_forget => return false,
+        Fault::Rollback => world.replace_disk(host, copy.clone()),
+        Fault::Wipe => world.replace_disk(host, Image::default()),
+        Fault::DamagedLog => world.damage_log(host, coin),
+        Fault::RollbackOfWitness => {
+            let Some(leader) = world.leader().filter(|leader| *leader != host) else { return false };
+            others.retain(|other| *other != leader);
+            let (behind, informed) = others.split_at(minority);
+            let informed = [informed, &[leader]].concat();
+            let before = world.copy_disk(host);
+            world.cut(&informed, behind);
+            world.run_for_ms(time_ms);
+            world.cut(&informed, &[host]);
+            world.replace_disk(host, before);
+            world.start(host);
+        }
+    }
+    true
+}

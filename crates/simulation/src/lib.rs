@@ -1,0 +1,34 @@
+//! Deterministic simulation of the replicas: the real log and the real land rule, on a simulated
+//! network, clock and disk.
+//!
+//! Each replica has a tokio runtime of its own with a paused clock, and a [`World`] steps them all
+//! on one thread. So a replica can be killed or frozen between any two of its waits, and the seed
+//! alone decides what happens. Clients land and read throughout; [`World::finish`] then heals
+//! everything and checks what they saw against the promises.
+//!
+//! [`run`] draws faults at random. The tests also script the rare schedules by hand.
+//!
+//! ```text
+//! cargo run --release -p trunkline-simulation -- --seeds 20000
+//! RUST_LOG=trunkline=info cargo run -p trunkline-simulation -- --first 1234 --seeds 1
+//! ```
+//!
+//! Not simulated: the storage engines' files, TLS, HTTP, derived trees and the caches.
+
+#[cfg(not(tokio_unstable))]
+compile_error!("seeding tokio needs `--cfg tokio_unstable`; RUSTFLAGS hides .cargo/config.toml's");
+
+mod check;
+mod clients;
+mod disk;
+mod faults;
+mod host;
+mod machine;
+mod network;
+mod sweep;
+mod world;
+
+pub use check::Violation;
+pub use disk::Image;
+pub use sweep::{Summary, run, sweep};
+pub use world::{Options, World};

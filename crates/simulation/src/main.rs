@@ -1,0 +1,31 @@
+//! Runs seeds of the simulation and prints a summary.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+/// Runs the replicas under random faults. Set RUST_LOG=trunkline=info to follow one seed.
+#[derive(Parser)]
+struct Args {
+    /// The first seed. Even seeds run three replicas, odd seeds five.
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 200)]
+    seeds: u64,
+    /// How many to run at once.
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+}
+
+fn main() -> io::Result<ExitCode> {
+    let args = Args::parse();
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::OFF.into()).from_env_lossy();
+    tracing_subscriber::fmt().with_env_filter(filter).without_time().with_writer(io::stderr).init();
+    let summary = trunkline_simulation::sweep(args.first..args.first + args.seeds, args.threads);
+    write!(io::stdout(), "{summary}")?;
+    Ok(if summary.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,100 @@
+//! Whole runs: one seed, or many on several threads.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::time::Duration;
+use std::{fmt, thread};
+
+use parking_lot::Mutex;
+
+use crate::faults::{self, Fault};
+use crate::{Options, Violation, World};
+
+/// What came of one run, or of many.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// By seed.
+    pub violations: BTreeMap<u64, Violation>,
+    /// Lands that were acknowledged.
+    pub acknowledged: u64,
+    /// Covers all that the clients saw, and when.
+    pub fingerprint: [u8; 32],
+    runs: u64,
+    simulated: Duration,
+    lands: u64,
+    reads: u64,
+    faults: BTreeMap<Fault, u64>,
+}
+
+/// Runs one seed under random faults.
+pub fn run(seed: u64, options: Options) -> Summary {
+    let outcome = catch_unwind(|| {
+        let mut world = World::new(seed, options);
+        let faults = faults::inject(&mut world);
+        let violation = world.finish().err();
+        let record = &world.clients.record;
+        Summary {
+            violations: violation.map(|violation| (seed, violation)).into_iter().collect(),
+            acknowledged: record.acknowledgements().len() as u64,
+            fingerprint: blake3::hash(format!("{record:?}").as_bytes()).into(),
+            runs: 1,
+            simulated: world.now(),
+            lands: record.lands.len() as u64,
+            reads: record.reads.len() as u64,
+            faults,
+        }
+    });
+    outcome.unwrap_or_else(|_| {
+        let violations = [(seed, Violation::Panic("its message is printed above".into()))].into();
+        Summary { violations, runs: 1, ..Summary::default() }
+    })
+}
+
+/// Runs many seeds: the even ones on three replicas, the odd ones on five.
+pub fn sweep(seeds: Range<u64>, threads: usize) -> Summary {
+    let (seeds, total) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+    let next_seed = || seeds.lock().next();
+    thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                while let Some(seed) = next_seed() {
+                    let summary = run(seed, Options::new(if seed % 2 == 0 { 3 } else { 5 }));
+                    total.lock().add(summary);
+                }
+            });
+        }
+    });
+    total.into_inner()
+}
+
+impl Summary {
+    fn add(&mut self, other: Self) {
+        self.violations.extend(other.violations);
+        self.acknowledged += other.acknowledged;
+        self.fingerprint.iter_mut().zip(other.fingerprint).for_each(|(own, other)| *own ^= other);
+        self.runs += other.runs;
+        self.simulated += other.simulated;
+        self.lands += other.lands;
+        self.reads += other.reads;
+        for (fault, count) in other.faults {
+            *self.faults.entry(fault).or_default() += count;
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "seeds        {}", self.runs)?;
+        writeln!(f, "simulated    {} s", self.simulated.as_secs())?;
+        writeln!(f, "lands        {} sent, {} accepted", self.lands, self.acknowledged)?;
+        writeln!(f, "reads        {}", self.reads)?;
+        writeln!(f, "faults       {}", self.faults.values().sum::<u64>())?;
+        for (fault, count) in &self.faults {
+            writeln!(f, "  {count:>9}  {fault:?}")?;
+        }
+        writeln!(f, "fingerprint  {}", &blake3::Hash::from(self.fingerprint).to_hex()[..16])?;
+        writeln!(f, "violations   {}", self.violations.len())?;
+        self.violations.iter().try_for_each(|(seed, violation)| writeln!(f, "  seed {seed}: {violation:?}"))
+    }
+}
