@@ -51,6 +51,7 @@ impl Consensus {
         }
         let (barriers, waiting) = mpsc::channel(BARRIERS_WAITING_MAX);
         node.spawn(peer::serve(node.clone(), transport));
+        node.spawn(guard::look_for_members(node.clone()));
         node.spawn(fetch_read_indexes(node.clone(), waiting));
         tokio::spawn(supervisor::supervise(node.clone(), opened));
         Ok(Self {

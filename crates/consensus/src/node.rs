@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::disk::Disk;
 use crate::guard::Override;
-use crate::peer::Peers;
+use crate::peer::{Peers, Staging};
 use crate::route::Route;
 use crate::session::Session;
 use crate::types::ReplicaId;
@@ -77,12 +77,11 @@ pub(crate) struct Node {
     pub overrides: watch::Sender<Option<Override>>,
     /// Held while Raft may apply to the machine.
     pub machine_turn: Arc<tokio::sync::Mutex<()>>,
-    /// Held while a snapshot is staged.
-    pub staging_turn: tokio::sync::Mutex<()>,
+    pub staging: Staging,
     pub stop: CancellationToken,
     stage: RwLock<Stage>,
-    /// The seeds, and the members of the last disk that went out of use.
-    known_addresses: Mutex<BTreeSet<String>>,
+    /// Addresses of members that neither the seeds nor the disk may name.
+    hearsay: Mutex<BTreeSet<String>>,
     random: Mutex<StdRng>,
 }
 
@@ -103,10 +102,10 @@ impl Node {
             route: watch::Sender::new(Route::CutOff),
             overrides: watch::Sender::new(None),
             machine_turn: Arc::default(),
-            staging_turn: tokio::sync::Mutex::default(),
+            staging: Staging::default(),
             stop,
             stage: RwLock::new(Stage::Closed),
-            known_addresses: Mutex::new(config.seeds.iter().cloned().collect()),
+            hearsay: Mutex::default(),
             random: Mutex::new(StdRng::seed_from_u64(config.entropy)),
             config,
         }
@@ -117,8 +116,8 @@ impl Node {
     }
 
     pub fn set_stage(&self, stage: Stage) {
-        let addresses = self.peer_addresses();
-        *self.known_addresses.lock() = addresses;
+        // A disk that goes out of use takes its list of members with it.
+        self.hear_of(self.peer_addresses());
         *self.stage.write() = stage;
     }
 
@@ -140,14 +139,18 @@ impl Node {
     /// Everywhere that another replica might be.
     pub fn peer_addresses(&self) -> BTreeSet<String> {
         let members = self.disk().map(|disk| disk.membership()).unwrap_or_default();
-        let mut addresses: BTreeSet<String> =
-            members.nodes().map(|(_, member)| member.address.clone()).collect();
-        if addresses.is_empty() {
-            addresses = self.known_addresses.lock().clone();
-        }
+        let mut addresses = self.hearsay.lock().clone();
+        addresses.extend(members.nodes().map(|(_, member)| member.address.clone()));
         addresses.extend(self.config.seeds.iter().cloned());
         addresses.remove(&self.config.me.address);
         addresses
+    }
+
+    /// Replaces the addresses that were heard of before, unless there are none.
+    pub fn hear_of(&self, addresses: BTreeSet<String>) {
+        if !addresses.is_empty() {
+            *self.hearsay.lock() = addresses;
+        }
     }
 
     /// Takes a role that is not ready, and says why.

@@ -53,7 +53,10 @@ pub(crate) fn check(record: &Record, trunk: &[Landed]) -> Result<(), Violation> 
     let mut numbers = BTreeMap::new();
     for (seq, landed) in (1u64..).zip(trunk) {
         if let Some(first) = numbers.insert(landed.land, seq) {
-            return Err(Violation::LandedTwice(format!("change {} is {first} and {seq}", landed.land)));
+            return Err(Violation::LandedTwice(format!(
+                "change {} is {first} and {seq}",
+                landed.land
+            )));
         }
     }
     for (index, land) in record.lands.iter().enumerate() {
@@ -69,7 +72,10 @@ pub(crate) fn check(record: &Record, trunk: &[Landed]) -> Result<(), Violation> 
         check_land(land, numbers.get(&index).copied(), trunk, &known)?;
     }
     for read in &record.reads {
-        let id = read.seq.checked_sub(1).map_or(Some(ChangesetId::ROOT), |at| trunk.get(at as usize).map(|l| l.id));
+        let id = read
+            .seq
+            .checked_sub(1)
+            .map_or(Some(ChangesetId::ROOT), |at| trunk.get(at as usize).map(|l| l.id));
         if id != Some(read.id) {
             return Err(Violation::WrongRead(format!("{read:?}, but the trunk has {id:?}")));
         }
@@ -80,13 +86,19 @@ pub(crate) fn check(record: &Record, trunk: &[Landed]) -> Result<(), Violation> 
     Ok(())
 }
 
-fn check_land(land: &Land, seq: Option<u64>, trunk: &[Landed], known: &Known) -> Result<(), Violation> {
+fn check_land(
+    land: &Land,
+    seq: Option<u64>,
+    trunk: &[Landed],
+    known: &Known,
+) -> Result<(), Violation> {
     let wrong = |why: &str| Err(Violation::WrongVerdict(format!("{why}: {land:?}, at {seq:?}")));
     // Its paths that were touched after its base, up to number `through`.
     let conflicts = |through: u64| -> Vec<&RepoPath> {
         let since = trunk.iter().take(through as usize).skip(land.base as usize);
-        let is_touched = |path| since.clone().any(|l| l.changes.iter().any(|c| c.path == *path));
-        land.changes.iter().map(|change| &change.path).filter(|path| is_touched(*path)).collect()
+        let is_touched =
+            |path: &RepoPath| since.clone().any(|l| l.changes.iter().any(|c| c.path == *path));
+        land.changes.iter().map(|change| &change.path).filter(|path| is_touched(path)).collect()
     };
     let known_when_sent = known.before(land.first_sent);
     if let Some(seq) = seq {
@@ -126,7 +138,8 @@ impl Known {
             Some((at, Verdict::Landed(seq))) => Some((at, seq)),
             _ => None,
         });
-        let mut shown: Vec<_> = landed.chain(record.reads.iter().map(|r| (r.answered, r.seq))).collect();
+        let mut shown: Vec<_> =
+            landed.chain(record.reads.iter().map(|r| (r.answered, r.seq))).collect();
         shown.sort();
         let mut highest = 0;
         for (_, seq) in &mut shown {

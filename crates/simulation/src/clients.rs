@@ -9,7 +9,8 @@ use tokio::sync::oneshot::Receiver;
 use tokio::sync::oneshot::error::TryRecvError;
 use trunkline_consensus::{Consensus, Role};
 use trunkline_model::{
-    Change, ChangeId, Changes, ChangesetId, ContentId, FileEntry, Header, Mode, RepoPath, Seq, Timestamp,
+    Change, ChangeId, Changes, ChangesetId, ContentId, FileEntry, Header, Mode, RepoPath, Seq,
+    Timestamp,
 };
 use trunkline_protocol::ErrorCode;
 use trunkline_trunk::{Commands, Outcome, Proposal, Signer, decode_reply};
@@ -129,13 +130,19 @@ impl Clients {
         if client.unsettled.is_none() && random.random_bool(0.6) {
             client.unsettled = Some(self.record.lands.len());
             let changes = random_changes(random);
-            self.record.lands.push(Land { base: client.seen, changes, first_sent: now, verdict: None });
+            self.record.lands.push(Land {
+                base: client.seen,
+                changes,
+                first_sent: now,
+                verdict: None,
+            });
         }
         let answer = match client.unsettled {
             Some(index) => {
                 // Some go through the log in pieces.
                 let entry_bytes = if random.random_bool(0.1) { 100 } else { usize::MAX };
-                let commands = proposal(index, &self.record.lands[index]).cut(Vec::new(), entry_bytes);
+                let commands =
+                    proposal(index, &self.record.lands[index]).cut(Vec::new(), entry_bytes);
                 host.call(|consensus| land(consensus, commands))
             }
             None => host.call(|consensus| read_head(consensus, host.disk.clone(), random.random())),
@@ -176,7 +183,7 @@ fn random_changes(random: &mut StdRng) -> Changes {
     let files = rand::seq::index::sample(random, FILE_COUNT, count).into_iter();
     let changes = files.map(|file| {
         let path = RepoPath::new(format!("folder{}/file{file}", file % 4)).expect("it is a path");
-        let content = ContentId::from_bytes(random.random());
+        let content = ContentId(random.random());
         Change::write(path, FileEntry { content, size: 1, mode: Mode::File })
     });
     Changes::new(changes.collect()).expect("the files are distinct")

@@ -27,6 +27,10 @@ impl LogFiles {
         self.entries.values_mut().for_each(|entry| *entry = None);
     }
 
+    pub fn length(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.is_unreadable || self.entries.values().any(Option::is_none)
     }

@@ -59,10 +59,12 @@ impl Fault {
 pub(crate) fn inject(world: &mut World) -> BTreeMap<Fault, u64> {
     // A few kinds a run: with all at once, most runs would be one long outage.
     let kind_count = world.random.random_range(2..=8);
-    let kinds: Vec<Fault> = Fault::ALL.choose_multiple(&mut world.random, kind_count).copied().collect();
+    let kinds: Vec<Fault> =
+        Fault::ALL.choose_multiple(&mut world.random, kind_count).copied().collect();
     let gap_ms_max = *[300, 1000, 2500].choose(&mut world.random).expect("there are choices");
     let hosts = world.all_but(&[]);
-    let mut copies: Vec<Vec<Image>> = hosts.iter().map(|host| vec![world.copy_disk(*host)]).collect();
+    let mut copies: Vec<Vec<Image>> =
+        hosts.iter().map(|host| vec![world.copy_disk(*host)]).collect();
     let mut counts = BTreeMap::new();
     while world.now() < FAULTS_END {
         let gap_ms = world.random.random_range(0..gap_ms_max);
@@ -77,7 +79,7 @@ pub(crate) fn inject(world: &mut World) -> BTreeMap<Fault, u64> {
             }
         }
         if world.random.random_bool(0.4) {
-            tracing::info!(now = ?world.now(), "calm");
+            tracing::info!("calm");
             world.calm();
         }
         if world.random.random_bool(0.3) {
@@ -87,7 +89,7 @@ pub(crate) fn inject(world: &mut World) -> BTreeMap<Fault, u64> {
         let leader = world.leader().filter(|_| world.random.random_bool(0.4));
         let host = leader.unwrap_or_else(|| world.random.random_range(0..hosts.len()));
         if strike(world, fault, host, &copies[host]) {
-            tracing::info!(now = ?world.now(), ?fault, host);
+            tracing::info!(?fault, host);
             *counts.entry(fault).or_default() += 1;
         }
         if world.random.random_bool(0.5) {
@@ -103,18 +105,24 @@ fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> boo
     let mut others = world.all_but(&[host]);
     others.shuffle(&mut world.random);
     let minority = others.len() / 2;
-    let may_forget = others.iter().filter(|other| world.hosts[**other].has_forgotten).count() < minority;
+    let may_forget =
+        others.iter().filter(|other| world.hosts[**other].has_forgotten).count() < minority;
     let random = &mut world.random;
-    let (some, coin, time_ms) = (random.random_range(0..minority), random.random(), random.random_range(10..900));
+    let (some, coin, time_ms) =
+        (random.random_range(0..minority), random.random(), random.random_range(10..900));
     let copy = copies.choose(random).expect("the first copy is made at the start");
     match fault {
         Fault::Kill => world.kill(host),
         Fault::PowerLoss => world.cut_power(host),
-        Fault::PowerLossOfAll => others.iter().chain([&host]).for_each(|host| world.cut_power(*host)),
+        Fault::PowerLossOfAll => {
+            others.iter().chain([&host]).for_each(|host| world.cut_power(*host))
+        }
         Fault::Pause => world.set_paused(host, true),
         Fault::ClockJump => {
             let process = world.hosts[host].process.as_mut();
-            process.into_iter().for_each(|process| process.unseen += Duration::from_millis(time_ms * 100));
+            process
+                .into_iter()
+                .for_each(|process| process.unseen += Duration::from_millis(time_ms * 100));
         }
         Fault::Partition => world.cut(&[&others[..some], &[host]].concat(), &others[some..]),
         Fault::PartialPartition => world.cut(&[host], &others[some + 1..]),
@@ -124,13 +132,17 @@ fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> boo
         Fault::ConnectionReset => world.network.lock().reset(host),
         Fault::SlowDisk => world.slow_disk(host, time_ms),
         Fault::FullDisk => world.set_disk_full(host, true),
-        Fault::HandOver => drop(world.hosts[host].call(|replica| async move { replica.hand_over().await })),
+        Fault::HandOver => {
+            drop(world.hosts[host].call(|replica| async move { replica.hand_over().await }))
+        }
         _ if !may_forget => return false,
         Fault::Rollback => world.replace_disk(host, copy.clone()),
         Fault::Wipe => world.replace_disk(host, Image::default()),
         Fault::DamagedLog => world.damage_log(host, coin),
         Fault::RollbackOfWitness => {
-            let Some(leader) = world.leader().filter(|leader| *leader != host) else { return false };
+            let Some(leader) = world.leader().filter(|leader| *leader != host) else {
+                return false;
+            };
             others.retain(|other| *other != leader);
             let (behind, informed) = others.split_at(minority);
             let informed = [informed, &[leader]].concat();

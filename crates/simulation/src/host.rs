@@ -47,9 +47,11 @@ impl Host {
         let runtime = runtime(entropy);
         let machine = Arc::new(Trunk { disk: self.disk.clone(), forgets_change_ids });
         let config = Config { entropy, ..self.config.clone() };
-        let started = Consensus::start(config, machine, Arc::new(self.disk.clone()), Arc::new(port));
+        let started =
+            Consensus::start(config, machine, Arc::new(self.disk.clone()), Arc::new(port));
         let consensus = runtime.block_on(started).expect("the disk is this replica's");
-        self.process = Some(Process { consensus, runtime, is_paused: false, unseen: Duration::ZERO });
+        self.process =
+            Some(Process { consensus, runtime, is_paused: false, unseen: Duration::ZERO });
     }
 
     pub fn is_ready(&self) -> bool {

@@ -63,8 +63,10 @@ impl Machine for Trunk {
     async fn snapshot(&self) -> io::Result<Snapshot> {
         let StateFiles { tables, meta } = &self.disk.contents().cached.state;
         let whole = postcard::to_stdvec(tables).map_err(io::Error::other)?;
-        let chunks: Vec<Bytes> =
-            whole.chunks(whole.len().div_ceil(CHUNKS_PER_SNAPSHOT)).map(Bytes::copy_from_slice).collect();
+        let chunks: Vec<Bytes> = whole
+            .chunks(whole.len().div_ceil(CHUNKS_PER_SNAPSHOT))
+            .map(Bytes::copy_from_slice)
+            .collect();
         let disk = self.disk.clone();
         let chunks = stream::iter(chunks).then(move |chunk| {
             let disk = disk.clone();

@@ -1,11 +1,14 @@
 //! Runs seeds of the simulation and prints a summary.
 
+use std::fmt;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::fmt::format::Writer;
+use trunkline_simulation::LOG_TIME;
 
 /// Runs the replicas under random faults. Set RUST_LOG=trunkline=info to follow one seed.
 #[derive(Parser)]
@@ -23,8 +26,15 @@ struct Args {
 
 fn main() -> io::Result<ExitCode> {
     let args = Args::parse();
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::OFF.into()).from_env_lossy();
-    tracing_subscriber::fmt().with_env_filter(filter).without_time().with_writer(io::stderr).init();
+    let filter =
+        EnvFilter::builder().with_default_directive(LevelFilter::OFF.into()).from_env_lossy();
+    let stamp: fn(&mut Writer<'_>) -> fmt::Result =
+        |line| write!(line, "{:8.3}", LOG_TIME.get().as_secs_f64());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_timer(stamp)
+        .with_writer(io::stderr)
+        .init();
     let summary = trunkline_simulation::sweep(args.first..args.first + args.seeds, args.threads);
     write!(io::stdout(), "{summary}")?;
     Ok(if summary.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

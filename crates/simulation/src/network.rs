@@ -98,7 +98,13 @@ impl Network {
         let mut end_at = |here: usize, there: usize, outbox: &Outbox, theirs: &Outbox| {
             let (inbox, received) = unbounded_channel();
             let in_flight = VecDeque::new();
-            self.pipes.push(Pipe { from: there, to: here, outbox: theirs.clone(), in_flight, inbox });
+            self.pipes.push(Pipe {
+                from: there,
+                to: here,
+                outbox: theirs.clone(),
+                in_flight,
+                inbox,
+            });
             End { outbox: outbox.clone(), received, unread: Bytes::new() }
         };
         let (outward, inward) = (Outbox::default(), Outbox::default());
@@ -121,7 +127,11 @@ impl Drop for End {
 }
 
 impl AsyncRead for End {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         if self.unread.is_empty() {
             self.unread = ready!(self.received.poll_recv(context)).unwrap_or_default();
         }
@@ -132,7 +142,11 @@ impl AsyncRead for End {
 }
 
 impl AsyncWrite for End {
-    fn poll_write(self: Pin<&mut Self>, _: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         self.outbox.lock().push_back(Packet::Data(Bytes::copy_from_slice(bytes)));
         Poll::Ready(Ok(bytes.len()))
     }

@@ -95,6 +95,8 @@ impl fmt::Display for Summary {
         }
         writeln!(f, "fingerprint  {}", &blake3::Hash::from(self.fingerprint).to_hex()[..16])?;
         writeln!(f, "violations   {}", self.violations.len())?;
-        self.violations.iter().try_for_each(|(seed, violation)| writeln!(f, "  seed {seed}: {violation:?}"))
+        self.violations
+            .iter()
+            .try_for_each(|(seed, violation)| writeln!(f, "  seed {seed}: {violation:?}"))
     }
 }

@@ -1,5 +1,6 @@
-//! Hosts, network and clients, stepped together; and the levers that tests pull.
+//! Hosts, network and clients, stepped together.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,18 +9,22 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::oneshot::error::TryRecvError;
 use trunkline_consensus::{Config, Consensus, Member, MemberStatus, Role, Status};
-use trunkline_trunk::{Ledger, Table};
 
 use crate::check::{self, Violation};
 use crate::clients::Clients;
-use crate::disk::{Disk, Image};
+use crate::disk::Disk;
 use crate::host::Host;
 use crate::machine::ledger;
-use crate::network::{Network, Port, Quality};
+use crate::network::Network;
 
 const TICK: Duration = Duration::from_millis(2);
 /// How long anything that must happen may take, once nothing stands in its way.
 const PATIENCE: Duration = Duration::from_secs(30);
+
+thread_local! {
+    /// The time of the world that this thread runs, to stamp log lines with.
+    pub static LOG_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
 
 /// What to simulate.
 #[derive(Clone, Copy)]
@@ -47,7 +52,7 @@ pub struct World {
     pub(crate) network: Arc<Mutex<Network>>,
     pub(crate) clients: Clients,
     pub(crate) random: StdRng,
-    options: Options,
+    pub(crate) options: Options,
     now: Duration,
 }
 
@@ -95,9 +100,10 @@ impl World {
 
     fn step(&mut self) {
         self.now += TICK;
+        LOG_TIME.set(self.now);
         self.network.lock().step(self.now, &mut self.random);
         for (number, host) in self.hosts.iter_mut().enumerate() {
-            let _span = tracing::error_span!("at", now = ?self.now, host = number).entered();
+            let _span = tracing::error_span!("on", host = number).entered();
             host.step(TICK);
         }
         self.clients.step(self.now, &self.hosts, &mut self.random);
@@ -112,7 +118,11 @@ impl World {
     }
 
     /// Lets time pass until `is_done`, which must not take long.
-    pub fn run_until(&mut self, what: &str, mut is_done: impl FnMut(&Self) -> bool) -> Result<(), Violation> {
+    pub fn run_until(
+        &mut self,
+        what: &str,
+        mut is_done: impl FnMut(&Self) -> bool,
+    ) -> Result<(), Violation> {
         let end = self.now + PATIENCE;
         while !is_done(self) {
             if self.now >= end {
@@ -171,6 +181,11 @@ impl World {
         ledger(&self.hosts[host].disk).head.0
     }
 
+    /// How many entries a host's log holds.
+    pub fn log_length(&self, host: usize) -> usize {
+        self.hosts[host].disk.contents().cached.log.length()
+    }
+
     /// When each land was acknowledged.
     pub fn acknowledgements(&self) -> Vec<Duration> {
         self.clients.record.acknowledgements()
@@ -191,118 +206,6 @@ impl World {
         self.clients.forget();
     }
 
-    /// Starts a host's process, unless it runs.
-    pub fn start(&mut self, host: usize) {
-        if self.hosts[host].process.is_none() {
-            let port = Port::listen(host, self.network.clone());
-            self.hosts[host].start(port, self.random.random(), self.options.forget_change_ids);
-        }
-    }
-
-    /// `kill -9`: connections close, and unsynced writes stay.
-    pub fn kill(&mut self, host: usize) {
-        self.hosts[host].process = None;
-    }
-
-    /// Connections go silent, and unsynced writes are lost.
-    pub fn cut_power(&mut self, host: usize) {
-        self.kill(host);
-        self.network.lock().silence(host);
-        self.hosts[host].disk.replace(self.copy_disk(host));
-    }
-
-    /// A copy of what is durable on the host's disk.
-    pub fn copy_disk(&self, host: usize) -> Image {
-        self.hosts[host].disk.contents().durable.clone()
-    }
-
-    /// Kills the process and swaps its disk's contents.
-    pub fn replace_disk(&mut self, host: usize, image: Image) {
-        self.kill(host);
-        self.hosts[host].disk.replace(image);
-        self.hosts[host].has_forgotten = true;
-    }
-
-    /// Kills the process and damages its log, so that opening finds it or only reading does.
-    pub fn damage_log(&mut self, host: usize, is_obvious: bool) {
-        let mut image = self.hosts[host].disk.contents().cached.clone();
-        image.log.damage(is_obvious);
-        self.replace_disk(host, image);
-    }
-
-    /// Changes the digest of a running replica's state, as a wrongly applied command would.
-    pub fn corrupt_state(&mut self, host: usize) {
-        let disk = &self.hosts[host].disk;
-        let right = ledger(disk);
-        let encode = |ledger: &Ledger| postcard::to_stdvec(ledger).expect("a ledger encodes");
-        for ((table, _), value) in &mut disk.contents().cached.state.tables.0 {
-            if *table == Table::Singles && *value == encode(&right) {
-                *value = encode(&Ledger { digest: [0xee; 32], ..right }).into();
-            }
-        }
-    }
-
-    /// Makes the host's writes fail, or work again.
-    pub fn set_disk_full(&mut self, host: usize, is_full: bool) {
-        self.hosts[host].disk.contents().is_full = is_full;
-    }
-
-    /// Sets how long the host's fsync takes.
-    pub fn slow_disk(&mut self, host: usize, sync_time_ms: u64) {
-        self.hosts[host].disk.contents().sync_time = Duration::from_millis(sync_time_ms);
-    }
-
-    pub(crate) fn restore_disk_speed(&mut self, host: usize) {
-        let sync_time_ms = self.random.random_range(0..8);
-        self.slow_disk(host, sync_time_ms);
-    }
-
-    /// Freezes a process, or wakes it to a clock that has gone on.
-    pub fn set_paused(&mut self, host: usize, is_paused: bool) {
-        if let Some(process) = &mut self.hosts[host].process {
-            process.is_paused = is_paused;
-        }
-    }
-
-    /// Holds up all that `senders` send to `receivers`.
-    pub fn cut_one_way(&mut self, senders: &[usize], receivers: &[usize]) {
-        let pairs = senders.iter().flat_map(|from| receivers.iter().map(move |to| (*from, *to)));
-        self.network.lock().cut.extend(pairs);
-    }
-
-    /// Holds up all traffic between two sides.
-    pub fn cut(&mut self, one: &[usize], other: &[usize]) {
-        self.cut_one_way(one, other);
-        self.cut_one_way(other, one);
-    }
-
-    /// Ends every partition.
-    pub fn heal(&mut self) {
-        self.network.lock().cut.clear();
-    }
-
-    /// Delays the host's packets by up to this much, and loses this share of them.
-    pub fn degrade_links(&mut self, host: usize, delay_ms_max: u64, loss: f64) {
-        let quality = Quality { delay_max: Duration::from_millis(delay_ms_max), loss };
-        self.network.lock().quality.insert(host, quality);
-    }
-
-    /// Every host but `excluded`.
-    pub fn all_but(&self, excluded: &[usize]) -> Vec<usize> {
-        (0..self.hosts.len()).filter(|host| !excluded.contains(host)).collect()
-    }
-
-    /// Ends every fault but that hosts are down.
-    pub(crate) fn calm(&mut self) {
-        self.heal();
-        self.network.lock().quality.clear();
-        for host in 0..self.hosts.len() {
-            self.restore_disk_speed(host);
-            self.set_disk_full(host, false);
-            self.set_paused(host, false);
-        }
-    }
-
     /// Ends all faults, waits until every land has a verdict and the running replicas are level,
     /// and checks the clients' record.
     pub fn finish(&mut self) -> Result<(), Violation> {
@@ -313,12 +216,15 @@ impl World {
         self.run_until("every land has a verdict", |world| world.clients.are_idle())?;
         let running: Vec<Disk> =
             self.hosts.iter().filter(|h| h.process.is_some()).map(|h| h.disk.clone()).collect();
-        let are_level = |_: &Self| running.iter().all(|disk| ledger(disk).head == ledger(&running[0]).head);
+        let are_level =
+            |_: &Self| running.iter().all(|disk| ledger(disk).head == ledger(&running[0]).head);
         self.run_until("the replicas are level", are_level)?;
         self.run_for_ms(200);
         for disk in &running {
             check::check(&self.clients.record, &check::read_trunk(disk))?;
         }
-        self.run_until("the states are equal", |_| running.iter().all(|disk| ledger(disk) == ledger(&running[0])))
+        self.run_until("the states are equal", |_| {
+            running.iter().all(|disk| ledger(disk) == ledger(&running[0]))
+        })
     }
 }

@@ -8,7 +8,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::survey::{addresses_in, gather};
+use super::survey::gather;
 use super::{Floor, report};
 use crate::Error;
 use crate::disk::Disk;
@@ -29,11 +29,9 @@ pub(crate) struct Override {
 }
 
 pub(crate) async fn accept_data_loss(node: &Node) -> Result<(), Error> {
-    let known = node.peer_addresses();
-    let mut reports = gather(node, &known).await;
-    let mut heard_of: BTreeSet<String> = &addresses_in(&reports) - &known;
-    heard_of.remove(&node.config.me.address);
-    reports.extend(gather(node, &heard_of).await);
+    // The first round only finds members that this replica has not heard of.
+    gather(node).await;
+    let mut reports = gather(node).await;
     reports.extend(report(node));
     if reports.iter().any(|report| report.has_leader) {
         return Err(Error::Refused("the cluster has a leader, and needs no override".into()));

@@ -23,6 +23,8 @@
 mod forced;
 mod survey;
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use forced::{Override, accept_data_loss, next_override};
@@ -89,23 +91,25 @@ pub(crate) async fn floor_from_marker(node: &Node) -> Floor {
             sleep(RETRY_PAUSE).await;
         }
     };
-    let mut asked = node.peer_addresses();
-    let mut askers: FuturesUnordered<_> = asked.iter().cloned().map(ask_until_committed).collect();
+    let mut asked = BTreeSet::new();
+    let mut askers = FuturesUnordered::new();
     loop {
-        // The leader may be a member that neither the seeds nor this disk have heard of.
-        let look_around = async {
-            sleep(RETRY_PAUSE * 5).await;
-            survey::gather(node, &asked).await
-        };
-        let reports = tokio::select! {
+        let new_addresses =
+            node.peer_addresses().into_iter().filter(|address| asked.insert(address.clone()));
+        askers.extend(new_addresses.map(ask_until_committed));
+        tokio::select! {
             biased;
             Some(floor) = askers.next() => return floor,
-            reports = look_around => reports,
-        };
-        for address in survey::addresses_in(&reports) {
-            if address != node.config.me.address && asked.insert(address.clone()) {
-                askers.push(ask_until_committed(address));
-            }
+            () = sleep(RETRY_PAUSE) => {}
         }
+    }
+}
+
+/// The leader may be a member that a replica has not heard of, if its disk is old or empty.
+pub(crate) async fn look_for_members(node: Arc<Node>) {
+    loop {
+        node.status.subscribe().wait_for(|status| !status.role.is_ready()).await.ok();
+        survey::gather(&node).await;
+        sleep(RETRY_PAUSE * 5).await;
     }
 }

@@ -116,13 +116,11 @@ async fn ask(node: &Node, address: &str) -> Result<Report, Error> {
     }
 }
 
-/// The reports of whoever answers.
-pub(super) async fn gather(node: &Node, addresses: &BTreeSet<String>) -> Vec<Report> {
-    let answers = join_all(addresses.iter().map(|address| ask(node, address))).await;
-    answers.into_iter().flatten().collect()
-}
-
-pub(super) fn addresses_in(reports: &[Report]) -> BTreeSet<String> {
+/// The reports of whichever peers answer. The members that they name are asked the next time.
+pub(super) async fn gather(node: &Node) -> Vec<Report> {
+    let answers = join_all(node.peer_addresses().iter().map(|address| ask(node, address))).await;
+    let reports: Vec<Report> = answers.into_iter().flatten().collect();
     let members = reports.iter().flat_map(|report| report.membership.nodes());
-    members.map(|(_, member)| member.address.clone()).collect()
+    node.hear_of(members.map(|(_, member)| member.address.clone()).collect());
+    reports
 }

@@ -13,4 +13,5 @@ mod wire;
 pub(crate) use client::{Lane, Peers};
 pub(crate) use raft_network::Network;
 pub(crate) use server::serve;
+pub(crate) use snapshot::Staging;
 pub(crate) use wire::{LeaderRequest, RaftRequest, Request, Response, unexpected};

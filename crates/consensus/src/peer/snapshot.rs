@@ -4,11 +4,14 @@
 //! receiver's vote, once the snapshot is installed.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use openraft::alias::SnapshotOf;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use super::framing::{self, Frames};
 use super::wire::Purpose;
@@ -20,6 +23,23 @@ use crate::types::{ReplicaId, Types, Vote, decode, encode, term_of};
 /// Both ends send keepalives while their disks work.
 const RECEIVER_SILENCE_MAX: Duration = Duration::from_secs(3);
 const SENDER_SILENCE_MAX: Duration = Duration::from_secs(40);
+
+/// The one place for an incoming snapshot. The latest sender gets it, since an earlier one may
+/// have died without a word.
+#[derive(Default)]
+pub(crate) struct Staging {
+    latest: Mutex<CancellationToken>,
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Staging {
+    /// The token is cancelled when another sender takes over in turn.
+    async fn take_over(&self) -> (CancellationToken, tokio::sync::MutexGuard<'_, ()>) {
+        let superseded = CancellationToken::new();
+        std::mem::replace(&mut *self.latest.lock(), superseded.clone()).cancel();
+        (superseded, self.turn.lock().await)
+    }
+}
 
 pub(super) async fn send(
     node: &Node,
@@ -54,9 +74,11 @@ pub(super) async fn receive(
     to: ReplicaId,
     vote: Vote,
 ) -> io::Result<()> {
-    let session = node.session().ok().filter(|session| session.disk.id == to);
-    let (Some(session), Ok(_turn)) = (session, node.staging_turn.try_lock()) else {
-        return framing::send(&mut frames, &Err::<(), _>("it cannot take a snapshot now")).await;
+    let is_wanted = |session: &Arc<Session>| {
+        session.disk.id == to && session.disk.log.term_and_committed().0 <= vote.leader_id.term
+    };
+    let Some(session) = node.session().ok().filter(is_wanted) else {
+        return framing::send(&mut frames, &Err::<(), _>("it cannot take this snapshot")).await;
     };
     framing::send(&mut frames, &Ok::<(), String>(())).await?;
     let (mut sink, source) = frames.split();
@@ -81,9 +103,13 @@ async fn stage_and_install(
     vote: Vote,
 ) -> io::Result<Vote> {
     let meta: Meta = framing::receive(&mut source, SENDER_SILENCE_MAX).await?;
-    let chunks = stream::try_unfold(source, |mut source| async move {
-        let chunk: Option<Bytes> = framing::receive(&mut source, SENDER_SILENCE_MAX).await?;
-        Ok(chunk.map(|chunk| (chunk, source)))
+    let (superseded, _turn) = node.staging.take_over().await;
+    let chunks = stream::try_unfold((source, superseded), |(mut source, superseded)| async move {
+        let chunk =
+            superseded.run_until_cancelled(framing::receive(&mut source, SENDER_SILENCE_MAX));
+        let chunk: Option<Bytes> =
+            chunk.await.ok_or_else(|| io::Error::other("a newer one came"))??;
+        Ok(chunk.map(|chunk| (chunk, (source, superseded))))
     });
     let staged = node.machine.stage(chunks.fuse().boxed()).await;
     let staged =

@@ -48,8 +48,8 @@ pub(crate) struct Session {
 
 impl Session {
     pub async fn start(node: &Arc<Node>, disk: Disk, floor: Floor) -> io::Result<Arc<Self>> {
-        // Raft takes the state that it starts with to be durable, and may cut the log behind it.
-        node.machine.sync().await?;
+        // Raft takes the state that it finds to be durable, and may cut the log behind it.
+        sync_if_in_use(node, &disk).await?;
         // The vote on disk may not be the last one cast in its term.
         let (term, _) = disk.log.term_and_committed();
         disk.log.set_vote(spent_vote(term.max(floor.term))).await?;
@@ -61,9 +61,13 @@ impl Session {
             _turn: Arc::new(node.machine_turn.clone().lock_owned().await),
         };
         let (config, network) = (raft_config(&node.config)?, Network(node.clone()));
-        let raft = Raft::new(disk.id, config, network, disk.log.clone(), state_machine).await;
+        let raft = Raft::build(disk.id, config, network, disk.log.clone(), state_machine).await;
+        let raft = raft.map_err(io::Error::other)?;
+        // Likewise for the committed entries that it has just applied again.
+        sync_if_in_use(node, &disk).await?;
+        raft.run();
         Ok(Arc::new(Self {
-            raft: raft.map_err(io::Error::other)?,
+            raft,
             disk,
             floor: Mutex::new(floor),
             pings: AtomicU64::new(0),
@@ -169,6 +173,11 @@ impl Session {
         }
         Ok(())
     }
+}
+
+/// A newcomer's machine may be damaged, and is not touched until a snapshot replaces it.
+async fn sync_if_in_use(node: &Node, disk: &Disk) -> io::Result<()> {
+    if disk.progress.applied().is_some() { node.machine.sync().await } else { Ok(()) }
 }
 
 fn raft_config(config: &Config) -> io::Result<Arc<openraft::Config>> {

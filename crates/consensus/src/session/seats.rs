@@ -83,8 +83,13 @@ impl Session {
         let _turn = self.seating.lock().await;
         let membership = self.settled_membership().await?;
         let leaving = ids_named(&membership, name);
+        if leaving.is_empty() {
+            return Ok(Response::Done);
+        }
         let voters: BTreeSet<ReplicaId> = membership.voter_ids().collect();
         let staying = &voters - &leaving;
+        // A leader that has only just begun has not heard from anyone yet.
+        sleep(TEND_INTERVAL).await;
         let alive = staying.iter().filter(|id| **id == self.disk.id || self.is_alive(**id)).count();
         if alive * 2 <= staying.len() {
             return Err(Error::Refused(format!(

@@ -1,0 +1,129 @@
+//! What can be done to a host, its disk and its links.
+
+use std::time::Duration;
+
+use rand::Rng;
+use trunkline_trunk::{Ledger, Table};
+
+use crate::machine::ledger;
+use crate::network::{Port, Quality};
+use crate::{Image, World};
+
+impl World {
+    /// Starts a host's process, unless it runs.
+    pub fn start(&mut self, host: usize) {
+        if self.hosts[host].process.is_none() {
+            let port = Port::listen(host, self.network.clone());
+            self.hosts[host].start(port, self.random.random(), self.options.forget_change_ids);
+        }
+    }
+
+    /// `kill -9`: connections close, and unsynced writes stay.
+    pub fn kill(&mut self, host: usize) {
+        self.hosts[host].process = None;
+    }
+
+    /// Connections go silent, and unsynced writes are lost.
+    pub fn cut_power(&mut self, host: usize) {
+        self.kill(host);
+        self.network.lock().silence(host);
+        self.hosts[host].disk.replace(self.copy_disk(host));
+    }
+
+    /// A copy of what is durable on the host's disk.
+    pub fn copy_disk(&self, host: usize) -> Image {
+        self.hosts[host].disk.contents().durable.clone()
+    }
+
+    /// Kills the process and swaps its disk's contents.
+    pub fn replace_disk(&mut self, host: usize, image: Image) {
+        self.kill(host);
+        self.hosts[host].disk.replace(image);
+        self.hosts[host].has_forgotten = true;
+    }
+
+    /// Kills the process and damages its log, so that opening finds it or only reading does.
+    pub fn damage_log(&mut self, host: usize, is_obvious: bool) {
+        let mut image = self.hosts[host].disk.contents().cached.clone();
+        image.log.damage(is_obvious);
+        self.replace_disk(host, image);
+    }
+
+    /// Changes the digest of a running replica's state, as a wrongly applied command would.
+    pub fn corrupt_state(&mut self, host: usize) {
+        let disk = &self.hosts[host].disk;
+        let right = ledger(disk);
+        let encode = |ledger: &Ledger| postcard::to_stdvec(ledger).expect("a ledger encodes");
+        for ((table, _), value) in &mut disk.contents().cached.state.tables.0 {
+            if *table == Table::Singles && *value == encode(&right) {
+                *value = encode(&Ledger { digest: [0xee; 32], ..right }).into();
+            }
+        }
+    }
+
+    /// Makes the host's writes fail, or work again.
+    pub fn set_disk_full(&mut self, host: usize, is_full: bool) {
+        self.hosts[host].disk.contents().is_full = is_full;
+    }
+
+    /// Sets how long the host's fsync takes.
+    pub fn slow_disk(&mut self, host: usize, sync_time_ms: u64) {
+        self.hosts[host].disk.contents().sync_time = Duration::from_millis(sync_time_ms);
+    }
+
+    pub(crate) fn restore_disk_speed(&mut self, host: usize) {
+        let sync_time_ms = self.random.random_range(0..8);
+        self.slow_disk(host, sync_time_ms);
+    }
+
+    /// Freezes a process, or wakes it to a clock that has gone on.
+    pub fn set_paused(&mut self, host: usize, is_paused: bool) {
+        if let Some(process) = &mut self.hosts[host].process {
+            process.is_paused = is_paused;
+        }
+    }
+
+    /// Holds up all that `senders` send to `receivers`.
+    pub fn cut_one_way(&mut self, senders: &[usize], receivers: &[usize]) {
+        let pairs = senders.iter().flat_map(|from| receivers.iter().map(move |to| (*from, *to)));
+        self.network.lock().cut.extend(pairs);
+    }
+
+    /// Holds up all traffic between two sides.
+    pub fn cut(&mut self, one: &[usize], other: &[usize]) {
+        self.cut_one_way(one, other);
+        self.cut_one_way(other, one);
+    }
+
+    /// Lets two hosts reach each other again.
+    pub fn mend(&mut self, one: usize, other: usize) {
+        self.network.lock().cut.retain(|pair| *pair != (one, other) && *pair != (other, one));
+    }
+
+    /// Ends every partition.
+    pub fn heal(&mut self) {
+        self.network.lock().cut.clear();
+    }
+
+    /// Delays the host's packets by up to this much, and loses this share of them.
+    pub fn degrade_links(&mut self, host: usize, delay_ms_max: u64, loss: f64) {
+        let quality = Quality { delay_max: Duration::from_millis(delay_ms_max), loss };
+        self.network.lock().quality.insert(host, quality);
+    }
+
+    /// Every host but `excluded`.
+    pub fn all_but(&self, excluded: &[usize]) -> Vec<usize> {
+        (0..self.hosts.len()).filter(|host| !excluded.contains(host)).collect()
+    }
+
+    /// Ends every fault but that hosts are down.
+    pub(crate) fn calm(&mut self) {
+        self.heal();
+        self.network.lock().quality.clear();
+        for host in 0..self.hosts.len() {
+            self.restore_disk_speed(host);
+            self.set_disk_full(host, false);
+            self.set_paused(host, false);
+        }
+    }
+}

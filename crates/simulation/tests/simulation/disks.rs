@@ -1,0 +1,91 @@
+//! Damaged, diverged, full and slow disks.
+
+use trunkline_consensus::Role;
+use trunkline_simulation::{Image, Options, World};
+
+use crate::{Outcome, assert_lands, assert_no_lands, busy_cluster, cluster};
+
+fn has_role(world: &World, host: usize, role: Role) -> bool {
+    world.status(host).is_some_and(|status| status.role == role)
+}
+
+#[test]
+fn a_damaged_log_does_not_vote_and_is_repaired() -> Outcome {
+    let (mut world, [leader, damaged, _]) = cluster()?;
+    world.kill(leader);
+    world.damage_log(damaged, true);
+    world.start(damaged);
+    assert_no_lands(&mut world);
+    assert!(has_role(&world, damaged, Role::Rebuilding));
+    world.start(leader);
+    world.finish()
+}
+
+#[test]
+fn a_replica_whose_state_differs_stops_answering_and_is_repaired() -> Outcome {
+    for place in 0..2 {
+        let (mut world, hosts) = cluster::<3>()?;
+        let wrong = hosts[place];
+        world.corrupt_state(wrong);
+        let since = world.now();
+        world.run_until("it notices", |world| has_role(world, wrong, Role::Rebuilding))?;
+        assert!((world.now() - since).as_secs() < 4);
+        world.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn two_that_differ_both_stop_answering_until_the_third_decides() -> Outcome {
+    let keep_the_log = |config: &mut trunkline_consensus::Config| config.log_keep_count = 100_000;
+    let (mut world, [leader, wrong, away]) =
+        busy_cluster(1, Options { configure: keep_the_log, ..Options::new(3) })?;
+    world.kill(away);
+    world.corrupt_state(wrong);
+    world.run_until("both stop", |world| {
+        [leader, wrong].iter().all(|h| has_role(world, *h, Role::Rebuilding))
+    })?;
+    assert_no_lands(&mut world);
+    world.start(away);
+    world.finish()
+}
+
+#[test]
+fn a_full_disk_acknowledges_nothing_and_returns_by_itself() -> Outcome {
+    let (mut world, [leader, first, _]) = cluster()?;
+    world.set_disk_full(leader, true);
+    world.run_for_ms(1000);
+    assert_lands(&mut world);
+    assert!(!world.status(leader).unwrap().role.is_ready());
+    world.set_disk_full(first, true);
+    assert_no_lands(&mut world);
+    world.finish()
+}
+
+#[test]
+fn the_log_does_not_grow_with_history() -> Outcome {
+    let short_log = |config: &mut trunkline_consensus::Config| config.log_keep_bytes = 10_000;
+    let (mut world, [leader, follower, dead]) =
+        busy_cluster(1, Options { configure: short_log, ..Options::new(3) })?;
+    world.kill(dead);
+    world.run_for_ms(60_000);
+    assert!(world.head(leader) > 1000);
+    assert!(world.log_length(leader).max(world.log_length(follower)) < 150);
+    world.start(dead);
+    world.finish()
+}
+
+#[test]
+fn a_snapshot_whose_sender_lost_power_does_not_hold_up_the_next() -> Outcome {
+    let (mut world, [leader, wiped, ..]) = cluster::<5>()?;
+    world.slow_disk(leader, 600);
+    world.replace_disk(wiped, Image::default());
+    world.start(wiped);
+    world.run_for_ms(1200);
+    assert_eq!(world.head(wiped), 0);
+    world.cut_power(leader);
+    let since = world.now();
+    world.settle()?;
+    assert!((world.now() - since).as_secs() < 5);
+    world.finish()
+}

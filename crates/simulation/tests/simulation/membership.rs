@@ -1,0 +1,71 @@
+//! Members come and go under load.
+
+use trunkline_simulation::{Image, World};
+
+use crate::{Outcome, assert_lands, cluster};
+
+fn voters(world: &World, host: usize) -> Vec<String> {
+    let members = world.members(host);
+    assert!(members.iter().all(|member| member.is_voter), "{members:?}");
+    members.iter().map(|m| format!("{}@{}", m.member.name, m.member.address)).collect()
+}
+
+#[test]
+fn three_grow_to_five_and_then_lose_their_leader_for_good() -> Outcome {
+    let (mut world, [leader, follower, _]) = cluster()?;
+    for name in ["r3", "r4"] {
+        let (host, member) = world.add_host(name);
+        world.start(host);
+        world.run_for_ms(1000);
+        assert!(!world.status(host).unwrap().role.is_ready(), "it joined uninvited");
+        world.call(follower, |replica| async move { replica.add_member(member).await }).unwrap();
+        world.settle()?;
+    }
+    assert_eq!(voters(&world, leader), ["r0@0", "r1@1", "r2@2", "r3@3", "r4@4"]);
+
+    let name = format!("r{leader}");
+    world.call(follower, |replica| async move { replica.remove_member(&name).await }).unwrap();
+    world.run_for_ms(2000);
+    assert_ne!(world.leader(), Some(leader));
+    assert_eq!(voters(&world, follower).len(), 4);
+    world.kill(leader);
+
+    // The seeds and its disk may now name only followers.
+    world.replace_disk(follower, Image::default());
+    world.start(follower);
+    world.finish()
+}
+
+#[test]
+fn an_empty_replica_elsewhere_takes_the_seat_of_its_name() -> Outcome {
+    for place in 0..2 {
+        let (mut world, hosts) = cluster::<3>()?;
+        let old = hosts[place];
+        let (new, _) = world.add_host(&format!("r{old}"));
+        world.start(new);
+        world.settle()?;
+        assert_lands(&mut world);
+        assert_eq!(voters(&world, new)[old], format!("r{old}@{new}"));
+        world.kill(old);
+        world.kill(hosts[2]);
+        world.run_for_ms(2000);
+        assert_lands(&mut world);
+        world.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_removal_that_would_lose_the_majority_is_refused() -> Outcome {
+    let (mut world, [leader, alive, dead]) = cluster()?;
+    world.kill(dead);
+    world.run_for_ms(2000);
+    let mut remove = |host| {
+        world
+            .call(leader, |replica| async move { replica.remove_member(&format!("r{host}")).await })
+    };
+    assert!(remove(alive).is_err());
+    assert_eq!(remove(dead), Ok(()));
+    assert_lands(&mut world);
+    world.finish()
+}

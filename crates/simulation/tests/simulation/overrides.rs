@@ -1,0 +1,69 @@
+//! The cases that need the operator: each stays stopped without the override, and goes on with it.
+
+use trunkline_simulation::{Image, World};
+
+use crate::{Outcome, assert_lands, assert_no_lands, cluster, lands_within_ms};
+
+fn needs_the_override(world: &mut World, host: usize) {
+    assert_no_lands(world);
+    world.call(host, |replica| async move { replica.accept_data_loss().await }).unwrap();
+    assert_lands(world);
+}
+
+#[test]
+fn one_replica_is_dead_and_another_restarts() -> Outcome {
+    let (mut world, [leader, restarted, dead]) = cluster()?;
+    world.kill(dead);
+    world.kill(restarted);
+    world.start(restarted);
+    needs_the_override(&mut world, leader);
+    world.start(dead);
+    world.finish()
+}
+
+#[test]
+fn everything_restarts_but_one_replica() -> Outcome {
+    let (mut world, hosts @ [_, _, _, last, dead]) = cluster()?;
+    hosts.iter().for_each(|host| world.cut_power(*host));
+    world.all_but(&[dead]).into_iter().for_each(|host| world.start(host));
+    needs_the_override(&mut world, last);
+    world.start(dead);
+    world.finish()
+}
+
+#[test]
+fn a_majority_of_disks_is_lost() -> Outcome {
+    let (mut world, [survivor, first, second]) = cluster()?;
+    for host in [first, second] {
+        world.replace_disk(host, Image::default());
+        world.start(host);
+    }
+    needs_the_override(&mut world, first);
+    world.settle()?;
+    assert_eq!(world.members(survivor).iter().filter(|member| member.is_voter).count(), 3);
+    world.kill(survivor);
+    assert_lands(&mut world);
+    world.finish()
+}
+
+#[test]
+fn a_replica_that_returns_with_lands_that_were_given_up_is_rebuilt() -> Outcome {
+    let (mut world, [leader, witness, behind]) = cluster()?;
+    let before = world.copy_disk(witness);
+    world.cut(&[behind], &[leader, witness]);
+    assert!(lands_within_ms(&mut world, 3000) > 20);
+    world.kill(leader);
+    world.replace_disk(witness, before);
+    world.start(witness);
+    world.mend(behind, witness);
+    world.direct_clients_to(&[witness, behind]);
+    world.forget_clients();
+    assert_no_lands(&mut world);
+    world.call(behind, |replica| async move { replica.accept_data_loss().await }).unwrap();
+    world.settle()?;
+    assert!(world.head(behind) < world.head(leader));
+    world.heal();
+    world.start(leader);
+    world.settle()?;
+    world.finish()
+}

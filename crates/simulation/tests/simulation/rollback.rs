@@ -1,0 +1,130 @@
+//! The schedules that the rollback guard exists for. Each is also run without the guard, to show
+//! that it does lose a land.
+
+use trunkline_simulation::{Image, Options, Violation, World};
+
+use crate::{
+    Outcome, assert_lands, assert_no_lands, busy_cluster, cluster, lands_within_ms, without_guard,
+};
+
+fn needs_the_guard(replicas: usize, schedule: fn(Options) -> Result<World, Violation>) -> Outcome {
+    let mut world = schedule(without_guard(replicas))?;
+    world.run_for_ms(10_000);
+    assert!(matches!(world.finish(), Err(Violation::LostLand(_))));
+
+    let mut world = schedule(Options::new(replicas))?;
+    assert_no_lands(&mut world);
+    world.finish()
+}
+
+#[test]
+fn the_only_other_holder_of_a_land_is_rolled_back_and_the_leader_cut_off() -> Outcome {
+    needs_the_guard(3, |options| {
+        let (mut world, [leader, witness, behind]) = busy_cluster(1, options)?;
+        let before = world.copy_disk(witness);
+        world.direct_clients_to(&[leader]);
+        world.run_for_ms(100);
+        world.cut(&[leader], &[behind]);
+        assert!(lands_within_ms(&mut world, 1000) > 0);
+        world.cut(&[leader], &[witness]);
+        world.replace_disk(witness, before);
+        world.start(witness);
+        world.direct_clients_to(&[]);
+        Ok(world)
+    })
+}
+
+/// A sends x to B alone. B acknowledges, is rolled back, and hears nothing of x from C, D and E.
+/// C then gets x, and A counts A, B and C. Returns A's disk from before x, too.
+fn a_forgotten_acknowledgement_is_counted(
+    options: Options,
+) -> Result<(World, [usize; 5], Image), Violation> {
+    let (mut world, hosts @ [a, b, c, d, e]) = busy_cluster(1, options)?;
+    world.direct_clients_to(&[a]);
+    world.run_for_ms(100);
+    let (a_before, b_before) = (world.copy_disk(a), world.copy_disk(b));
+    world.cut(&[a], &[c, d, e]);
+    world.run_for_ms(50);
+    assert_eq!(lands_within_ms(&mut world, 150), 0);
+    world.cut(&[a], &[b]);
+    world.replace_disk(b, b_before);
+    world.start(b);
+    assert_eq!(lands_within_ms(&mut world, 50), 0);
+    world.cut(&[c], &[b, d, e]);
+    world.mend(a, c);
+    assert!(lands_within_ms(&mut world, 100) > 0);
+    world.direct_clients_to(&[]);
+    Ok((world, hosts, a_before))
+}
+
+#[test]
+fn asking_a_majority_is_not_enough_on_five_replicas() -> Outcome {
+    needs_the_guard(5, |options| Ok(a_forgotten_acknowledgement_is_counted(options)?.0))
+}
+
+/// A is then rolled back too, and answers B's survey last. All have answered, and none showed x.
+#[test]
+fn asking_everyone_once_is_not_enough_either() -> Outcome {
+    needs_the_guard(5, |options| {
+        let (mut world, [a, b, c, ..], a_before) = a_forgotten_acknowledgement_is_counted(options)?;
+        world.cut(&[a], &[c]);
+        world.replace_disk(a, a_before);
+        world.start(a);
+        world.mend(a, b);
+        Ok(world)
+    })
+}
+
+#[test]
+fn a_rolled_back_replica_returns_under_a_leader_while_another_is_dead() -> Outcome {
+    let (mut world, [_, rolled_back, dead, ..]) = cluster::<5>()?;
+    let before = world.copy_disk(rolled_back);
+    world.kill(dead);
+    assert_lands(&mut world);
+    let head = world.head(rolled_back);
+    world.replace_disk(rolled_back, before);
+    world.start(rolled_back);
+    world.settle()?;
+    assert!(world.head(rolled_back) >= head);
+    world.finish()
+}
+
+#[test]
+fn a_majority_restarts_and_one_of_it_is_rolled_back() -> Outcome {
+    let (mut world, [leader, rolled_back, _]) = cluster()?;
+    let before = world.copy_disk(rolled_back);
+    assert_lands(&mut world);
+    world.cut_power(leader);
+    world.replace_disk(rolled_back, before);
+    world.start(leader);
+    world.start(rolled_back);
+    assert_lands(&mut world);
+    world.finish()
+}
+
+#[test]
+fn a_disk_from_before_a_replacement_takes_its_seat_back() -> Outcome {
+    let (mut world, [_, follower, _]) = cluster()?;
+    let first_life = world.copy_disk(follower);
+    for image in [Image::default(), first_life] {
+        world.replace_disk(follower, image);
+        world.start(follower);
+        let leader = world.settle()?;
+        assert_eq!(world.members(leader).iter().map(|m| m.is_voter).collect::<Vec<_>>(), [true; 3]);
+    }
+    world.finish()
+}
+
+#[test]
+fn empty_disks_never_start_a_cluster() -> Outcome {
+    for replicas in [1, 3] {
+        let mut world = World::new(1, Options::new(replicas));
+        assert_lands(&mut world);
+        (0..replicas).for_each(|host| world.replace_disk(host, Image::default()));
+        (0..replicas).for_each(|host| world.start(host));
+        assert_no_lands(&mut world);
+        assert!(world.call(0, |replica| async move { replica.accept_data_loss().await }).is_err());
+        assert_eq!(world.leader(), None);
+    }
+    Ok(())
+}

@@ -1,0 +1,41 @@
+//! Random faults: the promises hold, a seed replays, and planted bugs are caught.
+
+use trunkline_simulation::{Options, Violation, run, sweep};
+
+use crate::without_guard;
+
+#[test]
+fn the_promises_hold_on_three_hundred_seeds() {
+    let summary = sweep(0..300, 4);
+    assert!(summary.violations.is_empty(), "{summary}");
+    assert!(summary.acknowledged > 300 * 50, "{summary}");
+}
+
+#[test]
+fn a_seed_replays() {
+    assert_eq!(sweep(0..12, 1), sweep(0..12, 3));
+    assert_ne!(sweep(0..1, 1).fingerprint, sweep(2..3, 1).fingerprint);
+}
+
+fn is_caught(options: Options, as_expected: fn(&Violation) -> bool) -> bool {
+    (0..200).any(|seed| run(seed, options).violations.values().any(as_expected))
+}
+
+#[test]
+fn an_acknowledgement_before_fsync_is_caught() {
+    let options = Options { skip_fsync: true, ..Options::new(3) };
+    assert!(is_caught(options, |violation| matches!(violation, Violation::LostLand(_))));
+}
+
+#[test]
+fn a_missing_rollback_guard_is_caught() {
+    assert!(is_caught(without_guard(3), |violation| matches!(violation, Violation::LostLand(_))));
+}
+
+/// A second sending of a land then conflicts with the first, so its writer is told a falsehood.
+#[test]
+fn a_missing_change_id_check_is_caught() {
+    let options = Options { forget_change_ids: true, ..Options::new(3) };
+    let is_refused_and_landed = |violation: &_| matches!(violation, Violation::WrongVerdict(why) if why.contains("and landed"));
+    assert!(is_caught(options, is_refused_and_landed));
+}
