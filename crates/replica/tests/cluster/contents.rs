@@ -1,0 +1,100 @@
+//! No land names a content that cannot be read, and no content is lost on its way to the store.
+
+use std::fs;
+
+use futures::StreamExt;
+use trunkline_model::{Change, FileEntry, Mode, ObjectId, Seq, pack_content};
+use trunkline_protocol::{Asker, ErrorCode, LandRequest, PackedObject};
+
+use crate::harness::{Cluster, cat, draft, path, request, settled, until};
+
+fn naming(id: &str, file: FileEntry) -> LandRequest {
+    let stack = vec![draft(id, vec![Change::write(path(id), file)])];
+    LandRequest { base: Seq::ZERO, stack, objects: Vec::new() }
+}
+
+#[tokio::test]
+async fn a_content_must_exist_and_be_what_its_file_says() {
+    let cluster = Cluster::start(1).await;
+    let client = &cluster.client;
+    let refused = async |request| client.land(request).await.unwrap_err().code;
+    let (file, objects) = pack_content(b"with\0nul", Mode::File);
+    let objects: Vec<_> = objects.into_iter().map(PackedObject::from).collect();
+    assert_eq!(refused(naming("missing", file)).await, ErrorCode::Invalid);
+
+    let mut garbled = request("garbled", 0, &[("a", "text")]);
+    garbled.objects[0].packed = objects[0].packed.clone();
+    assert_eq!(refused(garbled).await, ErrorCode::Invalid);
+
+    let misfits = [FileEntry { size: 7, ..file }, FileEntry { mode: Mode::Symlink, ..file }];
+    for misfit in misfits {
+        let riding = LandRequest { objects: objects.clone(), ..naming("misfit", misfit) };
+        assert_eq!(refused(riding).await, ErrorCode::Invalid);
+    }
+    client.upload(objects).await.unwrap();
+    for misfit in misfits {
+        assert_eq!(refused(naming("misfit", misfit)).await, ErrorCode::Invalid);
+    }
+    assert_eq!(client.land(naming("uploaded", file)).await, Ok(Seq(1)));
+}
+
+#[tokio::test]
+async fn a_large_file_needs_every_chunk_whichever_replica_took_the_upload() {
+    let cluster = Cluster::start(3).await;
+    let text: String = (0..400_000).map(|n| format!("{n}\n")).collect();
+    let (file, objects) = pack_content(text.as_bytes(), Mode::File);
+    let mut objects: Vec<_> = objects.into_iter().map(PackedObject::from).collect();
+    let held_back = objects.remove(1);
+    let land = async || cluster.only(1).land(naming("large", file)).await;
+
+    settled(async || cluster.only(0).upload(objects.clone()).await).await.unwrap();
+    let refusal = settled(land).await.unwrap_err();
+    assert!(refusal.message.contains(&held_back.id.to_string()), "{refusal}");
+    cluster.client.upload(vec![held_back]).await.unwrap();
+    assert_eq!(settled(land).await, Ok(Seq(1)));
+    assert!(cat(&cluster.client, 1, "large").await.unwrap() == text);
+}
+
+#[tokio::test]
+async fn an_unknown_id_fails_a_request_only_after_the_others_have_arrived() {
+    let cluster = Cluster::start(1).await;
+    let land = request("1", 0, &[("a", "text")]);
+    let known = land.objects[0].clone();
+    cluster.client.land(land).await.unwrap();
+    let mut answers = cluster.client.objects(vec![ObjectId([9; 32]), known.id], Asker::Client);
+    assert_eq!(answers.next().await, Some(Ok(vec![known])));
+    assert_eq!(answers.next().await.unwrap().unwrap_err().code, ErrorCode::NotFound);
+}
+
+#[tokio::test]
+async fn with_the_store_down_contents_fill_a_backlog_that_outlives_every_disk_that_took_it() {
+    let mut cluster = Cluster::create(3, &[]).await;
+    cluster.set_store_down(true);
+    cluster.configs.iter_mut().for_each(|config| config.limits.backlog_bytes_max = 20);
+    cluster.start_all().await;
+    let first = request("1", 0, &[("a", "more than twenty bytes of text")]);
+    let (file, id) = (first.stack[0].changes[0].file.unwrap(), first.objects[0].id);
+    assert_eq!(cluster.client.land(first.clone()).await, Ok(Seq(1)));
+
+    let node = cluster.only(0);
+    assert!(settled(async || cat(&node, 1, "a").await).await.is_ok());
+    let over = node.land(request("2", 1, &[("b", "more")])).await.unwrap_err();
+    assert_eq!(over.code, ErrorCode::Overloaded);
+    assert_eq!(node.land(first).await, Ok(Seq(1)));
+    assert_eq!(cluster.client.land(naming("copy", file)).await, Ok(Seq(2)));
+
+    for at in 0..3 {
+        cluster.stop(at).await;
+        fs::remove_dir_all(&cluster.configs[at].data_dir).unwrap();
+        cluster.start_all().await;
+    }
+    assert_eq!(cat(&cluster.client, 2, "copy").await.unwrap(), "more than twenty bytes of text");
+
+    cluster.stop_all().await;
+    cluster.set_store_down(false);
+    cluster.start_all().await;
+    let store = cluster.store();
+    until(async || store.get(id).await.unwrap()).await;
+    assert_eq!(cluster.client.land(request("2", 1, &[("b", "more")])).await, Ok(Seq(3)));
+    assert_eq!(cat(&cluster.client, 3, "a").await.unwrap(), "more than twenty bytes of text");
+}

@@ -1,0 +1,7 @@
+//! Real replicas in this process, each on threads and ports of its own, asked through the client.
+
+mod contents;
+mod derived;
+mod harness;
+mod lands;
+mod recovery;

@@ -1,0 +1,89 @@
+//! Replicas that stop, lose their disks or their majority, or begin from a backup.
+
+use std::fs;
+
+use trunkline_model::{ChangeId, Changeset, ChangesetId, Header, RepoPath, Seq, Timestamp};
+use trunkline_protocol::{ErrorCode, Freshness, LogRequest, NodeRole};
+
+use crate::harness::{Cluster, assert_tree, cat, many_files, request, settled, until};
+
+#[tokio::test]
+async fn without_a_majority_lands_are_retryable_and_known_numbers_stay_readable() {
+    let mut cluster = Cluster::start(3).await;
+    let (node, first) = (cluster.only(0), request("1", 0, &[("a", "one")]));
+    assert_eq!(cluster.client.land(first.clone()).await, Ok(Seq(1)));
+    settled(async || cat(&node, 1, "a").await).await.unwrap();
+    cluster.stop(1).await;
+    cluster.stop(2).await;
+
+    let second = request("2", 1, &[("a", "two")]);
+    assert_eq!(node.land(second.clone()).await.unwrap_err().code, ErrorCode::Unavailable);
+    assert_eq!(node.head(Freshness::Confirmed).await.unwrap_err().seq, Some(Seq(1)));
+    assert_eq!(cat(&node, 1, "a").await.unwrap(), "one");
+    assert_eq!(node.land(first).await, Ok(Seq(1)));
+
+    cluster.start_all().await;
+    assert_eq!(cluster.client.land(second).await, Ok(Seq(2)));
+}
+
+#[tokio::test]
+async fn a_replica_that_has_not_caught_up_answers_only_its_status() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.client.land(request("1", 0, &[("a", "one")])).await.unwrap();
+    cluster.stop_all().await;
+    cluster.launch(0);
+    let node = cluster.only(0);
+    assert_eq!(until(async || node.status().await.ok()).await.role, NodeRole::Recovering);
+    assert_eq!(node.head(Freshness::Known).await.unwrap_err().code, ErrorCode::Unavailable);
+    assert_eq!(cat(&node, 1, "a").await.unwrap_err().code, ErrorCode::Unavailable);
+
+    cluster.start_all().await;
+    assert_eq!(settled(async || cat(&node, 1, "a").await).await.unwrap(), "one");
+}
+
+#[tokio::test]
+async fn a_replica_that_the_log_has_left_behind_or_whose_state_is_lost_takes_a_snapshot() {
+    let mut cluster = Cluster::create(3, &[]).await;
+    cluster.configs.iter_mut().for_each(|config| config.limits.log_keep_count = 8);
+    cluster.start_all().await;
+    let away = cluster.leader().await;
+    cluster.stop(away).await;
+    for base in 0..40 {
+        let files = many_files(100, &format!("v{base}"));
+        cluster.client.land(request(&format!("c{base}"), base, &files)).await.unwrap();
+    }
+    let tree = many_files(100, "v39").into_iter().collect();
+    let (state, current) = (cluster.data(away, "state"), cluster.data(away, "state/current"));
+    let mishaps: [&dyn Fn(); 4] =
+        [&|| (), &|| (), &|| fs::write(&current, "garbled").unwrap(), &|| {
+            fs::remove_dir_all(&state).unwrap()
+        }];
+    for mishap in mishaps {
+        mishap();
+        cluster.start_all().await;
+        assert_tree(&cluster.only(away), 40, &tree).await;
+        cluster.stop(away).await;
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_founded_on_a_history_has_its_ids_and_its_conflicts() {
+    let old = request("old", 0, &[("a", "one")]);
+    let header = Header {
+        change_id: ChangeId::new("old").unwrap(),
+        author: "Ada <ada@example.com>".into(),
+        landed_by: "importer".into(),
+        time: Timestamp(1),
+        message: "From a backup".into(),
+    };
+    let changes = old.stack[0].changes.clone();
+    let changeset = Changeset { parent: ChangesetId::ROOT, header, changes };
+    let cluster = Cluster::create(3, std::slice::from_ref(&changeset)).await.started().await;
+
+    let log = LogRequest { from: Seq(1), path: RepoPath::root(), limit: 1 };
+    assert_eq!(cluster.client.log(log).await.unwrap()[0].id, changeset.id());
+    assert_eq!(cluster.client.land(old).await, Ok(Seq(1)));
+    let stale = cluster.client.land(request("new", 0, &[("a", "two")])).await.unwrap_err();
+    assert_eq!(stale.code, ErrorCode::Conflict);
+    assert!(trunkline_replica::create(&cluster.configs[0], []).await.is_err());
+}
