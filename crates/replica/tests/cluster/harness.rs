@@ -22,6 +22,7 @@ use trunkline_protocol::{
 use trunkline_replica::{Config, Limits, Member};
 use trunkline_store::{BlobStore, S3Config};
 
+const LOGS: &str = "error,trunkline=info";
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
@@ -39,6 +40,7 @@ impl Cluster {
 
     /// With TLS on every port.
     pub async fn create(replicas: usize, history: &[Changeset]) -> Self {
+        let _ = tracing_subscriber::fmt().with_env_filter(LOGS).with_test_writer().try_init();
         let folder = TempDir::new().unwrap();
         let key = SigningKey::generate(trunkline_model::TrunkId([7; 16]));
         let signing_key = folder.path().join("signing.key");
