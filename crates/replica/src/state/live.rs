@@ -16,6 +16,7 @@ use trunkline_model::{Changes, Object, ObjectId, RepoPath, Seq};
 use trunkline_protocol::{FEED_CHANGES_MAX, Landed, PackedObject};
 use trunkline_trunk::{Record, Table, Tables, Writes, unstored_object};
 
+use super::seal::Seal;
 use crate::database::{Database, damaged, io_error};
 
 const RECENT_LANDS_BYTES: u64 = 32 << 20;
@@ -24,7 +25,7 @@ pub(crate) struct Live {
     pub(super) database: Database,
     unflushed: RwLock<Unflushed>,
     /// Held through a flush, so that flushes reach the database in order.
-    flush_turn: Mutex<()>,
+    seal: Mutex<Seal>,
     /// The first failure. After one nothing more is written, until the state is opened anew.
     failure: OnceLock<(ErrorKind, String)>,
     recent_lands: Cache<Seq, Arc<Landed>, LandWeight>,
@@ -47,14 +48,14 @@ impl Weighter<Seq, Arc<Landed>> for LandWeight {
 }
 
 impl Live {
-    pub(super) fn new(database: Database) -> Self {
-        Live {
+    pub(super) fn new(database: Database) -> io::Result<Self> {
+        Ok(Live {
+            seal: Mutex::new(Seal::verify(&database)?),
             database,
             unflushed: RwLock::default(),
-            flush_turn: Mutex::default(),
             failure: OnceLock::new(),
             recent_lands: Cache::with_weighter(16_384, RECENT_LANDS_BYTES, LandWeight),
-        }
+        })
     }
 
     /// Makes the writes visible, and tells how many bytes now wait for a flush.
@@ -66,7 +67,7 @@ impl Live {
 
     /// Makes all writes so far durable, and gives the database as it then is.
     pub(super) fn flush(&self) -> io::Result<Snapshot> {
-        let _turn = self.flush_turn.lock();
+        let mut seal = self.seal.lock();
         self.check()?;
         let writes = {
             let mut unflushed = self.unflushed.write();
@@ -84,6 +85,9 @@ impl Live {
                     None => batch.remove(keyspace, key),
                 }
             }
+        }
+        if !batch.is_empty() {
+            seal.renew(&self.database, &mut batch);
         }
         batch.commit().map_err(|cause| self.fail(io_error(cause)))?;
         self.unflushed.write().flushing = Arc::default();

@@ -5,6 +5,7 @@
 
 mod live;
 mod restore;
+mod seal;
 mod snapshot;
 
 use std::fs::{self, File};
@@ -122,12 +123,12 @@ impl State {
             }
         }
         let generation = match fs::read_to_string(self.0.folder.join(CURRENT_FILE)) {
-            Ok(text) => text.trim().parse().map_err(damaged)?,
+            Ok(text) => text.trim().parse().map_err(|_| damaged("state/current is garbled"))?,
             Err(cause) if cause.kind() == ErrorKind::NotFound => 0,
             Err(cause) => return Err(cause),
         };
         database::remove_all_but(&self.0.folder, generation)?;
-        self.adopt(Live::new(self.open_database(generation)?))
+        self.adopt(Live::new(self.open_database(generation)?)?)
     }
 
     fn open_database(&self, generation: u64) -> io::Result<Database> {
@@ -179,7 +180,7 @@ impl State {
 
     fn install(&self, database: Database, meta: Bytes) -> io::Result<()> {
         let _turn = self.0.opening_turn.lock();
-        let live = Live::new(database);
+        let live = Live::new(database)?;
         let mut writes = Writes::default();
         writes.set(Table::Singles, META_KEY, Some(meta));
         live.write(writes);

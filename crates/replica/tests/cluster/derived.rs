@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
 
+use futures::{StreamExt, TryStreamExt};
 use trunkline_model::{Checkpoint, Seq};
-use trunkline_protocol::{Asker, LogRequest};
+use trunkline_protocol::{Asker, FeedEvent, LogRequest};
 
-use crate::harness::{Cluster, assert_tree, many_files, path, request, settled, until};
+use crate::harness::{Cluster, assert_tree, garble, many_files, path, request, settled, until};
 
 type Tree = BTreeMap<String, String>;
 
@@ -44,8 +44,8 @@ async fn second_checkpoint(cluster: &Cluster, at: usize) -> Checkpoint {
     let node = cluster.only(at);
     let mut feed = node.feed(Seq(8));
     let checkpoint = loop {
-        match futures::StreamExt::next(&mut feed).await {
-            Some(Ok(trunkline_protocol::FeedEvent::Checkpoint(found))) if found.seq == Seq(5) => {
+        match feed.next().await {
+            Some(Ok(FeedEvent::Checkpoint(found))) if found.seq == Seq(5) => {
                 break found;
             }
             Some(Ok(_)) => {}
@@ -53,13 +53,8 @@ async fn second_checkpoint(cluster: &Cluster, at: usize) -> Checkpoint {
         }
     };
     let root = || node.objects(vec![checkpoint.root.unwrap().into()], Asker::Client);
-    settled(async || futures::TryStreamExt::try_concat(root()).await).await.unwrap();
+    settled(async || root().try_concat().await).await.unwrap();
     checkpoint
-}
-
-fn files_in(folder: &Path) -> Vec<PathBuf> {
-    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }
 
 #[tokio::test]
@@ -95,12 +90,7 @@ async fn damaged_derived_data_is_never_served() {
     let checkpoint = second_checkpoint(&cluster, 0).await;
     for stride in [50_021, 997, 3] {
         cluster.stop(0).await;
-        for file in files_in(&cluster.data(0, "derived")) {
-            let mut bytes = fs::read(&file).unwrap();
-            bytes.truncate(2 << 20);
-            bytes.iter_mut().skip(stride).step_by(stride).for_each(|byte| *byte ^= 0x55);
-            fs::write(file, bytes).unwrap();
-        }
+        garble(&cluster.data(0, "derived"), stride);
         cluster.start_all().await;
         assert_all(&cluster, 0, &trees).await;
         assert_eq!(second_checkpoint(&cluster, 0).await, checkpoint);

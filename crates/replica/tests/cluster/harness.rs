@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -182,6 +182,20 @@ fn free_addresses(count: usize) -> Vec<SocketAddr> {
     let host = Ipv4Addr::new(127, high, low, TAKEN.fetch_add(1, Ordering::Relaxed));
     let listeners: Vec<_> = (0..count).map(|_| TcpListener::bind((host, 0)).unwrap()).collect();
     listeners.iter().map(|listener| listener.local_addr().unwrap()).collect()
+}
+
+/// Changes every `stride`th byte of every file beneath `folder`, and cuts long files short.
+pub fn garble(folder: &Path, stride: usize) {
+    for path in std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            garble(&path, stride);
+            continue;
+        }
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes.truncate(2 << 20);
+        bytes.iter_mut().skip(stride).step_by(stride).for_each(|byte| *byte ^= 0x55);
+        std::fs::write(path, bytes).unwrap();
+    }
 }
 
 pub async fn until<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {

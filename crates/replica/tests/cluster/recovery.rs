@@ -5,7 +5,7 @@ use std::fs;
 use trunkline_model::{ChangeId, Changeset, ChangesetId, Header, RepoPath, Seq, Timestamp};
 use trunkline_protocol::{ErrorCode, Freshness, LogRequest, NodeRole};
 
-use crate::harness::{Cluster, assert_tree, cat, many_files, request, settled, until};
+use crate::harness::{Cluster, assert_tree, cat, garble, many_files, request, settled, until};
 
 #[tokio::test]
 async fn without_a_majority_lands_are_retryable_and_known_numbers_stay_readable() {
@@ -63,6 +63,19 @@ async fn a_replica_that_the_log_has_left_behind_or_whose_state_is_lost_takes_a_s
         cluster.start_all().await;
         assert_tree(&cluster.only(away), 40, &tree).await;
         cluster.stop(away).await;
+    }
+}
+
+#[tokio::test]
+async fn a_replica_whose_state_is_garbled_repairs_itself_and_gives_no_wrong_answer() {
+    let mut cluster = Cluster::start(3).await;
+    for (base, stride) in (0..).zip([20_011, 4001, 499, 5]) {
+        let files = many_files(700, &format!("v{base}"));
+        cluster.client.land(request(&format!("c{base}"), base, &files)).await.unwrap();
+        cluster.stop(0).await;
+        garble(&cluster.data(0, "state"), stride);
+        cluster.start_all().await;
+        assert_tree(&cluster.only(0), base + 1, &files.into_iter().collect()).await;
     }
 }
 
