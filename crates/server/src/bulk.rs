@@ -13,9 +13,7 @@ use trunkline_protocol::wire::{
     Call, ChangesCall, FeedCall, FindChangeCall, Frame, HeadCall, ObjectsCall, StatusCall,
     UploadCall, ViewCall, Wire, encode_objects,
 };
-use trunkline_protocol::{
-    AdminRequest, Error, LandRequest, LogRequest, ManifestRequest, Result, Stream,
-};
+use trunkline_protocol::{AdminRequest, LandRequest, LogRequest, ManifestRequest, Result, Stream};
 
 use crate::app::App;
 use crate::failure::Answer;
@@ -53,19 +51,13 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         .call(Policy::WRITE, |pass, UploadCall(objects)| async move {
             pass.service().upload(pass.caller(), objects).await
         })
-        .call(Policy::WRITE, land)
+        .call(Policy::WRITE, |pass, request: LandRequest| async move {
+            pass.service().land(pass.caller(), request).await
+        })
         .call(Policy::ADMIN, |pass, request: AdminRequest| async move {
             pass.service().admin(pass.caller(), request).await
         })
         .router
-}
-
-async fn land(pass: Pass, request: LandRequest) -> Result<Seq> {
-    if request.stack.is_empty() {
-        return Err(Error::invalid("a land needs at least one changeset"));
-    }
-    pass.check_land(&request)?;
-    pass.service().land(pass.caller(), request).await
 }
 
 async fn objects(pass: Pass, ObjectsCall(mut ids, asker): ObjectsCall) -> Result<Body> {

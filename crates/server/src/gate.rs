@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use trunkline_access::Verified;
 use trunkline_protocol::wire::{TRUNK_HEADER, VERSION_HEADER};
 use trunkline_protocol::{
-    Caller, Error, ErrorCode, LandRequest, RequestId, Result, Role, Service, Stream, WIRE_VERSION,
+    Caller, Error, ErrorCode, RequestId, Result, Role, Service, Stream, WIRE_VERSION,
 };
 
 use crate::app::App;
@@ -200,23 +200,6 @@ impl Pass {
                 Err(Error::unauthenticated("the token has been revoked; ask for a new one"))
             }
             Some(_) => Ok(()),
-        }
-    }
-
-    /// Whether the token's grant covers all of a land.
-    pub(crate) fn check_land(&self, request: &LandRequest) -> Result<()> {
-        let grant = &self.caller().grant;
-        if grant.role < Role::Admin && request.stack.iter().any(|draft| draft.authorship.is_some())
-        {
-            return Err(Error::forbidden("only an administrator may name another author"));
-        }
-        let mut changes = request.stack.iter().flat_map(|draft| draft.changes.iter());
-        match changes.find(|change| !grant.may_touch(&change.path)) {
-            None => Ok(()),
-            Some(change) => Err(Error::forbidden(format!(
-                "this token may not land {:?}; it is limited to {:?}",
-                change.path, grant.paths
-            ))),
         }
     }
 

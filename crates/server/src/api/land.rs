@@ -131,6 +131,5 @@ pub(super) async fn land(pass: Pass, body: Bytes) -> Answer<Json<Number>> {
         ..=INLINE_BYTES_MAX => parse_json_land(&body)?,
         _ => pass.account.compute(move || parse_json_land(&body)).await?,
     };
-    pass.check_land(&request)?;
     Ok(Json(pass.service().land(pass.caller(), request).await?.into()))
 }

@@ -1,0 +1,82 @@
+//! What the fuzzers and their seeds share.
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use trunkline_access::SigningKey;
+use trunkline_model::{
+    Change, ChangeId, Changes, Header, Mode, ObjectKind, RepoPath, Seq, Timestamp, TrunkId,
+    Unpacked, pack_content,
+};
+use trunkline_protocol::{Draft, LandRequest, PackedObject};
+use trunkline_trunk::{Ledger, Memory, Outcome, Proposal, Record, Signer};
+
+/// Differs from run to run, so no input can hold its signature.
+pub static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::generate(TrunkId([1; 16])));
+
+/// Takes any bytes for a verified object, since no fuzzer would find a matching hash.
+pub fn as_object(kind: ObjectKind, plain: &[u8]) -> Unpacked {
+    Unpacked { id: kind.id_of(plain), kind, plain: Bytes::copy_from_slice(plain) }
+}
+
+/// A land that writes each of `paths`.
+pub fn sample_land(id: &str, base: u64, paths: &[&str]) -> LandRequest {
+    let (file, objects) = pack_content(b"text", Mode::File);
+    let changes = paths.iter().map(|path| Change::write(path.parse().unwrap(), file));
+    let draft = Draft {
+        change_id: ChangeId::new(id).unwrap(),
+        message: "why".into(),
+        authorship: None,
+        changes: Changes::new(changes.collect()).unwrap(),
+    };
+    let objects = objects.into_iter().map(PackedObject::from).collect();
+    LandRequest { base: Seq(base), stack: vec![draft], objects }
+}
+
+/// The log's entries for a land, each of about `entry_bytes`; `None` if it is malformed.
+pub fn commands(request: &LandRequest, entry_bytes: usize) -> Option<Vec<Bytes>> {
+    let header = |draft: &Draft| Header {
+        change_id: draft.change_id.clone(),
+        author: "ada".into(),
+        landed_by: "ada".into(),
+        time: Timestamp(0),
+        message: draft.message.clone(),
+    };
+    let stack = request.stack.iter().map(|draft| (header(draft), &draft.changes));
+    let proposal =
+        Proposal::new(Signer { name: "ada".into(), serial: 1 }, request.base, stack).ok()?;
+    let commands = proposal.cut(request.objects.clone(), entry_bytes);
+    Some(commands.ahead.into_iter().chain([commands.verdict]).collect())
+}
+
+/// A trunk of two lands, so that an input can conflict.
+pub fn small_trunk() -> Memory {
+    let mut state = Memory::default();
+    for land in [sample_land("one", 0, &["a", "b/c"]), sample_land("two", 1, &["b/d/e"])] {
+        state.apply(&commands(&land, usize::MAX).unwrap()).unwrap();
+    }
+    state
+}
+
+/// Whatever passed the checks of form must get a verdict, the same one twice, and read back as sent.
+pub fn check_land(request: &LandRequest) {
+    let Some(commands) = commands(request, 256) else { return };
+    let mut state = small_trunk();
+    let before = Ledger::read(&state).unwrap().head;
+    let mut verdict =
+        || state.apply(&commands).expect("a land never stops a replica").pop().unwrap();
+    let (first, second) = (verdict(), verdict());
+    assert_eq!(first, second);
+    let head = Ledger::read(&state).unwrap().head;
+    if head == before {
+        return;
+    }
+    assert_eq!(first, Ok(Outcome::Landed(head)));
+    assert_eq!(head.0, before.0 + request.stack.len() as u64);
+    for (draft, seq) in request.stack.iter().zip(before.0 + 1..) {
+        let record = Record::read(&state, Seq(seq)).unwrap().unwrap();
+        let changes: Vec<_> = record.pages(&state).flat_map(Result::unwrap).collect();
+        assert_eq!(changes, *draft.changes);
+        assert!(changes.iter().all(|change| RepoPath::new(change.path.as_bytes()).is_ok()));
+    }
+}
