@@ -12,9 +12,9 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use http::HeaderMap;
 use http::header::{AUTHORIZATION, EXPECT};
 use http::request::Parts;
-use http::{HeaderMap, Version};
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 use trunkline_access::Verified;
@@ -146,9 +146,10 @@ async fn read_body(
     }
 }
 
-/// An HTTP/1 client that is still sending when its connection closes sees a reset, not our answer.
+/// Most clients that are cut off while they send report the reset, and not our answer. Our own does
+/// read it, and one that sent `Expect` is still waiting.
 async fn discard(head: &Parts, mut body: Body) {
-    if head.version != Version::HTTP_2 && !head.headers.contains_key(EXPECT) {
+    if !head.headers.contains_key(VERSION_HEADER) && !head.headers.contains_key(EXPECT) {
         let _ =
             timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
     }

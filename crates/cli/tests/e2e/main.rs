@@ -3,6 +3,8 @@
 mod git;
 mod harness;
 
+mod access;
 mod house_rules;
+mod http_api;
 mod local_cluster;
 mod main_job;

@@ -35,7 +35,8 @@ impl Cluster {
         self.curl(node, path, &["--json", &format!("@{}", file.path().display())])
     }
 
-    fn curl(&self, node: &str, path: &str, arguments: &[&str]) -> Answer {
+    /// With any arguments of curl. A later `--oauth2-bearer` replaces the administrator's token.
+    pub fn curl(&self, node: &str, path: &str, arguments: &[&str]) -> Answer {
         let manifest = self.manifest();
         let mut curl = self.command("curl");
         curl.args(["--silent", "--noproxy", "*", "--max-time", "30", "--path-as-is"]);

@@ -1,0 +1,131 @@
+//! Nobody gets in who does not belong, on any node.
+
+use futures::TryStreamExt;
+use serde_json::json;
+use trunkline_client::{Client, Config};
+use trunkline_model::{Change, ChangeId, Changes, FileEntry, Mode, Seq, Timestamp, pack_content};
+use trunkline_protocol::{Authorship, Draft, ErrorCode, LandRequest, PackedObject};
+
+use crate::harness::{Cluster, wait_until};
+use crate::http_api::watch;
+
+const NODES: [&str; 2] = ["replica-1", "cache-1"];
+
+fn create_token(cluster: &Cluster, flags: &str) -> String {
+    cluster.run(&format!("token create --json {flags}")).json()["token"].as_str().unwrap().into()
+}
+
+fn read_status(cluster: &Cluster, node: &str, token: &str) -> u16 {
+    cluster.curl(node, "/v1/tree/0/", &["--oauth2-bearer", token]).status
+}
+
+/// Lands one file on trunk 0, under a claim to be someone else.
+fn land_status(cluster: &Cluster, node: &str, token: &str, path: &str) -> u16 {
+    let changes = json!([{"path": path, "text": ""}]);
+    let body = json!({"change_id": path, "base": 0, "author": "mallory", "changes": changes});
+    cluster.curl(node, "/v1/land", &["--oauth2-bearer", token, "--json", &body.to_string()]).status
+}
+
+#[test]
+fn every_route_refuses_a_missing_forged_foreign_or_expired_token() {
+    let (cluster, other) = (Cluster::small(), Cluster::small());
+    let brief = create_token(&cluster, "--name brief --role admin --expires-in 1s");
+    let (admin, reader) =
+        (cluster.manifest().token, create_token(&cluster, "--name r --role read"));
+    let forged =
+        format!("{}.{}", admin.rsplit_once('.').unwrap().0, reader.rsplit_once('.').unwrap().1);
+    wait_until("the token expires", || read_status(&cluster, "cache-1", &brief) == 401);
+
+    let reads = "head file/0/a tree/0/ changeset/1 change/a watch status".split(' ');
+    let calls = "status head view manifest objects feed log changes find-change upload land admin";
+    let routes = (reads.map(|route| ("GET", format!("/v1/{route}"))))
+        .chain(calls.split(' ').map(|call| ("POST", format!("/bulk/{call}"))))
+        .chain([("POST", "/v1/land".into())]);
+    let bearers = ["nonsense", &forged, &brief, &other.manifest().token]
+        .map(|token| format!(" Bearer {token}"));
+    for (method, route) in routes {
+        for (value, node) in bearers.iter().chain([&String::new()]).zip(NODES.iter().cycle()) {
+            let answer =
+                cluster.curl(node, &route, &["-X", method, &format!("-HAuthorization:{value}")]);
+            assert_eq!((answer.status, &answer.json()["error"]), (401, &json!("unauthenticated")));
+        }
+    }
+    let logs = cluster.shell("cat cluster/*/node.log").ok();
+    assert!(logs.contains("listening") && !logs.contains("tl1."));
+}
+
+#[test]
+fn roles_and_paths_bind_and_the_token_names_the_author() {
+    let cluster = Cluster::small();
+    let reader = create_token(&cluster, "--name reader --role read");
+    let ada = create_token(&cluster, "--name ada --role land --path src --path docs/");
+    for node in NODES {
+        assert_eq!([&reader, &ada].map(|token| read_status(&cluster, node, token)), [200; 2]);
+        assert_eq!(land_status(&cluster, node, &reader, "src/a"), 403);
+        for (path, status) in [("src/a", 200), ("docs/a", 200), ("src2/a", 403), ("a", 403)] {
+            assert_eq!(land_status(&cluster, node, &ada, path), status, "{path}");
+        }
+    }
+    assert_eq!(cluster.get("cache-1", "/v1/changeset/1").json()["author"], "ada");
+    for command in ["create --name eve --role admin", "revoke reader"] {
+        let refusal = cluster.run(&format!("token {command} --json --token {ada}")).error_json(1);
+        assert_eq!(refusal["error"], "forbidden");
+    }
+}
+
+#[test]
+fn revoking_binds_lands_at_once_then_reads_and_open_watches() {
+    let cluster = Cluster::start();
+    let nodes: Vec<_> = cluster.manifest().nodes.into_iter().map(|node| node.name).collect();
+    let token = create_token(&cluster, "--name ada --role land");
+    cluster.land("first", &[]);
+    let watches: Vec<_> = nodes.iter().map(|node| watch(&cluster, node, &token, 1)).collect();
+    watches.iter().for_each(|watch| assert!(watch.next_line().starts_with("data")));
+
+    cluster.run("token revoke ada").ok();
+    nodes.iter().for_each(|node| assert_eq!(land_status(&cluster, node, &token, "a"), 401));
+    watches.iter().for_each(|watch| assert_eq!(watch.next_line(), "ended"));
+    let successor = create_token(&cluster, "--name ada --role land");
+    for node in &nodes {
+        assert_eq!(
+            [&token, &successor].map(|token| read_status(&cluster, node, token)),
+            [401, 200]
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_writer_cannot_pass_off_false_contents_or_authors() {
+    let cluster = Cluster::small();
+    let token = create_token(&cluster, "--name ada --role land");
+    let client = Client::new(Config::new(&cluster.manifest().url, &token)).unwrap();
+    let land = |file: FileEntry, objects: Vec<PackedObject>, authorship| {
+        let changes = Changes::new(vec![Change::write("a".parse().unwrap(), file)]).unwrap();
+        let change_id = ChangeId::new("id").unwrap();
+        let stack = vec![Draft { change_id, message: String::new(), authorship, changes }];
+        client.land(LandRequest { base: Seq::ZERO, stack, objects })
+    };
+    let (file, mut objects) = pack_content(b"the real thing", Mode::File);
+    let real = PackedObject::from(objects.remove(0));
+    let zeros = pack_content(&[0; 1 << 20], Mode::File).1[0].packed().clone();
+    let (header, megabyte) = (&real.packed[..5], &zeros[5..]);
+    let bomb = [&[1, 255, 255, 255, 255], &megabyte.repeat(4095)[..]].concat();
+    for packed in [zeros.to_vec(), bomb, [header, megabyte].concat(), header.to_vec(), Vec::new()] {
+        let fake = vec![PackedObject { id: real.id, packed: packed.into() }];
+        assert_eq!(client.upload(fake.clone()).await.unwrap_err().code, ErrorCode::Invalid);
+        assert_eq!(land(file, fake, None).await.unwrap_err().code, ErrorCode::Invalid);
+    }
+    assert_eq!(land(file, Vec::new(), None).await.unwrap_err().code, ErrorCode::Invalid);
+    let wrong_size = land(FileEntry { size: 3, ..file }, vec![real.clone()], None);
+    assert_eq!(wrong_size.await.unwrap_err().code, ErrorCode::Invalid);
+    let someone = Some(Authorship { author: "grace".into(), time: Timestamp(0) });
+    assert_eq!(
+        land(file, vec![real.clone()], someone).await.unwrap_err().code,
+        ErrorCode::Forbidden
+    );
+
+    client.upload(vec![real]).await.unwrap();
+    assert_eq!(land(file, Vec::new(), None).await, Ok(Seq(1)));
+    let read: Vec<_> = client.read_file(file).try_collect().await.unwrap();
+    assert_eq!(read.concat(), b"the real thing");
+}
