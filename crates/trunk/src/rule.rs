@@ -6,9 +6,10 @@ use std::io;
 use trunkline_model::Seq;
 use trunkline_protocol::{Error, ErrorCode, PackedObject};
 
+use crate::command::Layer;
 use crate::history::{self, Row};
 use crate::index::Index;
-use crate::tables::decode;
+use crate::tables::{damaged, decode};
 use crate::transaction::Transaction;
 use crate::{Land, Outcome, Reply, Tables, ledger, parcels};
 
@@ -28,6 +29,11 @@ pub(crate) fn land(
         return Ok(Err(too_new));
     }
 
+    // Room is reserved by these counts, and a change takes at least a byte.
+    let room = |layer: &Layer| layer.pages.iter().map(|page| page.len() as u64).sum();
+    if land.stack.iter().any(|layer| layer.change_count > room(layer)) {
+        return Err(damaged("a land counts more changes than it holds"));
+    }
     let mut index = Index::for_changes(land.stack.iter().map(|layer| layer.change_count).sum());
     let mut layers = Vec::with_capacity(land.stack.len());
     for layer in &land.stack {
@@ -98,4 +104,30 @@ pub(crate) fn settled_by_ids(
         id.as_str()
     );
     Ok(Some(Err(Error::invalid(message).with_seq(last))))
+}
+
+#[cfg(test)]
+mod tests {
+    use trunkline_model::{ChangeId, Changes, Header, Timestamp};
+
+    use super::*;
+    use crate::{Command, Memory, Signer};
+
+    /// Found by the fuzzer: the count was allocated unchecked.
+    #[test]
+    fn a_false_count_of_changes_is_an_error_and_not_an_allocation() {
+        let header = Header {
+            change_id: ChangeId::new("id").unwrap(),
+            author: String::new(),
+            landed_by: String::new(),
+            time: Timestamp(0),
+            message: String::new(),
+        };
+        let (digest, change_count) = (Changes::default().digest(), 1 << 50);
+        let layer = Layer { header, digest, change_count, pages: vec![], page_ends: vec![] };
+        let signer = Signer { name: String::new(), serial: 0 };
+        let land = Land { signer, base: Seq::ZERO, stack: vec![layer] };
+        let command = Command::Land { land, objects: Vec::new() }.encode();
+        assert!(Memory::default().apply(&[command]).is_err());
+    }
 }
