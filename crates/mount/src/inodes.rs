@@ -1,0 +1,156 @@
+//! The files and folders that the kernel knows by number.
+
+use std::collections::HashMap;
+use std::ffi::{OsStr, OsString};
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use fuser::INodeNo;
+use rustix::fs::FileType;
+use rustix::io::Errno;
+use trunkline_model::FileEntry;
+
+/// Where an inode's data is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Body {
+    BaseFile(FileEntry),
+    BaseFolder,
+    /// A folder here also shows the base's folder of the same path.
+    Upper(FileType),
+}
+
+/// A folder's names, each after the `readdir` offset that it has.
+pub(crate) type Listing = Arc<[(u64, OsString)]>;
+
+pub(crate) struct Inode {
+    pub body: Body,
+    /// Its folder and its name there. Several for hard links, and none once it has been removed.
+    pub links: Vec<(INodeNo, OsString)>,
+    /// The times of a file of the base.
+    pub time: SystemTime,
+    /// Keeps a removed file usable by those who have it open.
+    pub orphan: Option<Arc<File>>,
+    /// While a folder is being read.
+    pub listing: Option<Listing>,
+    /// Of a folder, how many of its files were not cached; of a file, how many bytes were read.
+    pub demand: u64,
+    children: HashMap<OsString, INodeNo>,
+    lookups: u64,
+    /// The upper layer's own number for a file with several links.
+    shared_as: Option<u64>,
+}
+
+pub(crate) struct Inodes {
+    table: HashMap<INodeNo, Inode>,
+    by_upper_number: HashMap<u64, INodeNo>,
+    /// Numbers are never used twice.
+    last: u64,
+}
+
+impl Inodes {
+    pub fn new() -> Self {
+        let mut inodes = Inodes { table: HashMap::new(), by_upper_number: HashMap::new(), last: 0 };
+        let root = inodes.add(Body::Upper(FileType::Directory), SystemTime::UNIX_EPOCH);
+        inodes.count_lookup(root);
+        inodes
+    }
+
+    pub fn get(&self, number: INodeNo) -> Result<&Inode, Errno> {
+        self.table.get(&number).ok_or(Errno::STALE)
+    }
+
+    pub fn get_mut(&mut self, number: INodeNo) -> Result<&mut Inode, Errno> {
+        self.table.get_mut(&number).ok_or(Errno::STALE)
+    }
+
+    pub fn child(&self, folder: INodeNo, name: &OsStr) -> Option<INodeNo> {
+        self.table.get(&folder)?.children.get(name).copied()
+    }
+
+    /// Fails if it has been removed.
+    pub fn path(&self, mut number: INodeNo) -> Result<PathBuf, Errno> {
+        let mut names = Vec::new();
+        while number != INodeNo::ROOT {
+            let (folder, name) = self.get(number)?.links.first().ok_or(Errno::NOENT)?;
+            names.push(name);
+            number = *folder;
+        }
+        Ok(names.into_iter().rev().collect())
+    }
+
+    pub fn add(&mut self, body: Body, time: SystemTime) -> INodeNo {
+        self.last += 1;
+        let inode = Inode {
+            body,
+            links: Vec::new(),
+            time,
+            orphan: None,
+            listing: None,
+            demand: 0,
+            children: HashMap::new(),
+            lookups: 0,
+            shared_as: None,
+        };
+        self.table.insert(INodeNo(self.last), inode);
+        INodeNo(self.last)
+    }
+
+    /// The inode of a file with several links, if the kernel knows it by another name already.
+    pub fn sharing(&self, upper_number: u64) -> Option<INodeNo> {
+        self.by_upper_number.get(&upper_number).copied()
+    }
+
+    pub fn share(&mut self, number: INodeNo, upper_number: u64) {
+        if let Ok(inode) = self.get_mut(number) {
+            inode.shared_as = Some(upper_number);
+            self.by_upper_number.insert(upper_number, number);
+        }
+    }
+
+    pub fn unshare(&mut self, number: INodeNo) {
+        if let Some(shared) = self.table.get_mut(&number).and_then(|inode| inode.shared_as.take()) {
+            self.by_upper_number.remove(&shared);
+        }
+    }
+
+    pub fn link(&mut self, number: INodeNo, folder: INodeNo, name: &OsStr) -> Result<(), Errno> {
+        self.get_mut(folder)?.children.insert(name.to_owned(), number);
+        self.get_mut(number)?.links.push((folder, name.to_owned()));
+        Ok(())
+    }
+
+    pub fn unlink(&mut self, folder: INodeNo, name: &OsStr) -> Option<INodeNo> {
+        let number = self.table.get_mut(&folder)?.children.remove(name)?;
+        let inode = self.table.get_mut(&number)?;
+        inode.links.retain(|link| (link.0, &*link.1) != (folder, name));
+        if inode.links.is_empty() && inode.body != Body::Upper(FileType::RegularFile) {
+            // Nothing keeps it on disk, so its number there may go to another file.
+            self.unshare(number);
+        }
+        Some(number)
+    }
+
+    pub fn count_lookup(&mut self, number: INodeNo) {
+        self.table.entry(number).and_modify(|inode| inode.lookups += 1);
+    }
+
+    /// Drops the inode once the kernel has no use for it, and so for the folders above it.
+    pub fn forget(&mut self, number: INodeNo, lookups: u64) {
+        self.table.entry(number).and_modify(|it| it.lookups = it.lookups.saturating_sub(lookups));
+        let mut candidates = vec![number];
+        while let Some(number) = candidates.pop() {
+            let is_unused = |inode: &Inode| inode.lookups == 0 && inode.children.is_empty();
+            if number == INodeNo::ROOT || !self.table.get(&number).is_some_and(is_unused) {
+                continue;
+            }
+            self.unshare(number);
+            let inode = self.table.remove(&number).expect("it has just been looked at");
+            for (folder, name) in inode.links {
+                self.table.get_mut(&folder).map(|folder| folder.children.remove(&name));
+                candidates.push(folder);
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! One mount, from start to stop, and what the workflow asks of it.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use fuser::{Config, MountOption, Notifier, Session, SessionUnmounter};
+use parking_lot::Mutex;
+use tokio::task::block_in_place;
+use trunkline_model::{
+    FileChange, RepoPath, Selection, Seq, TreeFetcher, TreeSource, View, resolve,
+};
+
+use crate::engine::Engine;
+use crate::fuse::Fuse;
+use crate::mount_point::{NAME, is_mounted};
+use crate::tree::{Base, Moved, Tree};
+use crate::upper::Upper;
+use crate::{Error, Result, Source};
+
+/// Holds the base, so that the mount can come back while the cluster cannot be reached.
+const BASE_FILE: &str = "base";
+
+/// A working copy that this process serves. It needs a runtime with several threads.
+pub struct Mount {
+    engine: Arc<Engine>,
+    notifier: Notifier,
+    unmounter: Mutex<SessionUnmounter>,
+    /// Held from the start of a move until the kernel has heard of it.
+    moving: tokio::sync::Mutex<()>,
+}
+
+impl Mount {
+    /// Serves the working copy whose state is in the folder with the real path `root`.
+    pub async fn start(root: &Path, source: Source) -> Result<Mount> {
+        if is_mounted(root)? {
+            return Err(Error::MountedElsewhere(root.to_owned()));
+        }
+        let seq = trunkline_workspace::origin(root)?.base;
+        let upper = Upper::open(root)?;
+        let base = match kept_base(&upper).filter(|base| base.view.seq() == seq) {
+            Some(base) => base,
+            None => fetch_base(&upper, &source, seq).await?,
+        };
+        let engine = Arc::new(Engine::new(Tree::new(upper, base)?, source));
+
+        let mut config = Config::default();
+        config.mount_options = vec![
+            MountOption::FSName(NAME.to_owned()),
+            MountOption::Subtype(NAME.to_owned()),
+            MountOption::DefaultPermissions,
+            MountOption::NoAtime,
+        ];
+        let session = block_in_place(|| Session::new(Fuse(engine.clone()), root, &config));
+        let mut session = session.map_err(Error::NoFuse)?;
+        let (notifier, unmounter) = (session.notifier(), session.unmount_callable().into());
+        std::thread::Builder::new().name("mount".to_owned()).spawn(move || session.run())?;
+        Ok(Mount { engine, notifier, unmounter, moving: Default::default() })
+    }
+
+    /// Whether it has been unmounted, by [`Self::stop`] or by anyone else.
+    pub fn is_stopped(&self) -> bool {
+        self.engine.tree.lock().is_stopped
+    }
+
+    /// Unmounts. Programs that are still inside get errors, and the folder keeps all local work.
+    pub fn stop(&self) -> io::Result<()> {
+        self.unmounter.lock().unmount()?;
+        self.engine.tree.lock().is_stopped = true;
+        Ok(())
+    }
+
+    /// Fetches with these settings from now on, as when the token has been renewed.
+    pub fn set_source(&self, source: Source) {
+        *self.engine.source.write() = Arc::new(source);
+    }
+
+    /// The paths outside of which it equals its base.
+    pub async fn touched(&self) -> Result<Selection> {
+        self.engine.run(|tree, supplies| tree.touched(supplies)).await
+    }
+
+    /// The selected files of its base, in path order.
+    pub async fn files(&self, selection: &Selection) -> Result<Vec<FileChange>> {
+        let (view, source) = (self.view(), self.engine.source.read().clone());
+        let (empty, start) = (View::default(), RepoPath::root());
+        let all = |trees: &dyn TreeSource| {
+            view.changes_since(trees, &empty, selection, &start, usize::MAX)
+        };
+        Ok(resolve(&*source, all).await?.items)
+    }
+
+    /// Shows the base `seq`. `changes` holds every file that differs from the present one.
+    ///
+    /// It must be run to its end, or the kernel may go on showing old files.
+    pub async fn move_base(&self, seq: Seq, changes: &[FileChange]) -> Result<()> {
+        let _moving = self.moving.lock().await;
+        if self.view().seq() == seq {
+            return Ok(());
+        }
+        let source = self.engine.source.read().clone();
+        let base = fetch_base(&self.engine.upper, &source, seq).await?;
+        let moved =
+            self.engine.run(|tree, supplies| tree.move_base(supplies, &base, changes)).await?;
+        block_in_place(|| self.tell_kernel(&moved));
+        // What the user has just landed should be readable without the cluster, as it was before.
+        self.engine.fetch_ahead(async move { source.prefetch(&moved.shed).await });
+        Ok(())
+    }
+
+    /// The kernel waits for operations in the folders concerned, so no lock may be held here.
+    fn tell_kernel(&self, moved: &Moved) {
+        let names =
+            moved.names.iter().map(|(folder, name)| self.notifier.inval_entry(*folder, name));
+        let folders = moved.folders.iter().map(|folder| self.notifier.inval_inode(*folder, 0, 0));
+        for cause in names.chain(folders).filter_map(Result::err) {
+            tracing::warn!(%cause, "the kernel refused to forget a part of a mount");
+        }
+    }
+
+    fn view(&self) -> Arc<View> {
+        self.engine.tree.lock().base.view.clone()
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        if let Err(cause) = self.stop() {
+            tracing::warn!(%cause, "cannot unmount");
+        }
+    }
+}
+
+fn kept_base(upper: &Upper) -> Option<Base> {
+    let (view, time) = postcard::from_bytes(&std::fs::read(upper.private(BASE_FILE)).ok()?).ok()?;
+    Some(Base { view, time })
+}
+
+async fn fetch_base(upper: &Upper, source: &Source, seq: Seq) -> Result<Base> {
+    let view = Arc::new(source.client.view(seq).await?);
+    if let Some(root) = view.checkpoint().root.filter(|root| source.node(*root).is_none()) {
+        source.fetch(vec![root]).await?;
+    }
+    let base = Base { view, time: SystemTime::now() };
+    let bytes = postcard::to_stdvec(&(&base.view, base.time)).map_err(io::Error::other)?;
+    block_in_place(|| upper.replace_private(BASE_FILE, &bytes))?;
+    Ok(base)
+}

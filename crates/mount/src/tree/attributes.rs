@@ -1,0 +1,164 @@
+//! Reading and setting sizes, modes, owners and times.
+
+use std::io;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use fuser::{FileAttr, INodeNo, SetAttr, TimeOrNow};
+use rustix::fs::{self, AtFlags, FileType, Gid, Stat, Timespec, Timestamps, Uid};
+use rustix::process::{getegid, geteuid};
+use trunkline_model::Mode;
+
+use super::Tree;
+use crate::engine::Supplies;
+use crate::error::Try;
+use crate::inodes::Body;
+use crate::upper::{kind_of, or_dot};
+
+/// Programs write in pieces of this size, and each piece is a trip to this process.
+const IO_BYTES: u32 = 128 << 10;
+
+pub(super) const FOLDER_PERMISSIONS: u32 = 0o755;
+
+pub(super) fn permissions(mode: Mode) -> u32 {
+    match mode {
+        Mode::File => 0o644,
+        Mode::Exec | Mode::Gitlink => 0o755,
+        Mode::Symlink => 0o777,
+    }
+}
+
+impl Tree {
+    pub fn attributes(&self, number: INodeNo) -> io::Result<FileAttr> {
+        let inode = self.inodes.get(number)?;
+        let (kind, permissions, size) = match inode.body {
+            Body::BaseFolder => (FileType::Directory, FOLDER_PERMISSIONS, 0),
+            Body::BaseFile(file) if file.mode == Mode::Symlink => {
+                (FileType::Symlink, 0o777, file.size)
+            }
+            Body::BaseFile(file) => (FileType::RegularFile, permissions(file.mode), file.size),
+            Body::Upper(kind) => match self.upper_stat(number)? {
+                Some(stat) => return Ok(of_stat(number, &stat)),
+                // Removed, and with no content that would have to be kept.
+                None => (kind, FOLDER_PERMISSIONS, 0),
+            },
+        };
+        Ok(FileAttr {
+            ino: number,
+            size,
+            blocks: size.div_ceil(512),
+            atime: inode.time,
+            mtime: inode.time,
+            ctime: inode.time,
+            crtime: inode.time,
+            kind: fuse_kind(kind),
+            perm: permissions as u16,
+            nlink: inode.links.len() as u32,
+            uid: geteuid().as_raw(),
+            gid: getegid().as_raw(),
+            rdev: 0,
+            blksize: IO_BYTES,
+            flags: 0,
+        })
+    }
+
+    pub(super) fn upper_stat(&self, number: INodeNo) -> io::Result<Option<Stat>> {
+        match self.inodes.get(number)?.orphan.as_ref().or(self.open_files.get(&number)) {
+            Some(file) => Ok(Some(fs::fstat(file)?)),
+            None => self.inodes.path(number).map_or(Ok(None), |path| self.upper.stat(&path)),
+        }
+    }
+
+    pub fn set_attributes(
+        &mut self,
+        supplies: &mut Supplies,
+        number: INodeNo,
+        to: &SetAttr,
+    ) -> Try<FileAttr> {
+        let now = self.attributes(number)?;
+        let mode = to.mode.map(|mode| u32::from(mode.bits()));
+        let (uid, gid) =
+            (to.uid.filter(|uid| *uid != now.uid), to.gid.filter(|gid| *gid != now.gid));
+        let sets_times = to.atime.is_some() || to.mtime.is_some();
+        if to.size.is_none() && mode.is_none() && uid.is_none() && gid.is_none() && !sets_times {
+            return Ok(now);
+        }
+        if to.size == Some(0) {
+            self.copy_up_empty(number)?;
+        }
+        self.copy_up(supplies, number)?;
+
+        let times =
+            Timestamps { last_access: timespec(to.atime), last_modification: timespec(to.mtime) };
+        let (uid, gid) = (uid.map(Uid::from_raw), gid.map(Gid::from_raw));
+        let sets_owner = uid.is_some() || gid.is_some();
+        if now.kind == fuser::FileType::RegularFile {
+            let file = self.file(number)?;
+            to.size.map(|size| file.set_len(size)).transpose()?;
+            sets_owner.then(|| fs::fchown(&file, uid, gid)).transpose()?;
+            mode.map(|mode| fs::fchmod(&file, fs::Mode::from_raw_mode(mode))).transpose()?;
+            sets_times.then(|| fs::futimens(&file, &times)).transpose()?;
+        } else {
+            let path = self.inodes.path(number)?;
+            let (path, itself) = (or_dot(&path), AtFlags::SYMLINK_NOFOLLOW);
+            sets_owner.then(|| fs::chownat(&self.upper, path, uid, gid, itself)).transpose()?;
+            // A symlink has no mode of its own, and setting one would follow it.
+            let mode = mode.filter(|_| now.kind != fuser::FileType::Symlink);
+            mode.map(|mode| self.upper.set_mode(path, mode)).transpose()?;
+            sets_times.then(|| fs::utimensat(&self.upper, path, &times, itself)).transpose()?;
+        }
+        Ok(self.attributes(number)?)
+    }
+}
+
+pub(super) fn timespec(time: Option<TimeOrNow>) -> Timespec {
+    let of = |span: Duration| Timespec::try_from(span).unwrap_or_default();
+    match time {
+        None => Timespec { tv_sec: 0, tv_nsec: fs::UTIME_OMIT },
+        Some(TimeOrNow::Now) => Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW },
+        Some(TimeOrNow::SpecificTime(time)) => match time.duration_since(UNIX_EPOCH) {
+            Ok(after) => of(after),
+            Err(before) => -of(before.duration()),
+        },
+    }
+}
+
+pub(super) fn system_time(seconds: i64, nanoseconds: u64) -> SystemTime {
+    let whole = Duration::from_secs(seconds.unsigned_abs());
+    let second =
+        if seconds < 0 { UNIX_EPOCH.checked_sub(whole) } else { UNIX_EPOCH.checked_add(whole) };
+    second.and_then(|it| it.checked_add(Duration::from_nanos(nanoseconds))).unwrap_or(UNIX_EPOCH)
+}
+
+fn of_stat(number: INodeNo, stat: &Stat) -> FileAttr {
+    let ctime = system_time(stat.st_ctime, stat.st_ctime_nsec);
+    FileAttr {
+        ino: number,
+        size: stat.st_size as u64,
+        blocks: stat.st_blocks as u64,
+        atime: system_time(stat.st_atime, stat.st_atime_nsec),
+        mtime: system_time(stat.st_mtime, stat.st_mtime_nsec),
+        ctime,
+        crtime: ctime,
+        kind: fuse_kind(kind_of(stat)),
+        perm: (stat.st_mode & 0o7777) as u16,
+        // 1 tells `find` that a folder's count says nothing of its subfolders.
+        nlink: if kind_of(stat) == FileType::Directory { 1 } else { stat.st_nlink as u32 },
+        uid: stat.st_uid,
+        gid: stat.st_gid,
+        rdev: stat.st_rdev as u32,
+        blksize: IO_BYTES,
+        flags: 0,
+    }
+}
+
+fn fuse_kind(kind: FileType) -> fuser::FileType {
+    match kind {
+        FileType::Directory => fuser::FileType::Directory,
+        FileType::Symlink => fuser::FileType::Symlink,
+        FileType::Fifo => fuser::FileType::NamedPipe,
+        FileType::Socket => fuser::FileType::Socket,
+        FileType::CharacterDevice => fuser::FileType::CharDevice,
+        FileType::BlockDevice => fuser::FileType::BlockDevice,
+        FileType::RegularFile | FileType::Unknown => fuser::FileType::RegularFile,
+    }
+}

@@ -1,0 +1,127 @@
+//! Listing folders.
+//!
+//! An entry's offset is a hash of its name, and entries come in that order. So an offset stays good
+//! while the folder changes, as it does under `rm -r`, with no state for each reader.
+
+use std::ffi::{OsStr, OsString};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use fuser::{FileAttr, INodeNo};
+use trunkline_model::{BLOB_BYTES_MAX, FileEntry, Found, Name};
+
+use super::{Tree, repo_path};
+use crate::engine::Supplies;
+use crate::error::Try;
+use crate::inodes::{Body, Listing};
+
+/// `.` and `..` have the offsets up to this one.
+const DOTS: u64 = 2;
+const SIBLINGS_MAX: usize = 512;
+const SIBLINGS_BYTES_MAX: u64 = 4 << 20;
+
+impl Tree {
+    /// Passes the entries after `offset` to `add`, until it says that one did not fit.
+    pub fn read_folder(
+        &mut self,
+        supplies: &Supplies,
+        folder: INodeNo,
+        offset: u64,
+        mut add: impl FnMut(u64, &OsStr, &FileAttr) -> bool,
+    ) -> Try<()> {
+        let listing = match self.inodes.get(folder)?.listing.clone().filter(|_| offset > 0) {
+            Some(begun) => begun,
+            None => self.listing(supplies, folder)?,
+        };
+        let rest = &listing[listing.partition_point(|(at, _)| *at <= offset)..];
+        self.inodes.get_mut(folder)?.listing = Some(listing.clone()).filter(|_| !rest.is_empty());
+
+        let (own, mut has_added) = (self.attributes(folder)?, offset < DOTS);
+        let above = self.inodes.get(folder)?.links.first().map_or(folder, |link| link.0);
+        for (at, name, ino) in [(1, ".", folder), (DOTS, "..", above)] {
+            if at > offset && add(at, OsStr::new(name), &FileAttr { ino, ..own }) {
+                return Ok(());
+            }
+        }
+        for (at, name) in rest {
+            let attributes = match self.look_up(supplies, folder, name) {
+                // The kernel asks again from here, and that call can start over with what it needs.
+                Err(_) if has_added => break,
+                other => other?,
+            };
+            let Some(attributes) = attributes else { continue };
+            if add(*at, name, &attributes) {
+                self.inodes.forget(attributes.ino, 1);
+                break;
+            }
+            has_added = true;
+        }
+        Ok(())
+    }
+
+    pub(super) fn listing(&self, supplies: &Supplies, folder: INodeNo) -> Try<Listing> {
+        let path = self.inodes.path(folder)?;
+        let mut names =
+            Vec::from_iter(self.base_entries(supplies, &path)?.into_iter().map(|it| it.0));
+        if self.inodes.get(folder)?.body != Body::BaseFolder {
+            names.extend(self.upper.list(&path)?.into_iter().map(|it| it.0));
+        }
+        let offset = |name: &OsString| {
+            (BuildHasherDefault::<DefaultHasher>::new().hash_one(name) >> 2) + DOTS + 1
+        };
+        let mut listing: Vec<_> = names.into_iter().map(|name| (offset(&name), name)).collect();
+        listing.sort_unstable();
+        listing.dedup();
+        Ok(listing.into())
+    }
+
+    /// The entries of the base's folder that have not been deleted.
+    pub(super) fn base_entries(
+        &self,
+        supplies: &Supplies,
+        folder: &Path,
+    ) -> Try<Vec<(OsString, Found)>> {
+        let Some(folder) = repo_path(folder).filter(|it| self.hidden.covering(it).is_none()) else {
+            return Ok(Vec::new());
+        };
+        let entries = self.base.view.list(supplies, &folder, None, usize::MAX)?;
+        let shows =
+            |name: &Name| folder.join(name).is_ok_and(|it| self.hidden.covering(&it).is_none());
+        let shown = entries.into_iter().flat_map(|page| page.items).filter(|(name, _)| shows(name));
+        Ok(shown
+            .map(|(name, found)| (OsStr::from_bytes(name.as_bytes()).to_owned(), found))
+            .collect())
+    }
+
+    /// Small files to fetch along with one that was not cached. A single miss in a folder may be
+    /// all that is wanted of it, so only a second brings the rest.
+    pub fn siblings_to_fetch(
+        &mut self,
+        supplies: &Supplies,
+        missed: INodeNo,
+    ) -> Try<Vec<FileEntry>> {
+        let Some((folder, name)) = self.inodes.get(missed)?.links.first().cloned() else {
+            return Ok(Vec::new());
+        };
+        self.inodes.get_mut(folder)?.demand += 1;
+        let misses = self.inodes.get(folder)?.demand;
+        let Some(path) = repo_path(&self.inodes.path(folder)?).filter(|_| misses > 1) else {
+            return Ok(Vec::new());
+        };
+        // Later misses lie beyond what the first batch covered, so they go on from there.
+        let after = Name::new(name.as_bytes()).ok().filter(|_| misses > 2);
+        let entries = self.base.view.list(supplies, &path, after.as_ref(), SIBLINGS_MAX)?;
+        let mut bytes = 0;
+        let files =
+            entries.into_iter().flat_map(|page| page.items).filter_map(|(_, found)| match found {
+                Found::File(file) if file.size <= BLOB_BYTES_MAX as u64 / 4 => Some(file),
+                _ => None,
+            });
+        let has_room = |file: &FileEntry| {
+            bytes += file.size;
+            bytes <= SIBLINGS_BYTES_MAX
+        };
+        Ok(files.take_while(has_room).collect())
+    }
+}
