@@ -100,6 +100,14 @@ impl CommandError {
     }
 }
 
+impl Display for CommandError {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.message.fmt(f)
+    }
+}
+
+impl std::error::Error for CommandError {}
+
 impl From<Error> for CommandError {
     fn from(error: Error) -> Self {
         let readable = error.seq.filter(|_| error.code == ErrorCode::Unavailable);

@@ -16,6 +16,7 @@ mod render;
 pub mod settings;
 mod signals;
 pub mod ui;
+mod working_copy;
 
 use std::process::ExitCode;
 

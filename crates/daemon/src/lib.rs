@@ -15,9 +15,12 @@ mod checkouts;
 mod connection;
 mod home;
 mod message;
+mod mounts;
 mod node;
 mod serve;
+mod work;
 
 pub use connection::{Connection, stop};
 pub use message::{Access, CheckedOut, CheckoutRequest, Failure, Reply, Request, Result};
 pub use serve::serve;
+pub use work::{Work, Worked};

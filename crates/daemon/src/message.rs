@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use trunkline_checkout::Method;
 use trunkline_model::{RepoPath, Selection, Seq};
 
+use crate::{Work, Worked};
+
 /// Raised whenever a message changes, since a daemon may outlive the binary that started it.
 const VERSION: u32 = 1;
 const FRAME_BYTES_MAX: usize = 1 << 30;
@@ -47,6 +49,8 @@ pub enum Request {
         /// Even if that loses work.
         force: bool,
     },
+    /// Answered by [`Reply::Worked`].
+    Work(Access, Work),
 }
 
 /// Which files to put where.
@@ -76,6 +80,8 @@ pub enum Reply {
     },
     /// The working copy is ready.
     CheckedOut(CheckedOut),
+    /// What a working copy's command asked for.
+    Worked(Worked),
 }
 
 /// A finished checkout.

@@ -12,7 +12,8 @@ use trunkline_nodecache::{Contents, NodeCache, Upstream};
 use trunkline_protocol::{Asker, PackedObject, Stream};
 
 use crate::home::Home;
-use crate::{Access, Reply, Request, Result, checkouts};
+use crate::mounts::Mounts;
+use crate::{Access, Failure, Reply, Request, Result, checkouts, work};
 
 const CAPACITY_BYTES_DEFAULT: u64 = 8 << 30;
 const CLIENTS_MAX: usize = 64;
@@ -22,6 +23,7 @@ pub(crate) struct Node {
     checkouts: Checkouts,
     floor_folder: PathBuf,
     clients: Cache<Access, Client>,
+    pub mounts: Arc<Mounts>,
 }
 
 /// The cluster and the cache, as one request sees them.
@@ -49,6 +51,7 @@ impl Node {
             checkouts: Checkouts::default(),
             floor_folder: cache_folder.join("heads"),
             clients: Cache::new(CLIENTS_MAX),
+            mounts: Arc::default(),
         })
     }
 
@@ -66,7 +69,16 @@ impl Node {
                 checkouts::resume(&self.checkouts, &self.remote(access)?, folder.as_ref()).await?;
                 Ok(Reply::Done)
             }
+            Request::Work(access, work) => {
+                work::answer(self.remote(access)?, &self.mounts, work).await.map(Reply::Worked)
+            }
             Request::Release { folder, force } => {
+                if force {
+                    let (mounts, folder) = (self.mounts.clone(), folder.clone());
+                    let unmounted =
+                        tokio::task::spawn_blocking(move || mounts.unmount(folder.as_ref()));
+                    unmounted.await.map_err(|_| Failure::Lost)??;
+                }
                 self.checkouts.release(folder.into(), force).await?;
                 Ok(Reply::Done)
             }

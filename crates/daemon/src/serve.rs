@@ -92,6 +92,7 @@ async fn accept(listener: UnixListener, home: &Home, node: &Arc<Node>) -> Result
     }
     drop(listener);
     let _ = tokio::time::timeout(STOP_TIMEOUT, slots.acquire_many(CONNECTIONS_MAX)).await;
+    node.mounts.unmount_all();
     Ok(())
 }
 

@@ -27,5 +27,5 @@ mod upper;
 
 pub use error::{Error, Result};
 pub use mount::Mount;
-pub use mount_point::{dead_mount_above, detach_if_dead};
+pub use mount_point::{dead_mount_above, detach_if_dead, ensure_unmounted, is_mounted};
 pub use source::{Source, TreeCache};

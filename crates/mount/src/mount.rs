@@ -9,8 +9,10 @@ use fuser::{Config, MountOption, Notifier, Session, SessionUnmounter};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use trunkline_model::{
-    FileChange, RepoPath, Selection, Seq, TreeFetcher, TreeSource, View, resolve,
+    FileChange, RepoPath, Selection, Seq, TreeFetcher, TreeSource, TrunkId, View, resolve,
 };
+use trunkline_protocol::ErrorCode;
+use trunkline_workspace::Origin;
 
 use crate::engine::Engine;
 use crate::fuse::Fuse;
@@ -37,7 +39,9 @@ impl Mount {
         if is_mounted(root)? {
             return Err(Error::MountedElsewhere(root.to_owned()));
         }
-        let seq = trunkline_workspace::origin(root)?.base;
+        let Origin { trunk, base: seq, .. } = trunkline_workspace::origin(root)?;
+        check_trunk(trunk, &source)?;
+        block_in_place(|| trunkline_workspace::make_durable(root))?;
         let upper = Upper::open(root)?;
         let base = match kept_base(&upper).filter(|base| base.view.seq() == seq) {
             Some(base) => base,
@@ -72,8 +76,16 @@ impl Mount {
     }
 
     /// Fetches with these settings from now on, as when the token has been renewed.
-    pub fn set_source(&self, source: Source) {
-        *self.engine.source.write() = Arc::new(source);
+    pub fn set_source(&self, source: Source) -> Result<()> {
+        let mut current = self.engine.source.write();
+        check_trunk(current.client.trunk(), &source)?;
+        *current = Arc::new(source);
+        Ok(())
+    }
+
+    /// The number that it shows.
+    pub fn base(&self) -> Seq {
+        self.view().seq()
     }
 
     /// The paths outside of which it equals its base.
@@ -96,7 +108,7 @@ impl Mount {
     /// It must be run to its end, or the kernel may go on showing old files.
     pub async fn move_base(&self, seq: Seq, changes: &[FileChange]) -> Result<()> {
         let _moving = self.moving.lock().await;
-        if self.view().seq() == seq {
+        if self.base() == seq {
             return Ok(());
         }
         let source = self.engine.source.read().clone();
@@ -130,6 +142,12 @@ impl Drop for Mount {
             tracing::warn!(%cause, "cannot unmount");
         }
     }
+}
+
+fn check_trunk(trunk: TrunkId, source: &Source) -> Result<()> {
+    let message = "this mount is of another trunk than the token, or from before a restore";
+    let wrong = || trunkline_protocol::Error::new(ErrorCode::WrongTrunk, message).into();
+    (source.client.trunk() == trunk).then_some(()).ok_or_else(wrong)
 }
 
 fn kept_base(upper: &Upper) -> Option<Base> {

@@ -8,6 +8,9 @@ use std::process::Command;
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 
+use crate::{Error, Result};
+
+const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
 /// How our mounts are named in the mount table.
 pub(crate) const NAME: &str = "trunkline";
 
@@ -35,8 +38,21 @@ pub fn detach_if_dead(root: &Path) -> io::Result<()> {
     output.status.success().then_some(()).ok_or_else(refusal)
 }
 
+/// Uncovers `root` if it is a dead mount, and fails if another process serves it.
+pub fn ensure_unmounted(root: &Path) -> Result<()> {
+    // Every CI job's release comes here, so the mount table is read only for a FUSE folder.
+    let may_be_ours = rustix::fs::statfs(root).map_or(true, |disk| disk.f_type == FUSE_MAGIC);
+    if may_be_ours {
+        detach_if_dead(root)?;
+        if is_mounted(root)? {
+            return Err(Error::MountedElsewhere(root.to_owned()));
+        }
+    }
+    Ok(())
+}
+
 /// Whether one of our mounts, dead or alive, is at the real path `root`.
-pub(crate) fn is_mounted(root: &Path) -> io::Result<bool> {
+pub fn is_mounted(root: &Path) -> io::Result<bool> {
     let escape = |byte: &u8| match byte {
         b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
         _ => vec![*byte],

@@ -42,7 +42,7 @@ impl<'a> Contents<'a> {
     /// Fetches in one go those of the files that are not local.
     pub fn prefetch(&self, files: impl IntoIterator<Item = FileEntry>) -> Result<()> {
         let wanted: Vec<_> = files.into_iter().filter(|file| !self.is_local(file)).collect();
-        if wanted.is_empty() { Ok(()) } else { Ok(self.host.prefetch(&wanted)?) }
+        if wanted.is_empty() { Ok(()) } else { self.host.prefetch(&wanted) }
     }
 
     /// Passes a file of any size to `sink`, a piece at a time.
@@ -78,7 +78,11 @@ impl<'a> Contents<'a> {
         Ok(ids)
     }
 
-    pub(crate) fn packed(&self, id: ObjectId) -> Result<PackedObject> {
+    pub(crate) fn object(&self, id: ObjectId) -> Result<Object> {
+        self.packed(id)?.verify().map_err(|_| Error::Damaged(self.path(id)))
+    }
+
+    fn packed(&self, id: ObjectId) -> Result<PackedObject> {
         let path = self.path(id);
         Ok(PackedObject { id, packed: fs::read(&path).at(&path)?.into() })
     }

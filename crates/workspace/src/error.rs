@@ -22,6 +22,9 @@ pub enum Error {
     /// The trunk refused, or could not be reached.
     #[error(transparent)]
     Trunk(#[from] trunkline_protocol::Error),
+    /// The [`Host`](crate::Host) failed for a reason of its own.
+    #[error(transparent)]
+    Host(Box<dyn std::error::Error + Send + Sync>),
     /// The folder has no state of ours.
     #[error("{} is not a working copy", .0.display())]
     NotAWorkingCopy(PathBuf),

@@ -1,10 +1,19 @@
 //! What a working copy needs from outside its folder.
 
 use bytes::Bytes;
-use trunkline_model::{ChangeId, FileChange, FileEntry, Selection, Seq};
-use trunkline_protocol::{Freshness, LandRequest, PackedObject, Result};
+use trunkline_model::{ChangeId, FileChange, FileEntry, Object, Selection, Seq};
+use trunkline_protocol::{Freshness, LandRequest, PackedObject};
 
-use crate::Touched;
+use crate::{Result, Touched};
+
+/// An object of a file that is about to land.
+#[derive(Debug)]
+pub enum Piece {
+    /// A part of a large file.
+    Chunk(Object),
+    /// The object that a file's entry names. It follows its chunks.
+    Named(Object),
+}
 
 /// The trunk, and whatever puts the base's files in the folder. Every call ends in bounded time.
 pub trait Host: Sync {
@@ -20,8 +29,8 @@ pub trait Host: Sync {
     /// Up to `length` verified bytes of a landed file.
     fn read(&self, file: &FileEntry, offset: u64, length: usize) -> Result<Bytes>;
 
-    /// Stores contents for a later land to name.
-    fn upload(&self, objects: Vec<PackedObject>) -> Result<()>;
+    /// Uploads what must go ahead of a land, and gives the objects that may ride in it.
+    fn stage(&self, pieces: &mut dyn Iterator<Item = Result<Piece>>) -> Result<Vec<PackedObject>>;
 
     /// Lands a stack, and gives the number of its last changeset.
     fn land(&self, request: LandRequest) -> Result<Seq>;

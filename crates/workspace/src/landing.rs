@@ -7,15 +7,10 @@
 
 use std::collections::HashSet;
 
-use trunkline_model::{ObjectId, RepoPath, Selection, Seq};
+use trunkline_model::{RepoPath, Selection, Seq};
 use trunkline_protocol::{ErrorCode, Freshness, LandRequest, PackedObject};
 
-use crate::{Error, Landing, Result, Workspace};
-
-/// Files up to this size ride in the request, while it has room. Others are uploaded first.
-const RIDING_FILE_BYTES_MAX: u64 = 256 << 10;
-const RIDING_BYTES_MAX: u64 = 2 << 20;
-const UPLOAD_BYTES: usize = 8 << 20;
+use crate::{Error, Landing, Piece, Result, Workspace};
 
 /// The outcome of a land that the trunk accepted.
 #[derive(Debug)]
@@ -27,13 +22,6 @@ pub struct Landed {
     /// The working copy then moves to `seq`. These uncommitted files did not merge with what
     /// others had landed meanwhile; or this is why it could not move yet.
     pub caught_up: Result<Vec<RepoPath>>,
-}
-
-/// The local objects that the stack names.
-#[derive(Default)]
-struct Cargo {
-    riding: Vec<ObjectId>,
-    uploaded: Vec<ObjectId>,
 }
 
 impl Workspace<'_> {
@@ -66,10 +54,10 @@ impl Workspace<'_> {
         // If the trunk cannot be reached at all, find out while nothing is in doubt and local work
         // can go on.
         self.host.head(self.state.origin.base, Freshness::Known)?;
-        self.upload(&self.cargo()?.uploaded)?;
+        let riding = self.stage()?;
         self.state.landing = Landing::Unanswered;
         self.save()?;
-        let seq = self.send()?;
+        let seq = self.send(riding)?;
         let caught_up = self.move_base(seq).and_then(|_| self.unresolved());
         Ok(Landed { seq, commit_count, caught_up })
     }
@@ -79,7 +67,7 @@ impl Workspace<'_> {
         let seq = match self.state.landing {
             Landing::Idle | Landing::Finished(_) => return Ok(None),
             Landing::Acknowledged(seq) => seq,
-            Landing::Unanswered => match self.send() {
+            Landing::Unanswered => match self.send(self.stage()?) {
                 Err(_) if self.state.landing == Landing::Idle => return Ok(None),
                 sent => sent?,
             },
@@ -89,24 +77,12 @@ impl Workspace<'_> {
     }
 
     /// Sends the stack, and records the verdict if one comes.
-    fn send(&mut self) -> Result<Seq> {
-        let riding = self.cargo()?.riding.into_iter().map(|id| self.contents.packed(id));
-        let verdict = self.host.land(LandRequest {
-            base: self.state.origin.base,
-            stack: self.state.stack.clone(),
-            objects: riding.collect::<Result<_>>()?,
-        });
-        let verdict = match verdict {
-            Err(error) if error.is_retryable() => return Err(error.into()),
-            // These two come from the log, and would be the same for every copy of the request.
-            Err(error)
-                if !matches!(error.code, ErrorCode::Conflict | ErrorCode::ChangeIdReused) =>
-            {
-                let last = self.state.stack.last().ok_or(Error::NoCommit)?;
-                // Any other may have stopped only this copy, as when the token has since expired.
-                self.host.find_change(&last.change_id)?.ok_or(error)
-            }
-            verdict => verdict,
+    fn send(&mut self, objects: Vec<PackedObject>) -> Result<Seq> {
+        let (base, stack) = (self.state.origin.base, self.state.stack.clone());
+        let verdict = match self.host.land(LandRequest { base, stack, objects }) {
+            Ok(seq) => Ok(seq),
+            Err(Error::Trunk(refusal)) if !refusal.is_retryable() => self.confirm(refusal)?,
+            Err(unanswered) => return Err(unanswered),
         };
         self.state.landing =
             verdict.as_ref().map_or(Landing::Idle, |seq| Landing::Acknowledged(*seq));
@@ -114,34 +90,32 @@ impl Workspace<'_> {
         Ok(verdict?)
     }
 
-    fn cargo(&self) -> Result<Cargo> {
-        let (mut cargo, mut seen, mut room_bytes) =
-            (Cargo::default(), HashSet::new(), RIDING_BYTES_MAX);
-        let changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
-        for file in changes.filter_map(|change| change.file) {
-            let new = self.contents.objects_of(&file)?.into_iter().filter(|id| seen.insert(*id));
-            if file.size <= RIDING_FILE_BYTES_MAX.min(room_bytes) {
-                room_bytes -= file.size;
-                cargo.riding.extend(new);
-            } else {
-                cargo.uploaded.extend(new);
-            }
+    /// A refusal from the log is the same for every copy of the request. Any other may have stopped
+    /// only this copy, as when the token's rights have changed since the first.
+    fn confirm(
+        &self,
+        refusal: trunkline_protocol::Error,
+    ) -> Result<trunkline_protocol::Result<Seq>> {
+        if matches!(refusal.code, ErrorCode::Conflict | ErrorCode::ChangeIdReused) {
+            return Ok(Err(refusal));
         }
-        Ok(cargo)
+        let last = self.state.stack.last().ok_or(Error::NoCommit)?;
+        Ok(self.host.find_change(&last.change_id)?.ok_or(refusal))
     }
 
-    fn upload(&self, ids: &[ObjectId]) -> Result<()> {
-        let (mut batch, mut batch_bytes) = (Vec::<PackedObject>::new(), 0);
-        for (index, id) in ids.iter().enumerate() {
-            let object = self.contents.packed(*id)?;
-            batch_bytes += object.packed.len() + size_of::<PackedObject>();
-            batch.push(object);
-            if batch_bytes >= UPLOAD_BYTES || index + 1 == ids.len() {
-                self.host.upload(std::mem::take(&mut batch))?;
-                batch_bytes = 0;
-            }
-            self.host.progress("Uploading", ids.len());
+    /// Uploads the stack's large contents, and gives the small ones to ride along.
+    fn stage(&self) -> Result<Vec<PackedObject>> {
+        let (mut ids, mut seen) = (Vec::new(), HashSet::new());
+        let changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
+        for file in
+            changes.filter_map(|change| change.file).filter(|file| seen.insert(file.content))
+        {
+            let own = self.contents.objects_of(&file)?;
+            ids.extend(own.into_iter().map(|id| (id, id == file.content.into())));
         }
-        Ok(())
+        self.host.stage(&mut ids.iter().map(|(id, is_named)| {
+            self.host.progress("Uploading", ids.len());
+            self.contents.object(*id).map(if *is_named { Piece::Named } else { Piece::Chunk })
+        }))
     }
 }

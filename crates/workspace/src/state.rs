@@ -91,6 +91,12 @@ pub fn create<'a>(
     fs::write(folder.join("state"), encode(&state))
 }
 
+/// Makes the state that [`create`] wrote survive a power cut.
+pub fn make_durable(root: &Path) -> Result<()> {
+    let folder = root.join(STATE_FOLDER);
+    [&folder.join("state"), &folder, root].into_iter().try_for_each(sync)
+}
+
 /// What the working copy at `root` is a copy of.
 pub fn origin(root: &Path) -> Result<Origin> {
     Ok(State::load(&root.join(STATE_FOLDER))?.origin)
@@ -111,7 +117,7 @@ impl State {
     pub(crate) fn save(&self, folder: &Path) -> Result<()> {
         let next = folder.join("state.new");
         write_durably(&next, &encode(self))?;
-        if self.generation == 0 {
+        if self.generation == 0 && self.origin.layout == Layout::Checkout {
             // A checkout syncs nothing, and this state is worth nothing without its base.
             sync(&folder.join(self.base_name()))?;
         }

@@ -64,7 +64,7 @@ impl Workspace<'_> {
 
     pub(crate) fn touched_in_mount(&self) -> Result<Option<Selection>> {
         let is_mount = self.state.origin.layout == Layout::Mount;
-        is_mount.then(|| self.host.touched()?.roots(&Files::default())).transpose()
+        is_mount.then(|| self.host.touched()?.roots(&self.disk, &Files::default())).transpose()
     }
 
     /// Looks at the files, merges where the user has been, and gives the steps that are still due.

@@ -1,5 +1,6 @@
 //! Where a working copy may differ from its base, so that status need not look everywhere.
 
+use std::collections::HashSet;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -8,6 +9,7 @@ use rustix::io::Errno;
 use trunkline_model::{Name, RepoPath, Selection};
 
 use crate::Result;
+use crate::disk::Disk;
 use crate::error::At;
 use crate::files::Files;
 
@@ -33,19 +35,29 @@ pub enum Touched {
 
 impl Touched {
     /// The files and folders outside of which the working copy equals `base`.
-    pub(crate) fn roots(&self, base: &Files) -> Result<Selection> {
+    pub(crate) fn roots(&self, disk: &Disk, base: &Files) -> Result<Selection> {
         match self {
             Touched::Anywhere => Ok(Selection::everything()),
-            Touched::InUpperFolder(upper) => roots_in_upper(upper, base),
+            Touched::InUpperFolder(upper) => roots_in_upper(upper, disk, base),
             Touched::Within(paths) => Ok(paths.clone()),
         }
     }
 }
 
-fn roots_in_upper(upper: &Path, base: &Files) -> Result<Selection> {
+fn roots_in_upper(upper: &Path, disk: &Disk, base: &Files) -> Result<Selection> {
     let mut roots = Vec::new();
     let mut merged_folders = vec![(upper.to_owned(), RepoPath::root())];
     while let Some((on_disk, folder)) = merged_folders.pop() {
+        // A file that came with a pull or a land is in no lower layer, and so leaves no whiteout.
+        let shown = disk.folder(&folder)?.map(|folder| folder.names()).transpose()?;
+        let shown: HashSet<_> = shown.iter().flatten().map(Name::as_bytes).collect();
+        let depth = folder.elements().count();
+        let mut expected: Vec<_> =
+            base.under(&folder).iter().filter_map(|(path, _)| path.elements().nth(depth)).collect();
+        expected.dedup();
+        for name in expected.into_iter().filter(|name| !shown.contains(name)) {
+            roots.push(folder.join(&Name::new(name)?)?);
+        }
         for entry in fs::read_dir(&on_disk).at(&on_disk)? {
             let entry = entry.at(&on_disk)?;
             let Ok(path) = Name::new(entry.file_name().as_bytes()).and_then(|n| folder.join(&n))

@@ -1,7 +1,7 @@
 //! An open working copy, and what differs in it.
 
 use std::fs::{File, TryLockError};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use trunkline_model::{FileEntry, RepoPath, Selection};
@@ -37,20 +37,23 @@ pub struct Status {
 }
 
 /// The root of the working copy that holds the folder `start`.
-pub fn find_root(start: &Path) -> Result<PathBuf> {
-    let root = start.ancestors().find(|folder| folder.join(STATE_FOLDER).join("state").exists());
-    root.map(Path::to_owned).ok_or_else(|| Error::NotAWorkingCopy(start.to_owned()))
+pub fn find_root(start: &Path) -> Result<&Path> {
+    let root = start.ancestors().find(|folder| folder.join(STATE_FOLDER).is_dir());
+    root.ok_or_else(|| Error::NotAWorkingCopy(start.to_owned()))
 }
 
 /// Whether a checkout holds local commits or changed files. Needs no network.
+///
+/// A mount counts as holding some: only [`Workspace::has_unlanded_work`] can tell that it does not.
 pub fn has_unlanded_work(root: &Path, touched: &Touched) -> Result<bool> {
     let disk = Disk::open(root)?;
     let state = State::load(&disk.state_folder())?;
-    if state.has_unlanded_commits() || state.plan.is_some() {
+    if state.has_unlanded_commits() || state.plan.is_some() || state.origin.layout == Layout::Mount
+    {
         return Ok(true);
     }
     let base = state.load_base(&disk.state_folder())?;
-    let roots = state.with_stack_paths(&touched.roots(&base)?);
+    let roots = state.with_stack_paths(&touched.roots(&disk, &base)?);
     let outer = OuterIgnores::new(&disk, &state.origin, None);
     Ok(!scan(&disk, &base.with(state.stack_changes()), &roots, &|path| outer.text(path))?
         .is_empty())
@@ -112,7 +115,7 @@ impl<'a> Workspace<'a> {
     pub fn edits(&self, selection: &Selection) -> Result<Vec<Edit>> {
         let touched = self.host.touched()?;
         let listed = self.listed_base()?;
-        let roots = touched.roots(listed.as_ref().unwrap_or(&Files::default()))?;
+        let roots = touched.roots(&self.disk, listed.as_ref().unwrap_or(&Files::default()))?;
         let roots = intersect(&self.state.with_stack_paths(&roots), selection);
         let base = listed.map_or_else(|| self.base(&roots), Ok)?;
         let outer = OuterIgnores::new(&self.disk, &self.state.origin, Some(self.host));
@@ -145,6 +148,12 @@ impl<'a> Workspace<'a> {
     /// The bytes of the new side of one of the edits above.
     pub fn read_working_file(&self, path: &RepoPath, file: &FileEntry) -> Result<Vec<u8>> {
         self.disk.read(path, file.mode)
+    }
+
+    /// The selected files of the base.
+    pub fn base_files(&self, selection: &Selection) -> Result<Vec<FileEntry>> {
+        let base = self.base(selection)?;
+        Ok(selection.paths().iter().flat_map(|path| base.under(path)).map(|it| it.1).collect())
     }
 
     /// The base's files: at least those that are selected.

@@ -1,21 +1,33 @@
 //! A file for each command. It holds `Args`, whose doc comment is the help text, and `run`.
 
+mod backout;
 mod cat;
 mod checkout;
+mod commit;
 mod completions;
 mod config;
 mod daemon;
+mod diff;
 mod down;
+mod drop;
 mod export;
 mod found;
 mod head;
 mod import;
 mod init;
+mod land;
 mod log;
 mod ls;
+mod mount;
+mod paths;
+mod prefetch;
+mod pull;
 mod release;
+mod resolve;
+mod revert;
 mod serve;
 mod show;
+mod status;
 mod token;
 mod up;
 mod watch;
@@ -28,9 +40,21 @@ use crate::error::Result;
 pub enum Command {
     // Getting files.
     Checkout(checkout::Args),
+    Mount(mount::Args),
     Release(release::Args),
 
     // Working in a working copy.
+    Status(status::Args),
+    Diff(diff::Args),
+    Commit(commit::Args),
+    Drop(drop::Args),
+    Revert(revert::Args),
+    Pull(pull::Args),
+    Resolve(resolve::Args),
+    Land(land::Args),
+    Backout(backout::Args),
+    Paths(paths::Args),
+    Prefetch(prefetch::Args),
 
     // Reading the trunk.
     Head(head::Args),
@@ -61,22 +85,34 @@ pub enum Command {
 impl Command {
     pub fn run(self, context: &Context) -> Result {
         match self {
+            Command::Backout(args) => backout::run(context, args),
             Command::Cat(args) => context.block_on(cat::run(context, args)),
             Command::Checkout(args) => checkout::run(context, args),
+            Command::Commit(args) => commit::run(context, args),
             Command::Completions(args) => completions::run(context, args),
             Command::Config(args) => config::run(context, args),
             Command::Daemon(args) => daemon::run(context, args),
+            Command::Diff(args) => diff::run(context, args),
             Command::Down(args) => down::run(context, args),
+            Command::Drop(args) => drop::run(context, args),
             Command::Export(args) => context.block_on(export::run(context, args)),
             Command::Found(args) => context.block_on(found::run(context, args)),
             Command::Head(args) => head::run(context, args),
             Command::Import(args) => context.block_on(import::run(context, args)),
             Command::Init(args) => init::run(context, args),
+            Command::Land(args) => land::run(context, args),
             Command::Log(args) => context.block_on(log::run(context, args)),
             Command::Ls(args) => context.block_on(ls::run(context, args)),
+            Command::Mount(args) => mount::run(context, args),
+            Command::Paths(args) => paths::run(context, args),
+            Command::Prefetch(args) => prefetch::run(context, args),
+            Command::Pull(args) => pull::run(context, args),
             Command::Release(args) => release::run(context, args),
+            Command::Resolve(args) => resolve::run(context, args),
+            Command::Revert(args) => revert::run(context, args),
             Command::Serve(args) => context.block_on(serve::run(context, args)),
             Command::Show(args) => context.block_on(show::run(context, args)),
+            Command::Status(args) => status::run(context, args),
             Command::Token(args) => context.block_on(token::run(context, args)),
             Command::Up(args) => context.block_on(up::run(context, args)),
             Command::Watch(args) => context.block_on(watch::run(context, args)),

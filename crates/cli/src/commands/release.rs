@@ -1,11 +1,13 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use trunkline_daemon::{Reply, Request};
+use trunkline_workspace::Layout;
 
 use crate::context::Context;
 use crate::daemon;
 use crate::error::Result;
+use crate::working_copy::WorkingCopy;
 
 /// Remove a working copy
 ///
@@ -20,12 +22,20 @@ pub struct Args {
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
-    let folder = std::path::absolute(&args.dir)?.into();
-    let request = Request::Release { folder, force: args.force };
+    let folder = std::path::absolute(&args.dir)?;
+    let force = args.force || is_mount_without_work(context, &folder)?;
+    let request = Request::Release { folder: folder.into(), force };
     match daemon::connect(context.settings()?)?.call(&request)? {
         Reply::Done => context
             .ui
             .result(&json!({"released": true}), format_args!("Released {}.", args.dir.display())),
         other => Err(daemon::unexpected(&other)),
     }
+}
+
+/// The daemon cannot tell, since it must not wait for a mount that it serves itself.
+fn is_mount_without_work(context: &Context, root: &Path) -> Result<bool> {
+    let is_mount = trunkline_mount::dead_mount_above(root) == Some(root)
+        || trunkline_workspace::origin(root).is_ok_and(|origin| origin.layout == Layout::Mount);
+    Ok(is_mount && !WorkingCopy::at(context, root)?.open()?.has_unlanded_work()?)
 }

@@ -1,0 +1,96 @@
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use serde_json::json;
+use trunkline_model::{FileEntry, RepoPath, Selection, Seq};
+use trunkline_protocol::Freshness;
+use trunkline_workspace::{Contents, Edit, Host, TEXT_BYTES_MAX, edits_between, patch};
+
+use super::status::edit_json;
+use crate::context::Context;
+use crate::error::Result;
+use crate::working_copy::{NodeHost, WorkingCopy, print_patch};
+
+/// Contents are fetched for this many files at a time, as the output is read.
+const BATCH_FILES: usize = 128;
+
+/// Show changes line by line: those not yet committed, or those between two trunk numbers
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only these files and folders: from the current folder, or with --from, from the root
+    #[arg(value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// Include the local commits, and so show all that differs from the trunk
+    #[arg(long, conflicts_with = "from")]
+    stack: bool,
+    /// Compare this trunk number with a second. No working copy is needed
+    #[arg(long, value_name = "N")]
+    from: Option<Seq>,
+    /// The second number [default: the head]
+    #[arg(long, value_name = "N", requires = "from")]
+    to: Option<Seq>,
+}
+
+pub fn run(context: &Context, args: Args) -> Result {
+    if let Some(from) = args.from {
+        let host = NodeHost::new(context);
+        let to = args.to.map_or_else(|| host.head(Seq::ZERO, Freshness::Confirmed), Ok)?;
+        let paths =
+            args.paths.iter().map(|path| RepoPath::file_or_folder(path.as_os_str().as_bytes()));
+        let selection = if args.paths.is_empty() {
+            Selection::everything()
+        } else {
+            paths.collect::<Result<_, _>>()?
+        };
+        return print_landed(context, &host, from, to, &selection);
+    }
+    let copy = WorkingCopy::here(context)?;
+    let (workspace, selection) = (copy.open()?, copy.select(&args.paths)?);
+    let edits = if args.stack {
+        workspace.edits_since_base(&selection)?
+    } else {
+        workspace.edits(&selection)?
+    };
+    workspace.unlock()?;
+    let read_new = |path: &RepoPath, file: &FileEntry| workspace.read_working_file(path, file);
+    print(context, &edits, workspace.contents(), |edit| [edit.old, None], read_new)
+}
+
+/// Prints how two trunk numbers differ.
+pub fn print_landed(
+    context: &Context,
+    host: &dyn Host,
+    from: Seq,
+    to: Seq,
+    selection: &Selection,
+) -> Result {
+    let (edits, contents) = (edits_between(host, from, to, selection)?, Contents::landed(host));
+    print(context, &edits, &contents, |edit| [edit.old, edit.new], |_, file| contents.read(file))
+}
+
+fn print(
+    context: &Context,
+    edits: &[Edit],
+    contents: &Contents<'_>,
+    stored_sides: impl Fn(&Edit) -> [Option<FileEntry>; 2],
+    read_new: impl Fn(&RepoPath, &FileEntry) -> trunkline_workspace::Result<Vec<u8>>,
+) -> Result {
+    let (ui, mut changes) = (&context.ui, Vec::new());
+    ui.page();
+    for batch in edits.chunks(BATCH_FILES) {
+        let stored = batch.iter().flat_map(&stored_sides).flatten();
+        contents.prefetch(stored.filter(|file| file.size <= TEXT_BYTES_MAX))?;
+        for edit in batch {
+            let patch = patch(edit, |file| contents.read(file), |file| read_new(&edit.path, file))?;
+            if ui.is_json() {
+                let mut change = edit_json(edit);
+                change["patch"] = json!(String::from_utf8_lossy(&patch));
+                changes.push(change);
+            } else {
+                print_patch(ui, &patch)?;
+            }
+        }
+        ui.flush()?;
+    }
+    if ui.is_json() { ui.json(&json!({"changes": changes})) } else { Ok(()) }
+}

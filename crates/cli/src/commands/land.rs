@@ -1,0 +1,51 @@
+use serde_json::json;
+use trunkline_workspace::{Landed, Landing};
+
+use crate::context::Context;
+use crate::error::{CommandError, Result};
+use crate::working_copy::{WorkingCopy, count, path_text};
+
+/// Land the local commits on the trunk, all or none
+///
+/// It is refused, with exit code 3, if a land since your base touched the same paths: `pull`, then
+/// land again. If it is killed or gets no answer, run it again: the commits land only once.
+/// Afterwards the working copy is based on the last of them.
+#[derive(clap::Args)]
+pub struct Args {
+    /// First commit all changes, with this message
+    #[arg(short, long)]
+    message: Option<String>,
+}
+
+pub fn run(context: &Context, args: Args) -> Result {
+    let (ui, copy) = (&context.ui, WorkingCopy::here(context)?);
+    let mut workspace = copy.open()?;
+    let landed = workspace.land(args.message.as_deref()).map_err(CommandError::from);
+    let Landed { seq, commit_count, caught_up } =
+        landed.map_err(|error| match workspace.landing() {
+            Landing::Unanswered => error
+                .hint("it may have landed; run `trunkline land` again, which lands it only once"),
+            _ => error,
+        })?;
+    match caught_up {
+        Ok(unresolved) => unresolved.iter().for_each(|path| {
+            ui.note(format_args!(
+                "warning: your uncommitted {} conflicts with another land",
+                path_text(path)
+            ));
+        }),
+        Err(cause) => ui.note(format_args!(
+            "warning: run `trunkline pull` to move the working copy past it: {cause}"
+        )),
+    }
+    let text = match commit_count {
+        0 => format!("Nothing to land: the last commit has landed as {seq}."),
+        1 => format!("Landed as {seq}."),
+        _ => format!(
+            "Landed {} as {} to {seq}.",
+            count(commit_count, "commit"),
+            seq.0 + 1 - commit_count as u64
+        ),
+    };
+    ui.result(&json!({"seq": seq}), text)
+}

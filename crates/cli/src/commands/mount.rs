@@ -1,0 +1,29 @@
+use std::path::PathBuf;
+
+use serde_json::json;
+use trunkline_model::Seq;
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::working_copy::NodeHost;
+
+/// Make a working copy of the whole tree that fetches files on first use
+///
+/// It needs FUSE: root, or `fusermount3`. Your changes are kept in the folder itself, beneath the
+/// mount. After a reboot or `daemon stop`, the same command brings the mount back with all of them.
+/// Remove it with `trunkline release`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to put it: a new or empty folder, or one that was mounted before
+    dir: PathBuf,
+    /// Read this trunk number [default: the head]
+    #[arg(long, value_name = "N")]
+    at: Option<Seq>,
+}
+
+pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
+    let seq = NodeHost::new(context).mount(&std::path::absolute(&dir)?, at)?;
+    context
+        .ui
+        .result(&json!({"seq": seq}), format_args!("Mounted trunk {seq} at {}.", dir.display()))
+}

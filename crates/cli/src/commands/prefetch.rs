@@ -1,0 +1,39 @@
+use std::path::PathBuf;
+
+use serde_json::json;
+use trunkline_model::FileEntry;
+use trunkline_workspace::Host;
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::working_copy::{WorkingCopy, count};
+
+const BATCH_FILES: usize = 4096;
+
+/// Fetch files and folders of a mount now, to read them quickly or without the cluster later
+///
+/// They go into the node cache, and stay there for as long as it has room.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Files and folders, from the current folder
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
+}
+
+pub fn run(context: &Context, args: Args) -> Result {
+    let copy = WorkingCopy::here(context)?;
+    let files: Vec<FileEntry> = copy.open()?.base_files(&copy.select(&args.paths)?)?;
+    let bar = context.ui.progress("Fetching", Some(files.len() as u64));
+    for batch in files.chunks(BATCH_FILES) {
+        copy.host.prefetch(batch)?;
+        bar.inc(batch.len() as u64);
+    }
+    drop(bar);
+    let bytes: u64 = files.iter().map(|file| file.size).sum();
+    let text = format!(
+        "The node cache has {} ({}).",
+        count(files.len(), "file"),
+        indicatif::HumanBytes(bytes)
+    );
+    context.ui.result(&json!({"files": files.len(), "bytes": bytes}), text)
+}

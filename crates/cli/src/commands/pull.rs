@@ -1,0 +1,26 @@
+use serde_json::json;
+use trunkline_workspace::Pulled;
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::working_copy::{WorkingCopy, conflicts, count};
+
+/// Move the working copy to the head, keeping your commits and changes
+///
+/// A file that both you and the trunk have changed is merged. If that leaves conflict markers, the
+/// exit code is 3. If it is interrupted, the next command in the working copy finishes it.
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(context: &Context, _args: Args) -> Result {
+    let Pulled { seq, file_count, unresolved } =
+        WorkingCopy::here(context)?.open_settled()?.pull()?;
+    if !unresolved.is_empty() {
+        return Err(conflicts(
+            format!("moved to trunk {seq}, but these files did not merge"),
+            unresolved,
+        ));
+    }
+    let text = format!("At trunk {seq}; {} changed.", count(file_count, "file"));
+    context.ui.result(&json!({"seq": seq, "files": file_count}), text)
+}

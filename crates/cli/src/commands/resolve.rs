@@ -1,0 +1,25 @@
+use std::path::PathBuf;
+
+use serde_json::json;
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::working_copy::{WorkingCopy, count, paths_json};
+
+/// Declare conflicts resolved, with the files as they are now
+///
+/// A text file needs none of this: it is resolved once its markers are gone. This is for keeping
+/// your side of a binary file or a symlink, or a file that was moved aside to `NAME~local`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Files and folders, from the current folder
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
+}
+
+pub fn run(context: &Context, args: Args) -> Result {
+    let copy = WorkingCopy::here(context)?;
+    let paths = copy.open()?.resolve(&copy.select(&args.paths)?)?;
+    let text = format!("Resolved {}.", count(paths.len(), "conflict"));
+    context.ui.result(&json!({"resolved": paths_json(&paths)}), text)
+}

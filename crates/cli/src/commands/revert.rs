@@ -1,0 +1,27 @@
+use std::path::PathBuf;
+
+use serde_json::json;
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::working_copy::{WorkingCopy, count, paths_json};
+
+/// Throw away changes that have not been committed
+///
+/// Added files are deleted; ignored files are left alone. To undo a land, see `trunkline backout`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Files and folders, from the current folder
+    #[arg(value_name = "PATH", required_unless_present = "all")]
+    paths: Vec<PathBuf>,
+    /// All changes in the working copy
+    #[arg(long, conflicts_with = "paths")]
+    all: bool,
+}
+
+pub fn run(context: &Context, args: Args) -> Result {
+    let copy = WorkingCopy::here(context)?;
+    let paths = copy.open()?.revert(&copy.select(&args.paths)?)?;
+    let text = format!("Reverted {}.", count(paths.len(), "file"));
+    context.ui.result(&json!({"reverted": paths_json(&paths)}), text)
+}

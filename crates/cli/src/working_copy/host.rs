@@ -1,0 +1,193 @@
+//! A working copy's way to the trunk: reads go through the node cache, and lands go directly.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, OnceLock, PoisonError};
+
+use bytes::Bytes;
+use indicatif::ProgressBar;
+use trunkline_checkout::Layers;
+use trunkline_client::Client;
+use trunkline_daemon::{Connection, Failure, Reply, Request, Work, Worked};
+use trunkline_model::{ChangeId, FileChange, FileEntry, Selection, Seq, TrunkId};
+use trunkline_protocol::{ErrorCode, Freshness, LandRequest, PackedObject};
+use trunkline_workspace::{Error, Host, Layout, Origin, Piece, Result, Touched};
+
+use crate::context::Context;
+use crate::daemon;
+use crate::error::CommandError;
+
+/// Less work than this is over before a bar could be read.
+const PROGRESS_ITEMS_MIN: usize = 50;
+
+/// Connects to nothing until it is asked for something, so local work needs no settings.
+pub struct NodeHost<'a> {
+    context: &'a Context,
+    root: PathBuf,
+    origin: Option<(TrunkId, Layout)>,
+    /// Of an overlay checkout.
+    layers: Option<Layers>,
+    connection: Mutex<Option<Connection>>,
+    client: OnceLock<Client>,
+    bar: Mutex<Option<ProgressBar>>,
+}
+
+/// Takes the one kind of answer that fits the work.
+macro_rules! ask {
+    ($host:expr, $work:expr => $answer:pat => $value:expr) => {
+        match $host.call($work)? {
+            Reply::Worked($answer) => Ok($value),
+            other => Err(local(daemon::unexpected(&other))),
+        }
+    };
+}
+
+impl<'a> NodeHost<'a> {
+    /// For reading the trunk outside any working copy.
+    pub fn new(context: &'a Context) -> Self {
+        let (connection, client, bar) = Default::default();
+        NodeHost {
+            context,
+            root: PathBuf::new(),
+            origin: None,
+            layers: None,
+            connection,
+            client,
+            bar,
+        }
+    }
+
+    pub(super) fn of(
+        context: &'a Context,
+        root: &Path,
+        origin: &Origin,
+        layers: Option<Layers>,
+    ) -> Self {
+        NodeHost {
+            root: root.to_owned(),
+            origin: Some((origin.trunk, origin.layout)),
+            layers,
+            ..NodeHost::new(context)
+        }
+    }
+
+    /// Makes a mount in a folder, or brings back the one that is there. Gives its base.
+    pub fn mount(&self, folder: &Path, at: Option<Seq>) -> Result<Seq> {
+        ask!(self, Work::Mount(folder.into(), at) => Worked::Seq(base) => base)
+    }
+
+    fn call(&self, work: Work) -> Result<Reply> {
+        self.client()?;
+        let settings = self.context.settings().map_err(local)?;
+        let request = Request::Work(daemon::access(settings).map_err(local)?, work);
+        let mut slot = self.connection.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut connection =
+            slot.take().map_or_else(|| daemon::connect(settings), Ok).map_err(local)?;
+        match connection.call(&request) {
+            Err(Failure::Lost) => {
+                Err(trunkline_protocol::Error::unavailable("the node cache stopped; try again")
+                    .into())
+            }
+            reply => {
+                *slot = Some(connection);
+                reply.map_err(|failure| match failure {
+                    Failure::Trunk(error) => error.into(),
+                    other => local(other.into()),
+                })
+            }
+        }
+    }
+
+    /// Fails if the settings name another history than the working copy's.
+    fn client(&self) -> Result<&Client> {
+        if let Some(client) = self.client.get() {
+            return Ok(client);
+        }
+        let client = self.context.client().map_err(local)?;
+        if self.origin.is_some_and(|(trunk, _)| trunk != client.trunk()) {
+            let message = "this working copy is of another trunk than the token, or from before a \
+                           restore; use that trunk's settings, or copy your edits to a new one";
+            return Err(trunkline_protocol::Error::new(ErrorCode::WrongTrunk, message).into());
+        }
+        Ok(self.client.get_or_init(|| client))
+    }
+
+    fn root(&self) -> OsString {
+        self.root.clone().into()
+    }
+}
+
+fn local(error: CommandError) -> Error {
+    Error::Host(Box::new(error))
+}
+
+impl Host for NodeHost<'_> {
+    fn head(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
+        ask!(self, Work::Head(min, freshness) => Worked::Seq(head) => head)
+    }
+
+    fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Vec<FileChange>> {
+        ask!(self, Work::Manifest { at, since, selection: selection.clone() } => Worked::Files(files) => files)
+    }
+
+    fn prefetch(&self, files: &[FileEntry]) -> Result<()> {
+        ask!(self, Work::Prefetch(files.to_vec()) => Worked::Done => ())
+    }
+
+    fn read(&self, file: &FileEntry, offset: u64, length: usize) -> Result<Bytes> {
+        ask!(self, Work::Read(*file, offset, length) => Worked::Bytes(bytes) => bytes)
+    }
+
+    fn stage(&self, pieces: &mut dyn Iterator<Item = Result<Piece>>) -> Result<Vec<PackedObject>> {
+        let mut staging = self.client()?.stage();
+        self.context.block_on(async {
+            for piece in pieces {
+                match piece? {
+                    Piece::Chunk(chunk) => staging.add_chunk(chunk).await?,
+                    Piece::Named(object) => staging.add_object(object).await?,
+                }
+            }
+            Ok(staging.finish().await?)
+        })
+    }
+
+    fn land(&self, request: LandRequest) -> Result<Seq> {
+        Ok(self.context.block_on(self.client()?.land(request))?)
+    }
+
+    fn find_change(&self, id: &ChangeId) -> Result<Option<Seq>> {
+        Ok(self.context.block_on(self.client()?.find_change(id.clone(), Freshness::Confirmed))?)
+    }
+
+    fn touched(&self) -> Result<Touched> {
+        match self.origin {
+            Some((_, Layout::Mount)) => {
+                ask!(self, Work::Touched(self.root()) => Worked::Paths(paths) => Touched::Within(paths))
+            }
+            _ => Ok(self
+                .layers
+                .as_ref()
+                .map_or(Touched::Anywhere, |it| Touched::InUpperFolder(it.upper()))),
+        }
+    }
+
+    fn mounted_files(&self, selection: &Selection) -> Result<Vec<FileChange>> {
+        ask!(self, Work::MountedFiles(self.root(), selection.clone()) => Worked::Files(files) => files)
+    }
+
+    fn move_mount(&self, base: Seq, changes: Vec<FileChange>) -> Result<()> {
+        ask!(self, Work::MoveMount(self.root(), base, changes) => Worked::Done => ())
+    }
+
+    fn progress(&self, label: &'static str, total: usize) {
+        if total < PROGRESS_ITEMS_MIN {
+            return;
+        }
+        let mut slot = self.bar.lock().unwrap_or_else(PoisonError::into_inner);
+        let bar = slot.get_or_insert_with(|| self.context.ui.progress(label, Some(total as u64)));
+        bar.inc(1);
+        if bar.position() >= total as u64 {
+            *slot = None;
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The working copy that a command runs in.
+
+mod host;
+mod report;
+
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+
+use trunkline_checkout::Layers;
+use trunkline_daemon::Failure;
+use trunkline_model::{RepoPath, Selection};
+use trunkline_workspace::{Landing, Layout, Workspace};
+
+use crate::context::Context;
+use crate::error::{CommandError, Result};
+
+pub use host::NodeHost;
+pub use report::{commit_json, commit_line, conflicts, count, path_text, paths_json, print_patch};
+
+/// A working copy whose files can be reached: a mount that had gone has been brought back.
+pub struct WorkingCopy<'a> {
+    context: &'a Context,
+    root: PathBuf,
+    /// The trunk, and this working copy's mount.
+    pub host: NodeHost<'a>,
+}
+
+impl<'a> WorkingCopy<'a> {
+    /// The one that holds the current folder.
+    pub fn here(context: &'a Context) -> Result<Self> {
+        let here = current_folder()?;
+        if let Some(root) = trunkline_mount::dead_mount_above(&here) {
+            return WorkingCopy::at(context, root);
+        }
+        let root = trunkline_workspace::find_root(&here)?;
+        if trunkline_checkout::is_dormant(root) {
+            return Err(Failure::from(trunkline_checkout::Error::Dormant(root.to_owned())).into());
+        }
+        WorkingCopy::at(context, root)
+    }
+
+    /// The one with this root.
+    pub fn at(context: &'a Context, root: &Path) -> Result<Self> {
+        let was_dead = trunkline_mount::dead_mount_above(root).is_some();
+        if was_dead {
+            NodeHost::new(context).mount(root, None)?;
+        }
+        let root = root.canonicalize()?;
+        let origin = trunkline_workspace::origin(&root)?;
+        let layers = if origin.layout == Layout::Checkout {
+            Layers::find(&root).map_err(Failure::from)?
+        } else {
+            None
+        };
+        let host = NodeHost::of(context, &root, &origin, layers);
+        if origin.layout == Layout::Mount {
+            let was_served = !was_dead && trunkline_mount::is_mounted(&root)?;
+            host.mount(&root, None)?;
+            if !was_served {
+                let root = root.display();
+                context.ui.note(format_args!(
+                    "Mounted {root} again. A shell that is in it must `cd \"$PWD\"`."
+                ));
+            }
+        }
+        Ok(WorkingCopy { context, root, host })
+    }
+
+    /// Holds it against other commands.
+    pub fn open(&self) -> Result<Workspace<'_>> {
+        Ok(Workspace::open(&self.root, &self.host)?)
+    }
+
+    /// Opens it, and finds out what became of a land that was cut short.
+    pub fn open_settled(&self) -> Result<Workspace<'_>> {
+        let mut workspace = self.open()?;
+        if matches!(workspace.landing(), Landing::Unanswered | Landing::Acknowledged(_)) {
+            let why = "an earlier `land` was cut short, and must be settled with the trunk first";
+            self.context.ui.note(
+                match workspace.settle().map_err(|error| CommandError::from(error).hint(why))? {
+                    Some(seq) => format!("The land that was cut short has landed as {seq}."),
+                    None => "The land that was cut short was refused.".to_owned(),
+                },
+            );
+        }
+        Ok(workspace)
+    }
+
+    /// Files and folders named from the current folder; everything if there are none.
+    pub fn select(&self, paths: &[PathBuf]) -> Result<Selection> {
+        if paths.is_empty() {
+            return Ok(Selection::everything());
+        }
+        let here = current_folder()?;
+        paths.iter().map(|path| self.repo_path(&here.join(path))).collect()
+    }
+
+    /// By the names alone, since the file may be deleted, or a symlink.
+    fn repo_path(&self, absolute: &Path) -> Result<RepoPath> {
+        let mut plain = PathBuf::new();
+        for component in absolute.components() {
+            match component {
+                Component::ParentDir => drop(plain.pop()),
+                other => plain.push(other),
+            }
+        }
+        let outside =
+            |_| CommandError::usage(format!("{} is outside the working copy", plain.display()));
+        Ok(RepoPath::new(plain.strip_prefix(&self.root).map_err(outside)?.as_os_str().as_bytes())?)
+    }
+}
+
+/// The kernel cannot name a folder in a mount that has been replaced, but the shell still can.
+fn current_folder() -> io::Result<PathBuf> {
+    std::env::current_dir().or_else(|cause| std::env::var_os("PWD").map(PathBuf::from).ok_or(cause))
+}

@@ -1,0 +1,98 @@
+//! How local commits, diffs and a working copy's errors look.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use console::{Style, style};
+use serde_json::{Value, json};
+use trunkline_model::RepoPath;
+use trunkline_protocol::{Draft, ErrorCode};
+use trunkline_workspace::Error;
+
+use crate::error::{CommandError, Result};
+use crate::render::harmless;
+use crate::ui::Ui;
+
+/// A number with its noun.
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// A path that is safe to show on a terminal.
+pub fn path_text(path: &RepoPath) -> String {
+    harmless(&path.to_string()).into_owned()
+}
+
+/// Each path as text, or as `{"path_base64": ...}` if it is not UTF-8.
+pub fn paths_json(paths: &[RepoPath]) -> Value {
+    let encoded = |path: &RepoPath| json!({"path_base64": BASE64_STANDARD.encode(path.as_bytes())});
+    paths.iter().map(|path| path.as_str().map_or_else(|| encoded(path), Value::from)).collect()
+}
+
+/// A local commit on one line.
+pub fn commit_line(commit: &Draft) -> String {
+    let id: String = commit.change_id.as_str().chars().take(8).collect();
+    let subject = harmless(commit.message.lines().next().unwrap_or_default());
+    format!("{} {subject} ({})", style(id).magenta(), count(commit.changes.len(), "file"))
+}
+
+/// A local commit without its files.
+pub fn commit_json(commit: &Draft) -> Value {
+    json!({"change_id": commit.change_id, "message": commit.message, "change_count": commit.changes.len()})
+}
+
+/// Prints the diff of one file: its exact bytes, or in colour on a terminal.
+pub fn print_patch(ui: &Ui, patch: &[u8]) -> Result {
+    if !console::colors_enabled() {
+        return ui.bytes(patch);
+    }
+    let mut is_header = true;
+    for line in String::from_utf8_lossy(patch).split_terminator('\n') {
+        is_header &= !line.starts_with("@@");
+        let style = match line.as_bytes().first() {
+            _ if is_header => Style::new().bold(),
+            Some(b'@') => Style::new().cyan(),
+            Some(b'+') => Style::new().green(),
+            Some(b'-') => Style::new().red(),
+            _ => Style::new(),
+        };
+        ui.line(style.apply_to(harmless(line)))?;
+    }
+    Ok(())
+}
+
+/// The error, with exit code 3, for merges that the user has yet to finish.
+pub fn conflicts(message: impl Into<String>, paths: Vec<RepoPath>) -> CommandError {
+    let error = trunkline_protocol::Error::new(ErrorCode::Conflict, message);
+    CommandError::from(trunkline_protocol::Error { paths, ..error })
+        .hint("edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one")
+        .hint("or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH`")
+}
+
+impl From<Error> for CommandError {
+    fn from(error: Error) -> Self {
+        let message = error.to_string();
+        let hint = match error {
+            Error::Trunk(error) => return error.into(),
+            Error::Host(cause) => {
+                return cause.downcast().map_or_else(CommandError::failed, |ours| *ours);
+            }
+            Error::Unresolved(paths) => return conflicts(message, paths),
+            Error::LocalChanges(paths) => {
+                let paths: Vec<_> = paths.iter().map(path_text).collect();
+                let listed = CommandError::failed(format!("{message}: {}", paths.join(", ")));
+                return listed.hint("land them, or undo them with `trunkline revert`");
+            }
+            Error::NotAWorkingCopy(_) => {
+                "make one with `trunkline mount DIR` or `trunkline checkout DIR PATH...`"
+            }
+            Error::Damaged(_) => "your files are intact: copy your edits to a new working copy",
+            Error::Busy => "wait for it, and try again",
+            Error::NoCommit => "`trunkline commit -m MESSAGE` makes one of your edits",
+            Error::NotInBase { .. } => "`trunkline pull` brings in newer lands",
+            Error::NotSelected(_) => "`trunkline paths` lists them",
+            Error::Io { .. } | Error::NothingChanged | Error::NotSparse => {
+                return CommandError::failed(message);
+            }
+        };
+        CommandError::failed(message).hint(hint)
+    }
+}
