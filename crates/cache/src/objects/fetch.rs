@@ -90,7 +90,13 @@ impl Objects {
             Holder::Replicas => Asker::PeerForUnstored,
         };
         let mut order = Order { claim: &mut claim, local: &self.local };
-        match order.ask(self.peers.client(peer), asker, Source::Peer).await {
+        let owner = self.peers.client(peer);
+        let mut outcome = order.ask(owner, asker, Source::Peer).await;
+        // One silence may be a stall of either machine, and not worth a second read of the origin.
+        if outcome.is_err() && owner.is_cut_off() {
+            outcome = order.ask(owner, asker, Source::Peer).await;
+        }
+        match outcome {
             Ok(()) => {}
             // Going round an owner that protects the origin would flood it.
             Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Overloaded) => {
@@ -99,6 +105,9 @@ impl Objects {
             Err(error) => {
                 tracing::debug!(%error, "an owner failed; turning to the next in rank");
                 counter!("trunkline_cache_owner_failures_total").increment(1);
+                if owner.is_cut_off() {
+                    self.peers.give_up(peer);
+                }
                 self.route(claim, holder, purpose, &rest);
             }
         }

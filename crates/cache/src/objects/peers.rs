@@ -1,5 +1,6 @@
 //! The other caches of the region, and which of them owns a key.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,12 +9,14 @@ use trunkline_client::Client;
 use trunkline_model::ObjectId;
 use trunkline_protocol::{Region, Result};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Peers {
     region: Region,
     /// One for each cache, this one included, in the region's order.
     clients: Vec<Client>,
+    /// Which of them have failed a fetch for good, and not been heard from since.
+    given_up: Vec<AtomicBool>,
     me: usize,
 }
 
@@ -30,17 +33,21 @@ impl Usable {
 impl Peers {
     pub(crate) fn new(client: &Client, urls: &[String], me: usize) -> Result<Self> {
         let clients = urls.iter().map(|url| client.only(url)).collect::<Result<_>>()?;
-        Ok(Peers { region: Region::new(urls), clients, me })
+        let given_up = urls.iter().map(|_| AtomicBool::new(false)).collect();
+        Ok(Peers { region: Region::new(urls), clients, given_up, me })
     }
 
     pub(super) fn client(&self, peer: usize) -> &Client {
         &self.clients[peer]
     }
 
-    /// Those that were alive when last tried.
+    /// Passes over a peer until it answers again.
+    pub(super) fn give_up(&self, peer: usize) {
+        self.given_up[peer].store(true, Ordering::Relaxed);
+    }
+
     pub(super) fn alive(&self) -> Usable {
-        let caches = self.clients.iter().enumerate();
-        Usable(caches.map(|(at, client)| at == self.me || !client.is_cut_off()).collect())
+        Usable(self.given_up.iter().map(|given_up| !given_up.load(Ordering::Relaxed)).collect())
     }
 
     pub(super) fn only_me(&self) -> Usable {
@@ -70,11 +77,14 @@ impl Peers {
         statuses.into_iter().all(|status| status.is_ok_and(|status| status.ready))
     }
 
-    /// Keeps checking on dead peers. Otherwise the first misses after a quiet time would pass over
-    /// one that has long been back.
+    /// Takes peers back once they answer.
     pub(crate) async fn watch(&self) {
         loop {
-            self.alive();
+            for (client, given_up) in self.clients.iter().zip(&self.given_up) {
+                if given_up.load(Ordering::Relaxed) && !client.is_cut_off() {
+                    given_up.store(false, Ordering::Relaxed);
+                }
+            }
             sleep(CHECK_INTERVAL).await;
         }
     }
