@@ -4,7 +4,9 @@ mod git;
 mod harness;
 
 mod access;
+mod garage;
 mod house_rules;
 mod http_api;
 mod local_cluster;
 mod main_job;
+mod regional_cache;

@@ -5,7 +5,9 @@
 //! even if the test is killed. When a test fails, the end of each node's log is printed.
 
 mod cluster;
+mod files;
 mod http;
+mod nodes;
 mod run;
 mod sandbox;
 
@@ -13,6 +15,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 pub use cluster::Cluster;
+pub use files::numbered;
 pub use run::{Run, Running};
 pub use sandbox::Sandbox;
 

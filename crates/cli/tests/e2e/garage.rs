@@ -1,0 +1,189 @@
+//! The distributed blob store for real: three Garage nodes, which `scripts/garage` sets up.
+
+use std::fs;
+use std::process::{Child, Stdio};
+
+use futures::future::try_join_all;
+use rustix::process::{Pid, Signal, kill_process};
+use trunkline_model::{Mode, Object, pack_content};
+use trunkline_store::{BlobStore, Config, Error};
+
+use crate::harness::{Cluster, Sandbox, numbered, repository, wait_until};
+
+/// Replicas keep this few log entries, so that each of these many lands cuts the log several times.
+const LOG_KEEP_COUNT: u64 = 8;
+const LANDS: u64 = 40;
+const FILES: u64 = 5 * LANDS;
+
+struct Garage {
+    /// Stops the nodes when its input closes, even if the test is killed.
+    keeper: Child,
+    sandbox: Sandbox,
+}
+
+impl Garage {
+    fn start() -> Self {
+        let mut sandbox = Sandbox::new();
+        // The program is installed under the real home, once for all tests.
+        let mut install = std::process::Command::new(repository().join("scripts/garage"));
+        let program = sandbox.finish(install.arg("install")).ok();
+        let folder = std::path::Path::new(program.trim()).parent().unwrap().display();
+        sandbox.set_variable("PATH", format!("{folder}:{}", std::env::var("PATH").unwrap()));
+        // It finds the nodes by their command lines, since the folder may be gone by then.
+        let stop_all = r#"read -r _; for p in /proc/[0-9]*; do
+            grep -qaF "$FOLDER/node-" $p/cmdline && grep -qa server $p/cmdline && kill -KILL ${p#/proc/}
+        done"#;
+        let mut keeper = sandbox.command("setsid");
+        keeper.args(["sh", "-c", stop_all]).env("FOLDER", sandbox.path("garage"));
+        keeper.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        let garage = Garage { keeper: keeper.spawn().unwrap(), sandbox };
+        garage.up();
+        garage
+    }
+
+    fn script(&self, arguments: &[&str]) {
+        let mut script = self.sandbox.command(repository().join("scripts/garage"));
+        self.sandbox.finish(script.args(arguments)).ok();
+    }
+
+    fn up(&self) {
+        self.script(&["up", "garage", &self.sandbox.port(0).to_string()]);
+    }
+
+    fn down(&self) {
+        self.script(&["down", "garage"]);
+    }
+
+    fn signal(&self, node: u32, signal: Signal) {
+        let pid = self.sandbox.read(&format!("garage/node-{node}/pid")).trim().parse().unwrap();
+        kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+    }
+
+    fn store(&self) -> BlobStore {
+        let mut file: toml::Table = self.sandbox.read("garage/store.toml").parse().unwrap();
+        BlobStore::open(&file.remove("store").unwrap().try_into::<Config>().unwrap()).unwrap()
+    }
+
+    /// Three replicas with short logs, and one cache.
+    fn cluster(&self) -> Cluster {
+        let store = self.sandbox.path("garage/store.toml");
+        let cluster = Cluster::with(&format!("--caches 1 --store {}", store.display()));
+        for replica in cluster.names("replica") {
+            cluster.stop(&replica, Signal::KILL);
+            cluster.configure(&replica, "log_keep_count", LOG_KEEP_COUNT);
+        }
+        cluster.restart();
+        cluster
+    }
+}
+
+impl Drop for Garage {
+    fn drop(&mut self) {
+        let _ = self.keeper.wait();
+    }
+}
+
+fn objects(numbers: std::ops::Range<u64>) -> Vec<Object> {
+    numbers.flat_map(|number| pack_content(numbered(number).1.as_bytes(), Mode::File).1).collect()
+}
+
+async fn expect_stored(store: &BlobStore, objects: &[Object]) {
+    let found = try_join_all(objects.iter().map(|object| store.get(object.id()))).await.unwrap();
+    for (found, expected) in found.iter().zip(objects) {
+        assert_eq!(found.as_ref().map(Object::packed), Some(expected.packed()));
+    }
+}
+
+fn land_all(cluster: &Cluster) {
+    for land in 0..LANDS {
+        assert_eq!(cluster.land_numbered(5 * land..5 * (land + 1)), land + 1);
+    }
+}
+
+/// Starts a replica that is down, which can only catch up by a snapshot, since the log was cut.
+fn return_by_snapshot(cluster: &Cluster, replica: &str) {
+    cluster.restart();
+    wait_until("it votes again", || {
+        let status = cluster.get(replica, "/v1/status").json();
+        status["role"] != "recovering" && status["head"] == LANDS
+    });
+    assert!(cluster.metric(replica, "trunkline_snapshots_installed_total") > 0);
+}
+
+/// Destroys the leader and one Garage node, and reads everything through an empty cache.
+fn expect_all_after_losses(cluster: &Cluster, garage: &Garage) {
+    cluster.wait_until_stored(LANDS);
+    cluster.wipe("cache-1");
+    cluster.restart();
+    cluster.wipe(&cluster.leader());
+    garage.signal(1, Signal::KILL);
+    fs::rename(garage.sandbox.path("garage/node-1"), garage.sandbox.path("lost")).unwrap();
+
+    cluster.expect_checkout("after-losses", LANDS, 0..FILES);
+    let from_store = r#"trunkline_cache_upstream_objects_total{source="store"}"#;
+    assert_eq!(cluster.metric("cache-1", from_store), FILES);
+}
+
+#[tokio::test]
+async fn the_store_works_while_any_one_node_is_dead_or_silent() {
+    let garage = Garage::start();
+    let (store, mut all) = (garage.store(), objects(0..300));
+    // Garage keeps small objects in its database, and large ones in files.
+    let large: String = (0..2500).map(|number| numbered(number).1).collect();
+    all.extend(pack_content(large.as_bytes(), Mode::File).1);
+    store.put_all(all[200..].to_vec()).await.unwrap();
+    assert!(store.get(all[0].id()).await.unwrap().is_none());
+
+    garage.signal(1, Signal::STOP);
+    store.put_all(all[100..200].to_vec()).await.unwrap();
+    expect_stored(&store, &all[100..]).await;
+    garage.signal(1, Signal::CONT);
+
+    garage.signal(2, Signal::KILL);
+    store.put_all(all[..100].to_vec()).await.unwrap();
+    expect_stored(&store, &all).await;
+
+    garage.down();
+    assert!(matches!(store.get(all[0].id()).await, Err(Error::Unavailable(_))));
+    assert!(matches!(store.put(&all[0]).await, Err(Error::Unavailable(_))));
+    garage.up();
+    expect_stored(&store, &all).await;
+}
+
+#[test]
+fn contents_outlive_the_log_a_replica_and_a_store_node() {
+    let garage = Garage::start();
+    let cluster = garage.cluster();
+    cluster.stop("replica-3", Signal::KILL);
+    land_all(&cluster);
+    return_by_snapshot(&cluster, "replica-3");
+    expect_all_after_losses(&cluster, &garage);
+}
+
+#[test]
+fn snapshots_carry_the_contents_that_the_store_could_not_take() {
+    let garage = Garage::start();
+    let cluster = garage.cluster();
+    garage.down();
+    cluster.stop("replica-3", Signal::KILL);
+    land_all(&cluster);
+
+    // In the end no replica is left that got the contents from the log, and no cache has them.
+    return_by_snapshot(&cluster, "replica-3");
+    for replica in ["replica-1", "replica-2"] {
+        cluster.wipe(replica);
+        return_by_snapshot(&cluster, replica);
+    }
+    cluster.wipe("cache-1");
+    cluster.restart();
+    cluster.wipe(&cluster.leader());
+    cluster.expect_checkout("store-down", LANDS, 0..FILES);
+
+    garage.up();
+    cluster.restart();
+    wait_until("all replicas vote", || {
+        let votes = |it: &String| cluster.get(it, "/v1/status").json()["role"] != "recovering";
+        cluster.names("replica").iter().all(votes)
+    });
+    expect_all_after_losses(&cluster, &garage);
+}

@@ -1,0 +1,55 @@
+//! Looking into nodes, and changing them while they are down.
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{Cluster, wait_until};
+
+impl Cluster {
+    /// The names of the nodes with this role, `replica` or `cache`, running or not.
+    pub fn names(&self, role: &str) -> Vec<String> {
+        let nodes = self.manifest().nodes.into_iter();
+        nodes.filter(|node| node.role == role).map(|node| node.name).collect()
+    }
+
+    /// The sum of a node's series that start with this text; 0 if it is down.
+    pub fn metric(&self, node: &str, series: &str) -> u64 {
+        let text = String::from_utf8(self.get(node, "/metrics").body).unwrap();
+        let rests = text.lines().filter_map(|line| line.strip_prefix(series));
+        let values = rests.filter(|rest| rest.starts_with([' ', '{']));
+        values.map(|rest| rest.rsplit(' ').next().unwrap().parse::<f64>().unwrap() as u64).sum()
+    }
+
+    /// The same, over all nodes of a role.
+    pub fn total(&self, role: &str, series: &str) -> u64 {
+        self.names(role).iter().map(|node| self.metric(node, series)).sum()
+    }
+
+    /// Waits until the blob store holds all contents up to `seq`.
+    pub fn wait_until_stored(&self, seq: u64) {
+        wait_until("write-behind has drained", || {
+            let leader = self.leader();
+            self.metric(&leader, "trunkline_head") >= seq
+                && self.metric(&leader, "trunkline_write_behind_backlog") == 0
+        });
+    }
+
+    /// Sends a signal that does not end the node, such as `STOP`.
+    pub fn signal(&self, name: &str, signal: Signal) {
+        kill_process(Pid::from_raw(self.node(name).pid.unwrap()).unwrap(), signal).unwrap();
+    }
+
+    /// Kills a node and deletes its data.
+    pub fn wipe(&self, name: &str) {
+        self.stop(name, Signal::KILL);
+        std::fs::remove_dir_all(self.node(name).data_dir).unwrap();
+    }
+
+    /// Changes a setting that the node's configuration has, for its next start.
+    #[track_caller]
+    pub fn configure(&self, name: &str, key: &str, value: impl std::fmt::Display) {
+        let path = format!("cluster/{name}/node.toml");
+        let text = self.read(&path);
+        let old = text.lines().find(|line| line.starts_with(&format!("{key} = "))).expect(key);
+        self.write(&path, text.replace(old, &format!("{key} = {value}")));
+    }
+}

@@ -1,0 +1,231 @@
+//! The regional caches: how little they ask of the origin, and that they are never wrong.
+
+use std::fs;
+
+use rustix::process::Signal;
+use trunkline_model::{Mode, pack_content};
+use trunkline_store::{BlobStore, DiskCache};
+
+use crate::harness::{Cluster, Running, numbered, wait_until};
+
+/// Enough that their land is a checkpoint, so that tree nodes are in play.
+const FILES: u64 = 1100;
+const FROM_STORE: &str = r#"trunkline_cache_upstream_objects_total{source="store"}"#;
+const FROM_REPLICAS: &str = r#"trunkline_cache_upstream_objects_total{source="replica"}"#;
+const FROM_ANYWHERE: &str = "trunkline_cache_upstream_objects_total";
+
+/// A cluster whose trunk 1 holds the files, in the blob store, and whose caches are down and empty.
+fn stored_and_wiped(flags: &str) -> Cluster {
+    let cluster = Cluster::with(flags);
+    cluster.wait_until_stored(cluster.land_numbered(0..FILES));
+    wait_until("the tree is derived", || {
+        cluster.total("replica", "trunkline_checkpoints_total") > 0
+    });
+    for cache in cluster.names("cache") {
+        cluster.wipe(&cache);
+        cluster.configure(&cache, "disk_bytes", DiskCache::CAPACITY_BYTES_MIN);
+    }
+    cluster
+}
+
+fn cold(flags: &str) -> Cluster {
+    let cluster = stored_and_wiped(flags);
+    cluster.restart();
+    cluster
+}
+
+/// Requests to the blob store by anyone, and objects that replicas served from their own disks.
+fn origin_reads(cluster: &Cluster) -> u64 {
+    let store = |role| cluster.total(role, "trunkline_store_reads_total");
+    let served = cluster.total("replica", r#"trunkline_objects_served_total{source="replica"}"#);
+    store("cache") + store("replica") + served
+}
+
+#[test]
+fn a_cold_region_asks_the_origin_once_for_what_many_want() {
+    let cluster = stored_and_wiped("--replicas 1 --caches 3");
+    let before = origin_reads(&cluster);
+    cluster.restart();
+    std::thread::scope(|scope| {
+        let cluster = &cluster;
+        for machine in 0..6 {
+            scope
+                .spawn(move || cluster.expect_checkout(&format!("machine-{machine}"), 1, 0..FILES));
+        }
+        // These ask caches that do not own the files.
+        for cache in cluster.names("cache") {
+            scope.spawn(move || cluster.expect_files(&cache, 1, 0..40));
+        }
+    });
+    // The allowance also has to cover the tree's few dozen nodes.
+    let reads = origin_reads(&cluster) - before;
+    assert!((FILES..=FILES * 11 / 10).contains(&reads), "{reads} reads of {FILES} files");
+}
+
+#[test]
+fn the_standby_takes_over_from_a_killed_owner_without_asking_the_origin() {
+    let cluster = cold("--replicas 1 --caches 3");
+    cluster.expect_checkout("before", 1, 0..FILES);
+    wait_until("every file is on two caches, and every tree node on three", || {
+        let copies = 2 * FILES + 3 * cluster.total("cache", FROM_REPLICAS);
+        cluster.total("cache", FROM_ANYWHERE) >= copies
+    });
+
+    cluster.stop("cache-1", Signal::KILL);
+    let before = origin_reads(&cluster);
+    cluster.expect_checkout("after", 1, 0..FILES);
+    cluster.expect_files("cache-2", 1, 0..20);
+    assert_eq!(origin_reads(&cluster), before);
+}
+
+#[test]
+fn a_silent_owner_is_passed_over() {
+    let cluster = cold("--replicas 1 --caches 3");
+    cluster.signal("cache-1", Signal::STOP);
+    cluster.expect_files("cache-2", 1, 0..20);
+    cluster.expect_checkout("machine", 1, 0..FILES);
+    cluster.signal("cache-1", Signal::CONT);
+    let reads = cluster.total("cache", FROM_STORE);
+    assert!(reads <= FILES * 11 / 10, "{reads} reads of {FILES} files");
+}
+
+#[test]
+fn the_disk_outlasts_a_restart_and_its_damage_is_never_served() {
+    let cluster = cold("--replicas 1 --caches 1");
+    cluster.expect_checkout("cold", 1, 0..FILES);
+    cluster.stop("cache-1", Signal::TERM);
+    cluster.restart();
+    cluster.expect_checkout("from-disk", 1, 0..FILES);
+    assert_eq!(cluster.metric("cache-1", FROM_ANYWHERE), 0);
+
+    // Damaged after the start, so that the cache still believes in every copy.
+    cluster.stop("cache-1", Signal::TERM);
+    cluster.restart();
+    for file in cluster.shell("find cluster/cache-1/data -type f").ok().lines() {
+        let mut bytes = fs::read(cluster.path(file)).unwrap();
+        bytes.iter_mut().skip(300).step_by(4096).for_each(|byte| *byte ^= 1);
+        fs::write(cluster.path(file), bytes).unwrap();
+    }
+    cluster.expect_files("cache-1", 1, 0..20);
+    cluster.expect_checkout("damaged", 1, 0..FILES);
+    assert_eq!(cluster.metric("cache-1", FROM_STORE), FILES);
+}
+
+#[test]
+fn damage_in_the_blob_store_is_never_served_and_landing_the_content_again_repairs_it() {
+    let cluster = cold("--replicas 1 --caches 2");
+    let blob = |number| {
+        let object = pack_content(numbered(number).1.as_bytes(), Mode::File).1.remove(0);
+        (format!("cluster/blobs/{}", BlobStore::key(object.id())), object.packed().to_vec())
+    };
+    let mut flipped = blob(0).1;
+    flipped[100] ^= 1;
+    for (number, bytes) in [(0, flipped), (1, blob(1).1[..100].to_vec()), (2, blob(3).1)] {
+        cluster.write(&blob(number).0, bytes);
+    }
+    fs::remove_file(cluster.path(&blob(3).0)).unwrap();
+
+    for node in ["cache-1", "cache-2", "replica-1"] {
+        for (path, _) in (0..4).map(numbered) {
+            let answer = cluster.get(node, &format!("/v1/file/1/{path}"));
+            assert_eq!((answer.status, &answer.json()["error"]), (503, &"unavailable".into()));
+        }
+        cluster.expect_files(node, 1, 4..10);
+    }
+    assert_ne!(cluster.run("checkout broken --at 1").code(), 0);
+
+    cluster.wait_until_stored(cluster.land_numbered(0..4));
+    cluster.expect_files("replica-1", 1, 0..4);
+    cluster.expect_checkout("repaired", 1, 0..FILES);
+}
+
+#[test]
+fn a_land_is_fetched_ahead_and_stays_readable_with_the_origin_gone() {
+    let cluster = Cluster::with("--replicas 1 --caches 2");
+    let head = cluster.land_numbered(0..100);
+    wait_until("both caches hold the land", || cluster.total("cache", FROM_ANYWHERE) == 200);
+    assert_eq!(cluster.total("cache", FROM_REPLICAS), 100);
+    assert_eq!(cluster.total("cache", "trunkline_store_reads_total"), 0);
+
+    cluster.stop("replica-1", Signal::KILL);
+    fs::remove_dir_all(cluster.path("cluster/blobs")).unwrap();
+    cluster.expect_checkout("machine", head, 0..100);
+    assert_eq!(cluster.get("cache-1", "/v1/head").json()["seq"], head);
+    assert_eq!(cluster.get("cache-1", "/v1/changeset/1").json()["change_id"], "change-1");
+    assert_eq!(cluster.get("cache-1", "/v1/change/change-1").json()["seq"], head);
+    for unknowable in ["/v1/head?fresh=true", "/v1/head?min=2", "/v1/tree/2/"] {
+        assert_eq!(cluster.get("cache-1", unknowable).status, 503, "{unknowable}");
+    }
+}
+
+#[test]
+fn a_cache_that_restarts_without_a_quorum_gives_no_head_that_it_cannot_vouch_for() {
+    let cluster = Cluster::with("--replicas 3 --caches 1");
+    let head = cluster.land_numbered(0..10);
+    assert_eq!(cluster.get("replica-3", &format!("/v1/head?min={head}")).status, 200);
+    cluster.wipe("cache-1");
+    cluster.stop("replica-1", Signal::KILL);
+    cluster.stop("replica-2", Signal::KILL);
+
+    let command = cluster.node("cache-1").command;
+    let _cache = Running::start(cluster.command(&command[0]).args(&command[1..]));
+    wait_until("it reads", || cluster.get("cache-1", &format!("/v1/tree/{head}/")).status == 200);
+    cluster.expect_files("cache-1", head, 0..10);
+    assert_eq!(cluster.get("cache-1", "/v1/head").status, 503);
+
+    cluster.restart();
+    wait_until("it gives a head", || cluster.get("cache-1", "/v1/head").status == 200);
+    assert_eq!(cluster.get("cache-1", "/v1/head").json()["seq"], head);
+}
+
+#[test]
+fn numbers_from_before_a_caches_start_are_read_and_followed() {
+    let cluster = Cluster::small();
+    cluster.land_numbered(0..5);
+    cluster.land_numbered(5..FILES);
+    cluster.land_numbered(FILES..FILES + 5);
+    wait_until("the tree is derived", || {
+        cluster.total("replica", "trunkline_checkpoints_total") > 0
+    });
+    cluster.wipe("cache-1");
+    cluster.restart();
+
+    cluster.expect_checkout("old", 1, 0..5);
+    cluster.expect_checkout("new", 3, 0..FILES + 5);
+    let watch = Running::start(&mut cluster.trunkline("watch --from 1 --json"));
+    let next =
+        || serde_json::from_str::<serde_json::Value>(&watch.next_line()).unwrap()["seq"].clone();
+    assert_eq!([next(), next(), next()], [1, 2, 3]);
+    cluster.land("Go on", &[("later", "text")]);
+    assert_eq!(next(), 4);
+}
+
+#[test]
+fn a_warm_region_holds_the_whole_head_twice() {
+    let cluster = stored_and_wiped("--replicas 1 --caches 3 --warm");
+    cluster.restart();
+    wait_until("all are warm", || cluster.total("cache", "trunkline_cache_warm") == 3);
+    assert!(cluster.total("cache", FROM_STORE) <= FILES * 11 / 10);
+
+    fs::remove_dir_all(cluster.path("cluster/blobs")).unwrap();
+    cluster.stop("cache-3", Signal::KILL);
+    cluster.expect_checkout("machine", 1, 0..FILES);
+}
+
+#[test]
+fn a_file_larger_than_memory_and_disk_together_passes_through() {
+    let cluster = Cluster::with("--replicas 1 --caches 1");
+    cluster.stop("cache-1", Signal::TERM);
+    cluster.configure("cache-1", "memory_bytes", 16 << 20);
+    cluster.configure("cache-1", "disk_bytes", 16 << 20);
+    cluster.restart();
+    let script = "git init -q source && head -c 80M /dev/urandom > source/large
+        git -C source -c core.compression=0 add large
+        git -C source -c user.name=A -c user.email=a@example.com commit -qm Large
+        trunkline import git source && trunkline checkout reader
+        cmp source/large reader/large";
+    cluster.shell(script).ok();
+    assert!(cluster.metric("cache-1", "trunkline_cache_memory_bytes") <= 16 << 20);
+    let disk = cluster.shell("du -sb cluster/cache-1/data | cut -f 1").ok();
+    assert!(disk.trim().parse::<u64>().unwrap() <= 17 << 20, "{disk}");
+}
