@@ -1,0 +1,129 @@
+//! Runs `smoke` against the real `trunkline` program, in one process and in slices.
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::SystemTime;
+
+use serde_json::Value;
+
+const BENCH: &str = env!("CARGO_BIN_EXE_trunkline-bench");
+
+/// Testing the workspace builds the product beside the benchmark. Testing only this crate does not.
+fn product() -> PathBuf {
+    let program = Path::new(BENCH).with_file_name("trunkline");
+    if !program.exists() {
+        let release = program.parent().unwrap().ends_with("release").then_some("--release");
+        let mut cargo = Command::new(env!("CARGO"));
+        succeed(cargo.args(["build", "--package", "trunkline"]).args(release).output().unwrap());
+    }
+    program
+}
+
+#[track_caller]
+fn succeed(output: Output) -> String {
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    stdout.into_owned()
+}
+
+fn start(program: impl AsRef<Path>, dir: &Path, arguments: &str) -> Child {
+    let mut command = Command::new(program.as_ref());
+    command.current_dir(dir).args(arguments.split_whitespace()).env("TRUNKLINE_BIN", product());
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+#[track_caller]
+fn bench(dir: &Path, arguments: &str) -> String {
+    succeed(start(BENCH, dir, arguments).wait_with_output().unwrap())
+}
+
+#[track_caller]
+fn assert_all_played_and_right(report: &Path) -> Value {
+    let report: Value = serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap();
+    let count = |pointer: &str| report.pointer(pointer).and_then(Value::as_u64).expect(pointer);
+    assert_eq!((count("/wrong"), count("/failed")), (0, 0), "{report:#}");
+    assert!(count("/lands/accepted") > 30 && count("/lands/refused") > 3, "{report:#}");
+    assert!(count("/jobs/count") > 20 && count("/readable/0/count") > 5, "{report:#}");
+    assert!(report["jobs"]["worst_ms"].is_f64() && report["readable"][0]["worst_ms"].is_f64());
+    report
+}
+
+#[test]
+fn smoke_runs_with_no_wrong_answer_and_a_full_report() {
+    let dir = tempfile::tempdir().unwrap();
+    let summary = bench(dir.path(), "run smoke --seed 1 --report report.json");
+    assert!(summary.ends_with("result wrong=0 failed=0\n"), "{summary}");
+    let report = assert_all_played_and_right(&dir.path().join("report.json"));
+    // Each of these comes from a metric of the product's, and is null if that is renamed.
+    for pointer in [
+        "/traffic/origin/reads",
+        "/traffic/origin/bytes",
+        "/roles/replica/cpu_s",
+        "/roles/replica/peak_bytes",
+        "/roles/replica/peaks/trunkline_write_behind_backlog",
+        "/roles/cache/hit_rate",
+        "/roles/node_cache/hit_rate",
+        "/roles/node_cache/cpu_s",
+    ] {
+        assert!(report.pointer(pointer).is_some_and(Value::is_number), "{pointer} in {report:#}");
+    }
+}
+
+/// Stops a cluster when the test ends, however it does.
+struct Down<'a>(&'a Path);
+
+impl Drop for Down<'_> {
+    fn drop(&mut self) {
+        start(product(), self.0, "down --dir cluster").wait().unwrap();
+    }
+}
+
+#[test]
+fn slices_merge_into_one_run_and_a_second_run_needs_no_new_import() {
+    let scratch = tempfile::tempdir().unwrap();
+    let dir = scratch.path();
+    let _down = Down(dir);
+    succeed(
+        start(product(), dir, "up --detach --dir cluster --regions 3 --caches 1 --port 0")
+            .wait_with_output()
+            .unwrap(),
+    );
+    let address = std::fs::read(dir.join("cluster/cluster.json")).unwrap();
+    let address: Value = serde_json::from_slice(&address).unwrap();
+    bench(dir, "generate smoke --seed 2 --out first");
+    let mut import = Command::new(product());
+    import.current_dir(dir).args(["--json", "import", "git", "first/repo.git"]);
+    import.env("TRUNKLINE_URL", address["url"].as_str().unwrap());
+    import.env("TRUNKLINE_TOKEN", address["token"].as_str().unwrap());
+    import.env("TRUNKLINE_CACHE_DIR", dir.join("importer"));
+    let imported: Value = serde_json::from_str(&succeed(import.output().unwrap())).unwrap();
+
+    let cluster = "--cluster cluster/cluster.json";
+    let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3;
+    let audit = format!("--writers 0/1 --audit {} --linger-s 0", imported["head"]);
+    let parts = [audit.as_str(), "--machines 0/3", "--machines 1/3", "--machines 2/3"];
+    let slices: Vec<_> = (parts.iter().enumerate())
+        .map(|(index, part)| {
+            let common = format!("--trace first/trace.jsonl --start-at {start_at} {cluster}");
+            start(BENCH, dir, &format!("slice {common} {part} --record {index}.record"))
+        })
+        .collect();
+    let outputs: Vec<_> = slices.into_iter().map(Child::wait_with_output).collect();
+    outputs.into_iter().for_each(|output| drop(succeed(output.unwrap())));
+    let merge = "merge --repo first/repo.git --trace first/trace.jsonl 0.record 1.record 2.record";
+    bench(dir, &format!("{merge} 3.record --report first.json"));
+    assert_all_played_and_right(&dir.join("first.json"));
+    assert!(!bench(dir, merge).contains("failed=0"), "a lost record's jobs must count as failed");
+
+    bench(dir, "generate smoke --seed 3 --repo-seed 2 --trace-only --out second");
+    let replay = "replay --repo first/repo.git --trace second/trace.jsonl --report second.json";
+    bench(dir, &format!("{replay} {cluster}"));
+    let second = assert_all_played_and_right(&dir.join("second.json"));
+    assert!(second["inherited_lands"].as_u64().unwrap() > 30);
+
+    // The checker must object to real answers too, when the model starts from other files.
+    bench(dir, "generate smoke --seed 4 --out other");
+    let mismatched = format!("{} 3.record", merge.replace("first/repo.git", "other/repo.git"));
+    let output = start(BENCH, dir, &mismatched).wait_with_output().unwrap();
+    assert!(!output.status.success() && output.stdout.starts_with(b"WRONG"), "{output:?}");
+}
