@@ -14,7 +14,7 @@ pub mod names {
     pub const HITS: &str = "trunkline_cache_hits_total";
     /// Objects that a cache lacked.
     pub const MISSES: &str = "trunkline_cache_misses_total";
-    /// Objects that reached a cache, by `source`.
+    /// Objects that reached a cache, by `source` and `kind`.
     pub const UPSTREAM_OBJECTS: &str = "trunkline_cache_upstream_objects_total";
     /// Their bytes.
     pub const UPSTREAM_BYTES: &str = "trunkline_cache_upstream_bytes_total";
@@ -30,18 +30,18 @@ pub mod names {
     pub const ELECTIONS: &str = "trunkline_elections_total";
 }
 
-/// The sum of the series of one metric whose labels contain `label`.
-pub fn total(series: &BTreeMap<String, f64>, name: &str, label: &str) -> Option<f64> {
+/// The sum of the series of one metric that have all of the given label values.
+pub fn total(series: &BTreeMap<String, f64>, name: &str, values: &[&str]) -> Option<f64> {
     let chosen = series.iter().filter(|(key, _)| {
         let (metric, labels) = key.split_once('{').unwrap_or((key, ""));
-        metric == name && labels.contains(label)
+        metric == name && values.iter().all(|value| labels.split('"').any(|it| it == *value))
     });
     chosen.map(|(_, value)| *value).reduce(|sum, value| sum + value)
 }
 
 /// What a node has yet to write to the blob store.
 pub(super) fn backlog(text: &str) -> f64 {
-    total(&parse(text), names::BACKLOG, "").unwrap_or(0.0)
+    total(&parse(text), names::BACKLOG, &[]).unwrap_or(0.0)
 }
 
 /// Every series but the details of histograms.
@@ -83,7 +83,7 @@ impl Tally {
     /// Adds what happened since the last reading.
     pub fn add(&mut self, text: &str, at_us: u64) {
         let now = parse(text);
-        let cpu = |series: &BTreeMap<_, _>| total(series, names::CPU, "").unwrap_or(0.0);
+        let cpu = |series: &BTreeMap<_, _>| total(series, names::CPU, &[]).unwrap_or(0.0);
         if cpu(&now) < cpu(&self.last) {
             self.last.clear(); // The node restarted, and its counters with it.
         }
@@ -121,9 +121,9 @@ mod tests {
         tally.start_from(&reading(5, 100, 0), 1_000_000);
         tally.add(&reading(7, 130, 9), 2_000_000);
         tally.add(&reading(1, 200, 4), 3_000_000);
-        assert_eq!(total(&tally.usage.counters, "x_total", "store"), Some(230.0));
-        assert_eq!(total(&tally.usage.counters, "x_total", "peer"), None);
-        assert_eq!(total(&tally.usage.counters, names::CPU, ""), Some(3.0));
+        assert_eq!(total(&tally.usage.counters, "x_total", &["store"]), Some(230.0));
+        assert_eq!(total(&tally.usage.counters, "x_total", &["peer"]), None);
+        assert_eq!(total(&tally.usage.counters, names::CPU, &[]), Some(3.0));
         assert_eq!(tally.usage.peaks["g"], 9.0);
     }
 }

@@ -46,14 +46,14 @@ impl WorkloadFlags {
         let seed = self.seed.unwrap_or_else(|| now_us() % 1_000_000_000);
         let generated = Generated::new(&workload, seed, self.repo_seed.unwrap_or(seed));
         let Generated { layout, trace, .. } = &generated;
-        eprintln!(
+        super::progress(format!(
             "generating {} from seed {seed}: {} files, {} lands and {} jobs in {} s",
             self.name,
             layout.files(),
             trace.lands.len(),
             trace.jobs.len(),
             trace.end_ms().div_ceil(1_000)
-        );
+        ));
         if with_repo {
             write_repo(layout, &out.join("repo.git"))?;
         }

@@ -8,13 +8,21 @@ pub mod run;
 pub mod slice;
 pub mod warm;
 
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use trunkline_bench::cluster::{Address, Cluster, Node, Trunkline};
 use trunkline_bench::report::Report;
+
+/// Says which step begins, and how long after the first.
+fn progress(step: impl Display) {
+    static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
+    eprintln!("[{:5.1} s] {step}", FIRST.elapsed().as_secs_f64());
+}
 
 /// Says where a running cluster is.
 #[derive(clap::Args)]

@@ -9,7 +9,7 @@ use trunkline_bench::replay::{Limits, Plan, replay};
 use trunkline_bench::report::Report;
 use trunkline_bench::trace::Trace;
 
-use super::{ClusterFlags, ReportFlags};
+use super::{ClusterFlags, ReportFlags, progress};
 
 /// Plays a whole trace from this machine against a running cluster, and checks every answer
 #[derive(clap::Args)]
@@ -49,8 +49,8 @@ pub async fn replay_and_check(
 ) -> Result<Report> {
     let (trace, manifest) = (Arc::new(Trace::read(trace_file)?), Manifest::beside(trace_file));
     let plan = Plan::whole(Start::commits_in(repo)?, warm_up_ms, limits.or_from(manifest.as_ref()));
-    eprintln!("replaying for {} s", trace.end_ms().div_ceil(1_000));
+    progress(format!("replaying for {} s", trace.end_ms().div_ceil(1_000)));
     let record = replay(cluster, Arc::clone(&trace), plan).await?;
-    eprintln!("checking");
+    progress("checking");
     Report::new(&trace, &[record], Start::from_git(repo)?, manifest)
 }

@@ -7,9 +7,9 @@ use trunkline_bench::generate::Manifest;
 use trunkline_bench::replay::{Limits, warm_regions};
 use trunkline_bench::report::{Import, Report};
 
-use super::ReportFlags;
 use super::generate::WorkloadFlags;
 use super::replay::replay_and_check;
+use super::{ReportFlags, progress};
 
 /// Runs a workload on a fresh cluster on this machine: up, generate, import, replay, check, down
 #[derive(clap::Args)]
@@ -40,6 +40,7 @@ impl Args {
         let manifest = self.workload.generate(dir, true)?;
         let local = LocalCluster::new(dir.join("cluster"), self.trunkline.clone());
         let report = self.measure(&local, dir, &manifest).await;
+        progress("stopping");
         let stopped = local.down().await;
         let report = report?;
         stopped?;
@@ -74,13 +75,14 @@ impl Args {
         repo: &Path,
         manifest: &Manifest,
     ) -> Result<(Arc<Cluster>, Import)> {
+        progress("starting the cluster");
         let cluster = Arc::new(local.up(&self.cluster).await?);
-        eprintln!("importing");
+        progress("importing");
         let import = local.import(&cluster, repo).await?;
         if !manifest.regions_warm {
             return Ok((Arc::new(local.empty_caches(&cluster, &self.cluster).await?), import));
         }
-        eprintln!("filling the regional caches");
+        progress("filling the regional caches");
         warm_regions(&cluster, &Vec::from_iter(0..cluster.regions()), &self.limits).await?;
         Ok((cluster, import))
     }

@@ -44,16 +44,16 @@ pub fn roles(records: &[Record], lands: usize, jobs: usize) -> BTreeMap<String, 
                 *peak = value.max(*peak);
             }
         }
-        let cpu_s = total(&counters, names::CPU, "");
+        let cpu_s = total(&counters, names::CPU, &[]);
         let (hits, misses) =
-            (total(&counters, names::HITS, ""), total(&counters, names::MISSES, ""));
+            (total(&counters, names::HITS, &[]), total(&counters, names::MISSES, &[]));
         let asked = hits.unwrap_or(0.0) + misses.unwrap_or(0.0);
         Role {
             processes: processes.len(),
             cpu_s,
             cpu_ms_per_land: ratio(cpu_s, lands as f64 / 1e3),
             cpu_ms_per_job: ratio(cpu_s, jobs as f64 / 1e3),
-            peak_bytes: total(&peaks, names::PEAK_MEMORY, "").map(|bytes| bytes as u64),
+            peak_bytes: total(&peaks, names::PEAK_MEMORY, &[]).map(|bytes| bytes as u64),
             hit_rate: ratio(hits.or(Some(0.0)), asked),
             counters,
             peaks,
@@ -77,26 +77,33 @@ pub struct Traffic {
 
 #[derive(Serialize)]
 pub struct Flow {
-    /// Objects of every kind: contents, chunks and trees.
-    pub reads: Option<f64>,
-    pub bytes: Option<f64>,
+    pub reads: Fetched,
+    pub bytes: Fetched,
     /// The file contents that were read there and were not there before.
     pub lacked_and_read: Amount,
     /// Those, and the contents that landed during the run.
     pub lacked: Amount,
-    pub reads_over_lacked: Option<f64>,
-    pub bytes_over_lacked: Option<f64>,
+}
+
+/// The model knows which contents a region lacked, but not which tree nodes.
+#[derive(Serialize)]
+pub struct Fetched {
+    pub all: Option<f64>,
+    pub trees: Option<f64>,
+    /// Too high, by as much as the trees were really lacking.
+    pub over_lacked: Option<f64>,
+    pub contents_over_lacked: Option<f64>,
 }
 
 impl Traffic {
     pub fn new(records: &[Record], demand: &Demand) -> Self {
         let regions = demand.read.len();
         let flow = |regions: std::ops::Range<usize>| {
-            let from_origin = |name| {
+            let from_origin = |name, kind| {
                 let caches = records.iter().flat_map(|record| &record.usage);
                 let caches = caches.filter(|it| it.region.is_some_and(|it| regions.contains(&it)));
                 let sources = caches.flat_map(|cache| {
-                    ["\"store\"", "\"replica\""].map(|source| total(&cache.counters, name, source))
+                    ["store", "replica"].map(|from| total(&cache.counters, name, &[from, kind]))
                 });
                 sources.flatten().reduce(|sum, value| sum + value)
             };
@@ -104,21 +111,24 @@ impl Traffic {
                 objects: amounts[regions.clone()].iter().map(|amount| amount.objects).sum(),
                 bytes: amounts[regions.clone()].iter().map(|amount| amount.bytes).sum(),
             };
-            let reads = from_origin(names::UPSTREAM_OBJECTS);
-            let (bytes, lacked) = (from_origin(names::UPSTREAM_BYTES), sum(&demand.read_or_landed));
+            let lacked = sum(&demand.read_or_landed);
+            let fetched = |name, lacked: u64| {
+                let (contents, trees) = (from_origin(name, "content"), from_origin(name, "tree"));
+                let all = contents.map(|contents| contents + trees.unwrap_or(0.0));
+                let (lacked, over_lacked) = (lacked as f64, ratio(all, lacked as f64));
+                Fetched { all, trees, over_lacked, contents_over_lacked: ratio(contents, lacked) }
+            };
             Flow {
-                reads,
-                bytes,
+                reads: fetched(names::UPSTREAM_OBJECTS, lacked.objects),
+                bytes: fetched(names::UPSTREAM_BYTES, lacked.bytes),
                 lacked_and_read: sum(&demand.read),
                 lacked,
-                reads_over_lacked: ratio(reads, lacked.objects as f64),
-                bytes_over_lacked: ratio(bytes, lacked.bytes as f64),
             }
         };
         let asked = records.iter().flat_map(|record| &record.usage).filter_map(|node| {
             match node.role.as_str() {
-                "replica" => total(&node.counters, names::SERVED_OBJECTS, ""),
-                _ => total(&node.counters, names::STORE_READS, ""),
+                "replica" => total(&node.counters, names::SERVED_OBJECTS, &[]),
+                _ => total(&node.counters, names::STORE_READS, &[]),
             }
         });
         Self {

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::Report;
-use super::costs::Flow;
+use super::costs::{Fetched, Flow};
 use crate::cluster::{names, total};
 
 const EXAMPLES_SHOWN: usize = 5;
@@ -49,18 +49,18 @@ impl Report {
                 ("ms_per_job", role.cpu_ms_per_job.filter(|_| self.jobs.all.count > 1)),
                 ("peak_mib", role.peak_bytes.map(|bytes| (bytes >> 20) as f64)),
                 ("hit_rate", role.hit_rate),
-                ("backlog_peak", total(&role.peaks, names::BACKLOG, "")),
-                ("tree_bytes", total(&role.counters, names::TREE_BYTES, "")),
-                ("elections", total(&role.counters, names::ELECTIONS, "")),
+                ("backlog_peak", total(&role.peaks, names::BACKLOG, &[])),
+                ("tree_bytes", total(&role.counters, names::TREE_BYTES, &[])),
+                ("elections", total(&role.counters, names::ELECTIONS, &[])),
             ];
             for (key, value) in figures {
                 value.map_or(Ok(()), |value| write!(out, " {key}={value}"))?;
             }
             writeln!(out)?;
         }
-        writeln!(out, "origin {} asked={}", self.traffic.origin, shown(self.traffic.origin_asked))?;
+        flow(out, "origin", &self.traffic.origin)?;
         if self.readable.len() > 1 {
-            writeln!(out, "between_regions {}", self.traffic.between_regions)?;
+            flow(out, "between_regions", &self.traffic.between_regions)?;
         }
         Ok(())
     }
@@ -95,11 +95,15 @@ impl Report {
     }
 }
 
-impl Display for Flow {
-    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
-        write!(out, "reads={} bytes={} ", shown(self.reads), shown(self.bytes))?;
-        write!(out, "lacked_objects={} lacked_bytes={} ", self.lacked.objects, self.lacked.bytes)?;
-        let (reads, bytes) = (shown(self.reads_over_lacked), shown(self.bytes_over_lacked));
-        write!(out, "reads_ratio={reads} bytes_ratio={bytes}")
+fn flow(out: &mut Formatter, name: &str, flow: &Flow) -> fmt::Result {
+    let lines =
+        [("reads", &flow.reads, flow.lacked.objects), ("bytes", &flow.bytes, flow.lacked.bytes)];
+    for (unit, fetched, lacked) in lines {
+        let Fetched { all, trees, over_lacked, contents_over_lacked } = *fetched;
+        let [all, trees, ratio, contents_ratio] =
+            [all, trees, over_lacked, contents_over_lacked].map(shown);
+        write!(out, "{name}.{unit} all={all} trees={trees} contents_lacked={lacked} ")?;
+        writeln!(out, "ratio={ratio} contents_ratio={contents_ratio}")?;
     }
+    Ok(())
 }

@@ -56,8 +56,8 @@ fn smoke_runs_with_no_wrong_answer_and_a_full_report() {
     let report = assert_all_played_and_right(&dir.path().join("report.json"));
     // Each of these comes from a metric of the product's, and is null if that is renamed.
     for pointer in [
-        "/traffic/origin/reads",
-        "/traffic/origin/bytes",
+        "/traffic/origin/reads/contents_over_lacked",
+        "/traffic/origin/bytes/trees",
         "/roles/replica/cpu_s",
         "/roles/replica/peak_bytes",
         "/roles/replica/peaks/trunkline_write_behind_backlog",

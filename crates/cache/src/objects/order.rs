@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use metrics::counter;
 use trunkline_client::Client;
-use trunkline_model::{Object, ObjectId};
+use trunkline_model::{Object, ObjectId, ObjectKind};
 use trunkline_protocol::{Asker, Error, Result};
 use trunkline_store::Claim;
 
@@ -39,11 +39,14 @@ impl Order<'_> {
             Source::Replica => "replica",
             Source::Peer => "peer",
         };
-        let bytes: usize = objects.iter().map(|object| object.packed().len()).sum();
-        counter!("trunkline_cache_upstream_bytes_total", "source" => source)
-            .increment(bytes as u64);
-        counter!("trunkline_cache_upstream_objects_total", "source" => source)
-            .increment(objects.len() as u64);
+        for (kind, is_tree) in [("content", false), ("tree", true)] {
+            let chosen = objects.iter().filter(|it| (it.kind() == ObjectKind::Tree) == is_tree);
+            let bytes: usize = chosen.clone().map(|object| object.packed().len()).sum();
+            let labels = [("source", source), ("kind", kind)];
+            counter!("trunkline_cache_upstream_bytes_total", &labels).increment(bytes as u64);
+            counter!("trunkline_cache_upstream_objects_total", &labels)
+                .increment(chosen.count() as u64);
+        }
         objects.iter().for_each(|object| self.local.keep(object));
         self.claim.deliver(objects.into_iter().map(|object| (object.id(), object)));
     }
