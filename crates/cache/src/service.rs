@@ -11,7 +11,7 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Asker, Caller, FeedEvent, Freshness, LandRequest, LogRequest,
-    NodeRole, PackedObject, Result, Revocations, Service, Status, Stream, Summary,
+    NodeRole, PackedObject, Result, Revision, Revocations, Service, Status, Stream, Summary,
 };
 
 use crate::Cache;
@@ -69,6 +69,10 @@ impl Service for Cache {
 
     async fn log(&self, request: LogRequest) -> Result<Vec<Summary>> {
         self.trunk.log(request).await
+    }
+
+    async fn revisions(&self, request: LogRequest) -> Result<Vec<Revision>> {
+        self.replicas.client().revisions(request).await
     }
 
     async fn changes(&self, seq: Seq, after: RepoPath) -> Result<Page<Change, RepoPath>> {

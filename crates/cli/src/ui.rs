@@ -91,7 +91,7 @@ impl Ui {
 
     /// On a terminal, sends all later output through the user's pager.
     pub fn page(&self) {
-        if !self.may_page || !io::stdout().is_terminal() {
+        if !self.may_page || !io::stdout().is_terminal() || self.output().pager.is_some() {
             return;
         }
         let command_line = std::env::var("PAGER").unwrap_or_else(|_| "less".to_owned());

@@ -2,11 +2,11 @@
 
 use trunkline_model::{Change, ChangeId, FileChange, Page, RepoPath, Selection, Seq, View};
 use trunkline_protocol::wire::{
-    ChangesCall, FindChangeCall, HeadCall, StatusCall, UploadCall, ViewCall,
+    ChangesCall, FindChangeCall, HeadCall, RevisionsCall, StatusCall, UploadCall, ViewCall,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Freshness, LandRequest, LogRequest, Manifest, ManifestRequest,
-    PackedObject, Result, Status, Summary,
+    AdminReply, AdminRequest, Blame, BlameRequest, Freshness, LandRequest, LogRequest, Manifest,
+    ManifestRequest, PackedObject, Result, Revision, Status, Summary,
 };
 
 use crate::Client;
@@ -56,6 +56,16 @@ impl Client {
     pub async fn log(&self, request: LogRequest) -> Result<Vec<Summary>> {
         let summaries = self.call(request).await?;
         self.saw(summaries.first().map_or(Seq::ZERO, |newest| newest.seq), Ok(summaries))
+    }
+
+    /// The same lands as [`Self::log`] gives, each with what it made of the path.
+    pub async fn revisions(&self, request: LogRequest) -> Result<Vec<Revision>> {
+        self.saw(request.from, self.call(RevisionsCall(request)).await)
+    }
+
+    /// Which land wrote each line of a file. The node works it out, so no old version travels.
+    pub async fn blame(&self, request: BlameRequest) -> Result<Blame> {
+        self.saw(request.at, self.call(request).await)
     }
 
     /// The changes of one land whose paths sort after `after` (the root, for the first page).

@@ -8,6 +8,7 @@ mod admin;
 mod error;
 mod error_body;
 mod feed;
+mod history;
 mod land;
 mod read;
 mod region;
@@ -19,6 +20,7 @@ pub use admin::{AdminReply, AdminRequest, Caller, Grant, Revocations, Role};
 pub use error::{Error, ErrorCode, Result};
 pub use error_body::ErrorBody;
 pub use feed::{FEED_CHANGES_MAX, FeedEvent, Landed, Summary};
+pub use history::{Blame, BlameRequest, Revision};
 pub use land::{Authorship, Draft, LandRequest};
 pub use read::{
     Asker, Freshness, LogRequest, Manifest, ManifestRequest, NodeRole, PackedObject, Status,

@@ -10,7 +10,7 @@ use trunkline_model::{
 
 use crate::{
     AdminReply, AdminRequest, Asker, Caller, FeedEvent, Freshness, LandRequest, LogRequest,
-    PackedObject, Result, Revocations, Status, Summary,
+    PackedObject, Result, Revision, Revocations, Status, Summary,
 };
 
 /// An answer that arrives in parts. An error is its last item.
@@ -43,6 +43,9 @@ pub trait Service: TreeSource + Send + Sync + 'static {
 
     /// Landed changesets without their files, newest first.
     async fn log(&self, request: LogRequest) -> Result<Vec<Summary>>;
+
+    /// The same lands as [`Self::log`] gives, each with what it made of the path.
+    async fn revisions(&self, request: LogRequest) -> Result<Vec<Revision>>;
 
     /// The changes of one land whose paths sort after `after` (the root, for the first page).
     async fn changes(&self, seq: Seq, after: RepoPath) -> Result<Page<Change, RepoPath>>;

@@ -13,6 +13,7 @@ use trunkline_access::{PublicKey, Verifier};
 use trunkline_model::TrunkId;
 use trunkline_protocol::{Error, Service};
 
+use crate::blame::Blames;
 use crate::budget::Budget;
 use crate::failure::Failure;
 use crate::gate::{self, Policy};
@@ -23,6 +24,7 @@ pub(crate) struct App {
     pub(crate) trunk: TrunkId,
     pub(crate) verifier: Verifier,
     pub(crate) budget: Budget,
+    pub(crate) blames: Blames,
     pub(crate) shutdown: CancellationToken,
 }
 
@@ -33,7 +35,14 @@ impl App {
         shutdown: CancellationToken,
     ) -> Arc<Self> {
         let (trunk, verifier) = (key.trunk(), Verifier::new(key));
-        Arc::new(App { service, trunk, verifier, budget: Budget::new(), shutdown })
+        Arc::new(App {
+            service,
+            trunk,
+            verifier,
+            budget: Budget::new(),
+            blames: Blames::default(),
+            shutdown,
+        })
     }
 
     pub(crate) fn router(self: Arc<Self>, mut extra_routes: Router) -> Router {

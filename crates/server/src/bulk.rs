@@ -10,10 +10,12 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::Seq;
 use trunkline_protocol::wire::{
-    Call, ChangesCall, FeedCall, FindChangeCall, Frame, HeadCall, ObjectsCall, StatusCall,
-    UploadCall, ViewCall, Wire, encode_objects,
+    Call, ChangesCall, FeedCall, FindChangeCall, Frame, HeadCall, ObjectsCall, RevisionsCall,
+    StatusCall, UploadCall, ViewCall, Wire, encode_objects,
 };
-use trunkline_protocol::{AdminRequest, LandRequest, LogRequest, ManifestRequest, Result, Stream};
+use trunkline_protocol::{
+    AdminRequest, BlameRequest, LandRequest, LogRequest, ManifestRequest, Result, Stream,
+};
 
 use crate::app::App;
 use crate::failure::Answer;
@@ -42,6 +44,12 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             Policy::READ,
             |pass, request: LogRequest| async move { pass.service().log(request).await },
         )
+        .call(Policy::READ, |pass, RevisionsCall(request)| async move {
+            pass.service().revisions(request).await
+        })
+        .raw(Policy::READ, |pass, request: BlameRequest| async move {
+            whole(&pass, pass.blame(request).await?.encode())
+        })
         .call(Policy::READ, |pass, ChangesCall(seq, after)| async move {
             pass.service().changes(seq, after).await
         })

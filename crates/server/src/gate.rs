@@ -24,6 +24,7 @@ use trunkline_protocol::{
 };
 
 use crate::app::App;
+use crate::blame::Blames;
 use crate::body::attend;
 use crate::budget::{Account, Pool, Share};
 use crate::failure::Failure;
@@ -187,6 +188,10 @@ impl Pass {
 
     pub(crate) fn caller(&self) -> &Caller {
         &self.token.caller
+    }
+
+    pub(crate) fn blames(&self) -> &Blames {
+        &self.app.blames
     }
 
     pub(crate) fn service(&self) -> &Arc<dyn Service> {

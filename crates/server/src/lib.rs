@@ -10,6 +10,7 @@
 
 mod api;
 mod app;
+mod blame;
 mod body;
 mod budget;
 mod bulk;

@@ -39,7 +39,7 @@ impl TreeFetcher for Trees {
 }
 
 /// The trunk names the object, so "not found" would tell the client that a file does not exist.
-fn must_exist(error: Error) -> Error {
+pub(crate) fn must_exist(error: Error) -> Error {
     match error.code {
         ErrorCode::NotFound => Error { code: ErrorCode::Unavailable, ..error },
         _ => error,

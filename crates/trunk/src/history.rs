@@ -76,6 +76,17 @@ impl Record {
         Ok(Page { items, next: self.page_ends.get(page).cloned() })
     }
 
+    /// Its changes at or beneath `path`, as far as the first page that has any goes.
+    pub fn first_changes_under(
+        &self,
+        tables: &dyn Tables,
+        path: &RepoPath,
+    ) -> io::Result<Vec<Change>> {
+        let mut changes = self.page(tables, self.page_ends.partition_point(|end| end < path))?;
+        changes.retain(|change| path.covers(&change.path));
+        Ok(changes)
+    }
+
     /// All its changes, in order, a page at a time.
     pub fn pages<'a>(
         &'a self,

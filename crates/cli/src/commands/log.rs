@@ -1,15 +1,18 @@
 use serde_json::json;
-use trunkline_model::{RepoPath, Seq};
-use trunkline_protocol::LogRequest;
+use trunkline_client::Client;
+use trunkline_model::{RepoPath, Seq, resolve};
+use trunkline_protocol::{LogRequest, Revision, Summary};
 
 use crate::context::Context;
 use crate::error::Result;
 use crate::flags::{At, repo_path};
 use crate::render::{summary_json, summary_line};
 
-const PAGE_LANDS: usize = 500;
+const PAGE_LANDS: usize = 1000;
 
 /// List lands, newest first
+///
+/// The history of a file or folder goes on under its old name where it was renamed.
 #[derive(clap::Args)]
 pub struct Args {
     /// Only those that touched this file or folder, from the root of the repository
@@ -23,13 +26,13 @@ pub struct Args {
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
-    let (client, path) = (context.client()?, args.path.unwrap_or_default());
+    let (client, mut path) = (context.client()?, args.path.unwrap_or_default());
     let mut from = args.at.resolve(&client).await?;
     let (mut left, mut lands) = (args.limit.unwrap_or(usize::MAX), Vec::new());
     context.ui.page();
     while left > 0 && from > Seq::ZERO {
         let limit = left.min(PAGE_LANDS) as u32;
-        let page = client.log(LogRequest { from, path: path.clone(), limit }).await?;
+        let page = next_page(&client, &mut path, from, limit).await?;
         let Some(oldest) = page.last() else { break };
         (from, left) = (Seq(oldest.seq.0 - 1), left.saturating_sub(page.len()));
         if context.ui.is_json() {
@@ -43,4 +46,35 @@ pub async fn run(context: &Context, args: Args) -> Result {
         context.ui.json(&json!({"lands": lands}))?;
     }
     Ok(())
+}
+
+/// A page ends at a rename, and `path` becomes the old name.
+async fn next_page(
+    client: &Client,
+    path: &mut RepoPath,
+    from: Seq,
+    limit: u32,
+) -> Result<Vec<Summary>> {
+    let request = LogRequest { from, path: path.clone(), limit };
+    if path.is_root() {
+        return Ok(client.log(request).await?);
+    }
+    let mut page = Vec::new();
+    for Revision { summary, file, source } in client.revisions(request).await? {
+        let before = Seq(summary.seq.0 - 1);
+        page.push(summary);
+        // Moving files into a folder that was there already does not rename it.
+        if let Some(source) = source
+            && (file.is_some() || !exists(client, before, path).await?)
+        {
+            *path = source;
+            break;
+        }
+    }
+    Ok(page)
+}
+
+async fn exists(client: &Client, at: Seq, path: &RepoPath) -> Result<bool> {
+    let view = client.view(at).await?;
+    Ok(resolve(client, |trees| view.find(trees, path)).await?.is_some())
 }

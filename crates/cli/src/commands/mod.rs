@@ -1,6 +1,7 @@
 //! A file for each command. It holds `Args`, whose doc comment is the help text, and `run`.
 
 mod backout;
+mod blame;
 mod cat;
 mod checkout;
 mod commit;
@@ -60,6 +61,7 @@ pub enum Command {
     Head(head::Args),
     Log(log::Args),
     Show(show::Args),
+    Blame(blame::Args),
     Cat(cat::Args),
     Ls(ls::Args),
     Watch(watch::Args),
@@ -86,6 +88,7 @@ impl Command {
     pub fn run(self, context: &Context) -> Result {
         match self {
             Command::Backout(args) => backout::run(context, args),
+            Command::Blame(args) => context.block_on(blame::run(context, args)),
             Command::Cat(args) => context.block_on(cat::run(context, args)),
             Command::Checkout(args) => checkout::run(context, args),
             Command::Commit(args) => commit::run(context, args),
@@ -111,7 +114,7 @@ impl Command {
             Command::Resolve(args) => resolve::run(context, args),
             Command::Revert(args) => revert::run(context, args),
             Command::Serve(args) => context.block_on(serve::run(context, args)),
-            Command::Show(args) => context.block_on(show::run(context, args)),
+            Command::Show(args) => show::run(context, args),
             Command::Status(args) => status::run(context, args),
             Command::Token(args) => context.block_on(token::run(context, args)),
             Command::Up(args) => context.block_on(up::run(context, args)),

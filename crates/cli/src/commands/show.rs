@@ -1,12 +1,14 @@
 use console::style;
 use serde_json::{Value, json};
-use trunkline_model::{Change, RepoPath, Seq};
+use trunkline_model::{Change, RepoPath, Selection, Seq};
 use trunkline_protocol::{Error, LogRequest, Summary};
 
+use super::diff::print_landed;
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::{self, harmless, named, summary_json};
 use crate::ui::Ui;
+use crate::working_copy::NodeHost;
 
 /// Show one land: who, when, why and which files
 #[derive(clap::Args)]
@@ -14,9 +16,21 @@ pub struct Args {
     /// Its trunk number
     #[arg(value_name = "N")]
     seq: Seq,
+    /// Also show its changes line by line
+    #[arg(short, long, conflicts_with = "json")]
+    patch: bool,
 }
 
-pub async fn run(context: &Context, Args { seq }: Args) -> Result {
+pub fn run(context: &Context, Args { seq, patch }: Args) -> Result {
+    context.block_on(describe(context, seq))?;
+    if !patch {
+        return Ok(());
+    }
+    context.ui.line("")?;
+    print_landed(context, &NodeHost::new(context), Seq(seq.0 - 1), seq, &Selection::everything())
+}
+
+async fn describe(context: &Context, seq: Seq) -> Result {
     let client = context.client()?;
     let found = client.log(LogRequest { from: seq, path: RepoPath::root(), limit: 1 }).await?;
     let summary =

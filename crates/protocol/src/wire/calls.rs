@@ -7,8 +7,8 @@ use trunkline_model::{Change, ChangeId, ObjectId, Page, RepoPath, Seq, View};
 use super::reader::{Reader, put, put_objects};
 use super::{Call, Frame, Wire};
 use crate::{
-    AdminReply, AdminRequest, Asker, Freshness, LandRequest, LogRequest, Manifest, ManifestRequest,
-    PackedObject, Result, Status, Summary,
+    AdminReply, AdminRequest, Asker, Blame, BlameRequest, Freshness, LandRequest, LogRequest,
+    Manifest, ManifestRequest, PackedObject, Result, Revision, Status, Summary,
 };
 
 /// The most objects that one call may ask for.
@@ -29,6 +29,10 @@ pub struct ViewCall(pub Seq);
 /// See [`Service::objects`](crate::Service::objects).
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ObjectsCall(pub Vec<ObjectId>, pub Asker);
+
+/// See [`Service::revisions`](crate::Service::revisions).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RevisionsCall(pub LogRequest);
 
 /// See [`Service::changes`](crate::Service::changes).
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,6 +74,7 @@ macro_rules! calls {
 
 calls! {
     "admin": AdminRequest => AdminReply;
+    "blame": BlameRequest => Blame;
     "changes": ChangesCall => Page<Change, RepoPath>;
     "feed": FeedCall => Frame;
     "find-change": FindChangeCall => Option<Seq>;
@@ -78,6 +83,7 @@ calls! {
     "log": LogRequest => Vec<Summary>;
     "manifest": ManifestRequest => Manifest, up to 64 << 20;
     "objects": ObjectsCall => Frame, up to 33 * OBJECT_IDS_MAX + 8;
+    "revisions": RevisionsCall => Vec<Revision>;
     "status": StatusCall => Status;
     "upload": UploadCall => (), up to 64 << 20;
     "view": ViewCall => View;
@@ -101,6 +107,7 @@ macro_rules! as_postcard {
 
 as_postcard! {
     AdminRequest, ChangesCall, FeedCall, FindChangeCall, HeadCall, LogRequest, ObjectsCall,
-    StatusCall, ViewCall,
+    BlameRequest, RevisionsCall, StatusCall, ViewCall,
+    Blame, Vec<Revision>,
     (), AdminReply, Option<Seq>, Page<Change, RepoPath>, Seq, Status, Vec<Summary>, View,
 }

@@ -1,9 +1,10 @@
 //! Landed changesets: the log of the trunk or of a path, and one land's files.
 
+use std::collections::HashMap;
 use std::io;
 
 use trunkline_model::{Change, Page, RepoPath, Seq};
-use trunkline_protocol::{LogRequest, Result, Summary};
+use trunkline_protocol::{LogRequest, Result, Revision, Summary};
 
 use super::views::still_deriving;
 use super::{READ_PATIENCE, Replica, disk_error};
@@ -24,6 +25,40 @@ pub(super) async fn log(replica: &Replica, request: LogRequest) -> Result<Vec<Su
     let tip = replica.derived.reach(READ_PATIENCE, near).await.ok_or_else(still_deriving)?;
     let read = move |live: &Live| summaries(live, touching(live, &tip, &path, from, limit)?);
     replica.compute(move |_, live| read(live).map_err(disk_error)).await
+}
+
+pub(super) async fn revisions(replica: &Replica, request: LogRequest) -> Result<Vec<Revision>> {
+    let path = request.path.clone();
+    let summaries = log(replica, request).await?;
+    let read = move |live: &Live| -> io::Result<_> {
+        summaries.into_iter().map(|summary| revision(live, summary, &path)).collect()
+    };
+    replica.compute(move |_, live| read(live).map_err(disk_error)).await
+}
+
+fn revision(live: &Live, summary: Summary, path: &RepoPath) -> io::Result<Revision> {
+    if path.is_root() {
+        return Ok(Revision { summary, file: None, source: None });
+    }
+    let changes = live.record(summary.seq)?.first_changes_under(live, path)?;
+    Ok(match changes.first().filter(|own| own.path == *path && own.file.is_some()) {
+        Some(own) => Revision { summary, file: own.file, source: own.copied_from.clone() },
+        None => Revision { summary, file: None, source: source_folder(&changes, path) },
+    })
+}
+
+/// The folder from which more than half of these changes beneath `folder` moved a file.
+fn source_folder(changes: &[Change], folder: &RepoPath) -> Option<RepoPath> {
+    let mut votes = HashMap::<&[u8], usize>::new();
+    for Change { path, copied_from, .. } in changes {
+        let within = &path.as_bytes()[folder.as_bytes().len()..];
+        if let Some(old) = copied_from.as_ref().and_then(|old| old.as_bytes().strip_suffix(within))
+        {
+            *votes.entry(old).or_default() += 1;
+        }
+    }
+    let (old, _) = votes.into_iter().find(|(_, count)| 2 * count > changes.len())?;
+    RepoPath::new(old).ok()
 }
 
 /// The newest lands at or before `from` that touched `path` or anything beneath it.

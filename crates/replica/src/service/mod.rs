@@ -25,7 +25,7 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Asker, Caller, Error, FeedEvent, Freshness, LandRequest, LogRequest,
-    NodeRole, PackedObject, Result, Revocations, Service, Status, Stream, Summary,
+    NodeRole, PackedObject, Result, Revision, Revocations, Service, Status, Stream, Summary,
 };
 use trunkline_store::BlobStore;
 use trunkline_trunk::{Outcome, decode_reply, find_change};
@@ -217,6 +217,10 @@ impl Service for Replica {
 
     async fn log(&self, request: LogRequest) -> Result<Vec<Summary>> {
         history::log(self, request).await
+    }
+
+    async fn revisions(&self, request: LogRequest) -> Result<Vec<Revision>> {
+        history::revisions(self, request).await
     }
 
     async fn changes(&self, seq: Seq, after: RepoPath) -> Result<Page<Change, RepoPath>> {

@@ -200,6 +200,10 @@ impl Service for Node {
         unscripted()
     }
 
+    async fn revisions(&self, _: LogRequest) -> Result<Vec<Revision>> {
+        unscripted()
+    }
+
     async fn changes(&self, _: Seq, _: RepoPath) -> Result<Page<Change, RepoPath>> {
         unscripted()
     }

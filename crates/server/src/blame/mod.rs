@@ -1,0 +1,173 @@
+//! Blame, worked out beside the contents when it is first asked for, and remembered.
+//!
+//! It walks back from the newest version, and stops when every line has its land or when it meets
+//! a version whose blame it remembers. So after one more land, blame costs one more diff.
+
+mod lines;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use imara_diff::Hunk;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use trunkline_model::{FileEntry, ObjectId, Seq};
+use trunkline_protocol::{
+    Asker, Blame, BlameRequest, Error, ErrorCode, LogRequest, Result, Summary,
+};
+
+use crate::gate::Pass;
+use crate::trunk::must_exist;
+use lines::{Tracker, hunks, line_count};
+
+/// A larger version ends the history, as if the file had been written afresh after it.
+const FILE_BYTES_MAX: u64 = 8 << 20;
+const CACHE_BYTES: u64 = 64 << 20;
+const PAGE_REVISIONS: u32 = 1024;
+/// Versions are fetched and compared in runs of at most this size, several runs at a time.
+const RUN_BYTES: u64 = 2 << 20;
+const RUN_VERSIONS: usize = 64;
+const RUNS_AT_ONCE: usize = 8;
+
+/// By the land that wrote the version, and the file's path then.
+pub(crate) struct Blames(Cache<BlameRequest, Arc<Blame>, BySize>);
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<BlameRequest, Arc<Blame>> for BySize {
+    fn weight(&self, _: &BlameRequest, blame: &Arc<Blame>) -> u64 {
+        let lands: usize = blame.lands.iter().map(|land| 512 + land.header.message.len()).sum();
+        (256 + size_of_val(&blame.lines[..]) + lands) as u64
+    }
+}
+
+impl Default for Blames {
+    fn default() -> Self {
+        Blames(Cache::with_weighter(1024, CACHE_BYTES, BySize))
+    }
+}
+
+struct Version {
+    key: BlameRequest,
+    summary: Summary,
+    file: FileEntry,
+}
+
+impl Pass {
+    pub(crate) async fn blame(&self, request: BlameRequest) -> Result<Arc<Blame>> {
+        let (mut versions, mut next) = self.versions(request.clone()).await?;
+        let Some(Version { key, file, .. }) = versions.first() else {
+            let BlameRequest { at, path } = request;
+            return Err(Error::not_found(format!("{at} has no file {path:?} of up to 8 MiB")));
+        };
+        let (key, file) = (key.clone(), *file);
+        if let Some(known) = self.blames().0.get(&key) {
+            return Ok(known);
+        }
+        let mut tracker = Tracker::new(line_count(&self.text(file).await?));
+        let mut lands = Vec::new();
+        while !tracker.is_done() {
+            let remembered =
+                |(index, it): (_, &Version)| Some((index, self.blames().0.get(&it.key)?));
+            let known = versions.iter().enumerate().find_map(remembered);
+            versions.truncate(known.as_ref().map_or(usize::MAX, |(index, _)| index + 1));
+            // The first version of all is compared with nothing.
+            let start = (known.is_none() && next.is_none()).then_some(None);
+            let files: Vec<_> = versions.iter().map(|it| Some(it.file)).chain(start).collect();
+
+            let mut runs =
+                stream::iter(runs(&files)).map(|run| self.compare(run)).buffered(RUNS_AT_ONCE);
+            let mut compared = versions.iter();
+            while !tracker.is_done()
+                && let Some(run) = runs.try_next().await?
+            {
+                for (hunks, Version { summary, .. }) in run.iter().zip(&mut compared) {
+                    if tracker.step_back(summary.seq, hunks) {
+                        lands.push(summary.clone());
+                    }
+                }
+            }
+            if let Some((_, known)) = known {
+                tracker.finish_with(&known.lines);
+                let named: HashSet<_> = tracker.lines.iter().collect();
+                lands.extend(known.lands.iter().filter(|land| named.contains(&land.seq)).cloned());
+            } else if let Some(request) = next.take().filter(|_| !tracker.is_done()) {
+                let older;
+                (older, next) = self.versions(request).await?;
+                versions = versions.pop().into_iter().chain(older).collect();
+            }
+        }
+        let blame = Arc::new(Blame { file, lines: tracker.lines, lands });
+        self.blames().0.insert(key, blame.clone());
+        Ok(blame)
+    }
+
+    /// Some versions of a file, newest first, and where its history may go on.
+    async fn versions(
+        &self,
+        BlameRequest { at, path }: BlameRequest,
+    ) -> Result<(Vec<Version>, Option<BlameRequest>)> {
+        let request = LogRequest { from: at, path: path.clone(), limit: PAGE_REVISIONS };
+        let (mut versions, mut next) = (Vec::new(), None);
+        for revision in self.service().revisions(request).await? {
+            let Some(file) = revision.file.filter(|file| file.size <= FILE_BYTES_MAX) else {
+                return Ok((versions, None));
+            };
+            let (seq, is_renamed) = (revision.summary.seq, revision.source.is_some());
+            let key = BlameRequest { at: seq, path: path.clone() };
+            next = Some(BlameRequest {
+                at: Seq(seq.0 - 1),
+                path: revision.source.unwrap_or_else(|| path.clone()),
+            });
+            versions.push(Version { key, summary: revision.summary, file });
+            if is_renamed {
+                break;
+            }
+        }
+        Ok((versions, next))
+    }
+
+    /// How each of these versions differs from the next, which is older.
+    async fn compare(&self, run: Vec<Option<FileEntry>>) -> Result<Vec<Vec<Hunk>>> {
+        let (large, small): (Vec<&FileEntry>, Vec<_>) =
+            run.iter().flatten().partition(|file| file.is_chunked());
+        let ids: HashSet<ObjectId> = small.iter().map(|file| file.content.into()).collect();
+        let packed = self.service().objects(ids.into_iter().collect(), Asker::Client).try_concat();
+        let (packed, mut texts) = (packed.await.map_err(must_exist)?, HashMap::new());
+        for file in large {
+            texts.insert(ObjectId::from(file.content), self.text(*file).await?);
+        }
+        let compare = move || {
+            for object in packed {
+                let unpacked =
+                    object.unpack().map_err(|damage| Error::unavailable(damage.to_string()))?;
+                texts.insert(object.id, unpacked.plain);
+            }
+            let lost = || Error::new(ErrorCode::Unavailable, "a version did not arrive; try again");
+            let text = |file: &Option<FileEntry>| match file {
+                Some(file) => {
+                    texts.get(&file.content.into()).map(|text| &text[..]).ok_or_else(lost)
+                }
+                None => Ok(&[][..]),
+            };
+            run.array_windows().map(|[new, old]| Ok(hunks(text(old)?, text(new)?))).collect()
+        };
+        self.account.compute(compare).await
+    }
+
+    async fn text(&self, file: FileEntry) -> Result<Bytes> {
+        let pieces: Vec<_> = self.read_file(file).await?.try_collect().await?;
+        Ok(pieces.concat().into())
+    }
+}
+
+/// Each run begins with the version that ended the last.
+fn runs(files: &[Option<FileEntry>]) -> Vec<Vec<Option<FileEntry>>> {
+    let largest = files.iter().flatten().map(|file| file.size).max().unwrap_or(0);
+    let length = ((RUN_BYTES / largest.max(1)) as usize).clamp(1, RUN_VERSIONS);
+    let run = |start: usize| files[start..files.len().min(start + length + 1)].to_vec();
+    (0..files.len().saturating_sub(1)).step_by(length).map(run).collect()
+}
