@@ -11,11 +11,12 @@ impl Cluster {
         nodes.filter(|node| node.role == role).map(|node| node.name).collect()
     }
 
-    /// The sum of a node's series that start with this text; 0 if it is down.
+    /// The sum of a node's series with this `name`, or `name{label="value"}`; 0 if it is down.
     pub fn metric(&self, node: &str, series: &str) -> u64 {
+        let (name, label) = series.trim_end_matches('}').split_once('{').unwrap_or((series, ""));
         let text = String::from_utf8(self.get(node, "/metrics").body).unwrap();
-        let rests = text.lines().filter_map(|line| line.strip_prefix(series));
-        let values = rests.filter(|rest| rest.starts_with([' ', '{']));
+        let rests = text.lines().filter_map(|line| line.strip_prefix(name));
+        let values = rests.filter(|rest| rest.starts_with([' ', '{']) && rest.contains(label));
         values.map(|rest| rest.rsplit(' ').next().unwrap().parse::<f64>().unwrap() as u64).sum()
     }
 
