@@ -2,8 +2,9 @@
 
 use std::fs;
 use std::process::{Child, Stdio};
+use std::time::Instant;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use rustix::process::{Pid, Signal, kill_process};
 use trunkline_model::{Mode, Object, pack_content};
 use trunkline_store::{BlobStore, Config, Error};
@@ -122,6 +123,31 @@ fn expect_all_after_losses(cluster: &Cluster, garage: &Garage) {
     cluster.expect_checkout("after-losses", LANDS, 0..FILES);
     let from_store = r#"trunkline_cache_upstream_objects_total{source="store"}"#;
     assert_eq!(cluster.metric("cache-1", from_store), FILES);
+}
+
+/// Hedges, deposed leaders and crashes all cut off puts of objects that are stored already.
+#[tokio::test]
+async fn an_interrupted_put_never_destroys_the_stored_object() {
+    let garage = Garage::start();
+    let store = garage.store();
+    let noise = |number: u32| {
+        let mut bytes = vec![0; 5000];
+        blake3::Hasher::new().update(&number.to_le_bytes()).finalize_xof().fill(&mut bytes);
+        pack_content(&bytes, Mode::File).1
+    };
+    let all: Vec<_> = (0..320).flat_map(noise).collect();
+    for (round, batch) in all.chunks(32).enumerate() {
+        let started = Instant::now();
+        store.put_all(batch.to_vec()).await.unwrap();
+        let usual = started.elapsed();
+        // The cuts are spread over the whole of a put, to hit each of its steps.
+        let cut_off = |(at, object)| {
+            let share = (10 * at + round) as f64 / all.len() as f64;
+            tokio::time::timeout(usual.mul_f64(share), store.put(object))
+        };
+        join_all(batch.iter().enumerate().map(cut_off)).await;
+    }
+    expect_stored(&store, &all).await;
 }
 
 #[tokio::test]

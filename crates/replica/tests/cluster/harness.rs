@@ -155,6 +155,7 @@ impl Cluster {
             access_key_id: Some("key".into()),
             secret_key_file: Some(secret),
             allow_http: true,
+            atomic_puts: false,
             requests_max: S3Config::default_requests_max(),
         });
         let store = if is_down { down } else { self.working_store() };

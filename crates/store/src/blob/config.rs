@@ -39,6 +39,10 @@ pub struct S3Config {
     /// Allows `http://` endpoints, which carry contents in the clear.
     #[serde(default)]
     pub allow_http: bool,
+    /// Set it if a PUT that is cut off always leaves the key as it was, as on AWS. Never for Garage.
+    /// Without it larger objects are written as multipart uploads, which take three requests.
+    #[serde(default)]
+    pub atomic_puts: bool,
     /// How many reads this node may have under way at once, and likewise writes.
     #[serde(default = "S3Config::default_requests_max")]
     pub requests_max: usize,
@@ -47,6 +51,9 @@ pub struct S3Config {
 /// Enough concurrent fsyncs for the file system to commit them in large groups.
 const FOLDER_WRITES_MAX: usize = 128;
 const FOLDER_READS_MAX: usize = 32;
+/// Garage writes an object up to this size in one step. A larger PUT first replaces the old version
+/// and, if it is cut off just then, withdraws its own, which leaves neither.
+const GARAGE_INLINE_BYTES_MAX: usize = 3071;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The ways into one store, and how hard it may be pushed.
@@ -56,6 +63,7 @@ pub(super) struct Backend {
     pub(super) writes_max: usize,
     /// A second request can overtake a stalled one on a network, but not on a disk.
     pub(super) hedges: bool,
+    pub(super) plain_put_bytes_max: usize,
 }
 
 impl Config {
@@ -68,6 +76,7 @@ impl Config {
                 reads_max: FOLDER_READS_MAX,
                 writes_max: FOLDER_WRITES_MAX,
                 hedges: false,
+                plain_put_bytes_max: usize::MAX,
             }),
             Config::S3(s3) if s3.endpoints.is_empty() || s3.requests_max == 0 => {
                 Err(Error::Config("give at least one endpoint, and requests_max above 0".into()))
@@ -77,6 +86,11 @@ impl Config {
                 reads_max: s3.requests_max,
                 writes_max: s3.requests_max,
                 hedges: true,
+                plain_put_bytes_max: if s3.atomic_puts {
+                    usize::MAX
+                } else {
+                    GARAGE_INLINE_BYTES_MAX
+                },
             }),
         }
     }

@@ -41,6 +41,7 @@ impl From<Error> for trunkline_protocol::Error {
 pub struct BlobStore {
     reads: Arc<Lane>,
     writes: Arc<Lane>,
+    plain_put_bytes_max: usize,
 }
 
 /// Reads and writes have limits of their own, so that a backlog of writes delays no reader.
@@ -70,7 +71,11 @@ impl BlobStore {
             let doors = Doors::new(&backend.doors, backend.hedges);
             Arc::new(Lane { doors, slots: Semaphore::new(width), width })
         };
-        Ok(BlobStore { reads: lane(backend.reads_max), writes: lane(backend.writes_max) })
+        Ok(BlobStore {
+            reads: lane(backend.reads_max),
+            writes: lane(backend.writes_max),
+            plain_put_bytes_max: backend.plain_put_bytes_max,
+        })
     }
 
     /// Where an object lies, relative to the folder or the bucket.
@@ -108,10 +113,18 @@ impl BlobStore {
     }
 
     /// Makes the object durable, replacing whatever was under its id, a damaged copy included.
+    /// Cutting it off, at any point, does no harm to a copy that is there already.
     pub async fn put(&self, object: &Object) -> Result<(), Error> {
         let key = &Path::from(Self::key(object.id()));
         let write = |store: Arc<dyn ObjectStore>| async move {
-            store.put(key, object.packed().clone().into()).await
+            let payload = object.packed().clone().into();
+            if object.packed().len() <= self.plain_put_bytes_max {
+                return store.put(key, payload).await;
+            }
+            // Never aborted, not even after an error: that too could withdraw a completed version.
+            let mut upload = store.put_multipart(key).await?;
+            upload.put_part(payload).await?;
+            upload.complete().await
         };
         self.writes.call(write).await?;
         counter!("trunkline_store_writes_total").increment(1);
