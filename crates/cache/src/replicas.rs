@@ -51,6 +51,10 @@ impl Replicas {
         Ok(replicas)
     }
 
+    pub(crate) fn urls(&self) -> Vec<String> {
+        self.each.iter().map(|(url, _)| url.clone()).collect()
+    }
+
     pub(crate) fn too_slow() -> Error {
         Error::unavailable("the replicas did not answer in time; try again")
     }

@@ -34,6 +34,8 @@ impl Service for Cache {
             ready: self.trunk.is_ready(),
             head: self.trunk.newest(),
             region: self.region.clone(),
+            replicas: self.replicas.urls(),
+            waiting_for: None,
         }
     }
 

@@ -26,6 +26,8 @@ enum Kind {
     Usage,
     /// Something went wrong on this machine.
     Failed,
+    /// Likewise, with lines for people and fields for scripts.
+    Detailed(Vec<String>, Value),
     /// A failure with one of the API's codes.
     Api(Box<Error>),
     /// Whoever read our output has had enough, as `head` does. That is no failure.
@@ -55,6 +57,12 @@ impl CommandError {
         }
     }
 
+    /// Adds lines for people, and an object of fields for scripts, to a failure on this machine.
+    #[must_use]
+    pub fn with_details(self, lines: Vec<String>, fields: Value) -> Self {
+        CommandError { kind: Kind::Detailed(lines, fields), ..self }
+    }
+
     /// Suggests a next step.
     #[must_use]
     pub fn hint(mut self, hint: impl Display) -> Self {
@@ -69,13 +77,17 @@ impl CommandError {
             Kind::Usage => 2,
             Kind::Api(error) if error.code == ErrorCode::Conflict => 3,
             Kind::Api(error) if error.is_retryable() => 75,
-            Kind::Api(_) | Kind::Failed => 1,
+            Kind::Api(_) | Kind::Failed | Kind::Detailed(..) => 1,
         }
     }
 
     /// Lines that go between the message and the hints: the paths of a conflict.
     pub fn details(&self) -> Vec<String> {
-        let Kind::Api(error) = &self.kind else { return Vec::new() };
+        let error = match &self.kind {
+            Kind::Api(error) => error,
+            Kind::Detailed(lines, _) => return lines.clone(),
+            _ => return Vec::new(),
+        };
         let line = |(index, path)| match error.touched_by.get(index) {
             Some(seq) => format!("{path} (touched by {seq})"),
             None => format!("{path}"),
@@ -90,6 +102,11 @@ impl CommandError {
             Kind::Usage => body["error"] = json!(ErrorCode::Invalid),
             Kind::Api(error) => {
                 body = json!(ErrorBody { message: self.message.clone(), ..(&**error).into() });
+            }
+            Kind::Detailed(_, fields) => {
+                for (name, value) in fields.as_object().into_iter().flatten() {
+                    body[name] = value.clone();
+                }
             }
             Kind::Failed | Kind::OutputClosed => {}
         }

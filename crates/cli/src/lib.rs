@@ -4,6 +4,7 @@
 //! [`Context`]: the settings, the terminal, and an async runtime that starts only when it is first
 //! used, because `trunkline checkout` runs 1.5 million times a day and needs none.
 
+mod backup;
 mod commands;
 pub mod context;
 mod daemon;
@@ -13,8 +14,10 @@ mod git;
 mod local;
 mod plan;
 mod render;
+mod rollout;
 pub mod settings;
 mod signals;
+mod survey;
 pub mod ui;
 mod working_copy;
 

@@ -59,3 +59,18 @@ pub fn summary_json(summary: &Summary) -> Value {
         "change_count": change_count,
     })
 }
+
+/// Rows whose columns line up. Cells may be coloured.
+pub fn table(rows: &[Vec<String>]) -> String {
+    let width = |column: usize| {
+        let cells = rows.iter().filter_map(|row| row.get(column));
+        cells.map(|cell| console::measure_text_width(cell)).max().unwrap_or(0)
+    };
+    let line = |row: &Vec<String>| {
+        let pad = |(column, cell): (usize, &String)| {
+            console::pad_str(cell, width(column), console::Alignment::Left, None).into_owned()
+        };
+        Vec::from_iter(row.iter().enumerate().map(pad)).join("  ").trim_end().to_owned()
+    };
+    Vec::from_iter(rows.iter().map(line)).join("\n")
+}

@@ -21,6 +21,7 @@ const QUICK_BYTES_MAX: usize = 256 << 10;
 const ANSWER_BYTES_MAX: usize = 2 << 30;
 /// The longest that a live node may take over a small request. Servers give up sooner.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(75);
+const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
 const FINISH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A large request gets more time, as if it moved at this rate.
 const BYTES_PER_S_MIN: usize = 64 << 10;
@@ -68,7 +69,26 @@ impl Client {
             .header(REQUEST_ID_HEADER, outgoing.id.as_str())
             .body(Full::new(outgoing.body.clone()))
             .expect("the URL and the headers were checked");
-        let (head, body) = node.send(outgoing.lane, request).await?.into_parts();
+        self.ask(node, outgoing.lane, request).await
+    }
+
+    /// The Prometheus text of the node at `url`.
+    pub async fn metrics(&self, url: &str) -> Result<String> {
+        let node = self.shared.node(url)?;
+        let request = Request::get(format!("{}/metrics", node.url())).body(Full::default());
+        let request = request.expect("the URL was checked");
+        let exchange = async { self.ask(&node, Lane::Quick, request).await?.whole().await };
+        let text = timeout(METRICS_TIMEOUT, exchange).await.map_err(|_| node.silent())??;
+        Ok(String::from_utf8_lossy(&text).into_owned())
+    }
+
+    async fn ask(
+        &self,
+        node: &Arc<Node>,
+        lane: Lane,
+        request: Request<Full<Bytes>>,
+    ) -> Result<Answer> {
+        let (head, body) = node.send(lane, request).await?.into_parts();
         let answer = Answer {
             client: self.clone(),
             node: node.clone(),

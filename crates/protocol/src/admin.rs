@@ -83,6 +83,35 @@ pub enum AdminRequest {
         /// The name in their grants.
         name: String,
     },
+    /// Lists the replicas as the one that answers sees them.
+    ListSeats,
+    /// Opens a seat, if there is none of that name. Its replica votes once it has caught up.
+    AddReplica {
+        /// The name in its configuration.
+        name: String,
+        /// The `host:port` of its peer port.
+        address: String,
+    },
+    /// Closes a seat, if it is there and a majority of the others is up.
+    RemoveReplica {
+        /// The name in its configuration.
+        name: String,
+    },
+    /// Goes on with the replicas that are up, although lands that only others hold are then lost.
+    AcceptDataLoss,
+}
+
+/// A replica's place in the cluster. While a new disk replaces an old one, both have a seat.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// The replica's name.
+    pub name: String,
+    /// False until it has caught up for the first time.
+    pub is_voter: bool,
+    /// Log entries that it lacks. Only the leader knows.
+    pub lag_entries: Option<u64>,
+    /// Time since it last answered. Only the leader knows.
+    pub silent_ms: Option<u64>,
 }
 
 /// The answer to an [`AdminRequest`].
@@ -92,4 +121,6 @@ pub enum AdminReply {
     Done,
     /// The new token.
     Token(String),
+    /// By name.
+    Seats(Vec<Seat>),
 }

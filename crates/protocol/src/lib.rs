@@ -16,7 +16,7 @@ mod request_id;
 mod service;
 pub mod wire;
 
-pub use admin::{AdminReply, AdminRequest, Caller, Grant, Revocations, Role};
+pub use admin::{AdminReply, AdminRequest, Caller, Grant, Revocations, Role, Seat};
 pub use error::{Error, ErrorCode, Result};
 pub use error_body::ErrorBody;
 pub use feed::{FEED_CHANGES_MAX, FeedEvent, Landed, Summary};

@@ -44,6 +44,10 @@ pub struct Status {
     pub ready: bool,
     /// Of a cache: the URLs of its region's caches, itself included, among which keys are shared.
     pub region: Vec<String>,
+    /// Of a cache: the URLs of the replicas.
+    pub replicas: Vec<String>,
+    /// Of a replica that is not ready: what it waits for, in words for an operator.
+    pub waiting_for: Option<String>,
 }
 
 /// Asks which selected files differ between two numbers. Since trunk 0, that is all of them.

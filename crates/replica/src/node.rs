@@ -25,6 +25,8 @@ use crate::state::State;
 use crate::transport::TlsTransport;
 use crate::{Config, chores, write_behind};
 
+/// Changes with the layout or encoding of the log or the state.
+const FORMAT_MARK: &str = "format-1";
 const LOG_THREADS: usize = 3;
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -115,9 +117,24 @@ fn lock(data_dir: &Path) -> io::Result<File> {
     fs::create_dir_all(data_dir)?;
     let folder = File::open(data_dir)?;
     match folder.try_lock() {
-        Ok(()) => Ok(folder),
+        Ok(()) => check_format(data_dir).map(|()| folder),
         Err(TryLockError::WouldBlock) => Err(io::Error::other("another replica is using it")),
         Err(TryLockError::Error(cause)) => Err(cause),
+    }
+}
+
+/// The version of the folder's format is the name of an empty file, which no damage to the folder's
+/// contents can turn into another.
+fn check_format(data_dir: &Path) -> io::Result<()> {
+    let names = fs::read_dir(data_dir)?.flatten().map(|entry| entry.file_name());
+    let mut marks =
+        names.filter_map(|name| name.into_string().ok()).filter(|name| name.starts_with("format-"));
+    match marks.find(|mark| mark != FORMAT_MARK) {
+        None => File::create(data_dir.join(FORMAT_MARK)).map(drop),
+        Some(other) => Err(io::Error::other(format!(
+            "it has {other}, and this version knows {FORMAT_MARK}; run the version that wrote it, or \
+             start this replica on an empty folder"
+        ))),
     }
 }
 

@@ -63,7 +63,8 @@ impl Policy {
     pub(crate) const STREAM: Policy = Policy { pool: Pool::Streams, ..Policy::READ };
     pub(crate) const WRITE: Policy =
         Policy { role: Role::Land, pool: Pool::Writes, ..Policy::READ };
-    pub(crate) const ADMIN: Policy = Policy { role: Role::Admin, ..Policy::READ };
+    /// An operator must reach a cluster that cannot recover, so replicas check revocation here.
+    pub(crate) const ADMIN: Policy = Policy { role: Role::Admin, ..Policy::STATUS };
 
     /// For requests that are promised an answer, if only a retryable error, within 5 s.
     pub(crate) const fn prompt(self) -> Policy {

@@ -1,9 +1,11 @@
 //! A file for each command. It holds `Args`, whose doc comment is the help text, and `run`.
 
 mod backout;
+mod backup;
 mod blame;
 mod cat;
 mod checkout;
+mod cluster;
 mod commit;
 mod completions;
 mod config;
@@ -25,12 +27,14 @@ mod prefetch;
 mod pull;
 mod release;
 mod resolve;
+mod restore;
 mod revert;
 mod serve;
 mod show;
 mod status;
 mod token;
 mod up;
+mod verify;
 mod watch;
 
 use crate::context::Context;
@@ -76,7 +80,11 @@ pub enum Command {
     Init(init::Args),
     Found(found::Args),
     Serve(serve::Args),
+    Cluster(cluster::Args),
     Token(token::Args),
+    Backup(backup::Args),
+    Restore(restore::Args),
+    Verify(verify::Args),
 
     // The rest.
     Daemon(daemon::Args),
@@ -88,9 +96,11 @@ impl Command {
     pub fn run(self, context: &Context) -> Result {
         match self {
             Command::Backout(args) => backout::run(context, args),
+            Command::Backup(args) => context.block_on(backup::run(context, args)),
             Command::Blame(args) => context.block_on(blame::run(context, args)),
             Command::Cat(args) => context.block_on(cat::run(context, args)),
             Command::Checkout(args) => checkout::run(context, args),
+            Command::Cluster(args) => context.block_on(cluster::run(context, args)),
             Command::Commit(args) => commit::run(context, args),
             Command::Completions(args) => completions::run(context, args),
             Command::Config(args) => config::run(context, args),
@@ -112,12 +122,14 @@ impl Command {
             Command::Pull(args) => pull::run(context, args),
             Command::Release(args) => release::run(context, args),
             Command::Resolve(args) => resolve::run(context, args),
+            Command::Restore(args) => context.block_on(restore::run(context, args)),
             Command::Revert(args) => revert::run(context, args),
             Command::Serve(args) => context.block_on(serve::run(context, args)),
             Command::Show(args) => show::run(context, args),
             Command::Status(args) => status::run(context, args),
             Command::Token(args) => context.block_on(token::run(context, args)),
             Command::Up(args) => context.block_on(up::run(context, args)),
+            Command::Verify(args) => context.block_on(verify::run(context, args)),
             Command::Watch(args) => context.block_on(watch::run(context, args)),
         }
     }

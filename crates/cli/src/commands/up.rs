@@ -34,12 +34,12 @@ pub struct Args {
 pub async fn run(context: &Context, args: Args) -> Result {
     let dir = args.dir.path();
     // Before anything is created, so that a taken port or a bad flag changes nothing.
-    let new = Plan::open(&dir)?.is_none().then(|| args.shape.describe()).transpose()?;
+    let new = Plan::open(&dir)?.is_none().then(|| args.shape.describe(&dir)).transpose()?;
     std::fs::create_dir_all(&dir)?;
     let lock = local::lock(&dir)?;
     let plan = match Plan::open(&dir)? {
         Some(plan) => args.shape.check_against(&plan.description).map(|()| plan)?,
-        None => Plan::write(&dir, new.map_or_else(|| args.shape.describe(), Ok)?)?,
+        None => Plan::write(&dir, new.map_or_else(|| args.shape.describe(&dir), Ok)?)?,
     };
     let stop = if args.detach { CancellationToken::new() } else { stop_requests()? };
     let started = stop.run_until_cancelled(local::start(&plan, &context.ui)).await;

@@ -9,13 +9,17 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-pub use process::claim;
+pub use ports::pick as pick_ports;
+pub use process::{claim, stop as stop_nodes};
 use serde_json::{Value, json};
 pub use shape::Shape;
-pub use start::start;
+pub use start::{check_startable, is_ready, restart, start};
 
+use crate::error::CommandError;
 use crate::plan::{NodeFolder, NodeRole, Plan, replace_file};
 use crate::settings::default_cluster_dir;
+
+const MANIFEST: &str = "cluster.json";
 
 /// Which cluster.
 #[derive(clap::Args)]
@@ -28,6 +32,17 @@ pub struct ClusterDir {
 impl ClusterDir {
     pub fn path(&self) -> PathBuf {
         self.dir.clone().unwrap_or_else(default_cluster_dir)
+    }
+
+    /// The cluster, and a lock that keeps others from changing it.
+    pub fn open(&self) -> Result<(Plan, File), CommandError> {
+        let dir = self.path();
+        let missing = || {
+            CommandError::failed(format!("there is no cluster in {}", dir.display()))
+                .hint("pass the `--dir` that `trunkline up` or `trunkline init` was given")
+        };
+        let lock = dir.is_dir().then(|| lock(&dir)).ok_or_else(missing)??;
+        Ok((Plan::open(&dir)?.ok_or_else(missing)?, lock))
     }
 }
 
@@ -56,8 +71,13 @@ pub fn publish(plan: &Plan) -> Result<Value> {
         "regions": plan.description.regions(),
         "nodes": plan.nodes().iter().map(entry).collect::<Result<Vec<_>>>()?,
     });
-    replace_file(&plan.dir.join("cluster.json"), format!("{manifest:#}\n"))?;
+    replace_file(&plan.dir.join(MANIFEST), format!("{manifest:#}\n"))?;
     Ok(manifest)
+}
+
+/// Whether `up` runs this cluster, rather than service managers on other machines.
+pub fn is_local(plan: &Plan) -> bool {
+    plan.dir.join(MANIFEST).exists()
 }
 
 pub fn is_running(node: &NodeFolder) -> bool {

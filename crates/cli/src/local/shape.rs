@@ -1,13 +1,15 @@
 //! The flags of `up` that say what a new cluster is like.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use clap::value_parser;
 use trunkline_store as store;
 
 use super::ports;
 use crate::error::{CommandError, Result};
-use crate::plan::{Cache, DEFAULT_PORT, Description, Host, Replica, anchor_store, read_toml};
+use crate::plan::{
+    Cache, DEFAULT_PORT, Description, Host, Replica, Restored, local_store, read_store,
+};
 
 #[derive(clap::Args)]
 pub struct Shape {
@@ -34,14 +36,9 @@ pub struct Shape {
     store: Option<PathBuf>,
 }
 
-#[derive(serde::Deserialize)]
-struct StoreFile {
-    store: store::Config,
-}
-
 impl Shape {
     /// A new cluster of this shape, on ports that are free now.
-    pub fn describe(&self) -> Result<Description> {
+    pub fn describe(&self, dir: &Path) -> Result<Description> {
         let (replica_count, region_size) = (self.replicas.unwrap_or(3), self.caches.unwrap_or(2));
         let cache_count = region_size * self.regions.unwrap_or(1);
         let port_count = 2 * replica_count + cache_count;
@@ -53,28 +50,25 @@ impl Shape {
             }
         };
         (0..port_count).try_for_each(|index| ports::ensure_free(first + index))?;
-        let host = || Host("127.0.0.1".to_owned());
         let replica = |index| Replica {
             name: format!("replica-{}", index + 1),
-            host: host(),
+            host: Host::loopback(),
             port: first + index,
             peer_port: first + replica_count + cache_count + index,
             data_dir: None,
         };
-        let cache = |index| Cache {
-            name: format!("cache-{}", index + 1),
-            region: format!("region-{}", index / region_size + 1),
-            host: host(),
-            port: first + replica_count + index,
-            data_dir: None,
-            memory_bytes: trunkline_cache::Config::default_memory_bytes(),
-            disk_bytes: trunkline_cache::Config::default_disk_bytes(),
-            warm: self.warm,
-            reads_store: true,
+        let cache = |index| {
+            let name = format!("cache-{}", index + 1);
+            let region = format!("region-{}", index / region_size + 1);
+            let port = first + replica_count + index;
+            Cache { warm: self.warm, ..Cache::new(name, region, Host::loopback(), port) }
         };
         Ok(Description {
             tls: self.tls,
-            store: self.read_store()?.unwrap_or_else(|| store::Config::Folder("blobs".into())),
+            store: self
+                .read_store()?
+                .or(Restored::in_folder(dir).store()?)
+                .unwrap_or_else(local_store),
             replicas: (0..replica_count).map(replica).collect(),
             caches: (0..cache_count).map(cache).collect(),
             limits: Default::default(),
@@ -100,9 +94,6 @@ impl Shape {
     }
 
     fn read_store(&self) -> Result<Option<store::Config>> {
-        let Some(path) = &self.store else { return Ok(None) };
-        let StoreFile { mut store } = read_toml(path)?;
-        anchor_store(&mut store, path)?;
-        Ok(Some(store))
+        Ok(self.store.as_deref().map(read_store).transpose()?)
     }
 }

@@ -23,22 +23,13 @@ const POLL: Duration = Duration::from_millis(20);
 /// Gives the processes that it started. They are left running even if the wait fails.
 pub async fn start(plan: &Plan, ui: &Ui) -> Result<Vec<Child>> {
     let nodes = plan.nodes();
-    if let Some(remote) = nodes.iter().find(|node| !node.host.is_loopback()) {
-        return Err(CommandError::usage(format!("{} is on another machine", remote.name))
-            .hint("start each node there with `trunkline serve`"));
-    }
-    for node in nodes.iter().filter(|node| !super::is_running(node)) {
-        node.ports.iter().try_for_each(|port| ports::ensure_freed(*port))?;
-    }
+    nodes.iter().filter(|node| !super::is_running(node)).try_for_each(check_startable)?;
     let progress = ui.progress("Starting", None);
     for node in nodes.iter().filter(|node| plan::is_unfounded(&node.config(), &node.data_dir)) {
         progress.set_message(format!("creating the data of {}", node.name));
         plan::found(&node.config()).await?;
     }
-    let client = Client::new(trunkline_client::Config {
-        ca_file: plan.ca(),
-        ..trunkline_client::Config::new(&plan.description.client_url(), &plan.admin_token()?)
-    })?;
+    let client = plan.client()?;
     let mut children = Vec::from_iter(nodes.iter().map(|_| None));
     let began = Instant::now();
     loop {
@@ -70,6 +61,16 @@ pub async fn start(plan: &Plan, ui: &Ui) -> Result<Vec<Child>> {
     }
 }
 
+/// Fails if the node belongs on another machine, or one of its ports is taken.
+pub fn check_startable(node: &NodeFolder) -> Result {
+    if !node.host.is_loopback() {
+        return Err(CommandError::usage(format!("{} is on another machine", node.name)).hint(
+            "prepare such a cluster with `trunkline init`, and run `trunkline serve` there",
+        ));
+    }
+    node.ports.iter().try_for_each(|port| ports::ensure_freed(*port))
+}
+
 /// Starts a node that is not running, once. If it then exits, its log says why.
 fn keep_started(node: &NodeFolder, child: &mut Option<Child>) -> Result {
     if super::is_running(node) {
@@ -91,8 +92,27 @@ fn keep_started(node: &NodeFolder, child: &mut Option<Child>) -> Result {
     Ok(())
 }
 
+/// Stops one node if it runs, starts it, and waits until it serves.
+pub async fn restart(plan: &Plan, node: &NodeFolder) -> Result {
+    process::stop(&[node])?;
+    check_startable(node)?;
+    let (client, deadline, mut child) = (plan.client()?, Instant::now() + QUORUM_WAIT, None);
+    loop {
+        keep_started(node, &mut child)?;
+        if is_ready(&client, node).await {
+            return Ok(());
+        }
+        if Instant::now() > deadline {
+            let message = format!("{} has started, but is not ready yet", node.name);
+            return Err(CommandError::from(trunkline_protocol::Error::unavailable(message))
+                .hint("see `trunkline cluster status`"));
+        }
+        sleep(POLL).await;
+    }
+}
+
 /// A head that a quorum confirms through this node shows that a land would go through it too.
-async fn is_ready(client: &Client, node: &NodeFolder) -> bool {
+pub async fn is_ready(client: &Client, node: &NodeFolder) -> bool {
     let probe = async {
         let client = client.only(&node.url)?;
         if !client.status().await?.ready {

@@ -79,7 +79,28 @@ fn default_peer_port() -> u16 {
     DEFAULT_PORT + 1
 }
 
+impl Cache {
+    /// With the default sizes.
+    pub fn new(name: String, region: String, host: Host, port: u16) -> Self {
+        Cache {
+            name,
+            region,
+            host,
+            port,
+            data_dir: None,
+            memory_bytes: trunkline_cache::Config::default_memory_bytes(),
+            disk_bytes: trunkline_cache::Config::default_disk_bytes(),
+            warm: false,
+            reads_store: true,
+        }
+    }
+}
+
 impl Host {
+    pub fn loopback() -> Self {
+        Host(Ipv4Addr::LOCALHOST.to_string())
+    }
+
     pub fn with_port(&self, port: u16) -> String {
         match self.0.parse::<IpAddr>() {
             Ok(address) => SocketAddr::new(address, port).to_string(),
@@ -110,14 +131,14 @@ impl Description {
         Ok(description)
     }
 
-    fn check(&self) -> Result<()> {
+    pub fn check(&self) -> Result<()> {
         ensure!(!self.replicas.is_empty(), "it has no replica; add three or five `[[replicas]]`");
         let replicas = self.replicas.iter().map(|r| (&r.name, &r.host, vec![r.port, r.peer_port]));
         let caches = self.caches.iter().map(|cache| (&cache.name, &cache.host, vec![cache.port]));
         let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
         for (name, host, ports) in replicas.chain(caches) {
             // It names a folder and a certificate, beside these.
-            let is_reserved = ["", "blobs", "ca", "history", "keys", "signing"].contains(&&**name);
+            let is_reserved = ["", "blobs", "ca", "keys", "restored", "signing"].contains(&&**name);
             let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
             ensure!(is_plain && !is_reserved, "{name:?} cannot name a node; try one like cache-1");
             ensure!(names.insert(name), "two nodes are called {name}; give each its own name");
@@ -160,6 +181,23 @@ impl Description {
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
     read().with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// The store of a cluster that names none: a folder in the cluster's own.
+pub fn local_store() -> store::Config {
+    store::Config::Folder("blobs".into())
+}
+
+/// Any TOML file with a `[store]` table.
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoreFile {
+    pub store: store::Config,
+}
+
+/// The `[store]` table of a file, with absolute paths.
+pub fn read_store(path: &Path) -> Result<store::Config> {
+    let StoreFile { mut store } = read_toml(path)?;
+    anchor_store(&mut store, path).map(|()| store)
 }
 
 /// Makes the paths of a store that the file `named_in` describes absolute.

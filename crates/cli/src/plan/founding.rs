@@ -4,20 +4,32 @@
 //! a file that only the making of a new trunk issues, and that founding uses up.
 
 use std::fs::{self, File};
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use trunkline_backup::{empty_history, read_history};
 
-use super::{NodeRole, Plan, read_toml, replace_file};
+use super::{NodeRole, Plan, Restored, read_toml, replace_file};
 
 /// Where the ticket of the replica with this configuration file is.
 pub fn ticket(config_file: &Path) -> PathBuf {
     config_file.with_extension("founder")
 }
 
+/// Each ticket is the history to start with: none, or what `restore` has left in the folder.
 pub(super) fn issue_tickets(plan: &Plan) -> Result<()> {
-    let founders = plan.nodes().into_iter().filter(|node| node.role == NodeRole::Replica);
-    founders.into_iter().try_for_each(|node| replace_file(&ticket(&node.config()), ""))
+    let restored = Restored::in_folder(&plan.dir).history();
+    for founder in plan.nodes().iter().filter(|node| node.role == NodeRole::Replica) {
+        let ticket = ticket(&founder.config());
+        replace_file(&ticket, empty_history())?;
+        if restored.exists() {
+            fs::remove_file(&ticket)?;
+            fs::hard_link(&restored, &ticket)?;
+            File::open(&founder.folder)?.sync_all()?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether the replica holds a ticket and no data.
@@ -44,7 +56,9 @@ pub async fn found(config_file: &Path) -> Result<()> {
     let aside = aside.take().transpose().with_context(|| format!("cannot create {data_dir:?}"))?;
     config.data_dir = aside.as_ref().map_or(data_dir.clone(), |aside| aside.path().to_owned());
     config.signing_key = folder.join(&config.signing_key);
-    trunkline_replica::create(&config, []).await?;
+    let history = File::open(ticket(config_file)).map(BufReader::new).and_then(read_history);
+    trunkline_replica::create(&config, history.context("cannot read the founder's ticket")?)
+        .await?;
     if let Some(aside) = aside {
         fs::rename(aside.keep(), &data_dir)?;
         File::open(folder_above(&data_dir)?)?.sync_all()?;

@@ -14,16 +14,22 @@ mod description;
 mod founding;
 mod keys;
 mod nodes;
+mod restored;
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-pub use description::{Cache, DEFAULT_PORT, Description, Host, Replica, anchor_store, read_toml};
+pub use description::{
+    Cache, DEFAULT_PORT, Description, Host, Replica, anchor_store, local_store, read_store,
+    read_toml,
+};
 pub use founding::{found, is_unfounded, ticket};
 use keys::Keys;
 pub use nodes::{NodeFolder, NodeRole};
+pub use restored::Restored;
+use trunkline_client::Client;
 
 use crate::settings::SettingsFile;
 
@@ -52,6 +58,8 @@ impl Plan {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let plan = Plan { dir: dir.canonicalize()?, description };
         let is_new = !(plan.dir.join(DESCRIPTION).exists() && plan.settings_file().exists());
+        let restored = Restored::in_folder(&plan.dir);
+        restored.check_store(&plan.description.store)?;
         let keys = Keys::open(&plan.dir.join("keys"), is_new, plan.description.tls)?;
         nodes::write_all(&plan, &keys)?;
         if is_new {
@@ -66,6 +74,7 @@ impl Plan {
         };
         replace_file(&plan.settings_file(), toml::to_string(&settings)?)?;
         replace_file(&plan.dir.join(DESCRIPTION), toml::to_string(&plan.description)?)?;
+        restored.remove()?;
         Ok(plan)
     }
 
@@ -82,6 +91,13 @@ impl Plan {
     pub fn admin_token(&self) -> Result<String> {
         let settings: SettingsFile = read_toml(&self.settings_file())?;
         settings.token.with_context(|| format!("{} has no token", self.settings_file().display()))
+    }
+
+    /// The administrator's client, which asks the replicas. It keeps no floor on disk.
+    pub fn client(&self) -> Result<Client> {
+        let urls = self.description.replica_urls().join(",");
+        let config = trunkline_client::Config::new(&urls, &self.admin_token()?);
+        Ok(Client::new(trunkline_client::Config { ca_file: self.ca(), ..config })?)
     }
 
     pub fn ca(&self) -> Option<PathBuf> {

@@ -4,9 +4,11 @@ mod git;
 mod harness;
 
 mod access;
+mod backups;
 mod garage;
 mod house_rules;
 mod http_api;
 mod local_cluster;
 mod main_job;
+mod operations;
 mod regional_cache;

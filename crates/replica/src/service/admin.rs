@@ -1,9 +1,10 @@
 //! Administrators' requests.
 
-use trunkline_protocol::{AdminReply, AdminRequest, Caller, Error, Result, Role};
+use trunkline_consensus::{Member, MemberStatus};
+use trunkline_protocol::{AdminReply, AdminRequest, Caller, Error, Result, Role, Seat};
 use trunkline_trunk::{Command, Outcome};
 
-use super::{Replica, unexpected};
+use super::{Replica, log_error, unexpected};
 
 const TOKEN_NAME_BYTES_MAX: usize = 256;
 
@@ -15,6 +16,14 @@ pub(super) async fn admin(
     if caller.grant.role < Role::Admin {
         return Err(Error::forbidden("this needs a token with the role admin"));
     }
+    // With no quorum, this replica's own list of revocations is the best that there is.
+    if request != AdminRequest::AcceptDataLoss {
+        replica.confirm().await?;
+    }
+    if replica.state.progress().revocations.voids(&caller.grant.name, caller.serial) {
+        return Err(Error::unauthenticated("the token has been revoked; ask for a new one"));
+    }
+    let done = |outcome: Result<(), _>| outcome.map(|()| AdminReply::Done).map_err(log_error);
     match request {
         AdminRequest::CreateToken { grant, lifetime_s } => {
             check_name(&grant.name)?;
@@ -29,7 +38,19 @@ pub(super) async fn admin(
             replica.confirm().await?;
             Ok(AdminReply::Done)
         }
+        AdminRequest::ListSeats => {
+            Ok(AdminReply::Seats(replica.log.members().into_iter().map(seat).collect()))
+        }
+        AdminRequest::AddReplica { name, address } => {
+            done(replica.log.add_member(Member { name, address }).await)
+        }
+        AdminRequest::RemoveReplica { name } => done(replica.log.remove_member(&name).await),
+        AdminRequest::AcceptDataLoss => done(replica.log.accept_data_loss().await),
     }
+}
+
+fn seat(MemberStatus { member, is_voter, lag_entries, silent_ms, .. }: MemberStatus) -> Seat {
+    Seat { name: member.name, is_voter, lag_entries, silent_ms }
 }
 
 /// A serial above that of every token so far. A revoked administrator gets none.

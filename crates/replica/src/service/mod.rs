@@ -177,7 +177,7 @@ impl TreeSource for Replica {
 #[async_trait]
 impl Service for Replica {
     fn status(&self) -> Status {
-        let role = self.log.status().borrow().role;
+        let consensus::Status { role, waiting_for, .. } = self.log.status().borrow().clone();
         Status {
             name: self.name.clone(),
             role: match role {
@@ -189,6 +189,8 @@ impl Service for Replica {
             head: self.state.ledger().head,
             ready: role.is_ready(),
             region: Vec::new(),
+            replicas: Vec::new(),
+            waiting_for,
         }
     }
 

@@ -143,7 +143,8 @@ impl Service for Node {
     fn status(&self) -> Status {
         let Script { head, region, .. } = &*self.script.lock();
         let (name, role, trunk) = (self.url.clone(), NodeRole::Cache, KEY.trunk());
-        Status { name, role, trunk, head: *head, ready: true, region: region.clone() }
+        let (region, replicas) = (region.clone(), Vec::new());
+        Status { name, role, trunk, head: *head, ready: true, region, replicas, waiting_for: None }
     }
 
     fn revocations(&self) -> Option<Arc<Revocations>> {

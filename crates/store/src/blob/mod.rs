@@ -5,6 +5,7 @@ mod doors;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use object_store::path::Path;
@@ -130,6 +131,26 @@ impl BlobStore {
         counter!("trunkline_store_writes_total").increment(1);
         counter!("trunkline_store_written_bytes_total").increment(object.packed().len() as u64);
         Ok(())
+    }
+
+    /// The one kind of thing that is not named by its hash: a backup's index.
+    pub async fn get_named(&self, name: &str) -> Result<Option<Bytes>, Error> {
+        let key = &Path::from(name);
+        let read = |store: Arc<dyn ObjectStore>| async move {
+            match store.get(key).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => found?.bytes().await.map(Some),
+            }
+        };
+        self.reads.call(read).await
+    }
+
+    /// Replaces what [`Self::get_named`] gives, whole and durably.
+    pub async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        let (key, bytes) = (&Path::from(name), &bytes);
+        let write =
+            |store: Arc<dyn ObjectStore>| async move { store.put(key, bytes.clone().into()).await };
+        self.writes.call(write).await.map(drop)
     }
 
     /// Puts many at once. After an error, any of them may or may not have been stored.

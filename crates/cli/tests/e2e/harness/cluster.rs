@@ -62,6 +62,11 @@ impl Cluster {
         cluster
     }
 
+    /// Runs `up` on whatever is in the cluster's folder now, and takes its URL and token.
+    pub fn start_again(self, flags: &str) -> Self {
+        Cluster { land_count: self.land_count, ..Cluster::in_sandbox(self.sandbox, flags) }
+    }
+
     pub fn manifest(&self) -> Manifest {
         serde_json::from_str(&self.read("cluster/cluster.json")).unwrap()
     }

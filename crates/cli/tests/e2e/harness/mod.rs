@@ -7,6 +7,7 @@
 mod cluster;
 mod files;
 mod http;
+mod load;
 mod nodes;
 mod run;
 mod sandbox;

@@ -1,0 +1,162 @@
+//! A backup: making it, and restoring from it.
+
+use std::io::Write;
+
+use serde::{Deserialize, Serialize};
+use trunkline_client::Client;
+use trunkline_model::{Changeset, Content, FileEntry, Mode, Seq, pack_content};
+use trunkline_protocol::Freshness;
+use trunkline_store::BlobStore;
+
+use crate::chain::{Tip, next_run};
+use crate::contents::{Source, copy, from_store};
+use crate::{Error, Observer, Tally, history_file};
+
+pub(crate) const FORMAT: u32 = 1;
+
+/// The one thing in a backup that changes. It is replaced only once all that it names is durable,
+/// so an interrupted backup is a complete one of an earlier number.
+#[derive(Serialize, Deserialize)]
+struct Index {
+    format: u32,
+    segments: Vec<Segment>,
+}
+
+/// A run of changesets, stored like a file's content.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub(crate) through: Tip,
+    changesets: FileEntry,
+}
+
+/// Everything that landed up to one number.
+pub struct Backup {
+    pub(crate) store: BlobStore,
+    pub(crate) segments: Vec<Segment>,
+}
+
+impl Backup {
+    /// The name of the index, by which a folder is known for a backup.
+    pub const INDEX: &str = "backup.json";
+
+    /// The backup that is in this store.
+    pub async fn open(store: BlobStore) -> Result<Self, Error> {
+        let text = store.get_named(Self::INDEX).await?.ok_or(Error::NoBackup)?;
+        let damaged = |cause| Error::Damaged(format!("{} is damaged: {cause}", Self::INDEX));
+        let index: serde_json::Value = serde_json::from_slice(&text).map_err(damaged)?;
+        match u32::deserialize(&index["format"]).map_err(damaged)? {
+            FORMAT => {
+                Ok(Backup { store, segments: Index::deserialize(index).map_err(damaged)?.segments })
+            }
+            other => Err(Error::Format(other)),
+        }
+    }
+
+    /// Like [`Self::open`], but starts an empty backup if there is none.
+    pub async fn open_or_create(store: BlobStore) -> Result<Self, Error> {
+        match Backup::open(store.clone()).await {
+            Err(Error::NoBackup) => {
+                let backup = Backup { store, segments: Vec::new() };
+                backup.save_index().await.map(|()| backup)
+            }
+            opened => opened,
+        }
+    }
+
+    /// The newest number that it holds.
+    pub fn seq(&self) -> Seq {
+        self.tip().seq
+    }
+
+    fn tip(&self) -> Tip {
+        self.segments.last().map_or(Tip::ROOT, |segment| segment.through)
+    }
+
+    /// Adds every land that was acknowledged before the call, and says how many objects it copied.
+    ///
+    /// Histories are compared by hash and not by trunk id, so a cluster that was restored from this
+    /// backup can go on with it.
+    pub async fn update(&mut self, client: &Client, observer: Observer<'_>) -> Result<u64, Error> {
+        let (head, start) = (client.head(Freshness::Confirmed).await?, self.tip());
+        if start.seq > head || Tip::of_cluster(client, start.seq).await? != start {
+            return Err(Error::OtherHistory(start.seq));
+        }
+        let (mut tip, tally) = (start, Tally::new(head.0 - start.seq.0, observer));
+        while tip.seq < head {
+            let run = next_run(client, &mut tip, head).await?;
+            copy(&run, Source::Cluster(client), &self.store, &|| tally.add_object()).await?;
+            let encoded = postcard::to_stdvec(&run).expect("changesets serialise into memory");
+            let (changesets, objects) = pack_content(&encoded, Mode::File);
+            self.store.put_all(objects).await?;
+            self.segments.push(Segment { through: tip, changesets });
+            self.save_index().await?;
+            tally.add_lands(run.len());
+        }
+        Ok(tally.objects_done())
+    }
+
+    /// Copies every content into `target`, and writes the changesets to `history`. All is verified.
+    pub async fn restore(
+        &self,
+        target: &BlobStore,
+        history: &mut impl Write,
+        observer: Observer<'_>,
+    ) -> Result<(), Error> {
+        history.write_all(&history_file::header(self.tip()))?;
+        let (mut tip, tally) = (Tip::ROOT, Tally::new(self.seq().0, observer));
+        for segment in &self.segments {
+            let run = self.read_segment(tip, segment).await?;
+            copy(&run, Source::Store(&self.store), target, &|| tally.add_object()).await?;
+            run.iter().try_for_each(|changeset| history_file::append(history, changeset))?;
+            tip = segment.through;
+            tally.add_lands(run.len());
+        }
+        Ok(())
+    }
+
+    /// The changesets of a segment, checked to lead from `after` to where the index says.
+    pub(crate) async fn read_segment(
+        &self,
+        after: Tip,
+        segment: &Segment,
+    ) -> Result<Vec<Changeset>, Error> {
+        let read = async {
+            let run: Vec<Changeset> =
+                postcard::from_bytes(&self.read_file(segment.changesets).await?)
+                    .map_err(|cause| Error::Damaged(cause.to_string()))?;
+            let mut tip = after;
+            run.iter().try_for_each(|changeset| tip.advance(changeset))?;
+            (tip == segment.through)
+                .then_some(run)
+                .ok_or(Error::Damaged("the index differs".into()))
+        };
+        read.await.map_err(|error| match error {
+            Error::Damaged(why) => Error::Damaged(format!(
+                "lands {} to {}: {why}",
+                after.seq.next(),
+                segment.through.seq
+            )),
+            other => other,
+        })
+    }
+
+    async fn read_file(&self, file: FileEntry) -> Result<Vec<u8>, Error> {
+        let object = from_store(&self.store, file.content.into()).await?;
+        match file.open(object.unpack()).map_err(|wrong| Error::Damaged(wrong.to_string()))? {
+            Content::Whole(bytes) => Ok(bytes.into()),
+            Content::Chunked(list) => {
+                let mut bytes = Vec::new();
+                for chunk in list.0 {
+                    bytes.extend(from_store(&self.store, chunk.blob).await?.unpack().plain);
+                }
+                Ok(bytes)
+            }
+        }
+    }
+
+    async fn save_index(&self) -> Result<(), Error> {
+        let index = Index { format: FORMAT, segments: self.segments.clone() };
+        let text = serde_json::to_vec(&index).expect("the index serialises into memory");
+        Ok(self.store.put_named(Self::INDEX, text.into()).await?)
+    }
+}

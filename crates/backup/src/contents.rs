@@ -1,0 +1,124 @@
+//! Reading, copying and checking the contents that changesets name.
+
+use std::collections::{HashMap, HashSet};
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use trunkline_client::Client;
+use trunkline_model::{Changeset, Content, FileEntry, Object, ObjectId};
+use trunkline_protocol::{self as protocol, Asker, ErrorCode};
+use trunkline_store::{self as store, BlobStore};
+
+use crate::Error;
+
+/// Objects in flight, of up to 1 MiB each.
+const WIDTH: usize = 128;
+
+/// Where objects are read.
+#[derive(Clone, Copy)]
+pub(crate) enum Source<'a> {
+    Cluster(&'a Client),
+    Store(&'a BlobStore),
+}
+
+/// A verified object, or why there is none.
+type Arrival = (ObjectId, Result<Object, Error>);
+
+impl<'a> Source<'a> {
+    /// One answer for each of these distinct ids, in any order.
+    pub(crate) fn fetch(self, ids: Vec<ObjectId>) -> BoxStream<'a, Arrival> {
+        match self {
+            Source::Cluster(client) => from_cluster(client, ids),
+            Source::Store(store) => {
+                let read = move |id| async move { (id, from_store(store, id).await) };
+                stream::iter(ids).map(read).buffer_unordered(WIDTH).boxed()
+            }
+        }
+    }
+}
+
+pub(crate) async fn from_store(store: &BlobStore, id: ObjectId) -> Result<Object, Error> {
+    match store.get(id).await {
+        Ok(found) => found.ok_or_else(|| lost(id)),
+        Err(store::Error::Damaged(damage)) => Err(Error::Damaged(damage.to_string())),
+        Err(other) => Err(other.into()),
+    }
+}
+
+/// A node delivers all that it can before it fails, so its error is about whatever is left.
+fn from_cluster(client: &Client, ids: Vec<ObjectId>) -> BoxStream<'static, Arrival> {
+    let mut awaited: HashSet<_> = ids.iter().copied().collect();
+    let sort = move |batch: protocol::Result<Vec<protocol::PackedObject>>| -> Vec<Arrival> {
+        let failed = |id, error: &protocol::Error| match error.code {
+            ErrorCode::NotFound => (id, Err(lost(id))),
+            _ => (id, Err(error.clone().into())),
+        };
+        let verify = |object: protocol::PackedObject| {
+            (object.id, object.verify().map_err(|damage| Error::Damaged(damage.to_string())))
+        };
+        match batch {
+            Ok(batch) => batch.into_iter().filter(|o| awaited.remove(&o.id)).map(verify).collect(),
+            Err(error) => awaited.drain().map(|id| failed(id, &error)).collect(),
+        }
+    };
+    client.objects(ids, Asker::Client).map(sort).flat_map(stream::iter).boxed()
+}
+
+fn lost(id: ObjectId) -> Error {
+    Error::Damaged(format!("object {id} is missing"))
+}
+
+/// The distinct files that these changesets write.
+pub(crate) fn files_of(run: &[Changeset]) -> HashMap<ObjectId, FileEntry> {
+    let files = run.iter().flat_map(|changeset| changeset.changes.iter()).filter_map(|c| c.file);
+    files.map(|file| (file.content.into(), file)).collect()
+}
+
+/// The distinct chunks of a large file; none of a small one. The object must fit the file's size.
+pub(crate) fn chunks_of(file: &FileEntry, object: &Object) -> Result<Vec<ObjectId>, Error> {
+    if !file.is_chunked() && object.plain_len() as u64 == file.size {
+        return Ok(Vec::new());
+    }
+    match file.open(object.unpack()).map_err(|wrong| Error::Damaged(wrong.to_string()))? {
+        Content::Whole(_) => Ok(Vec::new()),
+        Content::Chunked(list) => {
+            let distinct: HashSet<_> = list.0.iter().map(|chunk| chunk.blob).collect();
+            Ok(distinct.into_iter().collect())
+        }
+    }
+}
+
+/// Makes the contents of a run durable in `target`, and reports each object that it copies.
+pub(crate) async fn copy(
+    run: &[Changeset],
+    source: Source<'_>,
+    target: &BlobStore,
+    on_object: &(dyn Fn() + Sync),
+) -> Result<(), Error> {
+    let files = files_of(run);
+    copy_objects(files.keys().copied().collect(), source, target, on_object).await?;
+    for (id, file) in files.iter().filter(|(_, file)| file.is_chunked()) {
+        let chunks = chunks_of(file, &from_store(target, *id).await?)?;
+        copy_objects(chunks, source, target, on_object).await?;
+    }
+    Ok(())
+}
+
+/// What the target has is read rather than trusted, so a damaged copy there is replaced.
+async fn copy_objects(
+    ids: Vec<ObjectId>,
+    source: Source<'_>,
+    target: &BlobStore,
+    on_object: &(dyn Fn() + Sync),
+) -> Result<(), Error> {
+    let (mut present, mut lacking) = (Source::Store(target).fetch(ids), Vec::new());
+    while let Some((id, found)) = present.next().await {
+        match found {
+            Ok(_) => {}
+            Err(Error::Damaged(_)) => lacking.push(id),
+            Err(other) => return Err(other),
+        }
+    }
+    let put = |object| async move { Ok(target.put(&object).await.map(|()| on_object())?) };
+    source.fetch(lacking).map(|(_, object)| object).try_for_each_concurrent(WIDTH, put).await
+}

@@ -1,0 +1,54 @@
+//! Getting a trunk back, and knowing that it is whole.
+//!
+//! A [`Backup`] is a blob store of its own, in a folder or behind the S3 API. It holds every content
+//! that ever landed, the changesets cut into segments, and one small index that names the segments.
+//! It holds no trees, tokens or keys: trees are derived again, and a restored cluster is a new trunk.
+//!
+//! - [`Backup::update`] adds what has landed since the last time, through an ordinary client.
+//! - [`Backup::restore`] fills a new cluster's blob store, and writes the history with which its
+//!   first replicas are founded; [`read_history`] reads that.
+//! - [`Backup::verify`] and [`verify_cluster`] name whatever is damaged.
+
+mod archive;
+mod chain;
+mod contents;
+mod history_file;
+mod progress;
+mod verify;
+
+use std::io;
+
+pub use archive::Backup;
+pub use history_file::{empty_history, read_history};
+use progress::Tally;
+pub use progress::{Observer, Progress};
+use trunkline_model::Seq;
+pub use verify::{Findings, verify_cluster};
+
+/// Why the work stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster refused, or did not answer.
+    #[error(transparent)]
+    Cluster(#[from] trunkline_protocol::Error),
+    /// A blob store did not answer.
+    #[error(transparent)]
+    Store(#[from] trunkline_store::Error),
+    /// The history file cannot be written.
+    #[error("cannot write the history: {0}")]
+    Output(#[from] io::Error),
+    /// Something is lost, or is not what its hash says.
+    #[error("{0}")]
+    Damaged(String),
+    /// There is no index.
+    #[error("there is no backup there; name the place that `trunkline backup` was given")]
+    NoBackup,
+    /// The backup was written by another version.
+    #[error("the backup has format {0}, and this program knows {known}; use the version that made it", known = archive::FORMAT)]
+    Format(u32),
+    /// Adding to the backup would mix two histories.
+    #[error(
+        "the backup ends at a land {0} that this cluster does not have; back up to a new place"
+    )]
+    OtherHistory(Seq),
+}

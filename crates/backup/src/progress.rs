@@ -1,0 +1,53 @@
+//! Counting work for a progress bar.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// How far the work has come.
+#[derive(Debug, Clone, Copy)]
+pub struct Progress {
+    /// Lands that have been dealt with.
+    pub lands_done: u64,
+    /// Lands in all.
+    pub lands: u64,
+    /// Objects that have been copied or checked.
+    pub objects_done: u64,
+}
+
+/// Hears of progress.
+pub type Observer<'a> = &'a (dyn Fn(Progress) + Sync);
+
+pub(crate) struct Tally<'a> {
+    lands: u64,
+    lands_done: AtomicU64,
+    objects_done: AtomicU64,
+    observer: Observer<'a>,
+}
+
+impl<'a> Tally<'a> {
+    pub(crate) fn new(lands: u64, observer: Observer<'a>) -> Self {
+        Tally { lands, lands_done: 0.into(), objects_done: 0.into(), observer }
+    }
+
+    pub(crate) fn add_lands(&self, count: usize) {
+        self.lands_done.fetch_add(count as u64, Relaxed);
+        self.report();
+    }
+
+    pub(crate) fn add_object(&self) {
+        self.objects_done.fetch_add(1, Relaxed);
+        self.report();
+    }
+
+    pub(crate) fn objects_done(&self) -> u64 {
+        self.objects_done.load(Relaxed)
+    }
+
+    fn report(&self) {
+        let lands_done = self.lands_done.load(Relaxed);
+        (self.observer)(Progress {
+            lands_done,
+            lands: self.lands,
+            objects_done: self.objects_done(),
+        });
+    }
+}

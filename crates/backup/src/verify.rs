@@ -1,0 +1,171 @@
+//! Checking a cluster or a backup: the hash chain, every content, and each replica's trees.
+
+use std::collections::{BTreeMap, HashMap};
+
+use futures::StreamExt;
+use serde::Serialize;
+use trunkline_client::Client;
+use trunkline_model::{
+    Changeset, FileChange, FileEntry, ObjectId, RepoPath, Selection, Seq, net_changes,
+};
+
+use crate::chain::{Tip, next_run};
+use crate::contents::{Source, chunks_of, files_of};
+use crate::{Backup, Error, Observer, Tally};
+
+/// Beyond this it is the store as a whole that is lost or down, and the check stops.
+const DAMAGE_MAX: usize = 1000;
+
+/// What a check found.
+#[derive(Debug, Default, Serialize)]
+pub struct Findings {
+    /// The number that was checked up to.
+    pub seq: Seq,
+    /// How many objects were read.
+    pub objects: u64,
+    /// What is damaged or could not be read, each in a line for people.
+    pub damage: Vec<String>,
+}
+
+impl Backup {
+    /// Reads all of it.
+    pub async fn verify(&self, observer: Observer<'_>) -> Findings {
+        let mut check = Check { tally: Tally::new(self.seq().0, observer), damage: Vec::new() };
+        let mut tip = Tip::ROOT;
+        for segment in &self.segments {
+            match self.read_segment(tip, segment).await {
+                Ok(run) => check.contents(tip.seq, &run, Source::Store(&self.store)).await,
+                Err(error) => check.damage.push(error.to_string()),
+            }
+            check.tally.add_lands(segment.through.seq.0.saturating_sub(tip.seq.0) as usize);
+            tip = segment.through;
+        }
+        check.finish(self.seq())
+    }
+}
+
+/// Checks each replica's history and trees up to `head`, and the contents through the first that
+/// answers. Each client must ask one replica alone: a cache would hide damage behind its copy.
+///
+/// It holds the head's file list in memory, about 150 bytes a file.
+pub async fn verify_cluster(
+    replicas: &[(String, Client)],
+    head: Seq,
+    observer: Observer<'_>,
+) -> Findings {
+    let tally = Tally::new(head.0 * replicas.len() as u64, observer);
+    let mut check = Check { tally, damage: Vec::new() };
+    let mut first: Option<(&str, Tip)> = None;
+    for (name, client) in replicas {
+        match (check.replica(client, head, first.is_none()).await, first) {
+            (Err(error), _) => check.damage.push(format!("{name}: {error}")),
+            (Ok(tip), None) => first = Some((name, tip)),
+            (Ok(tip), Some((_, agreed))) if tip == agreed => {}
+            (Ok(_), Some((other, _))) => {
+                check.damage.push(format!("{name}: its history differs from that of {other}"));
+            }
+        }
+    }
+    check.finish(head)
+}
+
+struct Check<'a> {
+    tally: Tally<'a>,
+    damage: Vec<String>,
+}
+
+type Files = BTreeMap<RepoPath, FileEntry>;
+
+impl Check<'_> {
+    async fn replica(
+        &mut self,
+        client: &Client,
+        head: Seq,
+        with_contents: bool,
+    ) -> Result<Tip, Error> {
+        let (mut tip, mut files) = (Tip::ROOT, Files::new());
+        while tip.seq < head {
+            let before = tip.seq;
+            let run = next_run(client, &mut tip, head).await?;
+            if with_contents {
+                self.contents(before, &run, Source::Cluster(client)).await;
+            }
+            compare_trees(client, before, tip.seq, replay(&mut files, &run)).await?;
+            self.tally.add_lands(run.len());
+        }
+        let whole = files.into_iter().map(|(path, file)| FileChange { path, file: Some(file) });
+        compare_trees(client, Seq::ZERO, head, whole.collect()).await?;
+        Ok(tip)
+    }
+
+    /// Reads the contents of the lands that follow `before`.
+    async fn contents(&mut self, before: Seq, run: &[Changeset], source: Source<'_>) {
+        if self.damage.len() >= DAMAGE_MAX {
+            return;
+        }
+        let (files, mut large, mut failures) = (files_of(run), Vec::new(), HashMap::new());
+        let mut arrivals = source.fetch(files.keys().copied().collect());
+        while let Some((id, object)) = arrivals.next().await {
+            self.tally.add_object();
+            match object.and_then(|object| chunks_of(&files[&id], &object)) {
+                Ok(chunks) => large.extend((!chunks.is_empty()).then_some((id, chunks))),
+                Err(error) => drop(failures.insert(id, error)),
+            }
+        }
+        for (id, chunks) in large {
+            let mut arrivals = source.fetch(chunks);
+            while let Some((_, chunk)) = arrivals.next().await {
+                self.tally.add_object();
+                failures.extend(chunk.err().map(|error| (id, error)));
+            }
+        }
+        for (changeset, seq) in run.iter().zip(before.0 + 1..) {
+            for change in changeset.changes.iter() {
+                let id = change.file.map(|file| ObjectId::from(file.content));
+                if let Some(error) = id.and_then(|id| failures.get(&id)) {
+                    self.damage.push(format!("{:?} of land {seq}: {error}", change.path));
+                }
+            }
+        }
+    }
+
+    fn finish(mut self, seq: Seq) -> Findings {
+        if self.damage.len() >= DAMAGE_MAX {
+            self.damage.truncate(DAMAGE_MAX);
+            self.damage.push("and perhaps more: not all contents were read".into());
+        }
+        Findings { seq, objects: self.tally.objects_done(), damage: self.damage }
+    }
+}
+
+/// Applies the lands to a plain map, and gives the files that now differ.
+fn replay(files: &mut Files, run: &[Changeset]) -> Vec<FileChange> {
+    let mut net = net_changes(run.iter().flat_map(|changeset| changeset.changes.iter()));
+    net.retain(|FileChange { path, file }| {
+        let old = match file {
+            Some(file) => files.insert(path.clone(), *file),
+            None => files.remove(path),
+        };
+        old != *file
+    });
+    net
+}
+
+/// The replica's trees must differ between two numbers by exactly these files.
+async fn compare_trees(
+    client: &Client,
+    since: Seq,
+    at: Seq,
+    expected: Vec<FileChange>,
+) -> Result<(), Error> {
+    let derived = client.manifest(at, since, &Selection::everything()).await?;
+    let pairs = (0..derived.len().max(expected.len())).map(|n| (derived.get(n), expected.get(n)));
+    let Some((one, other)) = pairs.into_iter().find(|(one, other)| one != other) else {
+        return Ok(());
+    };
+    let path = one.into_iter().chain(other).map(|change| &change.path).min();
+    Err(Error::Damaged(format!(
+        "its trees at {since} and {at} do not fit the history at {:?}; delete `derived` in its data folder",
+        path.expect("they differ, so one is there")
+    )))
+}

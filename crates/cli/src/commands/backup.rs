@@ -1,0 +1,31 @@
+use std::path::PathBuf;
+
+use serde_json::json;
+
+use crate::backup::{open_or_create, progress_bar};
+use crate::context::Context;
+use crate::error::Result;
+
+/// Copy everything that has landed to a safe place, while lands go on
+///
+/// A later run with the same place adds only what is new. An interrupted run leaves a complete
+/// backup of an earlier number. A token with the role `read` is enough.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A folder, or a TOML file with a `[store.s3]` table that names a bucket
+    dest: PathBuf,
+}
+
+pub async fn run(context: &Context, args: Args) -> Result {
+    let client = context.client()?;
+    let mut backup = open_or_create(&args.dest).await?;
+    let before = backup.seq();
+    let objects = backup.update(&client, &progress_bar(&context.ui, "Backing up")).await?;
+    let (seq, lands) = (backup.seq(), backup.seq().0 - before.0);
+    context.ui.result(
+        &json!({"seq": seq, "lands": lands, "objects": objects}),
+        format_args!(
+            "The backup holds everything up to {seq}. New: {lands} lands, {objects} objects."
+        ),
+    )
+}

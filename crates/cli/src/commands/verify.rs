@@ -1,0 +1,60 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde_json::json;
+use trunkline_backup::{Findings, Observer, verify_cluster};
+use trunkline_client::{Client, Config};
+use trunkline_protocol::Freshness;
+
+use crate::backup::{open, progress_bar};
+use crate::context::Context;
+use crate::error::{CommandError, Result};
+use crate::render::harmless;
+use crate::survey::survey;
+
+/// A replica takes a damaged object for a passing failure, so each costs this long.
+const RETRY_FOR: Duration = Duration::from_secs(3);
+
+/// Check the hash chain, every content and the derived trees, and name what is damaged
+///
+/// It asks each replica itself, and never a cache. Exit code 1 means that it found damage, or a
+/// replica that could not be checked.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Check this backup, rather than the cluster
+    #[arg(long, value_name = "SRC")]
+    backup: Option<PathBuf>,
+}
+
+pub async fn run(context: &Context, args: Args) -> Result {
+    let bar = progress_bar(&context.ui, "Verifying");
+    let findings = match &args.backup {
+        Some(place) => open(place).await?.verify(&bar).await,
+        None => cluster(context, &bar).await?,
+    };
+    drop(bar);
+    let Findings { seq, objects, damage } = &findings;
+    if damage.is_empty() {
+        let text = format!("Verified {seq} lands and {objects} objects: nothing is damaged.");
+        return context.ui.result(&findings, text);
+    }
+    let lines = damage.iter().map(|line| harmless(line).into_owned()).collect();
+    Err(CommandError::failed("there is damage")
+        .with_details(lines, json!(findings))
+        .hint("docs/operations.md says how to repair each kind"))
+}
+
+async fn cluster(context: &Context, observer: Observer<'_>) -> Result<Findings> {
+    let (client, config) = (context.client()?, context.settings()?.client_config()?);
+    let head = client.head(Freshness::Confirmed).await?;
+    let mut replicas = Vec::new();
+    for node in survey(&client, &config.urls).await.into_iter().filter(|node| node.is_replica) {
+        let alone = Client::new(Config { urls: vec![node.url.clone()], ..config.clone() })?;
+        let name = node.status.map_or(node.url, |status| status.name);
+        replicas.push((name, alone.with_deadline(RETRY_FOR)));
+    }
+    if replicas.is_empty() {
+        return Err(CommandError::failed("found no replica").hint("name the replicas with `--url`"));
+    }
+    Ok(verify_cluster(&replicas, head, observer).await)
+}

@@ -1,0 +1,184 @@
+//! `backup`, `restore` and `verify`.
+
+use std::fs;
+use std::path::PathBuf;
+
+use insta::assert_snapshot;
+use serde_json::{Value, json};
+use trunkline_model::{Mode, ObjectId, pack_content};
+use trunkline_store::BlobStore;
+
+use crate::harness::{Cluster, wait_until};
+
+/// Lands of every kind: modes, a deletion, none, a chunked file, a list too long for the feed.
+fn land_variety(cluster: &Cluster) {
+    cluster.land("First", &[("a", "one"), ("dir/b", "two")]);
+    let kinds = json!([
+        {"path": "run", "base64": "AP8=", "mode": "exec"},
+        {"path": "link", "text": "a", "mode": "symlink"},
+        {"path": "dir/b", "delete": true},
+    ]);
+    cluster.land_changes("Kinds", kinds);
+    cluster.land("Nothing", &[]);
+    cluster.land("Large", &[("large", &large_text())]);
+    let many = (0..5000).map(|n| json!({"path": format!("many/{n}"), "text": (n % 7).to_string()}));
+    cluster.land_changes("Many", many.collect());
+}
+
+fn large_text() -> String {
+    (0..400_000).map(|n| format!("{n}\n")).collect()
+}
+
+/// Every changeset with its hash, and through the export every file's bytes at every number.
+fn everything(cluster: &Cluster) -> (Value, Vec<u8>) {
+    let export = cluster.run("export git");
+    export.ok();
+    (cluster.run("log --json").json(), export.output.stdout)
+}
+
+/// Restores into the place of the cluster, of which nothing is left.
+fn destroy_and_restore(cluster: Cluster, restore: &str) -> Cluster {
+    cluster.run("down --dir cluster").ok();
+    fs::remove_dir_all(cluster.path("cluster")).unwrap();
+    cluster.run(&format!("restore {restore} --dir cluster")).ok();
+    cluster.start_again("")
+}
+
+fn object_file(cluster: &Cluster, store: &str, id: ObjectId) -> PathBuf {
+    cluster.path(store).join(BlobStore::key(id))
+}
+
+fn first_object(text: &str) -> ObjectId {
+    pack_content(text.as_bytes(), Mode::File).1[0].id()
+}
+
+#[test]
+fn everything_is_destroyed_and_every_number_comes_back() {
+    let cluster = Cluster::start();
+    land_variety(&cluster);
+    assert_snapshot!(cluster.run("backup safe"), @"The backup holds everything up to 5. New: 5 lands, 16 objects.");
+    cluster.under_load(|_| cluster.run("backup safe").ok());
+    cluster.run("backup safe").ok();
+    let seq = cluster.land("Rename", &[("copy", &large_text()), ("new", "only this is new")]);
+    assert_eq!(
+        cluster.run("backup safe --json").json(),
+        json!({"seq": seq, "lands": 1, "objects": 1})
+    );
+    let before = everything(&cluster);
+
+    let cluster = destroy_and_restore(cluster, "safe");
+    assert!(everything(&cluster) == before);
+    cluster.run("verify").ok();
+    let changes = json!([{"path": "a", "text": "one"}, {"path": "dir/b", "text": "two"}]);
+    let retry = json!({"change_id": "change-1", "base": 0, "message": "First", "changes": changes});
+    assert_eq!(cluster.post("cache-1", "/v1/land", &retry).json(), json!({"seq": 1}));
+    assert_eq!(cluster.land("After", &[("a", "three")]), seq + 1);
+    assert_eq!(cluster.run("backup safe --json").json()["lands"], 1);
+}
+
+#[test]
+fn clients_from_before_a_restore_are_told_and_never_see_lost_numbers() {
+    let cluster = Cluster::small();
+    cluster.land("Kept", &[("a", "kept")]);
+    cluster.run("backup old").ok();
+    cluster.land("Lost", &[("a", "lost")]);
+    cluster.run("backup newer").ok();
+    cluster.run("checkout before").ok();
+    let old_token = cluster.manifest().token;
+
+    let cluster = destroy_and_restore(cluster, "old");
+    let refusal = cluster.run(&format!("head --json --token {old_token}")).error_json(1);
+    assert_eq!(refusal["error"], "wrong_trunk");
+    assert_eq!(cluster.run("head").ok(), "1\n");
+    assert_eq!(cluster.land("Other", &[("a", "other")]), 2);
+    cluster.run("checkout after --at 2").ok();
+    assert_eq!(cluster.read("after/a"), "other");
+    assert_snapshot!(cluster.run("backup newer"), @"
+    [stderr]
+    Error: the backup ends at a land 2 that this cluster does not have; back up to a new place
+    [exit 1]
+    ");
+}
+
+#[test]
+fn verify_names_damage_in_the_blob_store_although_caches_hold_good_copies() {
+    let cluster = Cluster::small();
+    land_variety(&cluster);
+    cluster.run("checkout warm a large").ok();
+    let ids = ["one", "two", &large_text()].map(first_object);
+    let [one, two, chunk] = ids.map(|id| object_file(&cluster, "cluster/blobs", id));
+    wait_until("the blob store holds everything", || {
+        let backlog = &cluster.run("cluster status --json").json()["nodes"][0]["backlog_objects"];
+        backlog == 0 && [&one, &two, &chunk].iter().all(|file| file.exists())
+    });
+    assert_snapshot!(cluster.run("verify"), @"Verified 5 lands and 16 objects: nothing is damaged.");
+    cluster.run("backup safe").ok();
+
+    fs::write(one, "rot").unwrap();
+    fs::remove_file(two).unwrap();
+    fs::remove_file(chunk).unwrap();
+    let filters = vec![("[0-9a-f]{64}", "[ID]")];
+    insta::with_settings!({filters => filters}, { assert_snapshot!(cluster.run("verify"), @r#"
+    [stderr]
+    Error: there is damage
+      "a" of land 1: in the blob store, object [ID] is damaged: it is truncated; upload the content again to repair it
+      "dir/b" of land 1: in the blob store, object [ID] is damaged: it is truncated; upload the content again to repair it
+      "large" of land 4: object [ID] is missing
+    Hint: docs/operations.md says how to repair each kind
+    [exit 1]
+    "#); });
+
+    // The repair that docs/operations.md gives.
+    cluster.run("restore safe --dir scratch --store cluster/cluster.toml").ok();
+    cluster.run("verify").ok();
+}
+
+#[test]
+fn a_damaged_backup_is_named_and_never_restored() {
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "one"), ("b", "two")]);
+    cluster.run("backup safe").ok();
+    assert_eq!(cluster.run("verify --backup safe --json").json()["objects"], 2);
+    fs::write(object_file(&cluster, "safe", first_object("two")), "rot").unwrap();
+    let found = cluster.run("verify --backup safe --json").error_json(1);
+    assert!(found["damage"][0].as_str().unwrap().starts_with("\"b\" of land 1: "), "{found}");
+    assert_eq!(cluster.run("restore safe --dir new").code(), 1);
+    assert_snapshot!(cluster.run("up --detach --dir new --port 0"), @"
+    [stderr]
+    Error: the restore into this folder did not finish; run it again
+    [exit 1]
+    ");
+
+    cluster.write("safe/backup.json", r#"{"format": 2}"#);
+    assert_snapshot!(cluster.run("restore safe --dir new"), @"
+    [stderr]
+    Error: the backup has format 2, and this program knows 1; use the version that made it
+    [exit 1]
+    ");
+    assert_snapshot!(cluster.run("restore nowhere --dir other"), @"
+    [stderr]
+    Error: there is no backup there; name the place that `trunkline backup` was given
+    [exit 1]
+    ");
+    assert_snapshot!(cluster.run("backup cluster"), @"
+    [stderr]
+    Error: cluster holds other files
+    Hint: name a new or empty folder, or an earlier backup
+    [exit 1]
+    ");
+    assert!(!cluster.path("nowhere").exists() && !cluster.path("other").exists());
+}
+
+#[test]
+fn with_garage_a_backup_goes_to_s3_and_the_restored_cluster_stores_there() {
+    let cluster = Cluster::small();
+    cluster.start_garage();
+    land_variety(&cluster);
+    assert_eq!(cluster.run("backup garage/store.toml --json").json()["seq"], 5);
+    let before = everything(&cluster);
+    let cluster = destroy_and_restore(cluster, "garage/store.toml --store garage/store.toml");
+    assert!(everything(&cluster) == before);
+    assert!(!cluster.path("cluster/blobs").exists());
+    cluster.land("After", &[("a", "three")]);
+    cluster.run("verify").ok();
+}

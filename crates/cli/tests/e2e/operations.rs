@@ -1,0 +1,265 @@
+//! Changing a cluster while it works.
+
+use std::fs;
+
+use insta::assert_snapshot;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Running, Sandbox, repository, wait_until};
+
+fn status(cluster: &Cluster) -> Value {
+    cluster.run("cluster status --json").json()
+}
+
+fn wait_for_voters(cluster: &Cluster, names: &[&str]) {
+    let seat = |seat: &Value| (seat["name"].clone(), seat["is_voter"].clone());
+    let expected = Vec::from_iter(names.iter().map(|name| (json!(name), json!(true))));
+    wait_until("exactly these replicas vote", || {
+        status(cluster)["seats"].as_array().is_some_and(|s| s.iter().map(seat).eq(expected.clone()))
+    });
+}
+
+#[test]
+fn a_rolling_restart_under_load_fails_no_land_or_job() {
+    let cluster = Cluster::with("--tls");
+    let before = cluster.manifest().nodes;
+    cluster.under_load(|load| {
+        for _ in 0..2 {
+            cluster.run("cluster restart --dir cluster").ok();
+            load.wait_for_progress();
+        }
+    });
+    assert!(before.iter().zip(cluster.manifest().nodes).all(|(old, new)| old.pid != new.pid));
+}
+
+#[test]
+fn every_replica_is_exchanged_under_load() {
+    let cluster = Cluster::start();
+    cluster.land("First", &[("a", "one")]);
+    cluster.under_load(|load| {
+        for (new, port) in [("replica-4", cluster.port(10)), ("replica-5", cluster.port(12))] {
+            cluster.run(&format!("cluster add-replica {new} --port {port} --dir cluster")).ok();
+        }
+        wait_for_voters(
+            &cluster,
+            &["replica-1", "replica-2", "replica-3", "replica-4", "replica-5"],
+        );
+        for change in
+            ["remove-replica replica-1", "remove-replica replica-2", "replace-replica replica-3"]
+        {
+            cluster.run(&format!("cluster {change} --dir cluster")).ok();
+            load.wait_for_progress();
+        }
+        wait_for_voters(&cluster, &["replica-3", "replica-4", "replica-5"]);
+    });
+    assert_eq!(cluster.get("replica-3", "/v1/file/1/a").body, b"one");
+    assert_eq!(cluster.manifest().nodes.len(), 5);
+    cluster.run("verify").ok();
+}
+
+#[test]
+fn a_cache_is_added_and_another_drained_under_load() {
+    let cluster = Cluster::with("--replicas 1");
+    let drained = cluster.node("cache-1").url;
+    cluster.under_load(|load| {
+        cluster
+            .run(&format!("cluster add-cache cache-3 --port {} --dir cluster", cluster.port(9)))
+            .ok();
+        load.wait_for_progress();
+        cluster.run("cluster drain-cache cache-1 --dir cluster").ok();
+    });
+    let shown =
+        cluster.run(&format!("cluster status --json --url {}", cluster.node("cache-2").url)).json();
+    let names = Vec::from_iter(shown["nodes"].as_array().unwrap().iter().map(|node| &node["name"]));
+    assert_eq!(names, ["replica-1", "cache-2", "cache-3"]);
+    assert_eq!(cluster.run(&format!("cluster status --url {drained}")).code(), 75);
+}
+
+#[test]
+fn status_shows_the_leader_lag_backlog_and_hit_rates() {
+    let cluster = Cluster::with("--replicas 1");
+    cluster.stop("cache-2", Signal::KILL);
+    cluster.land("First", &[("a", "one")]);
+    wait_until("a read hits and the backlog drains", || {
+        cluster.run("cat a").ok();
+        let nodes = status(&cluster)["nodes"].as_array().unwrap().clone();
+        nodes.iter().any(|node| node["hit_rate"].as_f64() > Some(0.0))
+            && nodes[0]["backlog_objects"] == 0
+    });
+    let filters =
+        vec![(r"\d+\.\d% +", "[RATE]  "), ("HITS +", "HITS    "), ("- +http", "-       http")];
+    insta::with_settings!({filters => filters}, {
+        assert_snapshot!(cluster.run("cluster status --dir cluster"), @"
+        Head 1. Waiting for the blob store: 0 objects, 0 B.
+        Members: replica-1.
+
+        NODE       ROLE    HEAD  LAG  HITS    URL
+        replica-1  leader  1     0    -       http://127.0.0.1:$PORT+0
+        cache-1    cache   1     0    [RATE]  http://127.0.0.1:$PORT+1
+        cache-2    down    -     -    -       http://127.0.0.1:$PORT+2  cannot reach http://127.0.0.1:$PORT+2: Connection refused (os error 111)
+        ");
+    });
+}
+
+#[test]
+fn changes_that_would_cost_the_quorum_are_refused() {
+    let cluster = Cluster::with("--caches 0");
+    cluster.stop("replica-3", Signal::KILL);
+    cluster.land("First", &[("a", "one")]);
+    let description = cluster.read("cluster/cluster.toml");
+    assert_snapshot!(cluster.run("cluster replace-replica replica-1 --dir cluster"), @"
+    [stderr]
+    Error: this needs 2 other replicas that are ready, and there are 1
+    Hint: see `trunkline cluster status`
+    [exit 75]
+    ");
+    assert_eq!(cluster.run("cluster restart --dir cluster").code(), 75);
+    assert_eq!(cluster.run("cluster drain-cache replica-1 --dir cluster").code(), 2);
+    assert_eq!(cluster.read("cluster/cluster.toml"), description);
+    cluster.run("cluster replace-replica replica-3 --dir cluster").ok();
+    wait_for_voters(&cluster, &["replica-1", "replica-2", "replica-3"]);
+}
+
+#[test]
+fn the_operator_can_go_on_with_a_minority() {
+    let cluster = Cluster::with("--caches 0");
+    cluster.land("First", &[("a", "one")]);
+    let revoked = cluster.run("token create --name gone --role admin").ok();
+    cluster.run("token revoke gone").ok();
+    let survivor = cluster.leader();
+    let command = format!("cluster accept-data-loss --url {}", cluster.node(&survivor).url);
+    assert_eq!(cluster.run(&format!("{command} --yes")).code(), 1, "there is a leader");
+    for node in cluster.manifest().nodes.iter().filter(|node| node.name != survivor) {
+        cluster.stop(&node.name, Signal::KILL);
+    }
+    cluster.stop(&survivor, Signal::TERM);
+    let again = cluster.node(&survivor).command;
+    let _again = Running::start(cluster.command(&again[0]).args(&again[1..]));
+    wait_until("it is back", || cluster.get(&survivor, "/v1/status").status == 200);
+
+    assert_eq!(cluster.run(&command).code(), 2);
+    let refusal = cluster.run(&format!("{command} --yes --json --token {revoked}")).error_json(1);
+    assert_eq!(refusal["error"], "unauthenticated");
+    cluster.run(&format!("{command} --yes")).ok();
+    assert_eq!(cluster.land("Second", &[("a", "two")]), 2);
+}
+
+#[test]
+fn init_prepares_folders_that_run_wherever_they_are_copied() {
+    let sandbox = Sandbox::new();
+    let port = |index| sandbox.port(index);
+    sandbox.write(
+        "description.toml",
+        format!(
+            r#"store.folder = "shared-blobs"
+            replicas = [{{ name = "r", host = "localhost", port = {}, peer_port = {} }}]
+            caches = [{{ name = "c", region = "eu", host = "localhost", port = {}, reads_store = false }}]"#,
+            port(0), port(1), port(2)
+        ),
+    );
+    assert_snapshot!(sandbox.run("init description.toml --dir admin"), @"
+    Copy each node's folder to its machine, and run this in it:
+
+    $ROOT/admin/r on localhost
+      trunkline found --config node.toml    # this once, and never again
+      trunkline serve replica --config node.toml
+
+    $ROOT/admin/c on localhost
+      trunkline serve cache --config node.toml
+
+    Then, as the administrator: export TRUNKLINE_CONFIG=$ROOT/admin/client.toml
+    ");
+    assert_snapshot!(sandbox.shell("mkdir machines; cp -r admin/[rc] machines; ls machines/*"), @"
+    machines/c:
+    ca.pem
+    node.key
+    node.pem
+    node.toml
+    public.key
+    token
+
+    machines/r:
+    ca.pem
+    node.founder
+    node.key
+    node.pem
+    node.toml
+    signing.key
+    ");
+    sandbox.run("found --config machines/r/node.toml").ok();
+    assert_snapshot!(sandbox.run("found --config machines/r/node.toml"), @"
+    [stderr]
+    Error: r has been founded already, or is no founder. Just start it: on an empty disk it joins the others
+    [exit 1]
+    ");
+    let _nodes = ["replica --config machines/r/node.toml", "cache --config machines/c/node.toml"]
+        .map(|node| Running::start(&mut sandbox.trunkline(&format!("serve {node}"))));
+    wait_until("it serves", || {
+        sandbox.shell("TRUNKLINE_CONFIG=admin/client.toml trunkline head").code() == 0
+    });
+
+    let token = sandbox.read("admin/client.toml");
+    sandbox.run("init description.toml --dir admin").ok();
+    assert_eq!(sandbox.read("admin/client.toml"), token, "a second init keeps the trunk");
+    let add = format!("cluster add-replica r2 --host 127.0.0.1 --port {} --dir admin", port(3));
+    assert_snapshot!(sandbox.run(&add), @"
+    Now, waiting each time until /healthz says 200:
+    1. On 127.0.0.1: copy in $ROOT/admin/r2 and start it.
+    2. On localhost: copy in $ROOT/admin/c and restart it.
+    ");
+    assert!(
+        !sandbox.path("admin/r/node.founder").exists()
+            && !sandbox.path("admin/r2/node.founder").exists()
+    );
+}
+
+#[test]
+fn the_example_description_is_accepted() {
+    let sandbox = Sandbox::new();
+    sandbox.write("cluster.toml", fs::read(repository().join("deploy/cluster.toml")).unwrap());
+    sandbox.write("s3-secret", "secret");
+    let made = sandbox.run("init cluster.toml --dir admin --json").json();
+    let nodes = made["nodes"].as_array().unwrap();
+    assert_eq!(nodes.iter().filter(|node| node["founder"] == true).count(), 5);
+    assert_eq!(sandbox.read("admin/replica-1/store.key"), "secret");
+}
+
+#[test]
+fn bad_configurations_and_other_formats_are_clear_errors() {
+    let cluster = Cluster::with("--replicas 1 --caches 0");
+    cluster.run("down --dir cluster").ok();
+    let serve = |config: &str| {
+        let mut command = cluster.trunkline(&format!("serve replica --config {config}"));
+        cluster.finish(command.env("TRUNKLINE_LOG", "off"))
+    };
+    cluster
+        .write("typo.toml", format!("nmae = 1\n{}", cluster.read("cluster/replica-1/node.toml")));
+    assert_snapshot!(serve("typo.toml"), @"
+    [stderr]
+    Error: cannot use $ROOT/typo.toml: TOML parse error at line 1, column 1
+      |
+    1 | nmae = 1
+      | ^^^^
+    unknown field `nmae`, expected one of `name`, `data_dir`, `signing_key`, `peer_listen`, `members`, `server`, `store`, `limits`
+
+    [exit 1]
+    ");
+    cluster.shell("cd cluster/replica-1/data; mv format-1 format-2").ok();
+    assert_snapshot!(serve("cluster/replica-1/node.toml"), @"
+    [stderr]
+    Error: cannot use the data folder data: it has format-2, and this version knows format-1; run the version that wrote it, or start this replica on an empty folder
+    [exit 1]
+    ");
+    let failure = cluster.run("up --detach --dir cluster --json").error_json(1);
+    assert!(failure["message"].as_str().unwrap().contains("format-2"), "{failure}");
+
+    let open = cluster.read("cluster/cluster.toml").replace("127.0.0.1", "192.0.2.1");
+    cluster.write("open.toml", open);
+    assert_snapshot!(cluster.run("init open.toml --dir open"), @"
+    [stderr]
+    Error: cannot use open.toml: replica-1 is not on loopback; set `tls = true`
+    [exit 1]
+    ");
+    assert!(!cluster.path("open").exists());
+}
