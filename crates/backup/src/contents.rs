@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use trunkline_client::Client;
-use trunkline_model::{Changeset, Content, FileEntry, Object, ObjectId};
-use trunkline_protocol::{self as protocol, Asker, ErrorCode};
+use trunkline_model::{Changeset, Content, DamagedObject, FileEntry, Object, ObjectId};
+use trunkline_protocol::{self as protocol, Asker, ErrorCode, PackedObject};
 use trunkline_store::{self as store, BlobStore};
 
 use crate::Error;
@@ -45,23 +45,28 @@ pub(crate) async fn from_store(store: &BlobStore, id: ObjectId) -> Result<Object
     }
 }
 
-/// A node delivers all that it can before it fails, so its error is about whatever is left.
-fn from_cluster(client: &Client, ids: Vec<ObjectId>) -> BoxStream<'static, Arrival> {
+/// A node delivers all that it can before it fails, so its error is about whatever is left. It names
+/// only one of those, so if they are few each is asked for again by itself.
+fn from_cluster(client: &Client, ids: Vec<ObjectId>) -> BoxStream<'_, Arrival> {
     let mut awaited: HashSet<_> = ids.iter().copied().collect();
-    let sort = move |batch: protocol::Result<Vec<protocol::PackedObject>>| -> Vec<Arrival> {
-        let failed = |id, error: &protocol::Error| match error.code {
-            ErrorCode::NotFound => (id, Err(lost(id))),
-            _ => (id, Err(error.clone().into())),
-        };
-        let verify = |object: protocol::PackedObject| {
-            (object.id, object.verify().map_err(|damage| Error::Damaged(damage.to_string())))
-        };
-        match batch {
-            Ok(batch) => batch.into_iter().filter(|o| awaited.remove(&o.id)).map(verify).collect(),
-            Err(error) => awaited.drain().map(|id| failed(id, &error)).collect(),
+    let sort = move |batch: protocol::Result<Vec<PackedObject>>| match batch {
+        Ok(mut batch) => {
+            batch.retain(|object| awaited.remove(&object.id));
+            let damaged = |damage: DamagedObject| Error::Damaged(damage.to_string());
+            stream::iter(batch).map(move |it| (it.id, it.verify().map_err(damaged))).boxed()
+        }
+        Err(_) if (2..=WIDTH).contains(&awaited.len()) => {
+            stream::select_all(awaited.drain().map(|id| from_cluster(client, vec![id]))).boxed()
+        }
+        Err(error) => {
+            let failed = move |id| match error.code {
+                ErrorCode::NotFound => (id, Err(lost(id))),
+                _ => (id, Err(error.clone().into())),
+            };
+            stream::iter(std::mem::take(&mut awaited)).map(failed).boxed()
         }
     };
-    client.objects(ids, Asker::Client).map(sort).flat_map(stream::iter).boxed()
+    client.objects(ids, Asker::Client).flat_map(sort).boxed()
 }
 
 fn lost(id: ObjectId) -> Error {

@@ -8,10 +8,10 @@ use serde_json::{Value, json};
 use trunkline_model::{Mode, ObjectId, pack_content};
 use trunkline_store::BlobStore;
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::Cluster;
 
 /// Lands of every kind: modes, a deletion, none, a chunked file, a list too long for the feed.
-fn land_variety(cluster: &Cluster) {
+pub fn land_variety(cluster: &Cluster) {
     cluster.land("First", &[("a", "one"), ("dir/b", "two")]);
     let kinds = json!([
         {"path": "run", "base64": "AP8=", "mode": "exec"},
@@ -30,14 +30,14 @@ fn large_text() -> String {
 }
 
 /// Every changeset with its hash, and through the export every file's bytes at every number.
-fn everything(cluster: &Cluster) -> (Value, Vec<u8>) {
+pub fn everything(cluster: &Cluster) -> (Value, Vec<u8>) {
     let export = cluster.run("export git");
     export.ok();
     (cluster.run("log --json").json(), export.output.stdout)
 }
 
 /// Restores into the place of the cluster, of which nothing is left.
-fn destroy_and_restore(cluster: Cluster, restore: &str) -> Cluster {
+pub fn destroy_and_restore(cluster: Cluster, restore: &str) -> Cluster {
     cluster.run("down --dir cluster").ok();
     fs::remove_dir_all(cluster.path("cluster")).unwrap();
     cluster.run(&format!("restore {restore} --dir cluster")).ok();
@@ -107,10 +107,7 @@ fn verify_names_damage_in_the_blob_store_although_caches_hold_good_copies() {
     cluster.run("checkout warm a large").ok();
     let ids = ["one", "two", &large_text()].map(first_object);
     let [one, two, chunk] = ids.map(|id| object_file(&cluster, "cluster/blobs", id));
-    wait_until("the blob store holds everything", || {
-        let backlog = &cluster.run("cluster status --json").json()["nodes"][0]["backlog_objects"];
-        backlog == 0 && [&one, &two, &chunk].iter().all(|file| file.exists())
-    });
+    cluster.wait_until_stored(5);
     assert_snapshot!(cluster.run("verify"), @"Verified 5 lands and 16 objects: nothing is damaged.");
     cluster.run("backup safe").ok();
 
@@ -167,18 +164,4 @@ fn a_damaged_backup_is_named_and_never_restored() {
     [exit 1]
     ");
     assert!(!cluster.path("nowhere").exists() && !cluster.path("other").exists());
-}
-
-#[test]
-fn with_garage_a_backup_goes_to_s3_and_the_restored_cluster_stores_there() {
-    let cluster = Cluster::small();
-    cluster.start_garage();
-    land_variety(&cluster);
-    assert_eq!(cluster.run("backup garage/store.toml --json").json()["seq"], 5);
-    let before = everything(&cluster);
-    let cluster = destroy_and_restore(cluster, "garage/store.toml --store garage/store.toml");
-    assert!(everything(&cluster) == before);
-    assert!(!cluster.path("cluster/blobs").exists());
-    cluster.land("After", &[("a", "three")]);
-    cluster.run("verify").ok();
 }

@@ -9,6 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use trunkline_model::{Mode, Object, pack_content};
 use trunkline_store::{BlobStore, Config, Error};
 
+use crate::backups::{destroy_and_restore, everything, land_variety};
 use crate::harness::{Cluster, Sandbox, numbered, repository, wait_until};
 
 /// Replicas keep this few log entries, so that each of these many lands cuts the log several times.
@@ -212,4 +213,18 @@ fn snapshots_carry_the_contents_that_the_store_could_not_take() {
         cluster.names("replica").iter().all(votes)
     });
     expect_all_after_losses(&cluster, &garage);
+}
+
+#[test]
+fn a_backup_goes_to_s3_and_the_restored_cluster_stores_there() {
+    let (garage, cluster) = (Garage::start(), Cluster::small());
+    let store = garage.sandbox.path("garage/store.toml").display().to_string();
+    land_variety(&cluster);
+    assert_eq!(cluster.run(&format!("backup {store} --json")).json()["seq"], 5);
+    let before = everything(&cluster);
+    let cluster = destroy_and_restore(cluster, &format!("{store} --store {store}"));
+    assert!(everything(&cluster) == before);
+    cluster.wait_until_stored(cluster.land("After", &[("a", "three")]));
+    assert!(!cluster.path("cluster/blobs").exists());
+    cluster.run("verify").ok();
 }

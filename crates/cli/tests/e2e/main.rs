@@ -5,6 +5,8 @@ mod harness;
 
 mod access;
 mod backups;
+mod command_line;
+mod documents;
 mod garage;
 mod house_rules;
 mod http_api;

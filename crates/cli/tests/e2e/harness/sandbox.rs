@@ -31,7 +31,6 @@ impl Sandbox {
         let root = root.canonicalize().unwrap();
         let mut janitor = Command::new("sh");
         janitor.args(["-c", include_str!("janitor.sh"), "janitor"]).arg(&root).arg(BINARY);
-        janitor.arg(super::repository());
         janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
         let (first_port, _ports_lock) = reserve_ports();
         let janitor = janitor.spawn().unwrap();
@@ -111,14 +110,6 @@ impl Sandbox {
         let mut masks = vec![(self.root.display().to_string(), "$ROOT".to_owned())];
         masks.extend((0..PORTS_IN_BLOCK).map(|n| (self.port(n).to_string(), format!("$PORT+{n}"))));
         Run::of(command, masks)
-    }
-
-    /// Starts Garage on the last six ports. `garage/store.toml` then describes its bucket. A test
-    /// that calls this has `garage` in its name, by which `scripts/test` can leave it out.
-    pub fn start_garage(&self) {
-        // With the real home, where it was installed.
-        let mut script = Command::new(super::repository().join("scripts/garage"));
-        self.finish(script.arg("up").arg(self.path("garage")).arg(self.port(34).to_string())).ok();
     }
 
     fn print_logs(&self) {
