@@ -9,7 +9,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use http::HeaderValue;
 use http::header::X_CONTENT_TYPE_OPTIONS;
-use metrics::{counter, describe_counter, describe_gauge, describe_histogram, histogram};
+use metrics::{counter, describe_counter, histogram};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use rustix::time::{ClockId, clock_gettime};
 use tracing::Instrument;
@@ -39,10 +39,11 @@ pub(crate) fn install() -> &'static PrometheusHandle {
                 upkeep.run_upkeep();
             }
         });
-        describe_counter!("trunkline_http_requests_total", "Requests answered");
-        describe_counter!("trunkline_http_shed_total", "Requests refused because a pool was full");
-        describe_gauge!("trunkline_http_connections", "Open connections");
-        describe_histogram!("trunkline_http_request_seconds", "Time until an answer began");
+        // Help goes by name alone, so it does not matter of which kind each metric is.
+        for (name, help) in include_str!("metrics.txt").lines().filter_map(|it| it.split_once(' '))
+        {
+            describe_counter!(name, help.trim());
+        }
         handle
     })
 }

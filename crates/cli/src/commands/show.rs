@@ -17,13 +17,13 @@ pub struct Args {
     #[arg(value_name = "N")]
     seq: Seq,
     /// Also show its changes line by line
-    #[arg(short, long, conflicts_with = "json")]
+    #[arg(short, long)]
     patch: bool,
 }
 
 pub fn run(context: &Context, Args { seq, patch }: Args) -> Result {
     context.block_on(describe(context, seq))?;
-    if !patch {
+    if !patch || context.ui.is_json() {
         return Ok(());
     }
     context.ui.line("")?;

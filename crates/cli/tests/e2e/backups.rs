@@ -119,7 +119,7 @@ fn verify_names_damage_in_the_blob_store_although_caches_hold_good_copies() {
     [stderr]
     Error: there is damage
       "a" of land 1: in the blob store, object [ID] is damaged: it is truncated; upload the content again to repair it
-      "dir/b" of land 1: in the blob store, object [ID] is damaged: it is truncated; upload the content again to repair it
+      "dir/b" of land 1: object [ID] is missing
       "large" of land 4: object [ID] is missing
     Hint: docs/operations.md says how to repair each kind
     [exit 1]

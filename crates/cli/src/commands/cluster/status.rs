@@ -35,7 +35,7 @@ struct Row {
     head: Option<Seq>,
     /// Lands behind the newest head of any node.
     lag: Option<u64>,
-    /// Of a cache: the share of objects that it had at hand, since it started.
+    /// Of a cache: the share of objects that it had in memory, since it started.
     hit_rate: Option<f64>,
     /// Of a replica: contents that the blob store does not hold yet.
     backlog_objects: Option<u64>,

@@ -1,0 +1,123 @@
+//! What the README, `docs/` and `deploy/` tell people to do, done.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+
+use clap_markdown::MarkdownOptions;
+use rustix::process::{Pid, Signal, kill_process_group};
+
+use crate::harness::{Cluster, Running, Sandbox, repository};
+
+fn read(path: &str) -> String {
+    fs::read_to_string(repository().join(path)).unwrap()
+}
+
+#[test]
+fn the_reference_is_current() {
+    let title = "The command line".to_owned();
+    let options = MarkdownOptions::new().title(title).show_footer(false);
+    let generated = clap_markdown::help_markdown_custom::<trunkline::Cli>(&options);
+    let generated = format!("<!-- Generated from the help; see CONTRIBUTING.md. -->\n{generated}");
+    if std::env::var_os("UPDATE_DOCS").is_some() {
+        fs::write(repository().join("docs/cli.md"), &generated).unwrap();
+    }
+    assert!(read("docs/cli.md") == generated, "docs/cli.md is stale; run this with UPDATE_DOCS=1");
+}
+
+/// The binary under test takes the place of the one that `scripts/start` would build and install.
+#[test]
+fn the_steps_of_the_readme_work() {
+    let readme = read("README.md");
+    let blocks = readme.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
+    let [start, steps, test] = blocks.collect::<Vec<_>>()[..] else { panic!("three blocks") };
+    assert_eq!([start, test], ["scripts/start\n", "scripts/test\n"]);
+    assert!(read("scripts/start").ends_with("trunkline\" up --detach \"$@\"\n"));
+
+    let sandbox = Sandbox::new();
+    sandbox.write("source/docs/guide.md", "A guide\n");
+    sandbox.write("source/README.md", &readme);
+    let commit = "git init -q; git add .; git -c user.name=A -c user.email=a@b commit -qm First";
+    let up = format!("trunkline up --detach --port {}", sandbox.port(0));
+    let output = sandbox.shell(&format!("cd source; {commit}\n{up}\n{steps}")).ok();
+    assert!(output.ends_with("  First\nHello, trunk.\nStopped 5 of 5 nodes.\n"), "{output}");
+    assert_eq!(sandbox.read("work/docs/guide.md"), "A guide\n");
+    assert!(!sandbox.path("work/README.md").exists());
+}
+
+#[test]
+fn links_lead_somewhere() {
+    let in_docs = fs::read_dir(repository().join("docs")).unwrap();
+    let all = in_docs.chain(fs::read_dir(repository()).unwrap()).map(|entry| entry.unwrap().path());
+    for page in all.filter(|path| path.extension().is_some_and(|it| it == "md")) {
+        let text = fs::read_to_string(&page).unwrap();
+        let targets = text.split("](").skip(1).map(|rest| rest.split([')', '#']).next().unwrap());
+        for target in targets.filter(|target| !target.contains("://")) {
+            assert!(page.parent().unwrap().join(target).exists(), "{page:?} links to {target}");
+        }
+    }
+}
+
+/// The example's whole pipeline, which ends with the test.
+struct Runner(Running);
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        let _ = kill_process_group(Pid::from_child(&self.0.child), Signal::KILL);
+    }
+}
+
+#[test]
+fn the_ci_runner_tests_each_land_once_across_restarts() {
+    let cluster = Cluster::with("--replicas 1");
+    let start = || {
+        let mut runner = cluster.command(repository().join("docs/examples/ci-runner"));
+        Runner(Running::start(
+            runner.args(["ci", "grep -q good app/code", "app/"]).process_group(0),
+        ))
+    };
+    cluster.write("ci/tested", "0");
+    let runner = start();
+    cluster.land("Good", &[("app/code", "good")]);
+    assert_eq!(runner.0.next_line(), "1 passed");
+    cluster.stop("cache-1", Signal::KILL);
+    cluster.land("Bad", &[("app/code", "bad")]);
+    assert_eq!(runner.0.next_line(), "2 failed");
+    drop(runner);
+    cluster.land("Elsewhere", &[("other", "text")]);
+    cluster.land("Fixed", &[("app/code", "good again")]);
+    let runner = start();
+    assert_eq!([runner.0.next_line(), runner.0.next_line()], ["3 failed", "4 passed"]);
+}
+
+#[test]
+fn racing_curl_scripts_each_land_their_line_once() {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --tls");
+    let script = repository().join("docs/examples/append-line");
+    let start =
+        |n| Running::start(cluster.command(&script).args(["a b/#1.md", &format!("line {n}")]));
+    let writers: Vec<_> = (0..6).map(start).collect();
+    let mut expected: Vec<_> = writers.iter().map(Running::next_line).zip(0..).collect();
+    expected.sort();
+    let lines: String = expected.iter().map(|(_, n)| format!("line {n}\n")).collect();
+    assert_eq!(cluster.run("cat 'a b/#1.md'").ok(), lines);
+    assert_eq!(cluster.run("head").ok(), "6\n");
+}
+
+#[test]
+fn promtool_accepts_the_metrics_and_the_alerts_fire() {
+    let cluster = Cluster::small();
+    cluster.wait_until_stored(cluster.land("First", &[("a", "one")]));
+    cluster.run("checkout work").ok();
+    for node in ["replica-1", "cache-1"] {
+        cluster.write("metrics", cluster.get(node, "/metrics").body);
+        cluster.shell("grep -q ^trunkline_ metrics; promtool check metrics <metrics").ok();
+    }
+    let checks = "promtool check config prometheus.yml; promtool test rules alerts.test.yml";
+    cluster.shell(&format!("cd '{}/deploy'; {checks}", repository().display())).ok();
+
+    let (alerts, known) = (read("deploy/alerts.yml"), read("crates/server/src/metrics.txt"));
+    let words = alerts.split(|c: char| !c.is_ascii_lowercase() && c != '_');
+    for name in words.filter(|word| word.starts_with("trunkline_")) {
+        assert!(known.contains(&format!("{} ", name.trim_end_matches("_bucket"))), "{name}");
+    }
+}

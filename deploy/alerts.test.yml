@@ -1,0 +1,28 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: the three failures each raise an alert
+    interval: 10s
+    input_series:
+      - { series: 'trunkline_lands_total{verdict="accepted"}', values: 0+100x60 }
+      - { series: 'trunkline_lands_total{verdict="overloaded"}', values: 0+700x60 }
+      - { series: trunkline_store_reads_total, values: 0+90000x60 }
+      - { series: trunkline_derivation_lag_lands, values: 0+800x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="TrunklineLandsRefused"}', value: 1 }
+          - { labels: '{alertname="TrunklineStoreFlooded"}', value: 1 }
+          - { labels: '{alertname="TrunklineDerivationLagging"}', value: 1 }
+
+  - name: a busy day raises none
+    interval: 10s
+    input_series:
+      - { series: trunkline_is_leader, values: 1+0x60 }
+      - { series: 'trunkline_lands_total{verdict="accepted"}', values: 0+800x60 }
+      - { series: 'trunkline_lands_total{verdict="conflict"}', values: 0+200x60 }
+      - { series: trunkline_store_reads_total, values: 0+5000x60 }
+      - { series: trunkline_derivation_lag_lands, values: 255+0x60 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 10m, exp_samples: [] }

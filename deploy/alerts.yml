@@ -1,0 +1,65 @@
+# What to do about each is in docs/operations.md.
+groups:
+  - name: lands stalling
+    rules:
+      - alert: TrunklineNoLeader
+        expr: max(trunkline_is_leader) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "No replica leads, so nothing can land" }
+      - alert: TrunklineLandsRefused
+        expr: >
+          sum(rate(trunkline_lands_total{verdict=~"overloaded|unavailable"}[1m]))
+            > 0.05 * sum(rate(trunkline_lands_total[1m]))
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Over 5% of lands are told to try again" }
+      - alert: TrunklineLandsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(trunkline_land_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "One land in a hundred takes over a second" }
+      - alert: TrunklineWriteBehindBacklog
+        expr: max(trunkline_write_behind_backlog_bytes) > 1e9
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The blob store is not keeping up; at 4 GiB, lands are refused" }
+
+  - name: misses flooding the store
+    rules:
+      - alert: TrunklineStoreFlooded
+        # Set this to about half of what your store can serve.
+        expr: sum(rate(trunkline_store_reads_total[1m])) > 3000
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "Cache misses are flooding the blob store" }
+      - alert: TrunklineStoreFailing
+        expr: sum(rate(trunkline_store_errors_total[1m])) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Requests to the blob store fail" }
+
+  - name: derivation lagging
+    rules:
+      - alert: TrunklineDerivationLagging
+        expr: trunkline_derivation_lag_lands > 5000
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Trees are far behind the log on {{ $labels.instance }}" }
+
+  - name: nodes
+    rules:
+      - alert: TrunklineNodeDown
+        expr: up{job="trunkline"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is down" }
+      - alert: TrunklineReplicaBehind
+        expr: scalar(max(trunkline_head)) - trunkline_head > 5000
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is far behind the leader" }
+      - alert: TrunklineStoreDamaged
+        expr: sum(trunkline_store_damaged_total) > 0
+        labels: { severity: page }
+        annotations: { summary: "The blob store gave a damaged object; run trunkline verify" }
