@@ -16,7 +16,7 @@ pub struct Args {
     /// Its trunk number
     #[arg(value_name = "N")]
     seq: Seq,
-    /// Also show its changes line by line
+    /// Also show its changes line by line, unless the output is JSON
     #[arg(short, long)]
     patch: bool,
 }
