@@ -7,9 +7,11 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use crate::{Image, World};
+use crate::host::Host;
+use crate::{Image, Violation, World};
 
 const FAULTS_END: Duration = Duration::from_secs(15);
+const SPARE: &str = "spare";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fault {
@@ -31,10 +33,12 @@ pub(crate) enum Fault {
     /// Lands reach a bare majority; one of it is rolled back; the rest of it is cut off.
     RollbackOfWitness,
     HandOver,
+    /// One more member is added, or removed again.
+    MembershipChange,
 }
 
 impl Fault {
-    const ALL: [Self; 17] = [
+    const ALL: [Self; 18] = [
         Self::Kill,
         Self::PowerLoss,
         Self::PowerLossOfAll,
@@ -52,11 +56,12 @@ impl Fault {
         Self::DamagedLog,
         Self::RollbackOfWitness,
         Self::HandOver,
+        Self::MembershipChange,
     ];
 }
 
 /// Injects faults for a while, restarts every host, and returns how many there were of each kind.
-pub(crate) fn inject(world: &mut World) -> BTreeMap<Fault, u64> {
+pub(crate) fn inject(world: &mut World) -> Result<BTreeMap<Fault, u64>, Violation> {
     // A few kinds a run: with all at once, most runs would be one long outage.
     let kind_count = world.random.random_range(2..=8);
     let kinds: Vec<Fault> =
@@ -65,6 +70,7 @@ pub(crate) fn inject(world: &mut World) -> BTreeMap<Fault, u64> {
     let hosts = world.all_but(&[]);
     let mut copies: Vec<Vec<Image>> =
         hosts.iter().map(|host| vec![world.copy_disk(*host)]).collect();
+    let spare = kinds.contains(&Fault::MembershipChange).then(|| world.add_host(SPARE).0);
     let mut counts = BTreeMap::new();
     while world.now() < FAULTS_END {
         let gap_ms = world.random.random_range(0..gap_ms_max);
@@ -86,7 +92,8 @@ pub(crate) fn inject(world: &mut World) -> BTreeMap<Fault, u64> {
             continue;
         }
         let fault = *kinds.choose(&mut world.random).expect("there are at least two");
-        let leader = world.leader().filter(|_| world.random.random_bool(0.4));
+        let leader =
+            world.leader().filter(|leader| hosts.contains(leader) && world.random.random_bool(0.4));
         let host = leader.unwrap_or_else(|| world.random.random_range(0..hosts.len()));
         if strike(world, fault, host, &copies[host]) {
             tracing::info!(?fault, host);
@@ -97,14 +104,50 @@ pub(crate) fn inject(world: &mut World) -> BTreeMap<Fault, u64> {
         }
     }
     hosts.iter().for_each(|host| world.start(*host));
-    counts
+    if let Some(spare) = spare {
+        retire(world, spare)?;
+    }
+    Ok(counts)
+}
+
+fn retire(world: &mut World, spare: usize) -> Result<(), Violation> {
+    world.calm();
+    world.start(spare);
+    for _ in 0..10 {
+        world.run_until("the founders are ready", |world| {
+            world.hosts[..spare].iter().all(Host::is_ready)
+        })?;
+        if world.call(0, |replica| async move { replica.remove_member(SPARE).await }).is_ok() {
+            world.kill(spare);
+            return Ok(());
+        }
+        world.run_for_ms(1000);
+    }
+    Err(Violation::Stuck("the spare member cannot be removed".into()))
+}
+
+fn change_membership(world: &mut World, host: usize, is_addition: bool) {
+    let spare = world.options.replicas;
+    let member = world.hosts[spare].config.me.clone();
+    if is_addition {
+        // A replica asks for its seat when it starts.
+        world.kill(spare);
+        world.start(spare);
+    }
+    drop(world.hosts[host].call(|replica| async move {
+        if is_addition {
+            replica.add_member(member).await
+        } else {
+            replica.remove_member(SPARE).await
+        }
+    }));
 }
 
 /// Returns whether the fault was within the limit.
 fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> bool {
     let mut others = world.all_but(&[host]);
     others.shuffle(&mut world.random);
-    let minority = others.len() / 2;
+    let minority = world.options.replicas / 2;
     let may_forget =
         others.iter().filter(|other| world.hosts[**other].has_forgotten).count() < minority;
     let random = &mut world.random;
@@ -115,7 +158,8 @@ fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> boo
         Fault::Kill => world.kill(host),
         Fault::PowerLoss => world.cut_power(host),
         Fault::PowerLossOfAll => {
-            others.iter().chain([&host]).for_each(|host| world.cut_power(*host))
+            world.all_but(&[]).into_iter().for_each(|host| world.cut_power(host));
+            (world.options.replicas..world.hosts.len()).for_each(|spare| world.start(spare));
         }
         Fault::Pause => world.set_paused(host, true),
         Fault::ClockJump => {
@@ -135,6 +179,7 @@ fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> boo
         Fault::HandOver => {
             drop(world.hosts[host].call(|replica| async move { replica.hand_over().await }))
         }
+        Fault::MembershipChange => change_membership(world, host, coin),
         _ if !may_forget => return false,
         Fault::Rollback => world.replace_disk(host, copy.clone()),
         Fault::Wipe => world.replace_disk(host, Image::default()),

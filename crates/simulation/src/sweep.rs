@@ -32,7 +32,7 @@ pub fn run(seed: u64, options: Options) -> Summary {
     let outcome = catch_unwind(|| {
         let mut world = World::new(seed, options);
         let faults = faults::inject(&mut world);
-        let violation = world.finish().err();
+        let violation = faults.clone().and_then(|_| world.finish()).err();
         let record = &world.clients.record;
         Summary {
             violations: violation.map(|violation| (seed, violation)).into_iter().collect(),
@@ -42,7 +42,7 @@ pub fn run(seed: u64, options: Options) -> Summary {
             simulated: world.now(),
             lands: record.lands.len() as u64,
             reads: record.reads.len() as u64,
-            faults,
+            faults: faults.unwrap_or_default(),
         }
     });
     outcome.unwrap_or_else(|_| {

@@ -76,6 +76,30 @@ fn asking_everyone_once_is_not_enough_either() -> Outcome {
 }
 
 #[test]
+fn a_replica_that_forgot_a_term_does_not_follow_the_deposed_leader() -> Outcome {
+    needs_the_guard(3, |options| {
+        let (mut world, [deposed, first, second]) = busy_cluster(1, options)?;
+        let before = [first, second].map(|host| (host, world.copy_disk(host)));
+        world.set_paused(deposed, true);
+        world.cut(&[deposed], &[first, second]);
+        world.direct_clients_to(&[first, second]);
+        assert!(lands_within_ms(&mut world, 8000) > 0);
+        let leader = world.settle()?;
+        let (voter, image) = before.into_iter().find(|(host, _)| *host != leader).unwrap();
+
+        // It has just the time to hear from both, and is then left with the deposed one.
+        world.replace_disk(voter, image);
+        world.start(voter);
+        world.mend(deposed, voter);
+        world.set_paused(deposed, false);
+        world.run_for_ms(20);
+        world.cut(&[leader], &[voter]);
+        world.direct_clients_to(&[deposed]);
+        Ok(world)
+    })
+}
+
+#[test]
 fn a_rolled_back_replica_returns_under_a_leader_while_another_is_dead() -> Outcome {
     let (mut world, [_, rolled_back, dead, ..]) = cluster::<5>()?;
     let before = world.copy_disk(rolled_back);
