@@ -49,6 +49,21 @@ pub(crate) fn read_trunk(disk: &Disk) -> Vec<Landed> {
     (1..=head).map(|seq| read(seq).unwrap_or_else(|| panic!("number {seq} is a gap"))).collect()
 }
 
+/// What can be checked on a replica that may be behind.
+pub(crate) fn check_prefix(record: &Record, trunk: &[Landed]) -> Result<(), Violation> {
+    for (index, land) in record.lands.iter().enumerate() {
+        if let Some((_, Verdict::Landed(seq))) = land.verdict
+            && let Some(other) = trunk.get(seq as usize - 1).filter(|landed| landed.land != index)
+        {
+            return Err(Violation::LostLand(format!(
+                "{seq} was change {index}, and is {}",
+                other.land
+            )));
+        }
+    }
+    Ok(())
+}
+
 pub(crate) fn check(record: &Record, trunk: &[Landed]) -> Result<(), Violation> {
     let mut numbers = BTreeMap::new();
     for (seq, landed) in (1u64..).zip(trunk) {

@@ -209,6 +209,18 @@ impl World {
     /// Ends all faults, waits until every land has a verdict and the running replicas are level,
     /// and checks the clients' record.
     pub fn finish(&mut self) -> Result<(), Violation> {
+        self.wind_down_and_check().or_else(|violation| {
+            // A cluster may be stuck because its history has split, which is the graver news.
+            if let Violation::Stuck(_) = violation {
+                for host in self.hosts.iter().filter(|host| host.process.is_some()) {
+                    check::check_prefix(&self.clients.record, &check::read_trunk(&host.disk))?;
+                }
+            }
+            Err(violation)
+        })
+    }
+
+    fn wind_down_and_check(&mut self) -> Result<(), Violation> {
         self.calm();
         self.direct_clients_to(&[]);
         self.settle()?;

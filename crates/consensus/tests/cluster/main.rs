@@ -2,6 +2,7 @@
 
 mod counter;
 mod harness;
+mod log_files;
 
 use std::io::ErrorKind;
 use std::time::Duration;

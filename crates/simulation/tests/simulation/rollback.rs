@@ -10,7 +10,8 @@ use crate::{
 fn needs_the_guard(replicas: usize, schedule: fn(Options) -> Result<World, Violation>) -> Outcome {
     let mut world = schedule(without_guard(replicas))?;
     world.run_for_ms(10_000);
-    assert!(matches!(world.finish(), Err(Violation::LostLand(_))));
+    let outcome = world.finish();
+    assert!(matches!(outcome, Err(Violation::LostLand(_))), "without the guard: {outcome:?}");
 
     let mut world = schedule(Options::new(replicas))?;
     assert_no_lands(&mut world);

@@ -1,0 +1,67 @@
+//! Whatever happens to the log's files, opening and reading them gives the truth or an error.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use trunkline_consensus::{DiskLog, LogStore, LogWrite};
+
+fn entry(index: u64) -> Bytes {
+    format!("entry {index}").into()
+}
+
+/// Appends, cuts at the front, replaces a tail, and jumps ahead as after a snapshot.
+async fn write_history(folder: &Path) {
+    let log = DiskLog::new(folder);
+    log.open().await.unwrap();
+    for (indexes, keep_from) in
+        [(1..6, 1), (6..12, 1), (12..15, 4), (13..18, 4), (30..30, 30), (30..35, 30), (35..40, 32)]
+    {
+        let (first_index, header) = (indexes.start, entry(indexes.end));
+        let entries = indexes.map(entry).collect();
+        log.write(LogWrite { first_index, entries, keep_from, header }).await.unwrap();
+    }
+    log.close().await;
+}
+
+/// Returns the end of the log.
+async fn read_back(folder: &Path) -> io::Result<u64> {
+    let log = DiskLog::new(folder);
+    let Some(stored) = log.open().await? else { return Ok(0) };
+    if !stored.held.is_empty() {
+        let entries = log.read(stored.held.clone(), u64::MAX).await?;
+        assert_eq!(entries, stored.held.clone().map(entry).collect::<Vec<_>>());
+    }
+    Ok(stored.held.end)
+}
+
+#[tokio::test]
+async fn damage_is_reported_as_damage_or_as_an_older_log() {
+    let scratch = tempfile::tempdir().unwrap();
+    let whole = scratch.path().join("whole");
+    write_history(&whole).await;
+    assert_eq!(read_back(&whole).await.unwrap(), 40);
+    let paths = fs::read_dir(&whole).unwrap().map(|file| file.unwrap().path());
+    let path = paths.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+
+    let mut random = StdRng::seed_from_u64(0);
+    for case in 0..600 {
+        let mut bytes = fs::read(&path).unwrap();
+        let at = random.random_range(0..bytes.len());
+        match case % 4 {
+            0 => bytes.truncate(at),
+            1 => bytes[at] ^= 1 << random.random_range(0..8),
+            2 => bytes.iter_mut().skip(at).take(100).for_each(|byte| *byte = 0),
+            _ => bytes.iter_mut().skip(at).take(20).for_each(|byte| *byte = random.random()),
+        }
+        let folder = scratch.path().join(case.to_string());
+        fs::create_dir(&folder).unwrap();
+        fs::write(folder.join(path.file_name().unwrap()), bytes).unwrap();
+        if let Err(error) = read_back(&folder).await {
+            assert_eq!(error.kind(), ErrorKind::InvalidData, "case {case}, at {at}: {error}");
+        }
+    }
+}
