@@ -83,8 +83,11 @@ fn a_replica_that_forgot_a_term_does_not_follow_the_deposed_leader() -> Outcome 
         let before = [first, second].map(|host| (host, world.copy_disk(host)));
         world.set_paused(deposed, true);
         world.cut(&[deposed], &[first, second]);
+        // Some lands wait on it. Later ones would have bases that it has never heard of.
+        world.direct_clients_to(&[deposed]);
+        world.run_for_ms(50);
         world.direct_clients_to(&[first, second]);
-        assert!(lands_within_ms(&mut world, 8000) > 0);
+        assert!(lands_within_ms(&mut world, 2000) > 0);
         let leader = world.settle()?;
         let (voter, image) = before.into_iter().find(|(host, _)| *host != leader).unwrap();
 
