@@ -9,7 +9,7 @@
 //! [`run`] draws faults at random. The tests also script the rare schedules by hand.
 //!
 //! ```text
-//! cargo run --release -p trunkline-simulation -- --seeds 20000
+//! cargo run --profile simulation -p trunkline-simulation -- --seeds 20000 --threads 10
 //! RUST_LOG=trunkline=info cargo run -p trunkline-simulation -- --first 1234 --seeds 1
 //! ```
 //!
