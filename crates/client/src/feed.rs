@@ -31,6 +31,7 @@ impl Client {
             id: RequestId::current(),
             next: from.max(Seq(1)),
             turns: Turns::new(&self.nodes),
+            backoff: None,
             silence: SILENCE_MIN,
             source: None,
         };
@@ -46,16 +47,27 @@ struct Follower {
     id: RequestId,
     next: Seq,
     turns: Turns,
+    /// Since the last land or heartbeat. Other events are no progress: a node that is cut off
+    /// still opens each feed with its revocations.
+    backoff: Option<Backoff>,
     silence: Duration,
     source: Option<(Arc<Node>, Answer)>,
 }
 
 impl Follower {
     async fn next_event(&mut self) -> Result<FeedEvent> {
-        let mut backoff = Backoff::new(self.client.persistence, self.client.nodes.len());
+        let fresh = || Backoff::new(self.client.persistence, self.client.nodes.len());
+        let mut backoff = self.backoff.take().unwrap_or_else(fresh);
         loop {
             match self.attempt().await {
-                Ok(event) => return Ok(event),
+                Ok(event @ (FeedEvent::Landed(_) | FeedEvent::Heartbeat(_))) => {
+                    self.silence = SILENCE_MIN;
+                    return Ok(event);
+                }
+                Ok(event) => {
+                    self.backoff = Some(backoff);
+                    return Ok(event);
+                }
                 Err(error) => {
                     tracing::debug!(%error, "the feed broke off");
                     sleep_until(backoff.after(&error).ok_or(error)?).await;
@@ -85,9 +97,6 @@ impl Follower {
             }
             self.client.floor().raise(self.next);
             self.next = self.next.next();
-        }
-        if matches!(event, FeedEvent::Landed(_) | FeedEvent::Heartbeat(_)) {
-            self.silence = SILENCE_MIN;
         }
         self.source = Some((node, answer));
         Ok(event)

@@ -20,8 +20,10 @@ use crate::retry::Backoff;
 
 /// How long the list of a region's caches is used before it is asked for again.
 const OWNERS_LIFETIME: Duration = Duration::from_secs(10);
-/// A node that is alive but sends no object for this long is given up.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long one live node after another may send no object. It may have a stuck disk, or only a long
+/// queue for the blob store, so this starts short and grows.
+const STALL_TIMEOUTS: [Duration; 3] =
+    [Duration::from_secs(3), Duration::from_secs(9), Duration::from_secs(30)];
 
 /// The nodes to fetch from.
 struct Owners {
@@ -51,7 +53,11 @@ impl Client {
             let failures = vec![0; owners.nodes.len()];
             let mut fetch =
                 Fetch { client, id, asker, owners, failures, backoff, parts: SelectAll::new() };
-            fetch.assign(ids, None);
+            let stall_timeouts = match fetch.client.persistence {
+                Persistence::Once => &STALL_TIMEOUTS[STALL_TIMEOUTS.len() - 1..],
+                Persistence::For(_) | Persistence::Relaying(_) => &STALL_TIMEOUTS,
+            };
+            fetch.assign(ids, None, stall_timeouts);
             Ok::<_, Error>(stream::try_unfold(fetch, |mut fetch| async move {
                 Ok(fetch.next_batch().await?.map(|batch| (batch, fetch)))
             }))
@@ -124,6 +130,8 @@ struct Unfinished {
     node: usize,
     missing: HashSet<ObjectId>,
     error: Error,
+    has_stalled: bool,
+    stall_timeouts: &'static [Duration],
 }
 
 impl Fetch {
@@ -133,18 +141,30 @@ impl Fetch {
         loop {
             match self.parts.next().await.transpose() {
                 Ok(batch) => return Ok(batch),
-                Err(Unfinished { node, missing, error }) => {
+                Err(Unfinished { node, missing, error, has_stalled, mut stall_timeouts }) => {
                     tracing::debug!(%error, missing = missing.len(), "a fetch broke off");
                     self.failures[node] += 1;
+                    if has_stalled
+                        && let [_, longer @ ..] = stall_timeouts
+                        && !longer.is_empty()
+                    {
+                        stall_timeouts = longer;
+                        self.backoff.reset();
+                    }
                     let start_at = self.backoff.after(&error).ok_or(error)?;
-                    self.assign(missing, Some(start_at));
+                    self.assign(missing, Some(start_at), stall_timeouts);
                 }
             }
         }
     }
 
     /// Shares ids among the nodes that have the best record.
-    fn assign(&mut self, ids: impl IntoIterator<Item = ObjectId>, start_at: Option<Instant>) {
+    fn assign(
+        &mut self,
+        ids: impl IntoIterator<Item = ObjectId>,
+        start_at: Option<Instant>,
+        stall_timeouts: &'static [Duration],
+    ) {
         let Owners { nodes, region } = &self.owners;
         let record = |(node, failures): (&Arc<Node>, &u32)| match (node.health(), region) {
             // An owner that has lost its upstream can still serve what it holds.
@@ -167,6 +187,7 @@ impl Fetch {
                 asker: self.asker,
                 node: nodes[at].clone(),
                 start_at,
+                stall_timeouts,
                 unasked: share.into_iter().filter(|id| missing.insert(*id)).collect(),
                 missing,
                 awaited: 0,
@@ -184,6 +205,8 @@ struct Part {
     asker: Asker,
     node: Arc<Node>,
     start_at: Option<Instant>,
+    /// Its own first, then those of the nodes that would take over.
+    stall_timeouts: &'static [Duration],
     /// In the caller's order.
     unasked: Vec<ObjectId>,
     missing: HashSet<ObjectId>,
@@ -201,16 +224,22 @@ impl Part {
             if let Some(when) = part.start_at.take() {
                 sleep_until(when).await;
             }
-            let node = part.node.clone();
-            let batch = tokio::select! {
+            let (node, stall_timeouts) = (part.node.clone(), part.stall_timeouts);
+            let (batch, has_stalled) = tokio::select! {
                 biased;
-                batch = part.next_batch() => batch,
-                () = node.turns(Health::Down) => Err(node.silent()),
-                () = sleep(STALL_TIMEOUT) => Err(node.silent()),
+                batch = part.next_batch() => (batch, false),
+                () = node.turns(Health::Down) => (Err(node.silent()), false),
+                () = sleep(stall_timeouts[0]) => (Err(node.silent()), true),
             };
             match batch {
                 Ok(batch) => Ok(Some((batch, part))),
-                Err(error) => Err(Unfinished { node: at, missing: part.missing, error }),
+                Err(error) => Err(Unfinished {
+                    node: at,
+                    missing: part.missing,
+                    error,
+                    has_stalled,
+                    stall_timeouts,
+                }),
             }
         })
         .boxed()

@@ -63,12 +63,21 @@ async fn a_feed_resumes_with_nothing_missed_or_repeated() {
     for fault in FAULTS.into_iter().chain([Fault::Hang]) {
         let nodes = start::<2>().await;
         nodes[0].fail(fault, 7);
-        let numbers = client(&nodes).feed(Seq(5)).map(|event| match event {
-            Ok(FeedEvent::Landed(landed)) => landed.summary.seq.0,
-            other => panic!("{other:?}"),
+        let numbers = client(&nodes).feed(Seq(5)).filter_map(async |event| match event.unwrap() {
+            FeedEvent::Landed(landed) => Some(landed.summary.seq.0),
+            _ => None,
         });
         assert_eq!(numbers.take(46).collect::<Vec<_>>().await, Vec::from_iter(5..=HEAD.0));
     }
+}
+
+#[tokio::test]
+async fn a_feed_that_only_ever_opens_ends_at_the_deadline() {
+    let nodes = start::<2>().await;
+    nodes.iter().for_each(|node| node.fail(Fault::Refuse(ErrorCode::Unavailable), 1));
+    let feed = client(&nodes).with_deadline(Duration::from_millis(500)).feed(Seq(1));
+    let events: Vec<_> = feed.take(200).collect().await;
+    assert!(events.last().unwrap().is_err());
 }
 
 /// Makes the nodes a region that holds 300 objects, and gives their ids, sorted.
@@ -88,7 +97,7 @@ fn sorted(ids: impl IntoIterator<Item = ObjectId>) -> Vec<ObjectId> {
 
 #[tokio::test]
 async fn objects_come_once_each_from_their_owners_or_the_next_in_rank() {
-    for fault in FAULTS {
+    for fault in FAULTS.into_iter().chain([Fault::Hang]) {
         let nodes = start::<3>().await;
         let ids = share_objects(&nodes);
         nodes[1].fail(fault, 20);

@@ -176,7 +176,10 @@ impl Service for Node {
             let summary = Summary { seq: Seq(seq), id: ChangesetId::ROOT, header, change_count: 0 };
             FeedEvent::Landed(Arc::new(Landed { summary, changes: None }))
         };
-        self.send((from.0..=HEAD.0).map(landed).collect()).chain(stream::pending()).boxed()
+        let opening = std::iter::once(FeedEvent::Revocations(Arc::default()));
+        self.send(opening.chain((from.0..=HEAD.0).map(landed)).collect())
+            .chain(stream::pending())
+            .boxed()
     }
 
     async fn upload(&self, _: &Caller, objects: Vec<PackedObject>) -> Result<()> {
