@@ -24,7 +24,8 @@ impl Client {
 
     /// Like [`Self::head`], and not below `min` either.
     pub async fn head_at_least(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
-        let head = self.call(HeadCall(min.max(self.floor().get()), freshness)).await?;
+        let min = min.max(self.floor().get());
+        let head = self.asking_for(freshness).call(HeadCall(min, freshness)).await?;
         Ok(self.floor().raise(head))
     }
 
@@ -80,7 +81,7 @@ impl Client {
 
     /// The number that a change id landed as.
     pub async fn find_change(&self, id: ChangeId, freshness: Freshness) -> Result<Option<Seq>> {
-        let found = self.call(FindChangeCall(id, freshness)).await?;
+        let found = self.asking_for(freshness).call(FindChangeCall(id, freshness)).await?;
         self.saw(found.unwrap_or_default(), Ok(found))
     }
 
@@ -92,7 +93,7 @@ impl Client {
     /// Lands a stack, and gives its last number. After a retryable error it may or may not have
     /// landed: send it again. [`Self::stage`] also packs and uploads the files.
     pub async fn land(&self, request: LandRequest) -> Result<Seq> {
-        let seq = self.call(request).await?;
+        let seq = self.asking_for(Freshness::Confirmed).call(request).await?;
         self.saw(seq, Ok(seq))
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use http::HeaderValue;
 use parking_lot::Mutex;
 use trunkline_model::TrunkId;
-use trunkline_protocol::{Error, Result};
+use trunkline_protocol::{Error, Freshness, Result};
 
 use crate::HeadFloor;
 use crate::connection::{Endpoint, Trust};
@@ -18,6 +18,8 @@ use crate::node::Node;
 use crate::objects::KnownOwners;
 
 const DEADLINE: Duration = Duration::from_secs(8);
+/// Several elections long, yet short enough that a lost majority is reported within 5 s.
+const QUORUM_DEADLINE: Duration = Duration::from_secs(3);
 
 /// Where the cluster is, and how to get in.
 #[derive(Clone, PartialEq, Eq)]
@@ -60,7 +62,8 @@ pub struct Client {
     pub(crate) nodes: Arc<[Arc<Node>]>,
     pub(crate) authorization: HeaderValue,
     pub(crate) trunk: TrunkId,
-    pub(crate) persistence: Persistence,
+    /// `None` leaves it to each call.
+    persistence: Option<Persistence>,
     /// If set, counts what this client and its clones receive.
     pub(crate) meter: Option<Arc<AtomicU64>>,
 }
@@ -125,7 +128,7 @@ impl Client {
             nodes: nodes.into(),
             authorization: bearer(&config.token)?,
             trunk,
-            persistence: Persistence::For(DEADLINE),
+            persistence: None,
             meter: None,
         })
     }
@@ -146,18 +149,19 @@ impl Client {
         Client { trunk, ..self.clone() }
     }
 
-    /// A client that starts new attempts for this long, rather than 8 s. An attempt at a node that
-    /// still shows signs of life may run on. For streams, the time counts from the last progress.
+    /// A client that starts new attempts for this long, rather than 8 s, or 3 s for calls that need
+    /// the quorum. An attempt at a node that still shows signs of life may run on. For streams the
+    /// time counts from the last progress, and for large requests from the first failure.
     #[must_use]
     pub fn with_deadline(&self, deadline: Duration) -> Self {
-        Client { persistence: Persistence::For(deadline), ..self.clone() }
+        Client { persistence: Some(Persistence::For(deadline)), ..self.clone() }
     }
 
     /// Like [`Self::with_deadline`], for a node that asks on behalf of others. A refusal for overload
     /// is theirs to wait out, or each tier would multiply the retries.
     #[must_use]
     pub fn relaying(&self, deadline: Duration) -> Self {
-        Client { persistence: Persistence::Relaying(deadline), ..self.clone() }
+        Client { persistence: Some(Persistence::Relaying(deadline)), ..self.clone() }
     }
 
     /// A client that shows another token of the same trunk, as a cache does to forward a write.
@@ -183,13 +187,25 @@ impl Client {
     /// those who do their own routing. The URL need not be one of the configured ones.
     pub fn only(&self, url: &str) -> Result<Self> {
         let nodes = [self.shared.node(url)?].into();
-        Ok(Client { nodes, persistence: Persistence::Once, ..self.clone() })
+        Ok(Client { nodes, persistence: Some(Persistence::Once), ..self.clone() })
     }
 
     /// Whether all its nodes were unreachable when last tried. Asking this checks on them in the
     /// background, so it turns false soon after one is back.
     pub fn is_cut_off(&self) -> bool {
         self.nodes.iter().all(|node| node.health() == crate::node::Health::Down)
+    }
+
+    pub(crate) fn persistence(&self) -> Persistence {
+        self.persistence.unwrap_or(Persistence::For(DEADLINE))
+    }
+
+    /// The client for a call that needs an answer of this freshness.
+    pub(crate) fn asking_for(&self, freshness: Freshness) -> Self {
+        match (freshness, self.persistence) {
+            (Freshness::Confirmed, None) => self.with_deadline(QUORUM_DEADLINE),
+            _ => self.clone(),
+        }
     }
 
     pub(crate) fn count_received(&self, bytes: usize) {

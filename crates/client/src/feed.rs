@@ -56,7 +56,7 @@ struct Follower {
 
 impl Follower {
     async fn next_event(&mut self) -> Result<FeedEvent> {
-        let fresh = || Backoff::new(self.client.persistence, self.client.nodes.len());
+        let fresh = || Backoff::new(self.client.persistence(), self.client.nodes.len());
         let mut backoff = self.backoff.take().unwrap_or_else(fresh);
         loop {
             match self.attempt().await {

@@ -49,11 +49,11 @@ impl Client {
         let (client, id) = (self.clone(), RequestId::current());
         let start = async move {
             let owners = client.owners(asker).await?;
-            let backoff = Backoff::new(client.persistence, owners.nodes.len());
+            let backoff = Backoff::new(client.persistence(), owners.nodes.len());
             let failures = vec![0; owners.nodes.len()];
             let mut fetch =
                 Fetch { client, id, asker, owners, failures, backoff, parts: SelectAll::new() };
-            let stall_timeouts = match fetch.client.persistence {
+            let stall_timeouts = match fetch.client.persistence() {
                 Persistence::Once => &STALL_TIMEOUTS[STALL_TIMEOUTS.len() - 1..],
                 Persistence::For(_) | Persistence::Relaying(_) => &STALL_TIMEOUTS,
             };
@@ -79,7 +79,7 @@ impl Client {
     }
 
     async fn owners(&self, asker: Asker) -> Result<Owners> {
-        let urls = match (self.persistence, asker) {
+        let urls = match (self.persistence(), asker) {
             (Persistence::For(_), Asker::Client) => self.region_urls().await?,
             _ => Arc::default(),
         };

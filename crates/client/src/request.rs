@@ -47,6 +47,10 @@ impl Outgoing {
         Ok(Outgoing { route: C::ROUTE, body, lane, id })
     }
 
+    pub(crate) fn is_large(&self) -> bool {
+        self.body.len() > QUICK_BYTES_MAX
+    }
+
     pub(crate) fn in_bulk(self) -> Self {
         Outgoing { lane: Lane::Bulk, ..self }
     }

@@ -95,7 +95,7 @@ impl Client {
         let outgoing = Outgoing::new(&call, RequestId::current())?;
         drop(call);
         let outgoing = &outgoing;
-        self.persist(|node| async move {
+        self.persist(outgoing.is_large(), |node| async move {
             let answer = self.exchange(node, outgoing).await?;
             Wire::decode(answer).map_err(|cause| garbled(node, cause))
         })
@@ -104,11 +104,15 @@ impl Client {
 
     /// Makes attempts until one settles the call. When the newest attempt's node turns out to be
     /// unwell another starts, but the old one runs on: it may yet be the first to answer.
-    async fn persist<'a, T, F>(&'a self, attempt: impl Fn(&'a Arc<Node>) -> F) -> Result<T>
+    async fn persist<'a, T, F>(
+        &'a self,
+        is_large: bool,
+        attempt: impl Fn(&'a Arc<Node>) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let mut backoff = Backoff::new(self.persistence, self.nodes.len());
+        let mut backoff = Backoff::new(self.persistence(), self.nodes.len());
         let mut turns = Turns::new(&self.nodes);
         let mut running = FuturesUnordered::new();
         let mut busy = vec![false; self.nodes.len()];
@@ -152,6 +156,10 @@ impl Client {
                 }
                 () = node.turns(unwell), if start_at.is_none() => node.silent(),
             };
+            // Sending may have outlasted the deadline, and one failure should not waste all that.
+            if is_large && backoff.failures == 0 {
+                backoff.reset();
+            }
             match backoff.after(&error) {
                 Some(when) if when <= Instant::now() => (start_at, is_due) = (None, true),
                 Some(when) => start_at = Some(when),
