@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Running, wait_until};
+use crate::harness::{Cluster, Running, repository, wait_until};
 
 const NODES: [&str; 2] = ["replica-1", "cache-1"];
 
@@ -268,4 +268,12 @@ fn the_open_routes_need_no_token_and_reveal_no_path() {
         );
         assert!(api.json()["paths"]["/v1/land"]["post"]["responses"]["503"].is_object());
     }
+}
+
+#[test]
+fn the_example_in_the_docs_works() {
+    let page = std::fs::read_to_string(repository().join("docs/http-api.md")).unwrap();
+    let script = page.split("```").find_map(|block| block.strip_prefix("sh\n")).unwrap();
+    let script = format!("export NO_PROXY='*'\n{script}");
+    assert_eq!(Cluster::small().shell(&script).ok(), "hello\n");
 }
