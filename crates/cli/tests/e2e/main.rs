@@ -14,3 +14,4 @@ mod local_cluster;
 mod main_job;
 mod operations;
 mod regional_cache;
+mod working_copy;

@@ -8,6 +8,7 @@ mod cluster;
 mod files;
 mod http;
 mod load;
+pub mod needs;
 mod nodes;
 mod run;
 mod sandbox;

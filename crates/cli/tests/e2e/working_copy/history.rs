@@ -1,0 +1,132 @@
+//! History from the server: `log` and `blame` across renames, and `diff` between numbers.
+
+use insta::assert_snapshot;
+use serde_json::json;
+
+use super::{elsewhere, transcript};
+use crate::harness::{Cluster, needs};
+
+#[test]
+fn history_follows_renamed_files_and_folders() {
+    let cluster = Cluster::small();
+    assert_snapshot!(transcript(&cluster, ".", r"
+        elsewhere 'mkdir old misc; seq 6 > old/a; echo b > old/b; echo m > misc/m; echo n > misc/n' Start
+        elsewhere 'sed -i s/2/two/ old/a' 'Edit a'
+        elsewhere 'mv old new' 'Rename the folder'
+        elsewhere 'mv new/a new/c; sed -i s/5/five/ new/c' 'Rename and edit a'
+        elsewhere 'mv misc/m new/m' 'Move m in'
+        trunkline log new/c
+        trunkline log new
+        trunkline blame new/c
+        trunkline blame new/a
+        trunkline blame new
+        trunkline show 4 | tail -2
+        trunkline show 2 --patch | tail -n +7
+        trunkline diff --from 5 --to 4 misc
+    "), @r#"
+    $ elsewhere 'mkdir old misc; seq 6 > old/a; echo b > old/b; echo m > misc/m; echo n > misc/n' Start
+    $ elsewhere 'sed -i s/2/two/ old/a' 'Edit a'
+    $ elsewhere 'mv old new' 'Rename the folder'
+    $ elsewhere 'mv new/a new/c; sed -i s/5/five/ new/c' 'Rename and edit a'
+    $ elsewhere 'mv misc/m new/m' 'Move m in'
+    $ trunkline log new/c
+    4  <date>  admin  Rename and edit a
+    3  <date>  admin  Rename the folder
+    2  <date>  admin  Edit a
+    1  <date>  admin  Start
+    $ trunkline log new
+    5  <date>  admin  Move m in
+    4  <date>  admin  Rename and edit a
+    3  <date>  admin  Rename the folder
+    2  <date>  admin  Edit a
+    1  <date>  admin  Start
+    $ trunkline blame new/c
+    1 <date> admin 1: 1
+    2 <date> admin 2: two
+    1 <date> admin 3: 3
+    1 <date> admin 4: 4
+    4 <date> admin 5: five
+    1 <date> admin 6: 6
+    $ trunkline blame new/a
+    Error: 5 has no file "new/a" of up to 8 MiB
+    [exit 1]
+    $ trunkline blame new
+    Error: 5 has no file "new" of up to 8 MiB
+    [exit 1]
+    $ trunkline show 4 | tail -2
+    deleted new/a
+    written new/c (from new/a)
+    $ trunkline show 2 --patch | tail -n +7
+
+    written old/a
+
+    diff --git a/old/a b/old/a
+    --- a/old/a
+    +++ b/old/a
+    @@ -1,5 +1,5 @@
+     1
+    -2
+    +two
+     3
+     4
+     5
+    $ trunkline diff --from 5 --to 4 misc
+    diff --git a/misc/m b/misc/m
+    new file mode 100644
+    --- /dev/null
+    +++ b/misc/m
+    @@ -0,0 +1 @@
+    +m
+    "#);
+}
+
+#[test]
+fn blame_is_the_same_from_a_remembered_version_and_over_many_pages() {
+    let cluster = Cluster::with("--replicas 1 --caches 2");
+    let mut lines = vec![(0, String::new()); 40];
+    let mut history = String::new();
+    for seq in 1..=1100_usize {
+        // The first line is never written again, so blame must go all the way back.
+        let changed = if seq == 1 { 0..40 } else { 1 + seq * seq % 39..2 + seq * seq % 39 };
+        changed.for_each(|at| lines[at] = (seq, format!("line {at} of {seq}\n")));
+        let text: String = lines.iter().map(|(_, text)| text.as_str()).collect();
+        history += &format!(
+            "commit refs/heads/main\ncommitter A <a@example.com> {seq} +0000\ndata 1\nm\n\
+             M 100644 inline file\ndata {}\n{text}\n",
+            text.len()
+        );
+    }
+    cluster.write("history", history);
+    cluster.shell("git init -qb main git && git -C git fast-import --quiet < history").ok();
+    cluster.run("import git git").ok();
+
+    let expected = lines.iter().map(|(seq, text)| json!({"seq": seq, "text": text.trim_end()}));
+    let expected = json!(expected.collect::<Vec<_>>());
+    let blame = |node, at| {
+        cluster.run(&format!("blame file --json --at {at} --url {}", cluster.node(node).url)).json()
+    };
+    let cold = blame("cache-1", 1100);
+    assert_eq!(cold["lines"], expected);
+    blame("cache-2", 1080);
+    assert_eq!(blame("cache-2", 1100), cold);
+    assert_eq!(cluster.run("log file --json").json()["lands"].as_array().unwrap().len(), 1100);
+}
+
+#[test]
+fn git_applies_a_diff() {
+    if !needs::programs(&["git"]) {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(
+        &cluster,
+        "seq 50 > a; printf 'no end' > b; echo gone > c; echo run > d; printf '\\n\\nx\\n' > e",
+    );
+    elsewhere(
+        &cluster,
+        "sed -i '3d;40s/$/!/' a; echo ' now' >> b; rm c; chmod +x d; echo y >> e; mkdir f; printf new > f/g; : > h; ln -s a i",
+    );
+    let script = "trunkline checkout old --at 1; trunkline checkout new --at 2; cd old
+        trunkline diff --from 1 --to 2 | git apply; test -x d; diff -r --no-dereference -x .trunkline . ../new";
+    cluster.shell(script).ok();
+}

@@ -1,0 +1,135 @@
+//! Commands that are killed or get no answer, and are run again.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::{Kind, elsewhere};
+use crate::harness::{Cluster, needs};
+
+/// Every lasting effect of a command is one of these calls, or comes just before one.
+const CALLS: [&str; 7] =
+    ["fsync", "fdatasync", "rename", "renameat", "unlinkat", "mkdirat", "sendto"];
+
+/// Calls `round` with a command prefix that kills at each of those calls in turn: the first
+/// `fsync`, the second, and so on until `round` says that the command outlived its count.
+fn at_every_point(mut round: impl FnMut(&str) -> bool) {
+    let mut kills = 0;
+    for call in CALLS {
+        let killer = |count| {
+            format!(
+                "strace -f -qq -o /dev/null -e trace={call} -e inject={call}:signal=KILL:when={count}"
+            )
+        };
+        kills += (1..).take_while(|count| round(&killer(*count))).count();
+    }
+    assert!(kills >= 10, "only {kills} points were found");
+}
+
+fn was_killed(cluster: &Cluster, killer: &str, command: &str) -> bool {
+    let run = cluster.shell(&format!("cd work; {killer} trunkline {command} || exit"));
+    assert!([0, 3, 137].contains(&run.code()), "{run}");
+    run.code() == 137
+}
+
+fn land_killed_anywhere_lands_once(kind: Kind) {
+    let cluster = Cluster::small();
+    let mut head = cluster.land("Start", &[("ours", "0"), ("theirs", "0")]);
+    kind.make(&cluster, "work");
+    at_every_point(|killer| {
+        let text = format!("after {head}");
+        cluster.land("Theirs", &[("theirs", &text)]);
+        cluster.write("work/ours", &text);
+        let was_killed = was_killed(&cluster, killer, "land -m Ours");
+        head += 2;
+        assert_eq!(cluster.run_in("work", "land -m Ours --json").json()["seq"], head, "{killer}");
+        assert_eq!(cluster.run("head --json").json()["seq"], head, "{killer}");
+        assert_eq!(
+            [cluster.run("cat ours").ok(), cluster.read("work/theirs")],
+            [&*text; 2],
+            "{killer}"
+        );
+        let status = cluster.run_in("work", "status --json").json();
+        assert_eq!(
+            [&status["base"], &status["changes"], &status["commits"]],
+            [&json!(head), &json!([]), &json!([])]
+        );
+        was_killed
+    });
+}
+
+fn pull_killed_anywhere_is_finished(kind: Kind) {
+    let cluster = Cluster::small();
+    let start =
+        "mkdir gone; seq 9 | tee clean committed > marked; echo 1 | tee gone/a plain > swap";
+    elsewhere(&cluster, start);
+    elsewhere(
+        &cluster,
+        "sed -i s/9/nine/ clean committed marked; rm -r gone swap; mkdir swap; echo 2 | tee plain > swap/in",
+    );
+    let begin = || {
+        let edits = "sed -i s/1/one/ committed; trunkline commit -m One; sed -i s/1/one/ clean; sed -i s/9/NINE/ marked";
+        cluster.shell(&format!("{} work --at 1; cd work; {edits}", kind.command())).ok();
+    };
+    let finish = || {
+        assert_eq!(cluster.run_in("work", "pull").code(), 3);
+        let shown = cluster.shell("cd work; find * | sort; grep -r . * | sort -s -t: -k1,1; trunkline status; cd ..; trunkline release --force work");
+        super::masked(&shown.ok())
+    };
+    begin();
+    let undisturbed = finish();
+    assert_eq!(undisturbed.matches("<<<<<<<").count(), 1, "{undisturbed}");
+    at_every_point(|killer| {
+        begin();
+        let was_killed = was_killed(&cluster, killer, "pull");
+        assert_eq!(finish(), undisturbed, "{killer}");
+        was_killed
+    });
+}
+
+#[test]
+fn land_killed_anywhere_in_a_checkout_lands_once() {
+    if needs::programs(&["strace"]) {
+        land_killed_anywhere_lands_once(Kind::Plain);
+    }
+}
+
+#[test]
+fn land_killed_anywhere_in_a_mount_lands_once() {
+    if needs::programs(&["strace"]) && needs::fuse() {
+        land_killed_anywhere_lands_once(Kind::Mount);
+    }
+}
+
+#[test]
+fn pull_killed_anywhere_in_a_checkout_is_finished() {
+    if needs::programs(&["strace"]) {
+        pull_killed_anywhere_is_finished(Kind::Plain);
+    }
+}
+
+#[test]
+fn pull_killed_anywhere_in_a_mount_is_finished() {
+    if needs::programs(&["strace"]) && needs::fuse() {
+        pull_killed_anywhere_is_finished(Kind::Mount);
+    }
+}
+
+#[test]
+fn an_unanswered_land_is_settled_before_the_stack_changes() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("file", "0")]);
+    cluster.run("checkout work").ok();
+    cluster.write("work/file", "1");
+    // The request waits in the frozen replica's socket, and may land whenever that wakes.
+    cluster.signal("replica-1", Signal::STOP);
+    let unanswered = cluster.run_in("work", "land -m First --json").error_json(75);
+    assert!(unanswered["hints"].to_string().contains("may have landed"), "{unanswered}");
+    assert_eq!(cluster.run_in("work", "status --json").json()["land_unsettled"], true);
+    cluster.write("work/file", "2");
+    cluster.signal("replica-1", Signal::CONT);
+    cluster.restart();
+
+    assert!(cluster.run_in("work", "commit --amend").to_string().contains("has landed as 2"));
+    assert_eq!(cluster.run_in("work", "land -m Second --json").json()["seq"], 3);
+    assert_eq!([2, 3].map(|at| cluster.run(&format!("cat file --at {at}")).ok()), ["1", "2"]);
+}

@@ -1,0 +1,210 @@
+//! What only a mount does: fetching lazily, and outliving its daemon and its cluster.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::fs::FileExt;
+
+use insta::assert_snapshot;
+
+use super::{elsewhere, kill_daemon, transcript};
+use crate::harness::{Cluster, needs, wait_until};
+
+/// What the node cache has fetched, on the wire.
+fn fetched_bytes(cluster: &Cluster) -> u64 {
+    let status = cluster.run("daemon status --json").json();
+    let lines = status["metrics"].as_str().unwrap().lines();
+    let counts = lines.filter(|line| line.starts_with("trunkline_cache_upstream_bytes_total"));
+    counts.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+}
+
+/// A mount on a node cache that holds nothing yet.
+fn cold_mount(files: &str) -> Option<Cluster> {
+    needs::fuse().then(|| {
+        let cluster = Cluster::small();
+        elsewhere(&cluster, files);
+        cluster.shell("trunkline daemon stop; rm -r cache; trunkline mount work").ok();
+        cluster
+    })
+}
+
+#[test]
+fn contents_are_fetched_only_when_read() {
+    const SIZE: u64 = 100_000;
+    let files = "mkdir a b; for n in a/{1..8} b/{1..8}; do head -c 100000 /dev/urandom > $n; done; \
+                 head -c 30000000 /dev/urandom > large";
+    let Some(cluster) = cold_mount(files) else { return };
+    let files_fetched = || fetched_bytes(&cluster) / SIZE;
+    cluster
+        .shell("cd work; ls -lR; du -s; trunkline status; rm b/1; : > b/2; trunkline status")
+        .ok();
+    assert_eq!(files_fetched(), 0);
+    cluster.shell("cat work/a/1 > /dev/null").ok();
+    assert_eq!(files_fetched(), 1);
+    cluster.shell("cat work/a/2 > /dev/null").ok();
+    wait_until("the siblings have been fetched", || files_fetched() == 8);
+    cluster.run_in("work", "prefetch b").ok();
+    assert_eq!(files_fetched(), 16);
+
+    let mut middle = [0; 100];
+    File::open(cluster.path("work/large")).unwrap().read_exact_at(&mut middle, 20_000_000).unwrap();
+    assert!(files_fetched() < 16 + 25, "at most two chunks");
+    let whole = cluster.run("cat large").output.stdout;
+    assert_eq!(middle, whole[20_000_000..][..100]);
+    assert!(fs::read(cluster.path("work/large")).unwrap() == whole);
+}
+
+#[test]
+fn local_work_outlives_the_daemon_and_the_cache() {
+    let Some(cluster) = cold_mount("mkdir d e; echo 1 | tee a b d/c > e/f") else { return };
+    cluster
+        .shell(
+            "cd work; echo 2 > a; trunkline commit -m Two; echo 3 >> a; rm b; mv d moved; sync a .",
+        )
+        .ok();
+    kill_daemon(&cluster);
+    assert_snapshot!(transcript(&cluster, ".", r"
+        cat work/e/f
+        rm -r cache; trunkline mount work
+        cd work; grep -r . * | sort; trunkline status
+        trunkline daemon stop; cd ../work; trunkline land -m Three
+        cd ..; trunkline mount work --at 1
+    "), @r#"
+    $ cat work/e/f
+    cat: work/e/f: Transport endpoint is not connected
+    [exit 1]
+    $ rm -r cache; trunkline mount work
+    Mounted trunk 1 at work.
+    $ cd work; grep -r . * | sort; trunkline status
+    a:2
+    a:3
+    e/f:1
+    moved/c:1
+    Based on trunk 1.
+    Local commits, oldest first:
+      <id> Two (1 file)
+    Not committed:
+      modified a
+      deleted  b
+      deleted  d/c
+      added    moved/c
+    $ trunkline daemon stop; cd ../work; trunkline land -m Three
+    Stopped the node cache.
+    Mounted $ROOT/work again. A shell that is in it must `cd "$PWD"`.
+    Landed 2 commits as 2 to 3.
+    $ cd ..; trunkline mount work --at 1
+    Error: $ROOT/work is a mount of trunk 3 already
+    Hint: leave out --at to use it, or name a new folder
+    [exit 1]
+    "#);
+    kill_daemon(&cluster);
+    cluster.run("release work").ok();
+    assert!(!cluster.path("work").exists());
+}
+
+#[test]
+fn without_the_cluster_cached_files_and_local_work_go_on_and_a_miss_fails() {
+    let Some(cluster) = cold_mount("mkdir a b; echo cached > a/file; echo remote > b/file") else {
+        return;
+    };
+    cluster
+        .shell("cat work/a/file; ls work/b; trunkline daemon stop; trunkline down --dir cluster")
+        .ok();
+    assert_snapshot!(transcript(&cluster, ".", r"
+        trunkline mount work; cd work
+        echo edited >> a/file; cat a/file; echo new > b/new; trunkline commit -m Offline
+        cat b/file & trunkline land 2> /dev/null; echo $?; wait
+        trunkline commit --amend -m 'Still offline'
+    ").replace("75\ncat: b/file: Input/output error", "cat: b/file: Input/output error\n75"), @"
+    $ trunkline mount work; cd work
+    Mounted trunk 1 at work.
+    $ echo edited >> a/file; cat a/file; echo new > b/new; trunkline commit -m Offline
+    cached
+    edited
+    Committed <id> Offline (2 files).
+    $ cat b/file & trunkline land 2> /dev/null; echo $?; wait
+    cat: b/file: Input/output error
+    75
+    $ trunkline commit --amend -m 'Still offline'
+    Amended <id> Still offline (2 files).
+    ");
+    cluster.restart();
+    assert_eq!(cluster.read("work/b/file"), "remote\n");
+    cluster.run_in("work", "land").ok();
+}
+
+#[test]
+fn a_pull_reaches_whatever_the_kernel_has_cached() {
+    let Some(cluster) =
+        cold_mount("mkdir d gone; echo old | tee d/same d/size gone/f > open; ln -s old link")
+    else {
+        return;
+    };
+    let mut open = File::open(cluster.path("work/open")).unwrap();
+    assert_snapshot!(transcript(&cluster, "work/d", r"
+        grep -r . ../* 2> /dev/null | wc -l; readlink ../link; test -e new || touch ../../built
+        elsewhere 'echo new | tee d/size d/new > open; rm -r gone; ln -sfn new link'
+        trunkline pull; pwd -P
+        cd ..; grep -r . d open | sort; ls; readlink link; find d -type f -newer ../built | sort
+    "), @"
+    $ grep -r . ../* 2> /dev/null | wc -l; readlink ../link; test -e new || touch ../../built
+    4
+    old
+    $ elsewhere 'echo new | tee d/size d/new > open; rm -r gone; ln -sfn new link'
+    $ trunkline pull; pwd -P
+    At trunk 2; 5 files changed.
+    $ROOT/work/d
+    $ cd ..; grep -r . d open | sort; ls; readlink link; find d -type f -newer ../built | sort
+    d/new:new
+    d/same:old
+    d/size:new
+    open:new
+    d
+    link
+    open
+    new
+    d/new
+    d/size
+    ");
+    let mut text = String::new();
+    open.read_to_string(&mut text).unwrap();
+    assert_eq!(text, "old\n", "a file that is open stays as it was");
+}
+
+#[test]
+fn a_failed_mount_points_to_checkout_and_leaves_nothing() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("file", "1")]);
+    let without_fuse = "mount --bind /dev/null /dev/fuse; trunkline mount work --json; code=$?; trunkline daemon stop >&2; exit $code";
+    let refusal = cluster
+        .finish(cluster.command("unshare").args(["--mount", "sh", "-c", without_fuse]))
+        .error_json(1);
+    assert!(refusal["hints"][0].as_str().unwrap().contains("trunkline checkout"), "{refusal}");
+    assert!(!cluster.path("work").exists());
+
+    cluster.write("full/file", "mine");
+    assert_eq!(cluster.run("mount full").code(), 1);
+    assert_eq!(cluster.run("mount work --at 9").code(), 75);
+    assert!(!cluster.path("work").exists());
+}
+
+/// `/dev/fuse` is open to all on most machines, but not on all that run these tests. So the test
+/// has a mount namespace of its own, with such a device.
+#[test]
+fn it_mounts_without_root() {
+    if !(needs::root() && needs::fuse() && needs::programs(&["fusermount3", "setpriv"])) {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("folder/file", "1\n")]);
+    let as_nobody = "trap './trunkline daemon stop' EXIT; ./trunkline mount work; cd work; echo 2 >> folder/file
+        (umask 222; echo locked > locked); mv folder moved; ../trunkline land -m Unprivileged; cd ..; ./trunkline release work";
+    cluster.write("user/script", as_nobody);
+    let script = "chmod 755 .; cd user; mkdir dev; mount -t tmpfs none dev; mknod -m 666 dev/fuse c 10 229
+        mount --bind dev/fuse /dev/fuse; cp \"$(command -v trunkline)\" .; chown 65534 .
+        HOME=$PWD TRUNKLINE_CACHE_DIR=$PWD/cache setpriv --reuid 65534 --regid 65534 --clear-groups sh -e script";
+    cluster.finish(cluster.command("unshare").args(["--mount", "sh", "-ec", script])).ok();
+    assert_eq!(cluster.run("cat moved/file").ok(), "1\n2\n");
+}

@@ -1,0 +1,235 @@
+//! Random file operations, against a plain folder as the model.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::{Kind, kill_daemon};
+use crate::harness::Cluster;
+
+/// Each file's executable bit and bytes, each symlink's target, and each folder.
+type Snapshot = BTreeMap<PathBuf, (&'static str, Vec<u8>)>;
+
+/// Prints the seed. `TRUNKLINE_SEED` replays one.
+fn random() -> StdRng {
+    let seed =
+        std::env::var("TRUNKLINE_SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
+    let _ = writeln!(io::stderr(), "TRUNKLINE_SEED={seed}");
+    StdRng::seed_from_u64(seed)
+}
+
+fn snapshot(root: &Path) -> Snapshot {
+    let (mut all, mut folders) = (Snapshot::new(), vec![root.to_owned()]);
+    while let Some(folder) = folders.pop() {
+        for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+            let about = path.symlink_metadata().unwrap();
+            let held = if path.ends_with(".trunkline") {
+                continue;
+            } else if about.is_dir() {
+                folders.push(path.clone());
+                ("folder", Vec::new())
+            } else if about.is_symlink() {
+                ("symlink", path.read_link().unwrap().into_os_string().into_encoded_bytes())
+            } else {
+                (if about.mode() & 0o100 == 0 { "file" } else { "exec" }, fs::read(&path).unwrap())
+            };
+            assert!(about.is_dir() || about.len() == held.1.len() as u64, "{path:?}");
+            assert!(all.insert(path.strip_prefix(root).unwrap().to_owned(), held).is_none());
+        }
+    }
+    all
+}
+
+#[track_caller]
+fn assert_same(left: &Path, right: &Path) {
+    let (ours, theirs) = (snapshot(left), snapshot(right));
+    let differing =
+        ours.keys().chain(theirs.keys()).find(|path| ours.get(*path) != theirs.get(*path));
+    assert_eq!(differing, None, "differs between {left:?} and {right:?}");
+}
+
+/// The trunk holds no empty folder.
+fn remove_empty_folders(root: &Path) {
+    for (path, _) in snapshot(root).iter().rev().filter(|(_, held)| held.0 == "folder") {
+        let _ = fs::remove_dir(root.join(path));
+    }
+}
+
+/// One operation, drawn once and applied to several folders.
+#[derive(Debug)]
+struct Operation {
+    kind: u8,
+    path: PathBuf,
+    other: PathBuf,
+    number: u64,
+}
+
+impl Operation {
+    /// Few names, so that files, folders and symlinks keep taking each other's place.
+    fn draw(random: &mut StdRng) -> Self {
+        let mut path = || {
+            (0..random.random_range(1..=3))
+                .map(|_| ["a", "b", "c", "d"][random.random_range(0..4)])
+                .collect()
+        };
+        Operation {
+            path: path(),
+            other: path(),
+            kind: random.random_range(0..18),
+            number: random.random_range(0..9000),
+        }
+    }
+
+    /// Gives all that a program could learn from it. `open` is a file that stays open meanwhile.
+    fn apply(&self, root: &Path, open: &mut Option<File>) -> Result<Vec<u8>, Option<i32>> {
+        let (path, other, number) = (root.join(&self.path), root.join(&self.other), self.number);
+        let text =
+            (0..number % 12).map(|line| format!("{line} {}\n", number >> line)).collect::<String>();
+        let existing = || File::options().read(true).write(true).open(&path);
+        let mut seen = Vec::new();
+        let outcome = (|| match self.kind {
+            0..=2 => {
+                fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(&path, &text))
+            }
+            3 => File::options().append(true).open(&path)?.write_all(text.as_bytes()),
+            4 => existing()?.write_all_at(text.as_bytes(), number),
+            5 => existing()?.set_len(number % 100),
+            6 => fs::remove_file(&path),
+            7 => fs::create_dir(&path),
+            8 => fs::remove_dir(&path),
+            9 if self.path.iter().count() > 1 || number % 4 == 0 => fs::remove_dir_all(&path),
+            9..=11 => fs::rename(&path, &other),
+            // It dangles for good, so that nothing leads out of the folder.
+            12 => symlink(format!("nowhere/{number}"), &path),
+            13 if path.is_file() => fs::set_permissions(
+                &path,
+                Permissions::from_mode([0o644, 0o755][number as usize % 2]),
+            ),
+            14 => {
+                fs::hard_link(&path, &other)?;
+                let written = fs::write(&other, &text).and_then(|()| fs::read(&path));
+                fs::remove_file(&path)?;
+                written.map(|bytes| seen = bytes)
+            }
+            15 => existing().map(|file| *open = Some(file)),
+            16 if let Some(file) = open => {
+                file.write_all_at(text.as_bytes(), number % 50)?;
+                seen.resize(file.metadata()?.len() as usize, 0);
+                file.read_exact_at(&mut seen, 0)
+            }
+            _ => fs::read(&path).map(|bytes| seen = bytes),
+        })();
+        outcome.map(|()| seen).map_err(|error: io::Error| error.raw_os_error())
+    }
+}
+
+/// The working copies take turns, so each also pulls what the others have done.
+#[test]
+fn every_kind_behaves_like_a_plain_folder_and_lands_what_it_shows() {
+    let (cluster, mut random, kinds) = (Cluster::small(), random(), Kind::all());
+    let model = cluster.path("model");
+    fs::create_dir(&model).unwrap();
+    for round in 0..24 {
+        // Every other turn is the last kind's: the mount, where there is one.
+        let kind =
+            if round % 2 == 1 { kinds[kinds.len() - 1] } else { kinds[round / 2 % kinds.len()] };
+        let (name, root) = (format!("{kind:?}"), cluster.path(&format!("{kind:?}")));
+        if !root.exists() {
+            kind.make(&cluster, &name);
+        }
+        cluster.run_in(&name, "pull").ok();
+        assert_same(&root, &model);
+
+        let (mut ours_open, mut model_open) = (None, None);
+        for step in 0..150 {
+            let operation = Operation::draw(&mut random);
+            let expected = operation.apply(&model, &mut model_open);
+            assert_eq!(
+                operation.apply(&root, &mut ours_open),
+                expected,
+                "{kind:?}, round {round}: {operation:?}"
+            );
+            if step % 50 == 25 {
+                let _ = cluster.run_in(
+                    &name,
+                    ["commit -m Step", "commit --amend", "drop"][random.random_range(0..3)],
+                );
+            }
+        }
+        drop(ours_open);
+        if kind == Kind::Mount && random.random_bool(0.4) {
+            kill_daemon(&cluster);
+            cluster.run("mount Mount").ok();
+        }
+        assert_same(&root, &model);
+        [&root, &model].into_iter().for_each(|root| remove_empty_folders(root));
+        land_and_compare(&cluster, &name, &model, round);
+    }
+}
+
+fn land_and_compare(cluster: &Cluster, name: &str, expected: &Path, round: usize) {
+    for root in [&cluster.path(name), expected] {
+        fs::write(root.join("round"), round.to_string()).unwrap();
+    }
+    cluster.run_in(name, "land -m Round").ok();
+    assert_eq!(cluster.run_in(name, "status --json").json()["changes"], serde_json::json!([]));
+    Kind::Plain.make(cluster, "landed");
+    assert_same(&cluster.path("landed"), expected);
+    cluster.run("release landed").ok();
+}
+
+/// Whatever two people do at once, a pull keeps every uncommitted file that it does not merge,
+/// ends the same in every kind, and leaves a stack that the trunk accepts.
+#[test]
+fn any_work_can_be_pulled_over_and_landed() {
+    let (cluster, mut random, kinds) = (Cluster::small(), random(), Kind::all());
+    let names: Vec<_> = kinds.iter().map(|kind| format!("{kind:?}")).collect();
+    Kind::Plain.make(&cluster, "theirs");
+    for round in 0..12 {
+        kinds.iter().zip(&names).for_each(|(kind, name)| kind.make(&cluster, name));
+        cluster.run_in("theirs", "pull").ok();
+        let base = snapshot(&cluster.path("theirs"));
+        let mut work = |names: &[String], count| {
+            for operation in (0..count).map(|_| Operation::draw(&mut random)) {
+                names.iter().for_each(|name| drop(operation.apply(&cluster.path(name), &mut None)));
+            }
+            names.iter().for_each(|name| remove_empty_folders(&cluster.path(name)));
+        };
+        work(&["theirs".to_owned()], 60);
+        cluster.write("theirs/round", "theirs");
+        cluster.run_in("theirs", "land -m Theirs").ok();
+        for _ in 0..2 {
+            work(&names, 25);
+            names.iter().for_each(|name| drop(cluster.run_in(name, "commit -m Ours")));
+        }
+        work(&names, 25);
+
+        let (plain, theirs) = (cluster.path("Plain"), snapshot(&cluster.path("theirs")));
+        let before = snapshot(&plain);
+        for name in &names {
+            let pull = cluster.run_in(name, "pull");
+            assert!([0, 3].contains(&pull.code()), "{pull}");
+            assert_same(&cluster.path(name), &plain);
+        }
+        let after = snapshot(&plain);
+        for (path, held) in before.iter().filter(|(path, held)| base.get(*path) != Some(held)) {
+            let is_merged =
+                theirs.get(path).is_some_and(|it| it.0 != "folder") || base.contains_key(path);
+            let is_kept = |(now, it): (&PathBuf, &(&str, Vec<u8>))| {
+                it == held && (now == path || now.to_str().unwrap().contains("~local"))
+            };
+            assert!(is_merged || after.iter().any(is_kept), "round {round}: {path:?} is lost");
+        }
+
+        let lander = &names[round % names.len()];
+        cluster.run_in(lander, "resolve .").ok();
+        remove_empty_folders(&cluster.path(lander));
+        land_and_compare(&cluster, lander, &cluster.path(lander), round);
+        names.iter().for_each(|name| drop(cluster.run(&format!("release --force {name}")).ok()));
+    }
+}
