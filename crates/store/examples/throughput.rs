@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::StreamExt;
 use rand::RngCore;
 use trunkline_model::{Mode, Object, pack_content};
 use trunkline_store::{BlobStore, Config};
@@ -44,9 +44,8 @@ async fn main() -> anyhow::Result<()> {
     report("puts", started);
 
     let started = Instant::now();
-    let gets = stream::iter(&objects).map(|object| store.get(object.id()));
-    let found: Vec<_> = gets.buffer_unordered(store.reads_max()).try_collect().await?;
-    anyhow::ensure!(found.iter().all(Option::is_some), "an object is missing");
+    let answers = store.get_all(objects.iter().map(Object::id).collect()).concat().await;
+    anyhow::ensure!(answers.iter().all(|it| matches!(it.1, Ok(Some(_)))), "an object is missing");
     report("gets", started);
     Ok(())
 }

@@ -13,13 +13,19 @@ use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::mem;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 use trunkline_protocol::{Error, Result};
 
 /// What an asker may leave untaken. Beyond it, values are [skipped](Arrivals::into_skipped).
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
+/// While more are awaited, values gather for this long or up to this size. Handing each on alone
+/// would cost a wake-up and a write for every object and every asker.
+const GATHER_FOR: Duration = Duration::from_millis(20);
+const GATHER_BYTES: usize = 256 << 10;
 
 /// The keys that are being fetched, and who waits for each. Clones share them.
 #[derive(Clone)]
@@ -41,6 +47,26 @@ struct Mail<K, V> {
     skipped: Vec<K>,
     failure: Option<Error>,
     awaited: usize,
+}
+
+/// How far an asker's mail has come. It is woken whenever that changes.
+#[derive(PartialEq, Eq)]
+enum Stage {
+    Empty,
+    Gathering,
+    Due,
+}
+
+impl<K, V> Mail<K, V> {
+    fn stage(&self) -> Stage {
+        if self.awaited == 0 || self.bytes >= GATHER_BYTES || self.failure.is_some() {
+            Stage::Due
+        } else if self.values.is_empty() {
+            Stage::Empty
+        } else {
+            Stage::Gathering
+        }
+    }
 }
 
 impl<K: Copy + Eq + Hash, V: Clone> Flights<K, V> {
@@ -129,18 +155,17 @@ impl<K: Copy + Eq + Hash, V: Clone> Claim<K, V> {
             let mut waiting = self.flights.waiting.lock();
             owed.iter().map(|(key, _)| waiting.remove(key).unwrap_or_default()).collect()
         };
-        // Askers are woken only at the end, so that each gets one batch.
-        let mut to_wake = HashMap::new();
         for ((key, outcome), askers) in owed.iter().zip(askers) {
             for inbox in askers.iter().filter_map(Weak::upgrade) {
                 let mut mail = inbox.mail.lock();
+                let before = mail.stage();
                 post(&mut mail, *key, outcome);
                 mail.awaited -= 1;
-                drop(mail);
-                to_wake.entry(Arc::as_ptr(&inbox)).or_insert(inbox);
+                if mail.stage() != before {
+                    inbox.changed.notify_one();
+                }
             }
         }
-        to_wake.values().for_each(|inbox| inbox.changed.notify_one());
     }
 }
 
@@ -159,22 +184,27 @@ impl<K, V> Arrivals<K, V> {
     /// All that has come in since the last call, or the first failure; `None` once every key has
     /// been settled. Safe to cancel.
     pub async fn next(&mut self) -> Option<Result<Vec<V>>> {
+        let mut due = None;
         loop {
-            {
-                let mut mail = self.0.mail.lock();
-                if !mail.values.is_empty() {
-                    mail.bytes = 0;
-                    return Some(Ok(mem::take(&mut mail.values)));
-                }
-                if let Some(error) = mail.failure.take() {
-                    return Some(Err(error));
-                }
-                if mail.awaited == 0 {
-                    return None;
+            let stage = self.0.mail.lock().stage();
+            let changed = self.0.changed.notified();
+            match stage {
+                Stage::Due => break,
+                Stage::Empty => changed.await,
+                Stage::Gathering => {
+                    let due = *due.get_or_insert_with(|| Instant::now() + GATHER_FOR);
+                    if timeout_at(due, changed).await.is_err() {
+                        break;
+                    }
                 }
             }
-            self.0.changed.notified().await;
         }
+        let mut mail = self.0.mail.lock();
+        if mail.values.is_empty() {
+            return mail.failure.take().map(Err);
+        }
+        mail.bytes = 0;
+        Some(Ok(mem::take(&mut mail.values)))
     }
 
     /// The keys whose values came in while this asker was too far behind to hold them. They are in

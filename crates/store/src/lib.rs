@@ -11,6 +11,6 @@ mod blob;
 mod disk;
 mod flights;
 
-pub use blob::{BlobStore, Config, Error, S3Config};
+pub use blob::{Answer, BlobStore, Config, Error, S3Config};
 pub use disk::DiskCache;
 pub use flights::{Arrivals, Claim, Flights};

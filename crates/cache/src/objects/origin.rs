@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -58,8 +58,7 @@ impl Origin {
     /// What the store lacks stays in the order, and is no error.
     async fn ask_store(&self, order: &mut Order<'_>) -> Result<()> {
         let Some(store) = &self.store else { return Ok(()) };
-        let reads = stream::iter(order.lacking()).map(|id| store.get(id));
-        let mut batches = reads.buffer_unordered(store.reads_max()).ready_chunks(store.reads_max());
+        let mut batches = store.get_all(order.lacking());
         let mut outcome = Ok(());
         loop {
             let answers = match timeout(STORE_SILENCE, batches.next()).await {
@@ -70,7 +69,7 @@ impl Origin {
                 Err(_) => return Err(self.doubt_store("it is silent".into())),
             };
             let (mut found, mut failure) = (Vec::new(), None);
-            for answer in answers {
+            for (_, answer) in answers {
                 match answer {
                     Ok(object) => found.extend(object),
                     Err(trunkline_store::Error::Unavailable(cause)) => failure = Some(cause),

@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use metrics::counter;
 use trunkline_model::{Object, ObjectId};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
+use trunkline_store::Answer;
 
 use super::views::still_deriving;
 use super::{READ_PATIENCE, Replica, disk_error};
@@ -20,15 +21,13 @@ use crate::state::Live;
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_LOOKUPS: usize = 2048;
 
-type StoreAnswers = BoxStream<'static, Vec<(ObjectId, Result<Option<Object>>)>>;
-
 struct Search {
     replica: Replica,
     /// To look for on this replica.
     unseen: VecDeque<ObjectId>,
     /// To ask the store for.
     not_here: Vec<ObjectId>,
-    from_store: StoreAnswers,
+    from_store: BoxStream<'static, Vec<Answer>>,
     /// In neither place.
     lacking: Vec<ObjectId>,
     store_failure: Option<Error>,
@@ -64,7 +63,7 @@ impl Search {
             return self.look_here().await.map(Some);
         }
         if !self.not_here.is_empty() {
-            self.from_store = ask_store(&self.replica, std::mem::take(&mut self.not_here));
+            self.from_store = self.replica.store.get_all(std::mem::take(&mut self.not_here));
         }
         if let Some(answers) = self.from_store.next().await {
             return Ok(Some(self.sort_answers(answers)));
@@ -106,7 +105,7 @@ impl Search {
         Ok(count_served("replica", found))
     }
 
-    fn sort_answers(&mut self, answers: Vec<(ObjectId, Result<Option<Object>>)>) -> Vec<Object> {
+    fn sort_answers(&mut self, answers: Vec<Answer>) -> Vec<Object> {
         let mut found = Vec::new();
         for (id, answer) in answers {
             match answer {
@@ -114,7 +113,7 @@ impl Search {
                 Ok(None) => self.lacking.push(id),
                 Err(failure) => {
                     self.lacking.push(id);
-                    self.store_failure = Some(failure);
+                    self.store_failure = Some(failure.into());
                 }
             }
         }
@@ -131,20 +130,6 @@ impl Search {
         self.is_second_look = true;
         Ok(())
     }
-}
-
-/// Reads run as tasks, so that a slow reader of this stream holds none of the store's slots.
-fn ask_store(replica: &Replica, ids: Vec<ObjectId>) -> StoreAnswers {
-    let (store, width) = (replica.store.clone(), replica.store.reads_max());
-    let get = move |id| {
-        let store = store.clone();
-        let read = tokio::spawn(async move { store.get(id).await });
-        async move {
-            let answer = read.await.map_err(|panic| Error::unavailable(panic.to_string()));
-            (id, answer.and_then(|answer| Ok(answer?)))
-        }
-    };
-    stream::iter(ids).map(get).buffer_unordered(width).ready_chunks(width.min(32)).fuse().boxed()
 }
 
 fn count_served(source: &'static str, objects: Vec<Object>) -> Vec<Object> {

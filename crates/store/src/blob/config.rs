@@ -61,8 +61,7 @@ pub(super) struct Backend {
     pub(super) doors: Vec<Arc<dyn ObjectStore>>,
     pub(super) reads_max: usize,
     pub(super) writes_max: usize,
-    /// A second request can overtake a stalled one on a network, but not on a disk.
-    pub(super) hedges: bool,
+    pub(super) folder: Option<PathBuf>,
     pub(super) plain_put_bytes_max: usize,
 }
 
@@ -75,7 +74,7 @@ impl Config {
                 })?],
                 reads_max: FOLDER_READS_MAX,
                 writes_max: FOLDER_WRITES_MAX,
-                hedges: false,
+                folder: Some(path.clone()),
                 plain_put_bytes_max: usize::MAX,
             }),
             Config::S3(s3) if s3.endpoints.is_empty() || s3.requests_max == 0 => {
@@ -85,7 +84,7 @@ impl Config {
                 doors: s3.endpoints.iter().map(|url| s3.open(url)).collect::<Result<_, _>>()?,
                 reads_max: s3.requests_max,
                 writes_max: s3.requests_max,
-                hedges: true,
+                folder: None,
                 plain_put_bytes_max: if s3.atomic_puts {
                     usize::MAX
                 } else {

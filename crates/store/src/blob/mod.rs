@@ -2,6 +2,7 @@
 
 mod config;
 mod doors;
+mod read;
 
 use std::sync::Arc;
 
@@ -11,10 +12,11 @@ use metrics::counter;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::sync::Semaphore;
-use trunkline_model::{DamagedObject, OBJECT_BYTES_MAX, Object, ObjectId};
+use trunkline_model::{DamagedObject, Object, ObjectId};
 
 pub use config::{Config, S3Config};
 use doors::Doors;
+pub use read::Answer;
 
 /// Why the blob store gave no answer. An object that it lacks is not an error.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -42,6 +44,7 @@ impl From<Error> for trunkline_protocol::Error {
 pub struct BlobStore {
     reads: Arc<Lane>,
     writes: Arc<Lane>,
+    folder: Option<Arc<std::path::Path>>,
     plain_put_bytes_max: usize,
 }
 
@@ -69,12 +72,14 @@ impl BlobStore {
     pub fn open(config: &Config) -> Result<Self, Error> {
         let backend = config.connect()?;
         let lane = |width| {
-            let doors = Doors::new(&backend.doors, backend.hedges);
+            // A second request can overtake a stalled one on a network, but not on a disk.
+            let doors = Doors::new(&backend.doors, backend.folder.is_none());
             Arc::new(Lane { doors, slots: Semaphore::new(width), width })
         };
         Ok(BlobStore {
             reads: lane(backend.reads_max),
             writes: lane(backend.writes_max),
+            folder: backend.folder.clone().map(Into::into),
             plain_put_bytes_max: backend.plain_put_bytes_max,
         })
     }
@@ -87,30 +92,6 @@ impl BlobStore {
     /// How many reads may be under way at once. Asking for more only queues them.
     pub fn reads_max(&self) -> usize {
         self.reads.width
-    }
-
-    /// The verified object, or `None` if the store lacks it.
-    pub async fn get(&self, id: ObjectId) -> Result<Option<Object>, Error> {
-        let key = &Path::from(Self::key(id));
-        let read = |store: Arc<dyn ObjectStore>| async move {
-            counter!("trunkline_store_reads_total").increment(1);
-            match store.get(key).await {
-                // Not read, so that it cannot fill the memory. No object is empty, so it will fail.
-                Ok(found) if found.meta.size > OBJECT_BYTES_MAX as u64 => {
-                    Ok(Some(Default::default()))
-                }
-                Ok(found) => found.bytes().await.map(Some),
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                Err(cause) => Err(cause),
-            }
-        };
-        let Some(packed) = self.reads.call(read).await? else { return Ok(None) };
-        counter!("trunkline_store_read_bytes_total").increment(packed.len() as u64);
-        Object::verify(id, packed).map(Some).map_err(|damage| {
-            counter!("trunkline_store_damaged_total").increment(1);
-            tracing::error!(%damage, "the blob store holds a damaged object");
-            Error::Damaged(damage)
-        })
     }
 
     /// Makes the object durable, replacing whatever was under its id, a damaged copy included.

@@ -1,0 +1,114 @@
+//! Reading objects, one or many. Whatever is read is verified.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use metrics::counter;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tokio_util::task::AbortOnDropHandle;
+use trunkline_model::{OBJECT_BYTES_MAX, Object, ObjectId};
+
+use super::{BlobStore, Error};
+
+/// A folder is read in runs on one thread. Going through `object_store` takes two hops between
+/// threads for each object, which cost several times the read.
+const RUN_OBJECTS: usize = 32;
+const RUNS_AT_ONCE: usize = 4;
+
+/// What the store says of one id: the object, or `None` if it lacks it.
+pub type Answer = (ObjectId, Result<Option<Object>, Error>);
+
+impl BlobStore {
+    /// The verified object, or `None` if the store lacks it.
+    pub async fn get(&self, id: ObjectId) -> Result<Option<Object>, Error> {
+        self.read_run(vec![id]).await.remove(0).1
+    }
+
+    /// An answer for each id, in batches and in any order. The reads are tasks, so one who is slow to
+    /// take the answers holds none of the store's slots.
+    pub fn get_all(&self, ids: Vec<ObjectId>) -> BoxStream<'static, Vec<Answer>> {
+        let (run_objects, at_once) = match self.folder {
+            Some(_) => (RUN_OBJECTS, RUNS_AT_ONCE),
+            None => (1, self.reads.width),
+        };
+        let runs: Vec<_> = ids.chunks(run_objects).map(<[_]>::to_vec).collect();
+        let store = self.clone();
+        let read = move |run: Vec<ObjectId>| {
+            let (store, ids) = (store.clone(), run.clone());
+            let task =
+                AbortOnDropHandle::new(tokio::spawn(async move { store.read_run(ids).await }));
+            async move { task.await.unwrap_or_else(|cause| all_failed(run, &cause)) }
+        };
+        let answers = stream::iter(runs).map(read).buffer_unordered(at_once);
+        answers.ready_chunks(at_once).map(|runs| runs.concat()).fuse().boxed()
+    }
+
+    async fn read_run(&self, ids: Vec<ObjectId>) -> Vec<Answer> {
+        let Some(folder) = self.folder.clone() else {
+            let read = |id| async move { (id, verify(id, self.read_remote(id).await)) };
+            return stream::iter(ids).then(read).collect().await;
+        };
+        let _slot = self.reads.slots.acquire().await.expect("the semaphore is never closed");
+        counter!("trunkline_store_reads_total").increment(ids.len() as u64);
+        let read = move |id| (id, verify(id, read_file(&folder.join(Self::key(id)))));
+        let run = ids.clone();
+        let answers = tokio::task::spawn_blocking(move || run.into_iter().map(read).collect());
+        answers.await.unwrap_or_else(|cause| all_failed(ids, &cause))
+    }
+
+    async fn read_remote(&self, id: ObjectId) -> Result<Option<Bytes>, Error> {
+        let key = &Path::from(Self::key(id));
+        let read = |store: Arc<dyn ObjectStore>| async move {
+            counter!("trunkline_store_reads_total").increment(1);
+            match store.get(key).await {
+                Ok(found) if found.meta.size > OBJECT_BYTES_MAX as u64 => Ok(Some(oversized())),
+                // Copied, since a short body is a slice of the connection's much larger buffer.
+                Ok(found) => found.bytes().await.map(|body| Some(Bytes::copy_from_slice(&body))),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(cause) => Err(cause),
+            }
+        };
+        self.reads.call(read).await
+    }
+}
+
+/// Stands for bytes that are too many to be an object, and are not read. It never verifies.
+fn oversized() -> Bytes {
+    Bytes::new()
+}
+
+fn read_file(path: &std::path::Path) -> Result<Option<Bytes>, Error> {
+    let read = || {
+        let mut file = File::open(path)?;
+        let size = file.metadata()?.len();
+        if size > OBJECT_BYTES_MAX as u64 {
+            return Ok(oversized());
+        }
+        let mut packed = vec![0; size as usize];
+        file.read_exact(&mut packed).map(|()| packed.into())
+    };
+    match read() {
+        Ok(packed) => Ok(Some(packed)),
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(cause) => Err(Error::Unavailable(format!("cannot read {}: {cause}", path.display()))),
+    }
+}
+
+fn verify(id: ObjectId, read: Result<Option<Bytes>, Error>) -> Result<Option<Object>, Error> {
+    let Some(packed) = read? else { return Ok(None) };
+    counter!("trunkline_store_read_bytes_total").increment(packed.len() as u64);
+    Object::verify(id, packed).map(Some).map_err(|damage| {
+        counter!("trunkline_store_damaged_total").increment(1);
+        tracing::error!(%damage, "the blob store holds a damaged object");
+        Error::Damaged(damage)
+    })
+}
+
+fn all_failed(ids: Vec<ObjectId>, cause: &tokio::task::JoinError) -> Vec<Answer> {
+    ids.into_iter().map(|id| (id, Err(Error::Unavailable(cause.to_string())))).collect()
+}
