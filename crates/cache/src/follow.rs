@@ -1,9 +1,10 @@
-//! Following the replicas' feed, and fetching each new checkpoint's tree.
+//! Following the replicas' feed, and getting each new checkpoint's tree.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use metrics::counter;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use trunkline_model::{Checkpoint, Seq};
@@ -50,7 +51,7 @@ impl Cache {
         tokio::join!(
             persist("confirm the head", confirm),
             persist("follow the replicas' feed", listen),
-            self.fetch_checkpoints(checkpoints),
+            self.get_trees(checkpoints),
         );
     }
 
@@ -82,22 +83,35 @@ impl Cache {
     }
 
     /// When checkpoints come faster than their trees, those in between are skipped.
-    async fn fetch_checkpoints(&self, mut checkpoints: watch::Receiver<Checkpoint>) {
+    async fn get_trees(&self, mut checkpoints: watch::Receiver<Checkpoint>) {
         self.wait_for_peers().await;
         let mut walked = Walked::default();
         loop {
             let checkpoint = *checkpoints.borrow_and_update();
-            match self.trees.fetch_ahead(checkpoint.root, &mut walked).await {
+            match self.get_tree(checkpoint, &mut walked).await {
                 Ok(()) => {
-                    self.trunk.note_checkpoint(checkpoint, Nodes::Fetched);
+                    self.trunk.note_checkpoint(checkpoint, Nodes::Here);
                     checkpoints.changed().await.expect("the sender lives as long as this future");
                 }
                 Err(error) => {
-                    tracing::debug!(%error, "could not fetch a checkpoint ahead");
+                    tracing::debug!(%error, "could not get a checkpoint's tree");
                     sleep(5 * RETRY_PAUSE).await;
                 }
             }
         }
+    }
+
+    async fn get_tree(&self, checkpoint: Checkpoint, walked: &mut Walked) -> Result<()> {
+        let is_derived = match self.trunk.local_view(checkpoint.seq).await {
+            Some(view) => self.trees.derive(view, checkpoint.root).await?,
+            None => false,
+        };
+        if !is_derived {
+            self.trees.fetch_ahead(checkpoint.root, walked).await?;
+        }
+        let how = if is_derived { "derived" } else { "fetched" };
+        counter!("trunkline_cache_checkpoints_total", "how" => how).increment(1);
+        Ok(())
     }
 
     pub(crate) async fn wait_for_peers(&self) {

@@ -1,7 +1,7 @@
 //! A regional cache: it answers all that a replica does, and asks upstream as little as it can.
 //!
 //! - `trunk` holds the head and a window of recent lands, which `follow` fills from the replicas'
-//!   feed. A recent number's view is built here, on a checkpoint whose `trees` were fetched ahead,
+//!   feed. A recent number's view is built here, on a checkpoint whose `trees` are here already,
 //!   so a manifest needs no trip upstream.
 //! - `objects` holds contents and tree nodes in memory and on disk. Each key has one owner in the
 //!   region, and only the owner asks the origin. The next in rank keeps a copy, and takes over.
@@ -38,6 +38,6 @@ struct Cache {
     replicas: Arc<replicas::Replicas>,
     trunk: Arc<trunk::Trunk>,
     objects: Arc<objects::Objects>,
-    trees: trees::Trees,
+    trees: Arc<trees::Trees>,
     ahead: ahead::Ahead,
 }

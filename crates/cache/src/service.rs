@@ -20,7 +20,7 @@ use crate::replicas::Replicas;
 
 impl TreeSource for Cache {
     fn node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
-        self.trees.at_hand(id)
+        self.trees.node(id)
     }
 }
 

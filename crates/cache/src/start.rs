@@ -74,7 +74,7 @@ async fn assemble(
         trunk_id,
         region: config.region.clone(),
         trunk: Arc::new(Trunk::new(replicas.clone(), sixteenth)),
-        trees: Trees::new(objects.clone(), 3 * sixteenth),
+        trees: Arc::new(Trees::new(objects.clone(), 3 * sixteenth)),
         ahead: Ahead::start(objects.clone(), tasks),
         replicas,
         objects,

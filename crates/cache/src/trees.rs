@@ -1,4 +1,7 @@
 //! Tree nodes, decoded. They travel and are stored as objects like any other.
+//!
+//! A checkpoint's new nodes outweigh the contents that landed since the last. So a cache derives
+//! them from the lands that it has heard anyway, and fetches a tree only when it cannot.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -6,13 +9,15 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use trunkline_model::{TreeId, TreeNode};
+use trunkline_model::{Derived, Missing, TreeId, TreeNode, TreeSource, View, derive};
 use trunkline_protocol::{Error, Result};
 
 use crate::objects::{Holder, Objects, Purpose};
 
 const USUAL_NODE_BYTES: u64 = 2 << 10;
 const AHEAD_BATCH_MAX: usize = 4096;
+/// Each round fetches a level of the old tree that has left memory.
+const DERIVE_ROUNDS_MAX: usize = 32;
 const WALKED_IDS_MAX: usize = 1 << 20;
 
 pub(crate) struct Trees {
@@ -33,6 +38,12 @@ impl Weighter<TreeId, Arc<TreeNode>> for NodeWeight {
 #[derive(Default)]
 pub(crate) struct Walked(HashSet<TreeId>);
 
+impl TreeSource for Trees {
+    fn node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
+        self.decoded.get(&id)
+    }
+}
+
 impl Trees {
     pub(crate) fn new(objects: Arc<Objects>, memory_bytes: u64) -> Self {
         Trees {
@@ -41,8 +52,33 @@ impl Trees {
         }
     }
 
-    pub(crate) fn at_hand(&self, id: TreeId) -> Option<Arc<TreeNode>> {
-        self.decoded.get(&id)
+    /// Builds and keeps the tree that a view shows. True if it is the one with this root.
+    pub(crate) async fn derive(self: &Arc<Self>, view: View, root: Option<TreeId>) -> Result<bool> {
+        let view = Arc::new(view);
+        for _ in 0..DERIVE_ROUNDS_MAX {
+            let (trees, view) = (self.clone(), view.clone());
+            let round = tokio::task::spawn_blocking(move || {
+                let derived = derive(&*trees, view.checkpoint().root, view.overlay())?;
+                Ok(trees.keep_if_right(derived, root))
+            });
+            match round.await.map_err(|cause| Error::unavailable(cause.to_string()))? {
+                Ok(is_right) => return Ok(is_right),
+                Err(Missing(ids)) => drop(self.fetch(ids, Purpose::Ahead).await?),
+            }
+        }
+        Ok(false)
+    }
+
+    fn keep_if_right(&self, derived: Derived, root: Option<TreeId>) -> bool {
+        if derived.root != root {
+            tracing::error!(?root, derived = ?derived.root, "a replica derived another tree; using its");
+            return false;
+        }
+        for (object, node) in derived.nodes {
+            self.objects.local.keep(&object);
+            self.decoded.insert(TreeId(object.id().0), node);
+        }
+        true
     }
 
     pub(crate) async fn fetch(
@@ -58,7 +94,7 @@ impl Trees {
         while let Some(batch) = batches.try_next().await.map_err(not_yet)? {
             for object in batch {
                 let id = TreeId(object.id().0);
-                let node = match self.at_hand(id) {
+                let node = match self.node(id) {
                     Some(node) => node,
                     None => {
                         let node = TreeNode::decode(&object.unpack());

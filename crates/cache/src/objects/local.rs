@@ -53,7 +53,7 @@ impl Local {
     }
 
     /// The object must have a buffer of its own, or it would hold on to more than it weighs.
-    pub(super) fn keep(&self, object: &Object) {
+    pub(crate) fn keep(&self, object: &Object) {
         self.memory.insert(object.id(), object.clone());
         self.disk.insert(object);
     }

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::time::timeout;
 use trunkline_model::Seq;
 use trunkline_protocol::{Error, FeedEvent, Result, Revocations, Stream};
 
 use super::{Nodes, Trunk};
+use crate::replicas::Replicas;
 
 const BATCH_LANDS_MAX: u64 = 64;
 
@@ -39,7 +41,7 @@ struct Follower {
     checkpoint: Option<Seq>,
     revocations: Option<Arc<Revocations>>,
     /// A replica's feed, while the follower is further back than the window.
-    history: Option<Stream<FeedEvent>>,
+    history: Option<(Stream<FeedEvent>, OwnedSemaphorePermit)>,
 }
 
 impl Follower {
@@ -76,7 +78,7 @@ impl Follower {
     /// Adds what is due from the window. False if the next land is too old for that.
     fn add_recent(&mut self, events: &mut Vec<FeedEvent>) -> bool {
         let window = self.trunk.window.read();
-        if let Some(newest) = window.checkpoint(window.newest(), Nodes::Fetched)
+        if let Some(newest) = window.checkpoint(window.newest(), Nodes::Here)
             && self.checkpoint.replace(newest.seq) != Some(newest.seq)
         {
             events.push(FeedEvent::Checkpoint(newest));
@@ -93,7 +95,16 @@ impl Follower {
 
     async fn next_old_land(&mut self) -> Result<FeedEvent> {
         let from = self.sent.next();
-        let history = self.history.get_or_insert_with(|| self.trunk.replicas.client().feed(from));
+        let (history, _) = match &mut self.history {
+            Some(open) => open,
+            closed => {
+                let slot = self.trunk.history_slots.clone().acquire_owned();
+                let Ok(Ok(slot)) = timeout(Replicas::READ_TIMEOUT, slot).await else {
+                    return Err(Error::overloaded("too many follow from far back; try again"));
+                };
+                closed.insert((self.trunk.replicas.client().feed(from), slot))
+            }
+        };
         while let Some(event) = history.try_next().await? {
             if matches!(event, FeedEvent::Landed(_)) {
                 self.sent = from;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::{RwLock, RwLockReadGuard};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 use trunkline_model::{Change, ChangeId, Checkpoint, FileChange, Page, RepoPath, Seq, View};
 use trunkline_protocol::{
@@ -29,6 +29,7 @@ use window::Window;
 const HEAD_WAIT: Duration = Duration::from_secs(1);
 /// How long it waits for the feed to bring a number that exists, before it asks upstream.
 const FEED_WAIT: Duration = Duration::from_millis(100);
+const HISTORY_FEEDS_MAX: usize = 64;
 const LOG_PAGE_MAX: usize = 256;
 
 pub(crate) struct Trunk {
@@ -42,6 +43,8 @@ pub(crate) struct Trunk {
     /// Beats with everything that arrives, and holds how many heartbeats have.
     pulse: watch::Sender<u64>,
     revocations: RwLock<Option<Arc<Revocations>>>,
+    /// For followers that are further back than the window, and so need a replica's feed.
+    history_slots: Arc<Semaphore>,
 }
 
 #[derive(Clone)]
@@ -67,6 +70,7 @@ impl Trunk {
             is_head_confirmed: AtomicBool::new(false),
             pulse: watch::Sender::default(),
             revocations: RwLock::default(),
+            history_slots: Arc::new(Semaphore::new(HISTORY_FEEDS_MAX)),
         }
     }
 
@@ -190,6 +194,12 @@ impl Trunk {
         // When the fetch fails, the next asker tries in its turn; none may wait for all the others.
         let view = timeout(Replicas::READ_TIMEOUT, self.views.get_or_insert_async(&at, make)).await;
         view.unwrap_or_else(|_| Err(Replicas::too_slow()))
+    }
+
+    /// The view on a tree that this cache holds, if the window has all that has changed since.
+    pub(crate) async fn local_view(&self, at: Seq) -> Option<View> {
+        let recipe = self.window_at(at).await.ok()?.recipe_on(at, Nodes::Here)?;
+        Some(recipe.build())
     }
 
     pub(crate) async fn log(&self, request: LogRequest) -> Result<Vec<Summary>> {

@@ -23,7 +23,7 @@ pub(super) struct Window {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Nodes {
     Upstream,
-    Fetched,
+    Here,
 }
 
 /// What a view is made of. It is taken under the window's lock, and built outside it.
@@ -111,16 +111,15 @@ impl Window {
 
     /// How to build the view at `at`, if the window can: by choice on a tree that is here already.
     pub(super) fn recipe(&self, at: Seq) -> Option<Recipe> {
-        if at > self.newest {
-            return None;
-        }
-        [Nodes::Fetched, Nodes::Upstream].into_iter().find_map(|nodes| {
-            let checkpoint = self.checkpoint(at, nodes)?;
-            let lands = self.lands(checkpoint.seq, at)?;
-            let overlaid: u64 = lands.clone().map(|land| land.summary.change_count).sum();
-            (overlaid <= OVERLAY_CHANGES_MAX && lands.clone().all(|land| land.changes.is_some()))
-                .then(|| Recipe { at, checkpoint, lands: lands.cloned().collect() })
-        })
+        self.recipe_on(at, Nodes::Here).or_else(|| self.recipe_on(at, Nodes::Upstream))
+    }
+
+    pub(super) fn recipe_on(&self, at: Seq, nodes: Nodes) -> Option<Recipe> {
+        let checkpoint = self.checkpoint(at, nodes).filter(|_| at <= self.newest)?;
+        let lands = self.lands(checkpoint.seq, at)?;
+        let overlaid: u64 = lands.clone().map(|land| land.summary.change_count).sum();
+        (overlaid <= OVERLAY_CHANGES_MAX && lands.clone().all(|land| land.changes.is_some()))
+            .then(|| Recipe { at, checkpoint, lands: lands.cloned().collect() })
     }
 }
 
@@ -172,11 +171,11 @@ mod tests {
     fn a_view_moves_to_a_new_checkpoint_only_once_its_nodes_are_here() {
         let mut window = Window::new(checkpoint(10), usize::MAX);
         (11..=20).for_each(|seq| window.push(land(seq, true)));
-        window.note_checkpoint(checkpoint(10), Nodes::Fetched);
+        window.note_checkpoint(checkpoint(10), Nodes::Here);
         window.note_checkpoint(checkpoint(15), Nodes::Upstream);
         assert_eq!(view(&window, 18), Some((10, 8)));
 
-        window.note_checkpoint(checkpoint(15), Nodes::Fetched);
+        window.note_checkpoint(checkpoint(15), Nodes::Here);
         window.note_checkpoint(checkpoint(15), Nodes::Upstream);
         let views = [9, 10, 14, 15, 18, 21].map(|at| view(&window, at));
         assert_eq!(views, [None, Some((10, 0)), Some((10, 4)), Some((15, 0)), Some((15, 3)), None]);
@@ -185,7 +184,7 @@ mod tests {
     #[test]
     fn no_view_reaches_across_a_land_whose_files_were_left_out() {
         let mut window = Window::new(checkpoint(10), usize::MAX);
-        window.note_checkpoint(checkpoint(10), Nodes::Fetched);
+        window.note_checkpoint(checkpoint(10), Nodes::Here);
         (11..=13).for_each(|seq| window.push(land(seq, seq != 12)));
         assert_eq!([11, 12, 13].map(|at| view(&window, at)), [Some((10, 1)), None, None]);
 

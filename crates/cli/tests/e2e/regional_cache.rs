@@ -12,6 +12,7 @@ use crate::harness::{Cluster, Running, numbered, wait_until};
 const FILES: u64 = 1100;
 const FROM_STORE: &str = r#"trunkline_cache_upstream_objects_total{source="store"}"#;
 const FROM_REPLICAS: &str = r#"trunkline_cache_upstream_objects_total{source="replica"}"#;
+const CHECKPOINTS: &str = "trunkline_cache_checkpoints_total";
 const FROM_ANYWHERE: &str = "trunkline_cache_upstream_objects_total";
 
 /// A cluster whose trunk 1 holds the files, in the blob store, and whose caches are down and empty.
@@ -156,6 +157,21 @@ fn a_land_is_fetched_ahead_and_stays_readable_with_the_origin_gone() {
     for unknowable in ["/v1/head?fresh=true", "/v1/head?min=2", "/v1/tree/2/"] {
         assert_eq!(cluster.get("cache-1", unknowable).status, 503, "{unknowable}");
     }
+}
+
+#[test]
+fn a_new_checkpoint_is_derived_in_the_cache_and_not_fetched() {
+    let cluster = cold("--replicas 1 --caches 1");
+    let checkpoints = |how| cluster.metric("cache-1", &format!("{CHECKPOINTS}{{how=\"{how}\"}}"));
+    let tree_nodes = || cluster.metric("cache-1", &format!("{FROM_ANYWHERE}{{kind=\"tree\"}}"));
+    wait_until("it has the first tree", || checkpoints("fetched") == 1);
+    let fetched = tree_nodes();
+
+    cluster.land_numbered(FILES..2 * FILES);
+    wait_until("it has the second", || checkpoints("derived") == 1);
+    let head = cluster.land_numbered(2 * FILES..2 * FILES + 5);
+    cluster.expect_checkout("machine", head, 0..2 * FILES + 5);
+    assert_eq!(tree_nodes(), fetched);
 }
 
 #[test]
