@@ -156,7 +156,7 @@ pub struct Line<'a> {
 
 impl Line<'_> {
     /// Sends one request: a POST if it has a body. Any error is worth a retry, which will go to the
-    /// next node.
+    /// next node unless this one is only overloaded.
     pub async fn attempt(&mut self, path: &str, body: Option<Bytes>) -> Result<Reply> {
         let node = self.node();
         let exchange = async {
@@ -164,13 +164,14 @@ impl Line<'_> {
             let status = response.status();
             let reply = Reply { status, body: response.into_body().collect().await?.to_bytes() };
             self.connection = Some((node, connection));
-            let busy = [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE];
-            ensure!(!busy.contains(&status), "{status}: {}", reply.text());
+            ensure!(status != StatusCode::SERVICE_UNAVAILABLE, "{status}: {}", reply.text());
             Ok(reply)
         };
         let outcome = tokio::time::timeout(ATTEMPT_TIMEOUT, exchange).await;
         let outcome = outcome.unwrap_or_else(|_| Err(anyhow!("no answer in {ATTEMPT_TIMEOUT:?}")));
-        outcome.inspect_err(|_| self.leave(node))
+        let reply = outcome.inspect_err(|_| self.leave(node))?;
+        ensure!(reply.status != StatusCode::TOO_MANY_REQUESTS, "overloaded: {}", reply.text());
+        Ok(reply)
     }
 
     /// Opens a stream. The next one goes to the next node, since this one will have failed by then.

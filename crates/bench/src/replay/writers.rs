@@ -19,7 +19,9 @@ use crate::trace::Land;
 
 /// File descriptors kept for jobs, and for writers that need a second connection.
 const SPARE_DESCRIPTORS: usize = 900;
-const LINES_MAX: usize = 64;
+/// A writer whose connection is busy opens another, up to its share of this many but at least two.
+/// Beyond that its lands queue, since a flood of handshakes would measure the replayer.
+const LINES_IN_ALL: usize = 4_096;
 /// A body with more content than this is made off the threads that time other lands.
 const INLINE_BODY_BYTES_MAX: u64 = 256 << 10;
 
@@ -45,7 +47,8 @@ impl Writers {
              in several slices",
             writers.len()
         );
-        let lines = (descriptors / writers.len().max(1)).min(LINES_MAX);
+        let share = |all: usize| all / writers.len().max(1);
+        let lines = share(LINES_IN_ALL).max(2).min(share(descriptors));
         let regions = cluster.regions();
         let pool =
             |writer: usize| (writer, cluster.pool(writer % regions, writer / regions, lines));

@@ -40,7 +40,7 @@ pub struct Jobs {
     pub all: Latency,
     pub empty_machines: Latency,
     pub warm_machines: Latency,
-    /// Jobs that name more than a hundred paths.
+    /// Jobs that name more than a hundred single files.
     pub scattered: Latency,
     pub by_region: Vec<Latency>,
     /// Where the time of the finished jobs went. `release` is after the clock has stopped.
@@ -207,7 +207,9 @@ impl<'a> Timings<'a> {
             all: latency(&|_| true),
             empty_machines: with(Warmth::Empty),
             warm_machines: with(Warmth::Warm),
-            scattered: latency(&|it| it.job.paths.len() > 100),
+            scattered: latency(&|it| {
+                it.job.paths.iter().filter(|it| !it.ends_with('/')).count() > 100
+            }),
             by_region: (0..regions).map(in_region).collect(),
             steps: BTreeMap::from([
                 ("wait", step(|read| read.wait_us)),
