@@ -19,7 +19,6 @@ def flags(description):
     parser.add_argument("--clients", help="where checkouts and node caches go (default: as --work)")
     parser.add_argument("--files", type=int, default=200_000, help="files in the repository")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
-    parser.add_argument("--port", type=int, default=19400, help="the first of 50 free ports")
     return parser
 
 

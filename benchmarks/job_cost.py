@@ -95,7 +95,7 @@ def main():
     args = parser.parse_args()
     with contextlib.ExitStack() as stack:
         bed, rng = Bed(args, stack), random.Random(args.seed)
-        trunkline = Trunkline(bed.source, bed.work, args.port, bed.programs, bed.clients)
+        trunkline = Trunkline(bed.source, bed.work, bed.programs, bed.clients)
         stack.callback(trunkline.stop)
         machine = Machine(bed, trunkline, rng)
         jobs = [rng.sample(bed.projects, files // FILES_IN_PROJECT) for files in args.job_files]

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Trunkline against Git and Subversion, in one run, on the same machine, files and disks.
 
-Prints one JSON line for each measurement. It needs git, subversion and a release build.
+Prints one JSON line for each measurement. It needs git, subversion, a release build, and about 6 GB
+for the servers and 10 GB for the clients.
 
   checkout  100 jobs at once each get ten projects (4,000 files) with nothing cached, and read them.
   update    After the same 100 lands in every system, those working copies all move to the head.
@@ -41,7 +42,7 @@ def together(system, count, client):
             barrier.abort()
             answers.put((number, RuntimeError(repr(error))))
 
-    clients = [context.Process(target=answer, args=(number,)) for number in range(count)]
+    clients = [context.Process(target=answer, args=(number,), daemon=True) for number in range(count)]
     for process in clients:
         process.start()
     with contextlib.suppress(threading.BrokenBarrierError):
@@ -75,6 +76,8 @@ def land_everywhere(bed, systems, rng):
     edits = [bed.edit(rng, rng.choice(bed.projects)) for _ in range(LANDS_BEFORE_UPDATE)]
 
     def land_all(system):
+        if system.name == "git":  # as a hundred pushes would take half a minute
+            return system.commit(system.repo, "main", edits)
         where = bed.work / f"writer-{system.name}"
         land = system.lander(system.landers[0], 0, where, None)
         assert all(land(files) for files in edits)
@@ -155,9 +158,8 @@ def main():
     with contextlib.ExitStack() as stack:
         bed, rng = Bed(args, stack), random.Random(args.seed)
         with ThreadPoolExecutor() as pool:
-            loading = [pool.submit(Git, bed.source, bed.work, args.port),
-                       pool.submit(Subversion, bed.source, bed.work, args.port + 20),
-                       pool.submit(Trunkline, bed.source, bed.work, args.port + 30, bed.programs, bed.clients)]
+            loading = [pool.submit(Git, bed.source, bed.work), pool.submit(Subversion, bed.source, bed.work),
+                       pool.submit(Trunkline, bed.source, bed.work, bed.programs, bed.clients)]
         for loaded in loading:
             if not loaded.exception():
                 stack.callback(loaded.result().stop)

@@ -3,6 +3,7 @@
 Every system is loaded from the same generated Git repository, serves from the same disk with fsync
 on, and is driven by its own command line client.
 """
+import contextlib
 import http.client
 import json
 import os
@@ -36,17 +37,22 @@ def cpu_seconds(pids):
 class Daemons:
     """Servers that are plain child processes, one for each port."""
 
-    def serve(self, commands):
-        servers = {port: subprocess.Popen(argv, stderr=subprocess.DEVNULL) for port, argv in commands.items()}
-        self.pids = [server.pid for server in servers.values()]
-        for port, server in servers.items():
+    def serve(self, count, command):
+        """Starts `command(port)` on `count` free ports."""
+        with contextlib.ExitStack() as held:
+            self.ports = [held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+                          for _ in range(count)]
+        self.servers = [subprocess.Popen(command(port), stderr=subprocess.DEVNULL) for port in self.ports]
+        self.pids = [server.pid for server in self.servers]
+        for port, server in zip(self.ports, self.servers):
             while socket.socket().connect_ex(("127.0.0.1", port)):
-                assert server.poll() is None, f"nothing could listen on port {port}; give another --port"
+                assert server.poll() is None, f"{server.args[0]} did not start"
                 time.sleep(0.05)
 
     def stop(self):
-        for pid in self.pids:
-            os.kill(pid, 15)
+        for server in self.servers:
+            server.terminate()
+            server.wait()
 
     def release(self, where):
         sh("rm", "-rf", where)
@@ -66,8 +72,8 @@ class Git(Daemons):
               "daemon.receivepack=true", "uploadpack.allowFilter=true", "uploadpack.allowAnySHA1InWant=true",
               "pack.writeBitmapLookupTable=true", "pack.threads=1"]
 
-    def __init__(self, source, work, port):
-        self.repo, self.port = work / "served.git", port
+    def __init__(self, source, work):
+        self.repo = work / "served.git"
         sh("git", "clone", "-q", "--bare", source, self.repo)
         for setting in self.SERVER:
             sh("git", "-C", self.repo, "config", *setting.split("="))
@@ -75,13 +81,13 @@ class Git(Daemons):
         sh("git", "-C", self.repo, "repack", "-adbq", "--window=0")
         daemon = [sh("git", "--exec-path").strip() + "/git-daemon", "--listen=127.0.0.1", "--reuseaddr",
                   "--export-all", "--max-connections=0", f"--base-path={work}"]
-        self.serve({it: daemon + [f"--port={it}"] for it in range(port, port + self.DAEMONS)})
+        self.serve(self.DAEMONS, lambda port: daemon + [f"--port={port}"])
 
     def git(self, where, *argv, **options):
         return sh("git", "-C", where, *(word for it in self.CLIENT for word in ("-c", it)), *argv, **options)
 
     def url(self, client):
-        return f"git://127.0.0.1:{self.port + client % self.DAEMONS}/served.git"
+        return f"git://127.0.0.1:{self.ports[client % self.DAEMONS]}/served.git"
 
     def head(self):
         return int(self.git(self.repo, "rev-list", "--count", "main"))
@@ -100,15 +106,22 @@ class Git(Daemons):
         self.git(where, "fetch", "-q", "--no-tags")
         self.git(where, "reset", "-q", "--hard", "origin/main")
 
+    def commit(self, where, branch, edits):
+        """Makes a commit of each edit, on top of main."""
+        stream = ""
+        for files in edits:
+            parent = "" if stream else "from refs/heads/main^0\n"
+            stream += f"commit refs/heads/{branch}\ncommitter W <w@example.com> now\ndata 0\n{parent}"
+            stream += "".join(f"M 100644 inline {path}\ndata {len(text)}\n{text}\n" for path, text in files.items())
+        self.git(where, "fast-import", "--quiet", "--force", "--date-format=now", input=stream.encode())
+
     def lander(self, how, client, where, folder):
         """In Git's favour, a writer borrows the server's objects and never looks for conflicts."""
         sh("git", "clone", "-q", "--bare", "--shared", self.repo, where)
 
         def land(files):
             self.git(where, "-c", "protocol.version=0", "fetch", "-q", "--no-tags", self.url(client), "main:main")
-            stream = "commit refs/heads/mine\ncommitter W <w@example.com> now\ndata 0\nfrom refs/heads/main\n"
-            stream += "".join(f"M 100644 inline {path}\ndata {len(text)}\n{text}\n" for path, text in files.items())
-            self.git(where, "fast-import", "--quiet", "--force", "--date-format=now", input=stream.encode())
+            self.commit(where, "mine", [files])
             try:
                 self.git(where, "push", "-q", self.url(client), "mine:main")
             except RuntimeError as error:
@@ -125,18 +138,19 @@ class Subversion(Daemons):
     landers = ["process"]
     CLIENT = ["-q", "--non-interactive", "--config-option=config:working-copy:exclusive-locking=true"]
 
-    def __init__(self, source, work, port):
-        self.repo, self.url = work / "served.svn", f"svn://127.0.0.1:{port}"
+    def __init__(self, source, work):
+        self.repo = work / "served.svn"
         sh("svnadmin", "create", self.repo)
         (self.repo / "conf/svnserve.conf").write_text("[general]\nanon-access = write\n")
         load = ["svnadmin", "load", "-q", "-M", "1024", "--no-flush-to-disk", self.repo]
         with subprocess.Popen(load, stdin=subprocess.PIPE) as loader:
             loader.stdin.writelines(self.dump(source))
         assert loader.returncode == 0
-        self.serve({port: ["svnserve", "-d", "--foreground", "--listen-host=127.0.0.1", f"--listen-port={port}",
-                           "-r", self.repo, "--threads", "--min-threads=128", "--memory-cache-size=4096",
-                           "--compression=1", "--cache-txdeltas=yes", "--cache-fulltexts=yes",
-                           "--cache-revprops=yes", "--client-speed=10000"]})
+        self.serve(1, lambda port: [
+            "svnserve", "-d", "--foreground", "--listen-host=127.0.0.1", f"--listen-port={port}", "-r", self.repo,
+            "--threads", "--min-threads=128", "--memory-cache-size=4096", "--compression=1", "--cache-txdeltas=yes",
+            "--cache-fulltexts=yes", "--cache-revprops=yes", "--client-speed=10000"])
+        self.url = f"svn://127.0.0.1:{self.ports[0]}"
 
     @staticmethod
     def dump(source):
@@ -205,9 +219,9 @@ class Trunkline:
     checkouts = ["one-node-cache", "node-cache-each"]
     landers = ["connection", "process"]
 
-    def __init__(self, source, work, port, programs, clients):
+    def __init__(self, source, work, programs, clients):
         self.program, self.dir, self.caches = programs / "trunkline", work / "cluster", clients / "caches"
-        sh(self.program, "up", "--detach", "--tls", "--dir", self.dir, "--port", port)
+        sh(self.program, "up", "--detach", "--tls", "--dir", self.dir, "--port", 0)
         self.cluster = json.loads((self.dir / "cluster.json").read_text())
         self.pids = [node["pid"] for node in self.cluster["nodes"]]
         try:

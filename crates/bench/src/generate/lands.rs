@@ -24,6 +24,7 @@ pub fn add_steady(trace: &mut Trace, workload: &Workload, layout: &Layout, seed:
         by_popularity: Random::stream(layout.seed, "popularity", 0).permutation(layout.files()),
         popularity: Zipf::new(layout.files(), real::PATH_POPULARITY),
         deleted: HashSet::new(),
+        turn: 0,
         random,
     };
     for (number, at_ms) in arrivals.into_iter().enumerate() {
@@ -84,6 +85,8 @@ struct Editor<'a> {
     popularity: Zipf,
     /// Never touched again, so that a land stays valid whichever earlier lands were refused.
     deleted: HashSet<usize>,
+    /// The last file that a small land edited.
+    turn: usize,
     random: Random,
 }
 
@@ -120,16 +123,15 @@ impl Editor<'_> {
         changes
     }
 
+    /// Takes the files in turn, so that the ceiling is not that of conflicts.
     fn small(&mut self) -> Vec<Change> {
         let count = 1 + self.random.below(10);
-        let mut files: Vec<_> =
-            (0..count).map(|_| self.random.below(self.layout.files())).collect();
-        files.sort_unstable();
-        files.dedup();
-        let edit = |file| {
-            Change::write(self.layout.path(file), Mode::File, SMALL_FILE_BYTES, self.random.seed())
+        let edit = |_| {
+            self.turn = (self.turn + 1) % self.by_popularity.len();
+            let path = self.layout.path(self.by_popularity[self.turn]);
+            Change::write(path, Mode::File, SMALL_FILE_BYTES, self.random.seed())
         };
-        files.into_iter().map(edit).collect()
+        (0..count).map(edit).collect()
     }
 
     fn wide(&mut self) -> Change {

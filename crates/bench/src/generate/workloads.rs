@@ -97,7 +97,7 @@ pub(super) enum Mix {
     Realistic,
     /// The same, plus odd names and modes, large files, and lands that must be refused.
     Awkward,
-    /// Edits of 1 to 10 files of 2 KB, all files equally popular.
+    /// Edits of 1 to 10 files of 2 KB, which take turns.
     Small,
     /// New files only, since on a very old base nearly every edit would be refused.
     OldBases,
