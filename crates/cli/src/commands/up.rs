@@ -1,6 +1,9 @@
+use std::fs::{self, File};
+use std::path::Path;
 use std::process::Child;
 use std::time::Duration;
 
+use anyhow::Context as _;
 use console::style;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -33,30 +36,42 @@ pub struct Args {
 
 pub async fn run(context: &Context, args: Args) -> Result {
     let dir = args.dir.path();
-    // Before anything is created, so that a taken port or a bad flag changes nothing.
-    let new = Plan::open(&dir)?.is_none().then(|| args.shape.describe(&dir)).transpose()?;
-    std::fs::create_dir_all(&dir)?;
-    let lock = local::lock(&dir)?;
-    let plan = match Plan::open(&dir)? {
-        Some(plan) => args.shape.check_against(&plan.description).map(|()| plan)?,
-        None => Plan::write(&dir, new.map_or_else(|| args.shape.describe(&dir), Ok)?)?,
-    };
+    let (plan, lock) = open_or_create(&dir, &args.shape)?;
     let stop = if args.detach { CancellationToken::new() } else { stop_requests()? };
     let started = stop.run_until_cancelled(local::start(&plan, &context.ui)).await;
     let manifest = local::publish(&plan)?;
     drop(lock);
-    if let Some(children) = started.transpose()? {
+    let serve = async {
+        let Some(children) = started.transpose()? else { return Ok(()) };
         context.ui.result(&manifest, welcome(&plan))?;
         context.ui.flush()?;
-        if args.detach {
-            return Ok(());
+        if !args.detach {
+            context.ui.note("\nUse another terminal for those. Ctrl-C here stops the cluster.");
+            stop.run_until_cancelled(watch(&context.ui, plan.nodes(), children)).await;
         }
-        context.ui.note("\nUse another terminal for those. Ctrl-C here stops the cluster.");
-        stop.run_until_cancelled(watch(&context.ui, plan.nodes(), children)).await;
+        Ok(())
+    };
+    let outcome = serve.await;
+    if !args.detach {
+        let _lock = local::lock(&dir)?;
+        local::stop(&plan)?;
     }
-    let _lock = local::lock(&dir)?;
-    local::stop(&plan)?;
-    Ok(())
+    outcome
+}
+
+/// A taken port or a bad flag changes nothing.
+fn open_or_create(dir: &Path, shape: &Shape) -> Result<(Plan, File)> {
+    let is_new_folder = !dir.exists();
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let lock = local::lock(dir)?;
+    if let Some(plan) = Plan::open(dir)? {
+        return shape.check_against(&plan.description).map(|()| (plan, lock));
+    }
+    let description = shape.describe(dir);
+    if description.is_err() && is_new_folder {
+        let _ = fs::remove_dir(dir);
+    }
+    Ok((Plan::write(dir, description?)?, lock))
 }
 
 /// Tells of nodes that die, and returns when none is left.
@@ -75,8 +90,7 @@ async fn watch(ui: &Ui, nodes: Vec<NodeFolder>, mut children: Vec<Child>) {
 }
 
 fn welcome(plan: &Plan) -> String {
-    let quoted =
-        |path: &std::path::Path| format!("'{}'", path.to_string_lossy().replace('\'', r"'\''"));
+    let quoted = |path: &Path| format!("'{}'", path.to_string_lossy().replace('\'', r"'\''"));
     let (mut setup, mut down) = (String::new(), "trunkline down".to_owned());
     if default_cluster_dir().canonicalize().ok().as_ref() != Some(&plan.dir) {
         setup = format!("  export TRUNKLINE_CONFIG={}\n", quoted(&plan.settings_file()));

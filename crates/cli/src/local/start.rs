@@ -53,8 +53,9 @@ pub async fn start(plan: &Plan, ui: &Ui) -> Result<Vec<Child>> {
         }
         if began.elapsed() > QUORUM_WAIT {
             let message = format!("the cluster has no quorum; not ready: {unready}");
-            return Err(CommandError::from(trunkline_protocol::Error::unavailable(message))
-                .hint(format!("see the logs in {}/*/node.log", plan.dir.display())));
+            return Err(CommandError::from(trunkline_protocol::Error::unavailable(message)).hint(
+                format!("`trunkline cluster status --dir {}` says why", plan.dir.display()),
+            ));
         }
         progress.set_message(format!("waiting for {unready}"));
         sleep(POLL).await;
@@ -84,8 +85,9 @@ fn keep_started(node: &NodeFolder, child: &mut Option<Child>) -> Result {
                 let log = String::from_utf8_lossy(&log);
                 let last_words = log.rsplit_once("Error: ").map_or("", |(_, words)| words.trim());
                 let message = format!("{} stopped at once ({status}): {last_words}", node.name);
-                return Err(CommandError::failed(message)
-                    .hint(format!("see {}; the other nodes are running", node.log().display())));
+                return Err(
+                    CommandError::failed(message).hint(format!("see {}", node.log().display()))
+                );
             }
         }
     }

@@ -200,7 +200,8 @@ pub fn read_store(path: &Path) -> Result<store::Config> {
     anchor_store(&mut store, path).map(|()| store)
 }
 
-/// Makes the paths of a store that the file `named_in` describes absolute.
+/// Makes the paths of a store that the file `named_in` describes absolute, and checks a bucket's
+/// settings, which takes no request.
 pub fn anchor_store(store: &mut store::Config, named_in: &Path) -> Result<()> {
     let path = match store {
         store::Config::Folder(folder) => Some(folder),
@@ -208,6 +209,10 @@ pub fn anchor_store(store: &mut store::Config, named_in: &Path) -> Result<()> {
     };
     if let Some(path) = path {
         *path = std::path::absolute(named_in.with_file_name(&path))?;
+    }
+    if let store::Config::S3(_) = store {
+        store::BlobStore::open(store)
+            .with_context(|| format!("cannot use {}", named_in.display()))?;
     }
     Ok(())
 }

@@ -20,7 +20,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 pub use description::{
     Cache, DEFAULT_PORT, Description, Host, Replica, anchor_store, local_store, read_store,
     read_toml,
@@ -34,6 +34,7 @@ use trunkline_client::Client;
 use crate::settings::SettingsFile;
 
 const DESCRIPTION: &str = "cluster.toml";
+const KEYS: &str = "keys";
 
 /// A complete cluster folder.
 pub struct Plan {
@@ -49,6 +50,10 @@ impl Plan {
             return Ok(None);
         }
         let description = Description::read(&dir.join(DESCRIPTION))?;
+        ensure!(
+            dir.join(KEYS).exists(),
+            "{dir:?} has a description and no keys; run `trunkline init`"
+        );
         Ok(Some(Plan { dir: dir.canonicalize()?, description }))
     }
 
@@ -57,15 +62,17 @@ impl Plan {
     pub fn write(dir: &Path, description: Description) -> Result<Plan> {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let plan = Plan { dir: dir.canonicalize()?, description };
-        let is_new = !(plan.dir.join(DESCRIPTION).exists() && plan.settings_file().exists());
+        // The description alone may be one that the operator keeps here.
+        let is_new = !(plan.dir.join(DESCRIPTION).exists() && plan.dir.join(KEYS).exists());
         let restored = Restored::in_folder(&plan.dir);
         restored.check_store(&plan.description.store)?;
-        let keys = Keys::open(&plan.dir.join("keys"), is_new, plan.description.tls)?;
+        let keys = Keys::open(&plan.dir.join(KEYS), is_new, plan.description.tls)?;
         nodes::write_all(&plan, &keys)?;
         if is_new {
             founding::issue_tickets(&plan)?;
         }
-        let token = if is_new { keys.admin_token() } else { plan.admin_token()? };
+        let token =
+            plan.admin_token().ok().filter(|_| !is_new).unwrap_or_else(|| keys.admin_token());
         let settings = SettingsFile {
             url: Some(plan.description.client_url()),
             token: Some(token),

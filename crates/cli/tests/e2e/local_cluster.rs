@@ -111,6 +111,42 @@ fn a_taken_port_changes_nothing() {
 }
 
 #[test]
+fn a_bad_store_changes_nothing() {
+    let sandbox = Sandbox::new();
+    let bucket = "[store.s3]\nendpoints = ['https://s3']\nbucket = 'b'\nregion = 'r'\n";
+    sandbox.write("store.toml", format!("{bucket}secret_key_file = 'nowhere'"));
+    assert_snapshot!(sandbox.run("up --detach --dir c --port 0 --store store.toml"), @"
+    [stderr]
+    Error: cannot use store.toml: the blob store's configuration is wrong: cannot read secret_key_file $ROOT/nowhere: No such file or directory (os error 2)
+    [exit 1]
+    ");
+    assert!(!sandbox.path("c").exists());
+}
+
+#[test]
+fn up_never_founds_a_second_trunk_on_empty_disks() {
+    let cluster = Cluster::with("--replicas 1 --caches 0");
+    cluster.land("First", &[("a", "one")]);
+    cluster.wipe("replica-1");
+    fs::remove_file(cluster.path("cluster/cluster.json")).unwrap();
+    let _up = Running::start(&mut cluster.trunkline("up --detach --dir cluster"));
+    let status = || cluster.run("cluster status --json");
+    wait_until("the replica answers", || status().code() == 0);
+    let replica = &status().json()["nodes"][0];
+    assert_eq!((&replica["role"], &replica["ready"]), (&"recovering".into(), &false.into()));
+    assert_eq!(cluster.run("head").code(), 75);
+}
+
+#[test]
+fn simultaneous_runs_of_up_make_one_cluster() {
+    let sandbox = Sandbox::new();
+    let flags = format!("up --json --detach --dir c --replicas 1 --port {}", sandbox.port(0));
+    let runs = [(); 3].map(|()| Running::start(&mut sandbox.trunkline(&flags)));
+    let [first, second, third] = runs.each_ref().map(Running::next_line);
+    assert!(first == second && second == third, "{first}\n{second}\n{third}");
+}
+
+#[test]
 fn flags_that_contradict_the_cluster_are_refused() {
     let cluster = Cluster::small();
     assert_snapshot!(cluster.run("up --detach --dir cluster --tls"), @"
