@@ -4,14 +4,16 @@
 //! Only a few small batches are under way at a time, and when the queue is full, work is dropped.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use metrics::counter;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 use trunkline_model::{FileEntry, ObjectId};
 use trunkline_protocol::Landed;
 
-use crate::objects::{Holder, Objects};
+use crate::objects::{Duty, Holder, Objects};
 
 /// A land beyond either bound is an import or an asset, which few will read whole.
 const LAND_FILES_MAX: usize = 2048;
@@ -19,22 +21,24 @@ const LAND_BYTES_MAX: u64 = 32 << 20;
 const QUEUED_IDS_MAX: usize = 1 << 17;
 const BATCH_IDS_MAX: usize = 512;
 const BATCHES_AT_ONCE: usize = 4;
+/// Copies are in no hurry, so those of many lands share a request.
+const COPIES_GATHER_FOR: Duration = Duration::from_millis(200);
 
 pub(crate) struct Ahead {
     objects: Arc<Objects>,
-    /// Lands have a queue of their own, so that they never wait behind a cold region's copies.
-    landed: mpsc::Sender<ObjectId>,
-    offered: mpsc::Sender<ObjectId>,
+    /// New contents have a queue of their own, so that they never wait behind a cold region's copies.
+    owned: mpsc::Sender<ObjectId>,
+    copies: mpsc::Sender<ObjectId>,
 }
 
 impl Ahead {
     pub(crate) fn start(objects: Arc<Objects>, tasks: &mut JoinSet<()>) -> Self {
-        let mut queue = |holder| {
+        let mut queue = |duty| {
             let (sender, ids) = mpsc::channel(QUEUED_IDS_MAX);
-            tasks.spawn(work(objects.clone(), ids, holder));
+            tasks.spawn(work(objects.clone(), ids, duty));
             sender
         };
-        Ahead { landed: queue(Holder::Replicas), offered: queue(Holder::BlobStore), objects }
+        Ahead { owned: queue(Duty::Owner), copies: queue(Duty::Standby), objects }
     }
 
     /// Fetches the contents of a land that are this cache's to own or to stand by for.
@@ -47,13 +51,16 @@ impl Ahead {
         self.objects.note_fresh(ids.clone());
         let bytes: u64 = files.iter().map(|file| file.size).sum();
         if files.len() <= LAND_FILES_MAX && bytes <= LAND_BYTES_MAX {
-            enqueue(&self.landed, ids.filter(|id| self.objects.peers.is_my_share(*id)));
+            let share =
+                |duty| ids.clone().filter(move |id| self.objects.peers.duty(*id) == Some(duty));
+            enqueue(&self.owned, share(Duty::Owner));
+            enqueue(&self.copies, share(Duty::Standby));
         }
     }
 
     /// Fetches copies of objects that their owner has just got.
     pub(crate) fn offered(&self, ids: Vec<ObjectId>) {
-        enqueue(&self.offered, ids);
+        enqueue(&self.copies, ids);
     }
 }
 
@@ -62,7 +69,7 @@ fn enqueue(queue: &mpsc::Sender<ObjectId>, ids: impl IntoIterator<Item = ObjectI
     counter!("trunkline_cache_ahead_dropped_total").increment(dropped as u64);
 }
 
-async fn work(objects: Arc<Objects>, mut queue: mpsc::Receiver<ObjectId>, holder: Holder) {
+async fn work(objects: Arc<Objects>, mut queue: mpsc::Receiver<ObjectId>, duty: Duty) {
     let slots = Arc::new(Semaphore::new(BATCHES_AT_ONCE));
     loop {
         let slot = slots.clone().acquire_owned().await.expect("it is never closed");
@@ -70,9 +77,15 @@ async fn work(objects: Arc<Objects>, mut queue: mpsc::Receiver<ObjectId>, holder
         if queue.recv_many(&mut ids, BATCH_IDS_MAX).await == 0 {
             return;
         }
+        if duty == Duty::Standby && ids.len() < BATCH_IDS_MAX {
+            sleep(COPIES_GATHER_FOR).await;
+            let room = BATCH_IDS_MAX - ids.len();
+            ids.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
+        }
         let objects = objects.clone();
         tokio::spawn(async move {
-            if let Err(error) = objects.hold(ids, holder).await {
+            // Unless they are still fresh, which `Objects` knows.
+            if let Err(error) = objects.hold(ids, Holder::BlobStore).await {
                 tracing::debug!(%error, "could not fetch ahead");
             }
             drop(slot);

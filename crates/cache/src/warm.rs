@@ -60,7 +60,7 @@ impl Cache {
         batch_ids: usize,
         at_once: usize,
     ) -> Result<u64> {
-        blobs.retain(|(id, _)| self.objects.peers.is_my_share(*id));
+        blobs.retain(|(id, _)| self.objects.peers.duty(*id).is_some());
         let (ids, sizes): (Vec<_>, Vec<_>) = blobs.into_iter().unzip();
         let batches: Vec<_> = ids.chunks(batch_ids).map(<[_]>::to_vec).collect();
         let hold = |ids| async move {

@@ -23,7 +23,7 @@ use trunkline_store::{Arrivals, Flights};
 use fresh::Fresh;
 pub(crate) use local::Local;
 pub(crate) use origin::Origin;
-pub(crate) use peers::Peers;
+pub(crate) use peers::{Duty, Peers};
 
 const BATCH_BYTES: usize = 1 << 20;
 /// Beyond this many keys on their way, requests that miss are refused.

@@ -20,6 +20,13 @@ pub(crate) struct Peers {
     me: usize,
 }
 
+/// Why a cache should hold a key that nobody has asked it for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Duty {
+    Owner,
+    Standby,
+}
+
 /// The caches that count for one round of routing. This one always does.
 #[derive(Clone)]
 pub(super) struct Usable(Vec<bool>);
@@ -65,9 +72,10 @@ impl Peers {
         self.region.owner(id, |at| at != self.me && usable.0[at])
     }
 
-    /// Whether this cache is the key's owner or its standby while all are alive.
-    pub(crate) fn is_my_share(&self, id: ObjectId) -> bool {
-        self.region.ranking(id).iter().take(2).any(|at| *at == self.me)
+    /// What this cache is for the key while all are alive, if anything.
+    pub(crate) fn duty(&self, id: ObjectId) -> Option<Duty> {
+        let ranks = self.region.ranking(id).into_iter().zip([Duty::Owner, Duty::Standby]);
+        ranks.filter(|(cache, _)| *cache == self.me).map(|(_, duty)| duty).next()
     }
 
     /// Whether every peer would serve a request now.
