@@ -3,12 +3,9 @@
 //! It asks the one that is expected to hold an object, and the other only if that fails.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
 use trunkline_protocol::{Asker, Error, ErrorCode, Result};
 use trunkline_store::BlobStore;
 
@@ -17,40 +14,27 @@ use super::order::{Order, Source};
 use crate::replicas::Replicas;
 
 const REPLICA_REQUESTS_MAX: usize = 16;
-/// The blob store is taken to be down once it has answered nobody for this long.
-const STORE_SILENCE: Duration = Duration::from_secs(2);
-/// After it has failed, the replicas are asked first for this long: they hold all that it lacks.
-const STORE_DOUBT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Origin {
     /// Without one, the replicas read it for this cache.
     store: Option<BlobStore>,
-    store_answered: Mutex<Instant>,
-    store_doubted_until: Mutex<Instant>,
     replicas: Arc<Replicas>,
     replica_slots: Semaphore,
 }
 
 impl Origin {
     pub(crate) fn new(store: Option<BlobStore>, replicas: Arc<Replicas>) -> Self {
-        Origin {
-            store,
-            store_answered: Mutex::new(Instant::now()),
-            store_doubted_until: Mutex::new(Instant::now()),
-            replicas,
-            replica_slots: Semaphore::new(REPLICA_REQUESTS_MAX),
-        }
+        Origin { store, replicas, replica_slots: Semaphore::new(REPLICA_REQUESTS_MAX) }
     }
 
     /// Fills the order, or says why a part is left.
     pub(super) async fn fill(&self, order: &mut Order<'_>, holder: Holder) -> Result<()> {
-        let is_store_first =
-            holder == Holder::BlobStore && *self.store_doubted_until.lock() <= Instant::now();
-        let (store, replicas) = if is_store_first {
-            (self.ask_store(order).await, self.ask_replicas(order).await)
-        } else {
-            let replicas = self.ask_replicas(order).await;
-            (self.ask_store(order).await, replicas)
+        let (store, replicas) = match holder {
+            Holder::BlobStore => (self.ask_store(order).await, self.ask_replicas(order).await),
+            Holder::Replicas => {
+                let replicas = self.ask_replicas(order).await;
+                (self.ask_store(order).await, replicas)
+            }
         };
         if order.is_filled() { Ok(()) } else { store.and(replicas) }
     }
@@ -60,33 +44,23 @@ impl Origin {
         let Some(store) = &self.store else { return Ok(()) };
         let mut batches = store.get_all(order.lacking());
         let mut outcome = Ok(());
-        loop {
-            let answers = match timeout(STORE_SILENCE, batches.next()).await {
-                Ok(Some(answers)) => answers,
-                Ok(None) => return outcome,
-                // Others are being served, so this is only the queue.
-                Err(_) if self.store_answered.lock().elapsed() < STORE_SILENCE => continue,
-                Err(_) => return Err(self.doubt_store("it is silent".into())),
-            };
-            let (mut found, mut failure) = (Vec::new(), None);
+        while let Some(answers) = batches.next().await {
+            let (mut found, mut is_down) = (Vec::new(), false);
             for (_, answer) in answers {
                 match answer {
                     Ok(object) => found.extend(object),
-                    Err(trunkline_store::Error::Unavailable(cause)) => failure = Some(cause),
-                    Err(damaged) => outcome = Err(damaged.into()),
+                    Err(error) => {
+                        is_down |= matches!(error, trunkline_store::Error::Unavailable(_));
+                        outcome = Err(error.into());
+                    }
                 }
             }
             order.accept(found, Source::Store);
-            if let Some(cause) = failure {
-                return Err(self.doubt_store(cause));
+            if is_down {
+                break;
             }
-            *self.store_answered.lock() = Instant::now();
         }
-    }
-
-    fn doubt_store(&self, cause: String) -> Error {
-        *self.store_doubted_until.lock() = Instant::now() + STORE_DOUBT;
-        trunkline_store::Error::Unavailable(cause).into()
+        outcome
     }
 
     /// A replica may lag, so each is tried, and an object is missing only if most of them say so.

@@ -228,3 +228,26 @@ fn a_backup_goes_to_s3_and_the_restored_cluster_stores_there() {
     assert!(!cluster.path("cluster/blobs").exists());
     cluster.run("verify").ok();
 }
+
+#[test]
+fn with_the_store_silent_new_lands_are_read_and_stored_contents_are_refused_as_retryable() {
+    let garage = Garage::start();
+    let cluster = garage.cluster();
+    cluster.wait_until_stored(cluster.land_numbered(0..40));
+    (1..=3).for_each(|node| garage.signal(node, Signal::STOP));
+    let head = cluster.land_numbered(40..50);
+    cluster.wipe("cache-1");
+    cluster.restart();
+
+    // More readers than the cache may have requests at the replicas. Each gives up after 30 s.
+    std::thread::scope(|scope| {
+        for (path, _) in (0..40).map(numbered) {
+            let (cluster, file) = (&cluster, format!("/v1/file/{head}/{path}"));
+            scope.spawn(move || assert_eq!(cluster.get("cache-1", &file).status, 503));
+        }
+        cluster.expect_files("cache-1", head, 40..50);
+    });
+
+    (1..=3).for_each(|node| garage.signal(node, Signal::CONT));
+    cluster.expect_checkout("machine", head, 0..50);
+}

@@ -3,6 +3,7 @@
 mod config;
 mod doors;
 mod read;
+mod silence;
 
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use trunkline_model::{DamagedObject, Object, ObjectId};
 pub use config::{Config, S3Config};
 use doors::Doors;
 pub use read::Answer;
+use silence::Silence;
 
 /// Why the blob store gave no answer. An object that it lacks is not an error.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -44,6 +46,7 @@ impl From<Error> for trunkline_protocol::Error {
 pub struct BlobStore {
     reads: Arc<Lane>,
     writes: Arc<Lane>,
+    silence: Arc<Silence>,
     folder: Option<Arc<std::path::Path>>,
     plain_put_bytes_max: usize,
 }
@@ -79,6 +82,7 @@ impl BlobStore {
         Ok(BlobStore {
             reads: lane(backend.reads_max),
             writes: lane(backend.writes_max),
+            silence: Arc::new(Silence::new()),
             folder: backend.folder.clone().map(Into::into),
             plain_put_bytes_max: backend.plain_put_bytes_max,
         })

@@ -50,7 +50,9 @@ impl BlobStore {
 
     async fn read_run(&self, ids: Vec<ObjectId>) -> Vec<Answer> {
         let Some(folder) = self.folder.clone() else {
-            let read = |id| async move { (id, verify(id, self.read_remote(id).await)) };
+            let read = |id| async move {
+                (id, verify(id, self.silence.guard(self.clone().read_remote(id)).await))
+            };
             return stream::iter(ids).then(read).collect().await;
         };
         let _slot = self.reads.slots.acquire().await.expect("the semaphore is never closed");
@@ -61,7 +63,7 @@ impl BlobStore {
         answers.await.unwrap_or_else(|cause| all_failed(ids, &cause))
     }
 
-    async fn read_remote(&self, id: ObjectId) -> Result<Option<Bytes>, Error> {
+    async fn read_remote(self, id: ObjectId) -> Result<Option<Bytes>, Error> {
         let key = &Path::from(Self::key(id));
         let read = |store: Arc<dyn ObjectStore>| async move {
             counter!("trunkline_store_reads_total").increment(1);
