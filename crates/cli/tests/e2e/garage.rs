@@ -100,6 +100,11 @@ fn land_all(cluster: &Cluster) {
     for land in 0..LANDS {
         assert_eq!(cluster.land_numbered(5 * land..5 * (land + 1)), land + 1);
     }
+    // Logs are cut on a timer, and not while a peer that needs them may still be alive.
+    wait_until("the running replicas have cut their logs", || {
+        let first_index = |replica| cluster.metric(replica, "trunkline_log_first_index");
+        ["replica-1", "replica-2"].map(first_index).iter().all(|first| *first > LANDS / 2)
+    });
 }
 
 /// Starts a replica that is down, which can only catch up by a snapshot, since the log was cut.

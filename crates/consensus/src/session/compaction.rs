@@ -24,6 +24,7 @@ pub(super) async fn keep_log_short(session: &Session, node: &Node) -> Infallible
     loop {
         sleep(CHECK_INTERVAL).await;
         let first_index = log.header().purged.next_index();
+        metrics::gauge!("trunkline_log_first_index").set(first_index as f64);
         if start_of_tail(CUT_AT) <= first_index {
             continue;
         }
