@@ -26,9 +26,12 @@ pub(crate) struct Mounts {
 
 impl Mounts {
     /// Mounts a new working copy in `folder`, or the one that is there already. Gives its base.
-    pub async fn mount(&self, remote: Remote, folder: &Path, at: Option<Seq>) -> Result<Seq> {
-        let source =
-            Source { client: remote.client, contents: remote.contents, trees: self.trees.clone() };
+    pub async fn mount(&self, remote: &Remote, folder: &Path, at: Option<Seq>) -> Result<Seq> {
+        let source = Source {
+            client: remote.client.clone(),
+            contents: remote.contents.clone(),
+            trees: self.trees.clone(),
+        };
         let returning = self.returning.lock().await;
         let root = block_in_place(|| real_path(folder));
         let mount = match self.get(&root) {

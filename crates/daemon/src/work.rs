@@ -33,7 +33,7 @@ pub enum Work {
     /// A file's bytes from an offset, up to a length. Answered by [`Worked::Bytes`], also while the
     /// cluster cannot be reached if they are cached: to name them is to have been told of them.
     Read(FileEntry, u64, usize),
-    /// Makes a mount, or brings back the one in that folder. Answered by [`Worked::Seq`].
+    /// Makes a mount, or brings back the one in that folder. Answered by [`Worked::Mounted`].
     Mount(OsString, Option<Seq>),
     /// Where a mount differs from its base. Answered by [`Worked::Paths`].
     Touched(OsString),
@@ -50,6 +50,8 @@ pub enum Worked {
     Done,
     /// A trunk number.
     Seq(Seq),
+    /// A mount's base, and the bytes that crossed the wire to make it usable.
+    Mounted(Seq, u64),
     /// In path order.
     Files(Vec<FileChange>),
     /// A part of a file.
@@ -77,10 +79,11 @@ pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> 
         }
         Work::Mount(folder, at) => {
             let mounts = mounts.clone();
-            Worked::Seq(
-                to_the_end(async move { mounts.mount(remote, Path::new(&folder), at).await })
-                    .await?,
-            )
+            to_the_end(async move {
+                let base = mounts.mount(&remote, Path::new(&folder), at).await?;
+                Ok(Worked::Mounted(base, remote.fetched_bytes()))
+            })
+            .await?
         }
         Work::MoveMount(root, base, changes) => {
             let mount = mount_at(&root)?;

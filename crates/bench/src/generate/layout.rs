@@ -9,6 +9,8 @@ use crate::trace::Mode;
 const PROJECTS_IN_AREA: usize = 20;
 const FILES_IN_FOLDER: usize = 10;
 const FOLDER_DEPTH_MAX: usize = 4;
+const FULL_SIZE_FILES: usize = 20_000;
+const SMALL_CONTENTS: usize = 100_000;
 const EXEC_SHARE: f64 = 0.01;
 
 /// How large a repository is.
@@ -18,6 +20,8 @@ pub struct Shape {
     pub files_in_project: usize,
     /// Files in one flat folder, beside the projects.
     pub wide_files: usize,
+    /// All but the first few projects repeat a set of tiny contents, which spares the disk.
+    pub has_small_files: bool,
 }
 
 /// One file of the repository.
@@ -104,6 +108,10 @@ impl Layout {
 
     pub(super) fn content(&self, index: usize) -> Content {
         let mut random = Random::stream(self.seed, "content", index);
+        if self.shape.has_small_files && index >= FULL_SIZE_FILES {
+            let seed = random.below(SMALL_CONTENTS) as u64;
+            return Content { size: 64 + seed % 192, seed, printable: false };
+        }
         if index > 0 && random.chance(DUPLICATE_SHARE) {
             return self.content(random.below(index));
         }

@@ -85,6 +85,9 @@ pub struct Options {
     /// The size of the file that `big-file` lands
     #[arg(long)]
     pub big_file_bytes: Option<u64>,
+    /// Beyond the first 20,000, files repeat 100,000 tiny contents. Trees keep their full size
+    #[arg(long)]
+    pub small_files: bool,
     /// The regional caches start empty, and no job warms the node caches
     #[arg(long)]
     pub cold: bool,
@@ -202,7 +205,12 @@ impl Workload {
         let once = Fleet { bursts: 1, burst_ms: 0, replaced_share: 0.0, ..idle };
         let lands = Self {
             name,
-            repo: Shape { projects: 500, files_in_project: 400, wide_files: 0 },
+            repo: Shape {
+                projects: 500,
+                files_in_project: 400,
+                wide_files: 0,
+                has_small_files: false,
+            },
             mix: Mix::Realistic,
             lands_per_s: 80.0,
             writers: 2_000,
@@ -214,7 +222,12 @@ impl Workload {
         let with = |fleet| Self { fleet, duration_ms: 30_000, ..lands.clone() };
         match name {
             Name::Smoke => Self {
-                repo: Shape { projects: 40, files_in_project: 20, wide_files: 0 },
+                repo: Shape {
+                    projects: 40,
+                    files_in_project: 20,
+                    wide_files: 0,
+                    has_small_files: false,
+                },
                 mix: Mix::Awkward,
                 lands_per_s: 25.0,
                 writers: 12,
@@ -259,7 +272,12 @@ impl Workload {
                 with(Fleet { burst_ms: 10_000, ..fleet })
             }
             Name::Wide => Self {
-                repo: Shape { projects: 4, files_in_project: 400, wide_files: 100_000 },
+                repo: Shape {
+                    projects: 4,
+                    files_in_project: 400,
+                    wide_files: 100_000,
+                    ..lands.repo
+                },
                 mix: Mix::Wide,
                 lands_per_s: 20.0,
                 writers: 20,
@@ -278,6 +296,7 @@ impl Workload {
         let scale = options.scale.unwrap_or(1.0);
         let scaled = |count: usize| ((count as f64 * scale).round() as usize).max(count.min(1));
         let milliseconds = |seconds: f64| (seconds * 1e3) as u64;
+        self.repo.has_small_files = options.small_files;
         let fleet = &mut self.fleet;
         if let Some(files) = options.files {
             let projects = files / self.repo.files_in_project;

@@ -22,8 +22,9 @@ pub struct Args {
 }
 
 pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
-    let seq = NodeHost::new(context).mount(&std::path::absolute(&dir)?, at)?;
-    context
-        .ui
-        .result(&json!({"seq": seq}), format_args!("Mounted trunk {seq} at {}.", dir.display()))
+    let (seq, fetched_bytes) = NodeHost::new(context).mount(&std::path::absolute(&dir)?, at)?;
+    context.ui.result(
+        &json!({"seq": seq, "fetched_bytes": fetched_bytes}),
+        format_args!("Mounted trunk {seq} at {}.", dir.display()),
+    )
 }

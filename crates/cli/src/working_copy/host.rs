@@ -71,9 +71,10 @@ impl<'a> NodeHost<'a> {
         }
     }
 
-    /// Makes a mount in a folder, or brings back the one that is there. Gives its base.
-    pub fn mount(&self, folder: &Path, at: Option<Seq>) -> Result<Seq> {
-        ask!(self, Work::Mount(folder.into(), at) => Worked::Seq(base) => base)
+    /// Makes a mount in a folder, or brings back the one that is there. Gives its base, and the bytes
+    /// that were fetched for it.
+    pub fn mount(&self, folder: &Path, at: Option<Seq>) -> Result<(Seq, u64)> {
+        ask!(self, Work::Mount(folder.into(), at) => Worked::Mounted(base, bytes) => (base, bytes))
     }
 
     fn call(&self, work: Work) -> Result<Reply> {

@@ -1,0 +1,202 @@
+#!/usr/bin/env python3
+"""What a day in a working copy costs, in a repository of 3 million files. Needs FUSE.
+
+  mount    On an empty node cache, whose process has yet to start; then reading one deep file.
+  status   With 10 edits.
+  pull     Of a mount over 1,000 lands, and of a checkout of 4,000 files over 100.
+  history  `log PATH` and `blame` of a file with 1,000 revisions.
+  idle     The node cache's memory for each of 100 mounts.
+  read     4,000 files in a mount, the first, second and third time, against a plain folder.
+  write    What a build does in an ignored folder, against a plain folder.
+  build    This project's model and land rule, imported, built and tested, against a plain folder.
+
+Every time is that of a whole process. Prints one JSON line for each measurement.
+"""
+import contextlib
+import os
+import random
+import re
+import tempfile
+import time
+from pathlib import Path
+
+from common import flags, percentiles, result
+from systems import Trunkline, sh
+
+PROJECTS = [f"area00/proj{number:03}" for number in range(10)]  # 4,000 files of the usual sizes
+SOURCE = Path(__file__).resolve().parent.parent
+
+
+def timed(step, *argv, **options):
+    started = time.perf_counter()
+    step(*argv, **options)
+    return time.perf_counter() - started
+
+
+class Day:
+    def __init__(self, args, work, trunkline):
+        self.args, self.work, self.trunkline, self.rng = args, work, trunkline, random.Random(args.seed)
+        self.lander = trunkline.connection_lander(0)
+        listing = sh("git", "-C", work / "repo.git", "ls-tree", "-r", "--name-only", "HEAD")
+        self.paths = listing.splitlines()
+
+    def cli(self, *argv, **options):
+        return self.trunkline.cli("shared", *argv, **options)
+
+    @contextlib.contextmanager
+    def copy(self, name, *command):
+        self.cli(command[0], self.work / name, *command[1:])
+        try:
+            yield self.work / name
+        finally:
+            self.trunkline.release(self.work / name)
+
+    def land(self, count):
+        for _ in range(count):
+            self.lander({path: f"{self.rng.getrandbits(512):x}\n" for path in self.rng.sample(self.paths, 5)})
+
+    def edit_ten(self, root):
+        for path in self.rng.sample(self.paths, 10):
+            with open(root / path, "a") as file:
+                file.write("an edit\n")
+
+    def mount(self):
+        self.land(150)  # so that the view has changes on top of its checkpoint
+        mounts, reads, fetched, then_fetched = [], [], [], []
+        for _ in range(20):
+            self.trunkline.between_tests()
+            where = self.work / "mount"
+            mounts.append(timed(lambda: fetched.append(self.cli("mount", where)["fetched_bytes"])))
+            reads.append(timed(sh, "cat", where / self.rng.choice(self.paths)))
+            counters = re.findall(r"^trunkline_cache_upstream_bytes_total.* (\d+)$", self.cli("daemon", "status")["metrics"], re.M)
+            then_fetched.append(sum(map(int, counters)))
+            self.trunkline.release(where)
+        result(test="mount", runs=20, **percentiles(mounts), most_fetched_bytes=max(fetched))
+        result(test="first file", runs=20, **percentiles(reads), most_object_bytes=max(then_fetched))
+
+    def status(self):
+        with self.copy("mount", "mount") as root:
+            self.edit_ten(root)
+            assert len(self.cli("status", cwd=root)["changes"]) == 10
+            result(test="status", runs=100, **percentiles([timed(self.cli, "status", cwd=root) for _ in range(100)]))
+
+    def pull(self):
+        for name, lands, runs, command in ("mount", 1000, 5, ["mount"]), ("checkout", 100, 20, ["checkout", *PROJECTS]):
+            with self.copy(name, *command) as root:
+                sh("grep", "-rc", "x", *PROJECTS, cwd=root)
+                seconds, everywhere = [], self.paths
+                (root / PROJECTS[0] / "mine").write_text("not committed\n")
+                # A fiftieth of the changes fall within the 4,000 files, as in a repository of 200,000.
+                self.paths = everywhere[:4000] + self.rng.sample(everywhere[4000:], 196_000)
+                for _ in range(runs):
+                    self.land(lands)
+                    seconds.append(timed(self.cli, "pull", cwd=root))
+                self.paths = everywhere
+                result(test=f"pull {name}", lands=lands, runs=runs, **percentiles(seconds))
+
+    def history(self):
+        first, again, logs = [], [], []
+        for run in range(3):
+            path, lines = f"history/file{run}.rs", [f"let name_{at} = {self.rng.getrandbits(96)};\n" for at in range(1000)]
+            for _ in range(1000):
+                for at in self.rng.sample(range(1, 1000), 2):
+                    lines[at] = f"let name_{at} = {self.rng.getrandbits(96)};\n"
+                self.lander({path: "".join(lines)})
+            one_cache = ("--url", self.trunkline.cluster["url"].split(",")[0])
+            first.append(timed(self.cli, "blame", path, *one_cache))
+            again += [timed(self.cli, "blame", path, *one_cache) for _ in range(10)]
+            logs += [timed(self.cli, "log", path) for _ in range(10)]
+            assert len(self.cli("log", path)["lands"]) == 1000
+        for name, seconds in ("log", logs), ("blame, first", first), ("blame, again", again):
+            result(test=name, runs=len(seconds), **percentiles(seconds))
+
+    def idle(self):
+        def resident_bytes():
+            status = Path(f"/proc/{self.cli('daemon', 'status')['pid']}/status").read_text()
+            return 1024 * int(re.search(r"VmRSS:\s+(\d+)", status)[1])
+
+        self.trunkline.between_tests()
+        with contextlib.ExitStack() as stack:
+            for number in range(100):
+                root = stack.enter_context(self.copy(f"mount{number}", "mount"))
+                sh("cat", root / self.rng.choice(self.paths))
+                self.cli("status", cwd=root)
+            result(test="idle", mounts=100, whole_process_mb_each=resident_bytes() / 100e6)
+
+    def read(self):
+        def read_all(root):
+            return timed(sh, "grep", "-rc", "x", *PROJECTS, cwd=root)
+
+        os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "plain"
+        rounds = {name: [] for name in ("plain", "first", "second", "third")}
+        with self.copy("plain", "checkout", *PROJECTS) as plain:
+            for _ in range(10):
+                self.trunkline.between_tests()
+                with self.copy("mount", "mount") as root:
+                    for name, seconds in rounds.items():
+                        seconds.append(read_all(plain if name == "plain" else root))
+        del os.environ["TRUNKLINE_CHECKOUT_METHOD"]
+        medians = {f"{name}_ms": percentiles(seconds)["p50_ms"] for name, seconds in rounds.items()}
+        result(test="read", runs=10, **medians, second_to_plain=medians["second_ms"] / medians["plain_ms"])
+
+    def write(self):
+        steps = {
+            "make 4,000 files": f"cp -r {self.work}/plain/area00 target/copy",
+            "write 500 MB": "dd if=/dev/zero of=target/large bs=1M count=500",
+            "remove them": "rm -r target/copy target/large",
+        }
+        os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "plain"
+        with self.copy("plain", "checkout", *PROJECTS) as plain, self.copy("mount", "mount") as root:
+            seconds = {(where, name): [] for where in (plain, root) for name in steps}
+            for _ in range(5):
+                for where, name in seconds:
+                    (where / "target").mkdir(exist_ok=True)
+                    seconds[where, name].append(timed(sh, *steps[name].split(), cwd=where))
+            for name in steps:
+                result(test=name, runs=5, **{f"{where.name}_ms": percentiles(seconds[where, name])["p50_ms"] for where in (plain, root)})
+        del os.environ["TRUNKLINE_CHECKOUT_METHOD"]
+
+
+def build(args, work):
+    trunkline = Trunkline(SOURCE, work, args.port + 25, args.programs, work)
+    test = ["cargo", "test", "--offline", "-j8", "-p", "trunkline-model", "-p", "trunkline-trunk"]
+    os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "plain"
+    try:
+        for command in ["checkout", "mount"] * 2:
+            trunkline.cli("shared", command, work / command)
+            try:
+                built = timed(sh, *test, "--no-run", cwd=work / command)
+                result(test="build", where=command, build_s=built, test_s=timed(sh, *test, cwd=work / command))
+            finally:
+                trunkline.release(work / command)
+    finally:
+        trunkline.stop()
+
+
+def main():
+    tests = ["mount", "status", "pull", "history", "idle", "read", "write", "build"]
+    parser = flags(__doc__)
+    parser.add_argument("tests", nargs="*", default=tests, help="which to run (default: all)")
+    parser.set_defaults(files=3_000_000)
+    args = parser.parse_args()
+    args.programs = args.programs.resolve()
+    commit = sh("git", "-C", SOURCE, "describe", "--always", "--dirty", "--exclude=*").strip()
+    result(commit=commit, seed=args.seed, files=args.files, cores=len(os.sched_getaffinity(0)))
+    with tempfile.TemporaryDirectory(prefix="bench-", dir=args.work) as scratch:
+        work = Path(scratch).resolve()
+        if days := [name for name in args.tests if name != "build"]:
+            sh(args.programs / "trunkline-bench", "generate", "cold", "--small-files", "--files", args.files, "--seed", args.seed, "--out", work)
+            trunkline = Trunkline(work / "repo.git", work, args.port, args.programs, work)
+            try:
+                day = Day(args, work, trunkline)
+                for name in days:
+                    getattr(day, name)()
+            finally:
+                trunkline.stop()
+        if "build" in args.tests:
+            (work / "build").mkdir()
+            build(args, work / "build")
+
+
+if __name__ == "__main__":
+    main()
