@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use fuser::INodeNo;
@@ -30,6 +31,8 @@ const FETCHES_AHEAD_MAX: usize = 8;
 pub(crate) struct Engine {
     pub tree: Mutex<Tree>,
     pub upper: Upper,
+    /// Where it is mounted.
+    pub root: PathBuf,
     pub runtime: Handle,
     pub source: RwLock<Arc<Source>>,
     /// Held while what is owed is being synced, so that no `fsync` returns before that is done.
@@ -68,8 +71,9 @@ impl Supplies {
 }
 
 impl Engine {
-    pub fn new(tree: Tree, source: Source) -> Self {
+    pub fn new(root: PathBuf, tree: Tree, source: Source) -> Self {
         Engine {
+            root,
             upper: tree.upper.clone(),
             tree: Mutex::new(tree),
             runtime: Handle::current(),

@@ -19,6 +19,7 @@ use fuser::{
 use rustix::fs::FileType;
 
 use crate::engine::Engine;
+use crate::refresh;
 use crate::tree::New;
 
 /// Nothing expires: what changes behind the kernel's back is invalidated.
@@ -303,13 +304,18 @@ impl Filesystem for Fuse {
         offset: u64,
         reply: ReplyDirectoryPlus,
     ) {
+        let root = self.0.root.clone();
         self.0.serve(
             reply,
             move |tree, supplies, reply| {
                 let add = |at, name: &OsStr, entry: &FileAttr| {
                     reply.add(at, name, FOR_EVER, entry, GENERATION)
                 };
-                tree.read_folder(supplies, folder, offset, add)
+                let is_at_end = tree.read_folder(supplies, folder, offset, add)?;
+                if is_at_end {
+                    refresh::soon(root.join(tree.inodes.path(folder)?));
+                }
+                Ok(())
             },
             |reply, outcome| match outcome {
                 Ok(()) => reply.ok(),

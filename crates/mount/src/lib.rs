@@ -21,6 +21,7 @@ mod inodes;
 mod mount;
 mod mount_point;
 mod read;
+mod refresh;
 mod source;
 mod tree;
 mod upper;

@@ -47,7 +47,7 @@ impl Mount {
             Some(base) => base,
             None => fetch_base(&upper, &source, seq).await?,
         };
-        let engine = Arc::new(Engine::new(Tree::new(upper, base)?, source));
+        let engine = Arc::new(Engine::new(root.to_owned(), Tree::new(upper, base)?, source));
 
         let mut config = Config::default();
         config.mount_options = vec![

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::{INodeNo, ReplyData};
 use rustix::fs::FileType;
-use trunkline_model::{Content, FileEntry};
+use trunkline_model::FileEntry;
 
-use crate::Error;
 use crate::engine::Engine;
 use crate::error::Try;
 use crate::inodes::Body;
 use crate::tree::Tree;
+use crate::{Error, refresh};
 
 /// Each time a large file has had this much more read, the next stretch of it is fetched.
 const STRIDE_BYTES: u64 = 2 << 20;
@@ -53,28 +53,44 @@ impl Engine {
             Err(errno) => reply.error(errno),
             Ok(Data::Target(target)) => reply.data(&target),
             Ok(Data::Upper(file)) => {
-                send(reply, read_upper(&file, offset, length).map_err(Error::from))
+                let bytes = read_upper(&file, offset, length).map_err(Error::from);
+                engine.send(number, length, reply, bytes);
             }
             Ok(Data::Base { file, is_streamed }) => {
                 let source = engine.source.read().clone();
-                if !file.is_chunked() {
-                    if let Some(Ok(Content::Whole(all))) =
-                        source.contents.cached(file.content.into()).map(|it| file.open(it))
-                    {
-                        let rest = all.get(offset as usize..).unwrap_or_default();
-                        return reply.data(&rest[..length.min(rest.len())]);
-                    }
+                if let Some(bytes) = source.read_cached(&file, offset, length) {
+                    return engine.send(number, length, reply, Ok(bytes));
+                } else if !file.is_chunked() {
                     engine.fetch_siblings(number);
                 } else if is_streamed {
                     let source = source.clone();
                     engine
                         .fetch_ahead(async move { source.read(&file, offset, AHEAD_BYTES).await });
                 }
-                engine.runtime.spawn(async move {
-                    send(reply, source.read(&file, offset, length).await.map_err(Error::from));
+                engine.runtime.clone().spawn(async move {
+                    let bytes = source.read(&file, offset, length).await.map_err(Error::from);
+                    engine.send(number, length, reply, bytes);
                 });
             }
         });
+    }
+
+    fn send(
+        &self,
+        number: INodeNo,
+        length: usize,
+        reply: ReplyData,
+        outcome: Result<Bytes, Error>,
+    ) {
+        let bytes = match outcome {
+            Ok(bytes) => bytes,
+            Err(error) => return reply.error(error.errno()),
+        };
+        reply.data(&bytes);
+        let is_at_end = bytes.len() < length;
+        if is_at_end && let Ok(path) = self.tree.lock().inodes.path(number) {
+            refresh::soon(self.root.join(path));
+        }
     }
 
     fn fetch_siblings(&self, missed: INodeNo) {
@@ -83,13 +99,6 @@ impl Engine {
         if !siblings.is_empty() {
             self.fetch_ahead(async move { supplies.source.prefetch(&siblings).await });
         }
-    }
-}
-
-fn send(reply: ReplyData, outcome: Result<Bytes, Error>) {
-    match outcome {
-        Ok(bytes) => reply.data(&bytes),
-        Err(error) => reply.error(error.errno()),
     }
 }
 

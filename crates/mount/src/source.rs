@@ -7,7 +7,9 @@ use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use trunkline_client::Client;
-use trunkline_model::{FileEntry, ObjectId, TreeFetcher, TreeId, TreeNode, TreeSource, Unpacked};
+use trunkline_model::{
+    Content, FileEntry, ObjectId, TreeFetcher, TreeId, TreeNode, TreeSource, Unpacked,
+};
 use trunkline_nodecache::Contents;
 use trunkline_protocol::{Error, Result};
 
@@ -48,6 +50,19 @@ pub struct Source {
 impl Source {
     pub(crate) async fn read(&self, file: &FileEntry, offset: u64, length: usize) -> Result<Bytes> {
         in_time(self.contents.read(file, offset, length)).await
+    }
+
+    /// A part of a small file, if that can be had without waiting.
+    pub(crate) fn read_cached(
+        &self,
+        file: &FileEntry,
+        offset: u64,
+        length: usize,
+    ) -> Option<Bytes> {
+        let object = (!file.is_chunked()).then(|| self.contents.cached(file.content.into()))??;
+        let Content::Whole(all) = file.open(object).ok()? else { return None };
+        let start = all.len().min(offset as usize);
+        Some(all.slice(start..all.len().min(start + length)))
     }
 
     pub(crate) async fn prefetch(&self, files: &[FileEntry]) -> Result<()> {

@@ -22,14 +22,15 @@ const SIBLINGS_MAX: usize = 512;
 const SIBLINGS_BYTES_MAX: u64 = 4 << 20;
 
 impl Tree {
-    /// Passes the entries after `offset` to `add`, until it says that one did not fit.
+    /// Passes the entries after `offset` to `add`, until it says that one did not fit. Gives
+    /// whether there were none left.
     pub fn read_folder(
         &mut self,
         supplies: &Supplies,
         folder: INodeNo,
         offset: u64,
         mut add: impl FnMut(u64, &OsStr, &FileAttr) -> bool,
-    ) -> Try<()> {
+    ) -> Try<bool> {
         let listing = match self.inodes.get(folder)?.listing.clone().filter(|_| offset > 0) {
             Some(begun) => begun,
             None => self.listing(supplies, folder)?,
@@ -41,7 +42,7 @@ impl Tree {
         let above = self.inodes.get(folder)?.links.first().map_or(folder, |link| link.0);
         for (at, name, ino) in [(1, ".", folder), (DOTS, "..", above)] {
             if at > offset && add(at, OsStr::new(name), &FileAttr { ino, ..own }) {
-                return Ok(());
+                return Ok(false);
             }
         }
         for (at, name) in rest {
@@ -57,7 +58,7 @@ impl Tree {
             }
             has_added = true;
         }
-        Ok(())
+        Ok(rest.is_empty())
     }
 
     pub(super) fn listing(&self, supplies: &Supplies, folder: INodeNo) -> Try<Listing> {
