@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What a day in a working copy costs, in a repository of 3 million files. Needs FUSE.
+"""What a day in a working copy costs, in a repository of 3 million files. Needs FUSE and root.
 
   mount    On an empty node cache, whose process has yet to start; then reading one deep file.
   status   With 10 edits.
@@ -7,7 +7,7 @@
   history  `log PATH` and `blame` of a file with 1,000 revisions.
   idle     The node cache's memory for each of 100 mounts.
   read     4,000 files in a mount, the first, second and third time, against a plain folder.
-  write    What a build does in an ignored folder, against a plain folder.
+  write    What a build does in an ignored folder, with and without `bypass`, against a plain folder.
   build    This project's model and land rule, imported, built and tested, against a plain folder.
 
 Every time is that of a whole process. Prints one JSON line for each measurement.
@@ -127,7 +127,6 @@ class Day:
         def read_all(root):
             return timed(sh, "grep", "-rc", "x", *PROJECTS, cwd=root)
 
-        os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "plain"
         rounds = {name: [] for name in ("plain", "first", "second", "third")}
         with self.copy("plain", "checkout", *PROJECTS) as plain:
             for _ in range(10):
@@ -135,40 +134,41 @@ class Day:
                 with self.copy("mount", "mount") as root:
                     for name, seconds in rounds.items():
                         seconds.append(read_all(plain if name == "plain" else root))
-        del os.environ["TRUNKLINE_CHECKOUT_METHOD"]
         medians = {f"{name}_ms": percentiles(seconds)["p50_ms"] for name, seconds in rounds.items()}
         result(test="read", runs=10, **medians, second_to_plain=medians["second_ms"] / medians["plain_ms"])
 
     def write(self):
         steps = {
-            "make 4,000 files": f"cp -r {self.work}/plain/area00 target/copy",
-            "write 500 MB": "dd if=/dev/zero of=target/large bs=1M count=500",
-            "remove them": "rm -r target/copy target/large",
+            "make 4,000 files": f"cp -r {self.work}/plain/area00 copy",
+            "write 500 MB": "dd if=/dev/zero of=large bs=1M count=500",
+            "remove them": "rm -r copy large",
         }
-        os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "plain"
         with self.copy("plain", "checkout", *PROJECTS) as plain, self.copy("mount", "mount") as root:
-            seconds = {(where, name): [] for where in (plain, root) for name in steps}
-            for _ in range(5):
-                for where, name in seconds:
-                    (where / "target").mkdir(exist_ok=True)
-                    seconds[where, name].append(timed(sh, *steps[name].split(), cwd=where))
+            folders = dict(plain=plain / "target", mount=root / "target", bypassed=root / "out")
+            (root / ".gitignore").write_text("/target\n/out\n")
+            for folder in folders.values():
+                folder.mkdir()
+            self.cli("bypass", "out", cwd=root)
+            seconds = {(where, name): [] for where in folders for name in steps}
+            for where, name in list(seconds) * 5:
+                seconds[where, name].append(timed(sh, *steps[name].split(), cwd=folders[where]))
             for name in steps:
-                result(test=name, runs=5, **{f"{where.name}_ms": percentiles(seconds[where, name])["p50_ms"] for where in (plain, root)})
-        del os.environ["TRUNKLINE_CHECKOUT_METHOD"]
+                result(test=name, runs=5, **{f"{where}_ms": percentiles(seconds[where, name])["p50_ms"] for where in folders})
 
 
 def build(args, work):
     trunkline = Trunkline(SOURCE, work, args.port + 25, args.programs, work)
     test = ["cargo", "test", "--offline", "-j8", "-p", "trunkline-model", "-p", "trunkline-trunk"]
-    os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "plain"
     try:
-        for command in ["checkout", "mount"] * 2:
-            trunkline.cli("shared", command, work / command)
+        for where in ["plain", "mount", "bypassed"] * 2:
+            trunkline.cli("shared", "checkout" if where == "plain" else "mount", work / where)
             try:
-                built = timed(sh, *test, "--no-run", cwd=work / command)
-                result(test="build", where=command, build_s=built, test_s=timed(sh, *test, cwd=work / command))
+                if where == "bypassed":
+                    trunkline.cli("shared", "bypass", "target", cwd=work / where)
+                built = timed(sh, *test, "--no-run", cwd=work / where)
+                result(test="build", where=where, build_s=built, test_s=timed(sh, *test, cwd=work / where))
             finally:
-                trunkline.release(work / command)
+                trunkline.release(work / where)
     finally:
         trunkline.stop()
 
@@ -179,6 +179,7 @@ def main():
     parser.add_argument("tests", nargs="*", default=tests, help="which to run (default: all)")
     parser.set_defaults(files=3_000_000)
     args = parser.parse_args()
+    os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "plain"
     args.programs = args.programs.resolve()
     commit = sh("git", "-C", SOURCE, "describe", "--always", "--dirty", "--exclude=*").strip()
     result(commit=commit, seed=args.seed, files=args.files, cores=len(os.sched_getaffinity(0)))

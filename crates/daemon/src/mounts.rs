@@ -128,6 +128,7 @@ impl From<Error> for Failure {
                 "`trunkline checkout DIR PATH...` needs no FUSE; a mount needs /dev/fuse, and root \
                  or fusermount3"
             }
+            Error::CannotBypass(_) => "without root, send the build's output to a folder elsewhere",
             Error::MountedElsewhere(_) => "set TRUNKLINE_CACHE_DIR as it was when it was mounted",
             Error::Io(_) | Error::State(_) => "",
         };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trunkline_model::{FileChange, FileEntry, Selection, Seq};
+use trunkline_model::{FileChange, FileEntry, RepoPath, Selection, Seq};
 use trunkline_protocol::Freshness;
 
 use crate::mounts::Mounts;
@@ -41,6 +41,8 @@ pub enum Work {
     MountedFiles(OsString, Selection),
     /// Moves a mount to a base that differs by these files. Answered by [`Worked::Done`].
     MoveMount(OsString, Seq, Vec<FileChange>),
+    /// Whether a folder of a mount goes around FUSE. Answered by [`Worked::Done`].
+    Bypass(OsString, RepoPath, bool),
 }
 
 /// The answer to a [`Work`].
@@ -84,6 +86,9 @@ pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> 
                 Ok(Worked::Mounted(base, remote.fetched_bytes()))
             })
             .await?
+        }
+        Work::Bypass(root, folder, is_on) => {
+            mount_at(&root)?.set_bypass(&folder, is_on).map(|()| Worked::Done)?
         }
         Work::MoveMount(root, base, changes) => {
             let mount = mount_at(&root)?;

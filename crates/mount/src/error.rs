@@ -15,6 +15,9 @@ pub enum Error {
     /// The kernel or `fusermount` refused.
     #[error("cannot mount with FUSE here: {0}")]
     NoFuse(io::Error),
+    /// The kernel refused to bind a folder, or to unbind it.
+    #[error("cannot change how that folder is mounted: {0}")]
+    CannotBypass(io::Error),
     /// Another process is serving the folder.
     #[error("{} is mounted by another node cache", .0.display())]
     MountedElsewhere(PathBuf),

@@ -13,6 +13,7 @@
 //! Operations run under one lock and never wait for the network while they hold it. One that lacks
 //! something says what, has it fetched, and runs again (see `engine`).
 
+mod bypass;
 mod engine;
 mod error;
 mod fuse;

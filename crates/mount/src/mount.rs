@@ -60,7 +60,9 @@ impl Mount {
         let mut session = session.map_err(Error::NoFuse)?;
         let (notifier, unmounter) = (session.notifier(), session.unmount_callable().into());
         std::thread::Builder::new().name("mount".to_owned()).spawn(move || session.run())?;
-        Ok(Mount { engine, notifier, unmounter, moving: Default::default() })
+        let mount = Mount { engine, notifier, unmounter, moving: Default::default() };
+        block_in_place(|| mount.engine.bypass_again())?;
+        Ok(mount)
     }
 
     /// Whether it has been unmounted, by [`Self::stop`] or by anyone else.
@@ -119,6 +121,20 @@ impl Mount {
         // What the user has just landed should be readable without the cluster, as it was before.
         self.engine.fetch_ahead(async move { source.prefetch(&moved.shed).await });
         Ok(())
+    }
+
+    /// Lets a folder that the base lacks go around FUSE, or ends that. It needs root.
+    pub fn set_bypass(&self, folder: &RepoPath, is_on: bool) -> Result<()> {
+        let forget = || self.tell_kernel(&self.engine.forget_folder(folder));
+        let set = || match (self.engine.is_bypassed(folder), is_on) {
+            (false, true) => {
+                forget();
+                self.engine.set_bypass(folder, true)
+            }
+            (true, false) => self.engine.set_bypass(folder, false).map(|()| forget()),
+            _ => Ok(()),
+        };
+        block_in_place(set).map_err(Error::CannotBypass)
     }
 
     /// The kernel waits for operations in the folders concerned, so no lock may be held here.

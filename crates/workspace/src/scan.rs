@@ -45,8 +45,13 @@ impl<'a> Scan<'a> {
         }
 
         let entries = stat_cache::identify(self.disk, &self.files)?;
-        let mut now: BTreeMap<_, _> =
-            self.files.iter().map(|(path, _)| path).zip(entries).collect();
+        let mut now: BTreeMap<_, _> = self
+            .files
+            .iter()
+            .map(|(path, _)| path)
+            .zip(entries)
+            .filter_map(|(path, entry)| Some((path, entry?)))
+            .collect();
         let mut edits = Vec::new();
         for (path, old) in roots.paths().iter().flat_map(|root| self.tree.under(root)) {
             let new = now.remove(path);

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use trunkline_model::{FileEntry, RepoPath};
 
 use crate::disk::{Disk, Stat};
-use crate::{Result, parallel, state};
+use crate::{Error, Result, parallel, state};
 
 type Entries = HashMap<RepoPath, (Stat, FileEntry)>;
 
@@ -23,8 +23,8 @@ const WORTH_KEEPING_BYTES: u64 = 256 << 10;
 /// What opening a file costs, in bytes that could be hashed meanwhile.
 const OPENING_BYTES: u64 = 8 << 10;
 
-/// What each of the files holds. The cache is left with these files and no others.
-pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<FileEntry>> {
+/// What each of the files holds; `None` if it has just been removed, as a build's files often are.
+pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<Option<FileEntry>>> {
     let path = disk.state_folder().join("hashes");
     let known: Entries = state::read(&path).ok().flatten().unwrap_or_default();
     let recall = |(path, stat): &(RepoPath, Stat)| {
@@ -36,8 +36,11 @@ pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<Fi
     let next = (cost_bytes >= WORTH_KEEPING_BYTES).then(|| Next::start(&path).ok()).flatten();
 
     let entries = parallel::map(files, 64, |file| match recall(file) {
-        Some(entry) => Ok(entry),
-        None => disk.identify(&file.0, file.1.mode),
+        Some(entry) => Ok(Some(entry)),
+        None => match disk.identify(&file.0, file.1.mode) {
+            Err(Error::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+            other => other.map(Some),
+        },
     })?;
     if let Some(next) = next {
         let _ = next.finish(&path, files, &entries);
@@ -65,13 +68,20 @@ impl Next {
         mut self,
         cache: &Path,
         files: &[(RepoPath, Stat)],
-        entries: &[FileEntry],
+        entries: &[Option<FileEntry>],
     ) -> io::Result<()> {
         let settled =
             files.iter().zip(entries).filter(|((_, stat), _)| stat.ctime_ns < self.started_ns);
-        let kept: Entries =
-            settled.map(|((path, stat), entry)| (path.clone(), (*stat, *entry))).collect();
+        let kept: Entries = settled
+            .filter_map(|((path, stat), entry)| Some((path.clone(), (*stat, (*entry)?))))
+            .collect();
         self.file.write_all(&state::encode(&kept))?;
         fs::rename(&self.path, cache)
+    }
+}
+
+impl Drop for Next {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
     }
 }

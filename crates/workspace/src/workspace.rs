@@ -150,6 +150,13 @@ impl<'a> Workspace<'a> {
         self.disk.read(path, file.mode)
     }
 
+    /// Whether nothing in a folder at `path` could count as a change.
+    pub fn is_ignored_folder(&self, path: &RepoPath) -> Result<bool> {
+        let outer = OuterIgnores::new(&self.disk, &self.state.origin, Some(self.host));
+        Ok(Ignores::new(&self.disk, &|path| outer.text(path)).is_ignored(path, true)?
+            && self.tip(&vec![path.clone()].into())?.under(path).is_empty())
+    }
+
     /// The selected files of the base.
     pub fn base_files(&self, selection: &Selection) -> Result<Vec<FileEntry>> {
         let base = self.base(selection)?;

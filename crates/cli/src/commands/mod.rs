@@ -3,6 +3,7 @@
 mod backout;
 mod backup;
 mod blame;
+mod bypass;
 mod cat;
 mod checkout;
 mod cluster;
@@ -60,6 +61,7 @@ pub enum Command {
     Backout(backout::Args),
     Paths(paths::Args),
     Prefetch(prefetch::Args),
+    Bypass(bypass::Args),
 
     // Reading the trunk.
     Head(head::Args),
@@ -98,6 +100,7 @@ impl Command {
             Command::Backout(args) => backout::run(context, args),
             Command::Backup(args) => context.block_on(backup::run(context, args)),
             Command::Blame(args) => context.block_on(blame::run(context, args)),
+            Command::Bypass(args) => bypass::run(context, args),
             Command::Cat(args) => context.block_on(cat::run(context, args)),
             Command::Checkout(args) => checkout::run(context, args),
             Command::Cluster(args) => context.block_on(cluster::run(context, args)),

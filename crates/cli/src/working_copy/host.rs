@@ -9,7 +9,7 @@ use indicatif::ProgressBar;
 use trunkline_checkout::Layers;
 use trunkline_client::Client;
 use trunkline_daemon::{Connection, Failure, Reply, Request, Work, Worked};
-use trunkline_model::{ChangeId, FileChange, FileEntry, Selection, Seq, TrunkId};
+use trunkline_model::{ChangeId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId};
 use trunkline_protocol::{ErrorCode, Freshness, LandRequest, PackedObject};
 use trunkline_workspace::{Error, Host, Layout, Origin, Piece, Result, Touched};
 
@@ -75,6 +75,11 @@ impl<'a> NodeHost<'a> {
     /// that were fetched for it.
     pub fn mount(&self, folder: &Path, at: Option<Seq>) -> Result<(Seq, u64)> {
         ask!(self, Work::Mount(folder.into(), at) => Worked::Mounted(base, bytes) => (base, bytes))
+    }
+
+    /// Lets a folder of the mount go around FUSE, or ends that.
+    pub fn bypass(&self, folder: &RepoPath, is_on: bool) -> Result<()> {
+        ask!(self, Work::Bypass(self.root(), folder.clone(), is_on) => Worked::Done => ())
     }
 
     fn call(&self, work: Work) -> Result<Reply> {

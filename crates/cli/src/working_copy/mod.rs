@@ -96,6 +96,11 @@ impl<'a> WorkingCopy<'a> {
         paths.iter().map(|path| self.repo_path(&here.join(path))).collect()
     }
 
+    /// Where a path of the repository is on this machine.
+    pub fn on_disk(&self, path: &RepoPath) -> PathBuf {
+        self.root.join(std::ffi::OsStr::from_bytes(path.as_bytes()))
+    }
+
     /// By the names alone, since the file may be deleted, or a symlink.
     fn repo_path(&self, absolute: &Path) -> Result<RepoPath> {
         let mut plain = PathBuf::new();

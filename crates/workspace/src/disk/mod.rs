@@ -156,7 +156,11 @@ impl Folder<'_> {
             }
             Ok::<_, Errno>(names)
         };
-        list().at(self.disk.shown(&self.path))
+        match list() {
+            // It has just been removed.
+            Err(Errno::NOENT) => Ok(Vec::new()),
+            other => other.at(self.disk.shown(&self.path)),
+        }
     }
 
     fn reopen(&self) -> Result<OwnedFd, Errno> {

@@ -1,10 +1,16 @@
 //! Commands that are killed or get no answer, and are run again.
 
+use std::fs::File;
+use std::io::Write;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use rustix::process::Signal;
 use serde_json::json;
 
-use super::{Kind, elsewhere};
-use crate::harness::{Cluster, needs};
+use super::{Kind, elsewhere, kill_daemon};
+use crate::harness::{Cluster, needs, wait_until};
 
 /// Every lasting effect of a command is one of these calls, or comes just before one.
 const CALLS: [&str; 7] =
@@ -132,4 +138,65 @@ fn an_unanswered_land_is_settled_before_the_stack_changes() {
     assert!(cluster.run_in("work", "commit --amend").to_string().contains("has landed as 2"));
     assert_eq!(cluster.run_in("work", "land -m Second --json").json()["seq"], 3);
     assert_eq!([2, 3].map(|at| cluster.run(&format!("cat file --at {at}")).ok()), ["1", "2"]);
+}
+
+/// One thread appends and fsyncs, another pulls, and the daemon is killed under both.
+#[test]
+fn a_mount_keeps_every_synced_edit_while_its_daemon_is_killed() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "mkdir ours theirs; for n in $(seq 0 49); do echo start > ours/$n; done");
+    Kind::Mount.make(&cluster, "work");
+    let synced = Mutex::new(Vec::new());
+    let append = |serial: usize| {
+        let mut file = File::options()
+            .append(true)
+            .open(cluster.path(&format!("work/ours/{}", serial % 50)))?;
+        file.write_all(format!("{serial}\n").as_bytes())?;
+        file.sync_all().map(|()| synced.lock().unwrap().push(serial))
+    };
+    for round in 0..8 {
+        let theirs = (format!("theirs/{round}"), round.to_string());
+        cluster.land("Theirs", &[(&theirs.0, &theirs.1)]);
+        let wanted = synced.lock().unwrap().len() + 1 + 5 * round;
+        let is_over = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                (round * 1_000_000..)
+                    .find(|serial| is_over.load(Relaxed) || append(*serial).is_err())
+            });
+            scope.spawn(|| cluster.shell("cd work && trunkline pull"));
+            wait_until("more edits are synced", || synced.lock().unwrap().len() >= wanted);
+            kill_daemon(&cluster);
+            is_over.store(true, Relaxed);
+        });
+        cluster.shell("trunkline mount work; cd work; trunkline pull").ok();
+        assert_eq!(cluster.read(&format!("work/{}", theirs.0)), theirs.1);
+    }
+    cluster.run_in("work", "land -m Ours").ok();
+    Kind::Plain.make(&cluster, "landed");
+    for serial in synced.into_inner().unwrap() {
+        let text = cluster.read(&format!("landed/ours/{}", serial % 50));
+        assert!(text.starts_with("start\n") && text.contains(&format!("\n{serial}\n")), "{serial}");
+    }
+}
+
+#[test]
+fn an_overlay_comes_back_with_what_was_pulled_and_committed() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "echo 1 | tee a b > c");
+    Kind::Overlay.make(&cluster, "work");
+    elsewhere(&cluster, "echo 2 | tee a > d; rm b");
+    cluster
+        .shell("cd work; trunkline pull; echo 3 > c; trunkline commit -m Three; cd ..; umount work")
+        .ok();
+    assert!(cluster.run_in("work", "status").to_string().contains("--resume"));
+    let after =
+        cluster.shell("trunkline checkout --resume work >&2; cd work; trunkline land; grep . *");
+    assert_eq!(after.ok(), "Landed as 3.\na:2\nc:3\nd:2\n");
 }

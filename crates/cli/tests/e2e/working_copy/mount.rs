@@ -171,6 +171,53 @@ fn a_pull_reaches_whatever_the_kernel_has_cached() {
 }
 
 #[test]
+fn a_bypassed_build_folder_goes_around_fuse_until_that_is_undone() {
+    let files = "mkdir src; echo 1 > src/main.c; echo out/ > .gitignore";
+    let Some(cluster) = needs::root().then(|| cold_mount(files)).flatten() else { return };
+    assert_snapshot!(transcript(&cluster, "work", r#"
+        on_fuse() { stat -f -c %T "$@" | sed '/fuse/{s/.*/yes/;b};s/.*/no/' | xargs; }
+        trunkline bypass src
+        mkdir src/out; echo old > src/out/a; ls src/out; trunkline bypass src/out; on_fuse src src/out
+        echo newer | tee src/out/a > src/out/b; trunkline status
+        trunkline daemon stop; cd ..; trunkline mount work; cd work; on_fuse src/out
+        trunkline bypass --undo src/out; on_fuse src/out; cat src/out/*
+        trunkline bypass src/out; echo newest > src/out/a; rm src/out/b; trunkline bypass --undo src/out; cat src/out/*
+        trunkline bypass out; cd ..; trunkline release work; ls -d work*
+    "#), @r#"
+    $ on_fuse() { stat -f -c %T "$@" | sed '/fuse/{s/.*/yes/;b};s/.*/no/' | xargs; }
+    $ trunkline bypass src
+    Error: src is not ignored, or holds tracked files
+    Hint: name it in a `.gitignore` first
+    [exit 1]
+    $ mkdir src/out; echo old > src/out/a; ls src/out; trunkline bypass src/out; on_fuse src src/out
+    a
+    src/out now goes around FUSE.
+    yes no
+    $ echo newer | tee src/out/a > src/out/b; trunkline status
+    Based on trunk 1.
+    Nothing to commit.
+    $ trunkline daemon stop; cd ..; trunkline mount work; cd work; on_fuse src/out
+    Stopped the node cache.
+    Mounted trunk 1 at work.
+    no
+    $ trunkline bypass --undo src/out; on_fuse src/out; cat src/out/*
+    src/out now goes through FUSE.
+    yes
+    newer
+    newer
+    $ trunkline bypass src/out; echo newest > src/out/a; rm src/out/b; trunkline bypass --undo src/out; cat src/out/*
+    src/out now goes around FUSE.
+    src/out now goes through FUSE.
+    newest
+    $ trunkline bypass out; cd ..; trunkline release work; ls -d work*
+    out now goes around FUSE.
+    Released work.
+    ls: cannot access 'work*': No such file or directory
+    [exit 2]
+    "#);
+}
+
+#[test]
 fn a_failed_mount_points_to_checkout_and_leaves_nothing() {
     if !needs::root() {
         return;

@@ -2,7 +2,7 @@
 
 use insta::assert_snapshot;
 
-use super::{elsewhere, in_every_kind, transcript};
+use super::{Kind, elsewhere, in_every_kind, transcript};
 use crate::harness::Cluster;
 
 const FILES: &str = "mkdir -p src/util docs; seq 3 > src/main.c; seq 20 > src/util/list.c; \
@@ -401,6 +401,36 @@ fn large_files_and_odd_names_land() {
     Based on trunk 3.
     Nothing to commit.
     "#);
+}
+
+#[test]
+fn submodule_links_are_empty_folders_that_stay_as_they_are() {
+    for kind in Kind::all() {
+        let cluster = Cluster::small();
+        let link = |path, digit: &str| {
+            format!("update-index --add --cacheinfo 160000,{},{path}", digit.repeat(40))
+        };
+        let commit = "-c user.name=A -c user.email=a@example.com commit -qm Links";
+        let steps = [
+            &link("moves", "1"),
+            &link("goes", "1"),
+            commit,
+            &link("moves", "2"),
+            &link("in/comes", "1"),
+            "rm -q --cached goes",
+            commit,
+        ];
+        let history: String = steps.map(|step| format!("git -C git {step}\n")).concat();
+        cluster
+            .shell(&format!(
+                "git init -q git\n{history}trunkline import git git; {} work --at 1",
+                kind.command()
+            ))
+            .ok();
+        let script = "cd work; echo inner > moves/file; trunkline pull; find * | LC_ALL=C sort; trunkline status";
+        let expected = "At trunk 2; 3 files changed.\nin\nin/comes\nmoves\nmoves/file\nBased on trunk 2.\nNothing to commit.\n";
+        assert_eq!(cluster.shell(script).ok(), expected, "{kind:?}");
+    }
 }
 
 #[test]
