@@ -5,6 +5,7 @@ import json
 import math
 import os
 import random
+import signal
 import tempfile
 from pathlib import Path
 
@@ -29,6 +30,7 @@ class Bed:
         def scratch(parent):
             return Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="bench-", dir=parent))).resolve()
 
+        signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the servers are stopped
         self.work, self.clients = scratch(args.work), scratch(args.clients or args.work)
         self.programs, self.source = args.programs.resolve(), self.work / "repo.git"
         self.bench = self.programs / "trunkline-bench"

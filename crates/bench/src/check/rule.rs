@@ -16,7 +16,9 @@ pub fn malformed(land: &Land) -> Option<String> {
         let flaw = match change.written() {
             _ if !is_valid_path(path) => "is not a valid path",
             _ if !listed.insert(path) => "is listed twice",
-            Some((Mode::Symlink, target)) if target.size == 0 => "is a symlink to nothing",
+            Some((Mode::Symlink, target)) if !(1..4_096).contains(&target.size) => {
+                "is a symlink that Linux cannot make"
+            }
             Some(_) if folders_above(path.as_bytes()).any(|above| written.contains(above)) => {
                 "is below a file that the same land writes"
             }

@@ -171,6 +171,7 @@ fn awkward(seed: u64) -> Vec<Land> {
         ("nothing", 0, vec![]),
         ("large", 0, vec![file("large.bin", 2 * INCOMPRESSIBLE_BYTES + 1)]),
         ("bad-path", 0, vec![file("../escape", 5)]),
+        ("long-link", 0, vec![write("long-link", Mode::Symlink, 4_096)]),
         ("file-and-folder", 0, vec![file("both", 5), file("both/inner", 5)]),
         ("no-such-file", 0, vec![Change::delete(path("absent"))]),
         ("too-large-for-json", 0, vec![file("huge.bin", 17 * INCOMPRESSIBLE_BYTES)]),
