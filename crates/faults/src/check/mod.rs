@@ -1,0 +1,130 @@
+//! Judges records against the promises.
+//!
+//! The changesets that the audit read after the last fault say which land has which number. With the
+//! contents that the writers sent, that gives the whole trunk, and every answer is compared with it.
+//! So a land that was acknowledged, or only seen, and then lost shows as an answer that does not fit.
+
+mod failures;
+mod history;
+mod lands;
+mod model;
+mod reads;
+mod timeline;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::record::{Answer, Call, Event};
+use timeline::Timeline;
+
+/// How many violations of one promise are kept, with their evidence.
+const EXAMPLES_MAX: usize = 5;
+
+/// What can be broken. `docs/promises.md` has the words.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// Numbers have no gaps, are never reused, and follow the order of time.
+    Numbers,
+    /// An acknowledged land keeps its number.
+    Durable,
+    /// Verdicts and conflicting paths are exact, and only what was accepted lands.
+    Verdicts,
+    /// A change id lands at most once.
+    AtMostOnce,
+    /// Everything gives the same bytes at one number.
+    SameBytes,
+    /// The head never goes back, and a fresh answer covers all earlier ones.
+    Head,
+    /// A watch stream misses and repeats nothing.
+    Watch,
+    /// Faults cause only retryable errors, and without a majority they come within 5 s.
+    Retryable,
+    /// Known numbers stay readable without a majority, and all recovers with no operator.
+    Available,
+}
+
+/// The outcome of a check.
+#[derive(Debug, Default)]
+pub struct Findings {
+    /// The last number on the trunk.
+    pub head: u64,
+    /// For each broken promise, how often, and the first few cases.
+    pub violations: BTreeMap<Promise, (u64, Vec<String>)>,
+    /// How many calls there were of each kind and outcome.
+    pub calls: BTreeMap<String, u64>,
+    /// How many faults there were of each kind.
+    pub faults: BTreeMap<String, u64>,
+}
+
+impl Findings {
+    fn violate(&mut self, promise: Promise, evidence: String) {
+        let (count, examples) = self.violations.entry(promise).or_default();
+        *count += 1;
+        if examples.len() < EXAMPLES_MAX {
+            examples.push(evidence.chars().take(900).collect());
+        }
+    }
+
+    fn count(&mut self, event: &Event) {
+        fn outcome<T>(answer: &Answer<T>) -> &str {
+            answer.as_ref().map_or_else(|failure| failure.code().unwrap_or("no answer"), |_| "ok")
+        }
+        let (kind, outcome) = match &event.call {
+            Call::Land { answer, .. } => ("land", outcome(answer)),
+            Call::Head { fresh: true, answer, .. } => ("fresh head", outcome(answer)),
+            Call::Head { answer, .. } => ("head", outcome(answer)),
+            Call::Change { answer, .. } => ("change id", outcome(answer)),
+            Call::Changeset { answer, .. } => ("changeset", outcome(answer)),
+            Call::File { answer, .. } => ("file", outcome(answer)),
+            Call::Tree { answer, .. } => ("tree", outcome(answer)),
+            Call::Watch { answer, .. } => ("watch", outcome(answer)),
+            Call::Checkout { answer, .. } => (event.node.as_str(), outcome(answer)),
+            Call::Fault { name, .. } => return *self.faults.entry(name.clone()).or_default() += 1,
+        };
+        *self.calls.entry(format!("{kind}: {outcome}")).or_default() += 1;
+    }
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (title, counts) in [("calls", &self.calls), ("faults", &self.faults)] {
+            writeln!(f, "{title}: {}", counts.values().sum::<u64>())?;
+            counts.iter().try_for_each(|(name, count)| writeln!(f, "{count:>10}  {name}"))?;
+        }
+        for (promise, (count, examples)) in &self.violations {
+            writeln!(f, "VIOLATED {count} times: {promise:?}")?;
+            examples.iter().try_for_each(|example| writeln!(f, "    {example}"))?;
+        }
+        let violations: u64 = self.violations.values().map(|(count, _)| count).sum();
+        write!(f, "lands on the trunk: {}; violations: {violations}", self.head)
+    }
+}
+
+/// A broken promise, and what should have happened.
+type Judgement = Result<(), (Promise, String)>;
+
+fn require(holds: bool, promise: Promise, why: impl FnOnce() -> String) -> Judgement {
+    if holds { Ok(()) } else { Err((promise, why())) }
+}
+
+/// Checks all the records of one trunk, the audit's among them.
+pub fn check(records: &[Vec<Event>]) -> Findings {
+    let mut findings = Findings::default();
+    let trunk = history::rebuild(records, &mut findings);
+    findings.head = trunk.head();
+    for record in records {
+        let timeline = Timeline::new(record, &trunk);
+        for event in record {
+            findings.count(event);
+            let heads = timeline.heads_during(event);
+            let answer = match &event.call {
+                Call::Land { land, answer } => lands::judge(&trunk, &timeline, heads, land, answer),
+                call => reads::judge(&trunk, heads, call),
+            };
+            for (promise, why) in [answer, failures::judge(event)].into_iter().filter_map(Result::err) {
+                findings.violate(promise, format!("{why}: {event:?}"));
+            }
+        }
+    }
+    findings
+}

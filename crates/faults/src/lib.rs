@@ -1,0 +1,19 @@
+//! Attacks Trunkline's promises from the outside, on real processes.
+//!
+//! - [`load`] lands, reads, watches and checks out, and writes down a [`record`] of all that it sends
+//!   and gets back. It judges nothing.
+//! - [`check`] replays the records on a plain model of the trunk, and names each broken promise.
+//! - [`suite`] does both while it breaks a [`rig`], which is a cluster on this machine. On separate
+//!   machines, `load` and `check` run alone and something else does the breaking.
+//! - [`failover`] and [`overload`] measure the promises that are about time.
+//!
+//! The checks were written from the documents, without reading the product's code, and this crate
+//! links none of it. `docs/promises.md` lists the promises, and `docs/faults.md` the commands.
+
+pub mod api;
+pub mod change;
+pub mod check;
+pub mod load;
+pub mod record;
+pub mod rig;
+pub mod suite;

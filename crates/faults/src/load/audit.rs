@@ -1,0 +1,69 @@
+//! After the last fault and the last land: reads the whole trunk back.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::StreamExt;
+use futures::future::join_all;
+
+use super::client::PATIENCE;
+use super::jobs::Machine;
+use super::{Client, Shared, paths, watcher};
+use crate::record::Phase;
+
+const READS_IN_FLIGHT: usize = 128;
+
+/// Reads every changeset and every content that it wrote, from the nodes in turn. Each node then
+/// gives its whole watch stream and its listings, and each kind of working copy the head's files.
+pub async fn audit(shared: &Arc<Shared>, work_dir: &Path) -> Result<()> {
+    let client = Client::new(shared)?.during(Phase::Healed);
+    let urls = &shared.access.urls();
+    // A land whose client gave up may still be on its way. No node holds one for more than 5 s.
+    let mut head = None;
+    loop {
+        let heads = join_all(urls.iter().map(|url| client.head(url, 0, true))).await;
+        let newest = heads.into_iter().flatten().max();
+        if std::mem::replace(&mut head, newest) == newest {
+            break;
+        }
+        tokio::time::sleep(Duration::from_secs(5)).await;
+    }
+    let head = head.unwrap_or(0);
+
+    let lands = futures::stream::iter(1..=head).map(|seq| {
+        let client = client.clone();
+        let [url, other] = [seq, seq / 7].map(|turn| urls[turn as usize % urls.len()].clone());
+        tokio::spawn(async move {
+            for path in client.changeset(&url, seq).await {
+                client.file(&other, seq, &path).await;
+            }
+        })
+    });
+    lands.buffer_unordered(READS_IN_FLIGHT).count().await;
+    join_all(urls.iter().map(|url| audit_node(&client, url, head))).await;
+
+    let mut machine = Machine::new(shared, &work_dir.join("audit"))?;
+    machine.client = client;
+    for (index, folder) in paths::top_folders().enumerate() {
+        machine.job(machine.methods[index % machine.methods.len()], None, &folder).await;
+    }
+    machine.stop().await;
+    Ok(())
+}
+
+async fn audit_node(client: &Client, url: &str, head: u64) {
+    let mut next = 1;
+    while next <= head {
+        let from = next;
+        next = watcher::follow(client, url, from, head, PATIENCE).await;
+        if next <= from {
+            break;
+        }
+    }
+    for folder in paths::top_folders() {
+        client.tree(url, head, &folder).await;
+        client.tree(url, head / 2, &folder).await;
+    }
+}

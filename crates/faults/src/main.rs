@@ -1,0 +1,141 @@
+//! The command line of the fault suite. Exit code 1 means a broken promise, or a failure to test.
+
+#![allow(clippy::print_stdout, clippy::print_stderr)]
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Parser, ValueEnum};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use trunkline_faults::api::Access;
+use trunkline_faults::check::check;
+use trunkline_faults::load::{Load, Shape, Shared, audit};
+use trunkline_faults::rig::{Build, Plan, Rig, has_fuse, network};
+use trunkline_faults::suite::Fault;
+use trunkline_faults::{record, suite};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Fails Trunkline's nodes under load, and checks what clients saw against each promise.
+#[derive(Parser)]
+enum Command {
+    /// Start a cluster on this machine, break it under load, and check the record
+    Suite {
+        #[command(flatten)]
+        plan: Plan,
+        #[command(flatten)]
+        shape: Shape,
+        /// How often each fault happens
+        #[arg(long, default_value_t = 1)]
+        rounds: u32,
+        /// Only these faults
+        #[arg(long, value_delimiter = ',')]
+        only: Vec<Fault>,
+    },
+    /// Load a cluster that something else breaks, until SIGTERM, and write a record
+    Load {
+        #[command(flatten)]
+        client: Recording,
+        #[command(flatten)]
+        shape: Shape,
+    },
+    /// After every load has ended and all is repaired, read the whole trunk back into a record
+    Audit(Recording),
+    /// Judge all the records of one trunk, the audit's among them
+    Check {
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Recording {
+    #[command(flatten)]
+    access: Access,
+    /// The record to write
+    #[arg(long)]
+    record: PathBuf,
+    /// A folder for node caches and working copies
+    #[arg(long)]
+    work_dir: PathBuf,
+}
+
+fn main() -> Result<ExitCode> {
+    let command = Command::parse();
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+    let is_kept = tokio::runtime::Runtime::new()?.block_on(run(command))?;
+    Ok(if is_kept { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Gives whether every promise was kept.
+async fn run(command: Command) -> Result<bool> {
+    match command {
+        Command::Suite { plan, shape, rounds, only } => {
+            on_rig(&plan, Build::Cramped, async |rig| {
+                let faults = possible(if only.is_empty() { Fault::value_variants() } else { &only }, rig)?;
+                let findings = suite::run(rig, &shape, &faults, rounds, |line| eprintln!("{line}")).await?;
+                println!("{} replicas, seed {}, {rounds} rounds\n{findings}", plan.replicas, shape.seed);
+                Ok(findings.violations.is_empty())
+            })
+            .await
+        }
+        Command::Load { client, shape } => {
+            let mut terminated = signal(SignalKind::terminate())?;
+            let shared = Shared::new(client.access, &client.record)?;
+            let load = Load::start(&shared, &shape, &client.work_dir)?;
+            while tokio::time::timeout(Duration::from_secs(10), terminated.recv()).await.is_err() {
+                eprintln!("{} s: head {:?}", shared.recorder.now_us() / 1_000_000, shared.newest);
+            }
+            load.stop().await;
+            shared.recorder.finish().map(|()| true)
+        }
+        Command::Audit(client) => {
+            let shared = Shared::new(client.access, &client.record)?;
+            audit(&shared, &client.work_dir).await?;
+            shared.recorder.finish().map(|()| true)
+        }
+        Command::Check { records } => {
+            let records = records.iter().map(|path| record::read(path)).collect::<Result<Vec<_>>>()?;
+            let findings = check(&records);
+            println!("{findings}");
+            Ok(findings.violations.is_empty())
+        }
+    }
+}
+
+/// Runs a test on a new cluster, whose folder is kept if the test fails.
+async fn on_rig(
+    plan: &Plan,
+    build: Build,
+    test: impl AsyncFnOnce(&mut Rig) -> Result<bool>,
+) -> Result<bool> {
+    let is_confined = network::confine()?;
+    let dir = match &plan.dir {
+        Some(dir) => std::fs::create_dir(dir).and_then(|()| dir.canonicalize())?,
+        None => tempfile::TempDir::with_prefix("faults-")?.keep(),
+    };
+    let outcome = async { test(&mut Rig::start(plan, &dir, build, is_confined).await?).await }.await;
+    if plan.dir.is_none() && matches!(outcome, Ok(true)) {
+        Rig::remove(&dir).await?;
+    } else {
+        eprintln!("The nodes' logs and the record are in {}", dir.display());
+    }
+    outcome
+}
+
+/// Leaves out the faults that this machine cannot make, and says so. CI must make them all.
+fn possible(faults: &[Fault], rig: &Rig) -> Result<Vec<Fault>> {
+    let mut skipped: Vec<String> = Vec::new();
+    let needs_root = faults.iter().filter(|fault| fault.lack(rig) == Some("root"));
+    skipped.extend(needs_root.map(|fault| format!("{fault:?}, for want of root")));
+    skipped.extend(rig.network.is_none().then(|| "overlay checkouts, for want of root".into()));
+    skipped.extend((!has_fuse()).then(|| "mounts, for want of /dev/fuse".into()));
+    skipped.iter().for_each(|what| eprintln!("SKIPPED {what}"));
+    ensure!(skipped.is_empty() || std::env::var("CI").as_deref() != Ok("true"), "CI skips nothing");
+    Ok(faults.iter().copied().filter(|fault| fault.lack(rig).is_none()).collect())
+}

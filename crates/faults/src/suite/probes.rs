@@ -1,0 +1,39 @@
+//! Calls that the suite makes when it knows what state the cluster is in.
+
+use anyhow::{Result, anyhow};
+use futures::future::join_all;
+
+use super::Attack;
+use crate::change::Land;
+use crate::record::Phase;
+use crate::rig::Role;
+
+fn empty_land() -> Land {
+    Land { id: format!("probe-{:x}", rand::random::<u64>()), base: 0, changes: Vec::new() }
+}
+
+impl Attack<'_> {
+    pub(super) async fn expect_a_land(&mut self) -> Result<()> {
+        let cache = self.shuffled(Role::Cache)[0];
+        let (client, url) = (self.client.during(Phase::Healed), self.rig.nodes[cache].url());
+        client.land(&url, &empty_land()).await.map(drop).map_err(|why| anyhow!("no land: {why:?}"))
+    }
+
+    /// These nodes have no majority. They must refuse what needs one, and go on reading at `known`.
+    pub(super) async fn expect_refusals(&mut self, nodes: &[usize], known: Option<u64>) {
+        let client = &self.client.during(Phase::NoMajority);
+        let probes = nodes.iter().map(|index| self.rig.nodes[*index].url()).map(|url| async move {
+            let land = empty_land();
+            let _ = tokio::join!(client.land(&url, &land), client.head(&url, 0, true));
+            let Some(known) = known else { return };
+            let _ = client.head(&url, known, false).await;
+            client.tree(&url, known, "hot").await;
+            for seq in (1..=known).rev().take(10).chain([known.div_ceil(2)]) {
+                for path in client.changeset(&url, seq).await {
+                    client.file(&url, seq, &path).await;
+                }
+            }
+        });
+        join_all(probes).await;
+    }
+}
