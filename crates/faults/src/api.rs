@@ -54,7 +54,8 @@ impl Access {
     fn api(&self, builder: ClientBuilder) -> Result<Api> {
         #[expect(deprecated, reason = "ring builds without cmake")]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let ca = std::fs::read(&self.ca).with_context(|| format!("reading {}", self.ca.display()))?;
+        let ca =
+            std::fs::read(&self.ca).with_context(|| format!("reading {}", self.ca.display()))?;
         let client = builder.no_proxy().tls_certs_only([Certificate::from_pem(&ca)?]).build()?;
         Ok(Api { client, token: self.token.clone(), timeout: ATTEMPT_TIMEOUT })
     }
@@ -132,7 +133,8 @@ impl Api {
             change_id: String,
             changes: Vec<Entry>,
         }
-        let Changeset { change_id, changes } = self.json(format!("{url}/v1/changeset/{seq}")).await?;
+        let Changeset { change_id, changes } =
+            self.json(format!("{url}/v1/changeset/{seq}")).await?;
         let listing = digest_lines(changes.iter().map(Entry::line));
         let written = changes.into_iter().filter(|change| change.mode.is_some());
         Ok(((change_id, listing), written.map(|change| change.name).collect()))
@@ -213,6 +215,10 @@ fn lost(error: reqwest::Error) -> Failure {
 pub(crate) fn parse<T: DeserializeOwned>(body: &[u8]) -> Answer<T> {
     serde_json::from_slice(body).map_err(|_| {
         let message = String::from_utf8_lossy(&body[..body.len().min(200)]).into_owned();
-        Failure::Refused(Box::new(Refusal { error: "garbled".into(), message, ..Refusal::default() }))
+        Failure::Refused(Box::new(Refusal {
+            error: "garbled".into(),
+            message,
+            ..Refusal::default()
+        }))
     })
 }

@@ -58,7 +58,8 @@ impl Content {
     pub fn text(self) -> String {
         let mut text = String::with_capacity(self.size as usize + 16);
         for block in 0..self.size.div_ceil(16) {
-            let _ = write!(text, "{:016x}", xxh3_64_with_seed(&block.to_le_bytes(), self.seed.into()));
+            let _ =
+                write!(text, "{:016x}", xxh3_64_with_seed(&block.to_le_bytes(), self.seed.into()));
         }
         text.truncate(self.size as usize);
         text

@@ -13,7 +13,9 @@
 pub mod api;
 pub mod change;
 pub mod check;
+pub mod failover;
 pub mod load;
+pub mod overload;
 pub mod record;
 pub mod rig;
 pub mod suite;

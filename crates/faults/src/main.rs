@@ -15,7 +15,7 @@ use trunkline_faults::check::check;
 use trunkline_faults::load::{Load, Shape, Shared, audit};
 use trunkline_faults::rig::{Build, Plan, Rig, has_fuse, network};
 use trunkline_faults::suite::Fault;
-use trunkline_faults::{record, suite};
+use trunkline_faults::{failover, overload, record, suite};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,6 +35,20 @@ enum Command {
         /// Only these faults
         #[arg(long, value_delimiter = ',')]
         only: Vec<Fault>,
+    },
+    /// Measure the longest gap between acknowledgements when the leader is lost. Needs root
+    Failover {
+        #[command(flatten)]
+        plan: Plan,
+        #[command(flatten)]
+        trials: failover::Trials,
+    },
+    /// Offer ten times the best rate, from many tokens and from one, and take a region's caches down
+    Overload {
+        #[command(flatten)]
+        plan: Plan,
+        #[command(flatten)]
+        setting: overload::Setting,
     },
     /// Load a cluster that something else breaks, until SIGTERM, and write a record
     Load {
@@ -77,12 +91,25 @@ async fn run(command: Command) -> Result<bool> {
     match command {
         Command::Suite { plan, shape, rounds, only } => {
             on_rig(&plan, Build::Cramped, async |rig| {
-                let faults = possible(if only.is_empty() { Fault::value_variants() } else { &only }, rig)?;
-                let findings = suite::run(rig, &shape, &faults, rounds, |line| eprintln!("{line}")).await?;
-                println!("{} replicas, seed {}, {rounds} rounds\n{findings}", plan.replicas, shape.seed);
+                let faults =
+                    possible(if only.is_empty() { Fault::value_variants() } else { &only }, rig)?;
+                let findings =
+                    suite::run(rig, &shape, &faults, rounds, |line| eprintln!("{line}")).await?;
+                println!(
+                    "{} replicas, seed {}, {rounds} rounds\n{findings}",
+                    plan.replicas, shape.seed
+                );
                 Ok(findings.violations.is_empty())
             })
             .await
+        }
+        Command::Failover { plan, trials } => {
+            on_rig(&plan, Build::Default, async |rig| failover::run(rig, &trials).await.map(show))
+                .await
+        }
+        Command::Overload { plan, setting } => {
+            on_rig(&plan, Build::Default, async |rig| overload::run(rig, &setting).await.map(show))
+                .await
         }
         Command::Load { client, shape } => {
             let mut terminated = signal(SignalKind::terminate())?;
@@ -100,12 +127,18 @@ async fn run(command: Command) -> Result<bool> {
             shared.recorder.finish().map(|()| true)
         }
         Command::Check { records } => {
-            let records = records.iter().map(|path| record::read(path)).collect::<Result<Vec<_>>>()?;
+            let records =
+                records.iter().map(|path| record::read(path)).collect::<Result<Vec<_>>>()?;
             let findings = check(&records);
             println!("{findings}");
             Ok(findings.violations.is_empty())
         }
     }
+}
+
+fn show((report, is_met): (String, bool)) -> bool {
+    println!("{}", report.trim_end());
+    is_met
 }
 
 /// Runs a test on a new cluster, whose folder is kept if the test fails.
@@ -119,7 +152,8 @@ async fn on_rig(
         Some(dir) => std::fs::create_dir(dir).and_then(|()| dir.canonicalize())?,
         None => tempfile::TempDir::with_prefix("faults-")?.keep(),
     };
-    let outcome = async { test(&mut Rig::start(plan, &dir, build, is_confined).await?).await }.await;
+    let outcome =
+        async { test(&mut Rig::start(plan, &dir, build, is_confined).await?).await }.await;
     if plan.dir.is_none() && matches!(outcome, Ok(true)) {
         Rig::remove(&dir).await?;
     } else {

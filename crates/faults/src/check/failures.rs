@@ -13,7 +13,9 @@ pub fn judge(event: &Event) -> Judgement {
         Call::Head { answer, fresh, .. } => (answer.as_ref().err(), &[][..], *fresh),
         Call::Change { answer, fresh, .. } => (answer.as_ref().err(), ABSENCE, *fresh),
         Call::Changeset { answer, .. } => (answer.as_ref().err(), &[][..], false),
-        Call::File { answer, .. } | Call::Tree { answer, .. } => (answer.as_ref().err(), ABSENCE, false),
+        Call::File { answer, .. } | Call::Tree { answer, .. } => {
+            (answer.as_ref().err(), ABSENCE, false)
+        }
         Call::Watch { answer, .. } => (answer.as_ref().err(), &[][..], false),
         Call::Checkout { answer, .. } => (answer.as_ref().err(), &[][..], false),
         Call::Fault { stuck, .. } => {
@@ -21,7 +23,9 @@ pub fn judge(event: &Event) -> Judgement {
         }
     };
     if let Some(Failure::Refused(refusal)) = failure {
-        require(is_allowed(refusal, final_codes), Promise::Retryable, || "no such error is due".into())?;
+        require(is_allowed(refusal, final_codes), Promise::Retryable, || {
+            "no such error is due".into()
+        })?;
     }
     let is_open = failure.is_some_and(Failure::is_open);
     match event.phase {

@@ -13,7 +13,9 @@ pub fn rebuild(records: &[Vec<Event>], findings: &mut Findings) -> Trunk {
     let mut head = None;
     for event in records.iter().flatten() {
         match (&event.call, event.phase) {
-            (Call::Land { land, answer }, _) if answer.as_ref().err().is_none_or(Failure::is_open) => {
+            (Call::Land { land, answer }, _)
+                if answer.as_ref().err().is_none_or(Failure::is_open) =>
+            {
                 unrefused.entry(&land.id).or_default().push(land);
             }
             (Call::Changeset { seq, answer: Ok(changeset) }, Phase::Healed) => {
@@ -37,14 +39,17 @@ pub fn rebuild(records: &[Vec<Event>], findings: &mut Findings) -> Trunk {
         };
         let attempts = unrefused.get(id.as_str()).into_iter().flatten().copied();
         let attempts: Vec<&Land> = attempts.filter(|land| land.listing() == *listing).collect();
-        let rightful = attempts.iter().find(|land| trunk.verdict(land, seq - 1) == Verdict::Accepted);
+        let rightful =
+            attempts.iter().find(|land| trunk.verdict(land, seq - 1) == Verdict::Accepted);
         if let Some(first) = trunk.number_of(id) {
             findings.violate(Promise::AtMostOnce, format!("{id} landed as {first} and as {seq}"));
         } else if rightful.is_none() {
             let why = format!("{id} landed as {seq}, which none of these may: {attempts:?}");
             findings.violate(Promise::Verdicts, why);
         }
-        trunk.push(rightful.or(attempts.first()).map_or_else(|| unknown(id), |land| (*land).clone()));
+        trunk.push(
+            rightful.or(attempts.first()).map_or_else(|| unknown(id), |land| (*land).clone()),
+        );
     }
     trunk
 }

@@ -23,7 +23,9 @@ pub fn judge(
                 format!("the id first landed as {number:?}, and {seq} is {landed:?}")
             })?;
             let known = timeline.told_before_first(&land.id);
-            require(*seq > known, Promise::Numbers, || format!("{known} was known before it was sent"))
+            require(*seq > known, Promise::Numbers, || {
+                format!("{known} was known before it was sent")
+            })
         }
         Err(Failure::Refused(refusal)) => judge_refusal(trunk, heads, land, refusal),
         Err(Failure::Lost(_)) => Ok(()),

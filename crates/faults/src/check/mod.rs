@@ -121,7 +121,9 @@ pub fn check(records: &[Vec<Event>]) -> Findings {
                 Call::Land { land, answer } => lands::judge(&trunk, &timeline, heads, land, answer),
                 call => reads::judge(&trunk, heads, call),
             };
-            for (promise, why) in [answer, failures::judge(event)].into_iter().filter_map(Result::err) {
+            for (promise, why) in
+                [answer, failures::judge(event)].into_iter().filter_map(Result::err)
+            {
                 findings.violate(promise, format!("{why}: {event:?}"));
             }
         }

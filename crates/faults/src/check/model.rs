@@ -92,7 +92,8 @@ impl Trunk {
         if land.base > head {
             return Verdict::Invalid;
         }
-        let is_touched = |path: &&String| self.first_touch(path, land.base).is_some_and(|s| s <= head);
+        let is_touched =
+            |path: &&String| self.first_touch(path, land.base).is_some_and(|s| s <= head);
         let paths = land.changes.iter().map(|(path, _)| path);
         let conflicts: Vec<String> = paths.filter(is_touched).cloned().collect();
         match conflicts.is_empty() {
@@ -104,11 +105,13 @@ impl Trunk {
 
     /// Only files can be deleted, and nothing is deleted implicitly.
     fn fits(&self, land: &Land, head: u64) -> bool {
-        let is_deleted = |file: &str| land.changes.iter().any(|(p, new)| p == file && new.is_none());
+        let is_deleted =
+            |file: &str| land.changes.iter().any(|(p, new)| p == file && new.is_none());
         land.changes.iter().all(|(path, content)| match content {
             None => self.file(head, path).is_some(),
             Some(_) => {
-                folders_above(path).all(|above| self.file(head, above).is_none() || is_deleted(above))
+                folders_above(path)
+                    .all(|above| self.file(head, above).is_none() || is_deleted(above))
                     && self.files_below(head, path).all(|(below, _)| is_deleted(below))
             }
         })

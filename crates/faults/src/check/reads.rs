@@ -95,7 +95,8 @@ fn judge_files(trunk: &Trunk, seq: u64, folder: &str, files: &[SeenFile]) -> Jud
     let expected: Vec<SeenFile> =
         expected.map(|(path, file)| (path.to_owned(), file.mode, digest(file.text()))).collect();
     require(expected == files, Promise::SameBytes, || {
-        let missing: Vec<_> = expected.iter().filter(|file| !files.contains(file)).take(3).collect();
+        let missing: Vec<_> =
+            expected.iter().filter(|file| !files.contains(file)).take(3).collect();
         let wrong: Vec<_> = files.iter().filter(|file| !expected.contains(file)).take(3).collect();
         format!("it lacks {missing:?}, and should not have {wrong:?}")
     })

@@ -63,7 +63,8 @@ impl Client {
 
     /// Reads a changeset, and gives the paths that it wrote.
     pub async fn changeset(&self, url: &str, seq: u64) -> Vec<String> {
-        let call = |answer: Answer<(_, _)>| Call::Changeset { seq, answer: answer.map(|read| read.0) };
+        let call =
+            |answer: Answer<(_, _)>| Call::Changeset { seq, answer: answer.map(|read| read.0) };
         let read = self.record(url, || self.api.changeset(url, seq), call).await;
         read.map(|(_, written)| written).unwrap_or_default()
     }

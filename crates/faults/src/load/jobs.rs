@@ -32,7 +32,8 @@ impl Machine {
     pub fn new(shared: &Arc<Shared>, folder: &Path) -> Result<Self> {
         fs::create_dir_all(folder).with_context(|| format!("creating {}", folder.display()))?;
         let methods = [("plain", true), ("overlay", is_root()), ("mount", has_fuse())];
-        let methods = methods.into_iter().filter(|method| method.1).map(|method| method.0).collect();
+        let methods =
+            methods.into_iter().filter(|method| method.1).map(|method| method.0).collect();
         Ok(Self { client: Client::new(shared)?, folder: folder.canonicalize()?, methods })
     }
 
@@ -69,7 +70,12 @@ impl Machine {
         let _ = self.client.record(method, || self.attempt(method, at, folder), call).await;
     }
 
-    async fn attempt(&self, method: &str, at: Option<u64>, folder: &str) -> Answer<(u64, Vec<SeenFile>)> {
+    async fn attempt(
+        &self,
+        method: &str,
+        at: Option<u64>,
+        folder: &str,
+    ) -> Answer<(u64, Vec<SeenFile>)> {
         let root = self.folder.join(format!("job-{:x}", rand::random::<u64>()));
         let (place, at) = (root.to_string_lossy(), at.map(|seq| format!("--at={seq}")));
         let mut arguments = match method {
@@ -78,7 +84,8 @@ impl Machine {
         };
         arguments.extend(at.as_deref());
         let read = async {
-            let seq = self.command(&arguments).await?["seq"].as_u64().context("it gave no number")?;
+            let seq =
+                self.command(&arguments).await?["seq"].as_u64().context("it gave no number")?;
             let (root, folder) = (root.clone(), folder.to_owned());
             let is_mount = method == "mount";
             let files = tokio::task::spawn_blocking(move || read_all(&root, &folder, is_mount));

@@ -61,7 +61,9 @@ fn content(random: &mut StdRng) -> Content {
     // Some contents recur, so that one object is stored more than once.
     match (size, random.random_ratio(1, 20)) {
         (0, _) => Content { seed: 0, size, mode },
-        (_, true) => Content { seed: random.random_range(0..20), size: size.next_power_of_two(), mode },
+        (_, true) => {
+            Content { seed: random.random_range(0..20), size: size.next_power_of_two(), mode }
+        }
         (_, false) => Content { seed: random.random(), size, mode },
     }
 }

@@ -38,8 +38,12 @@ pub async fn run(
         };
         let land = match (random.random_range(0..100), earlier.choose(&mut random)) {
             (0..4, Some(old)) => Land { base, ..old.clone() },
-            (4..6, Some(old)) => Land { id: old.id.clone(), base, changes: paths::changes(&mut random) },
-            _ => Land { id: format!("{name}-{serial}"), base, changes: paths::changes(&mut random) },
+            (4..6, Some(old)) => {
+                Land { id: old.id.clone(), base, changes: paths::changes(&mut random) }
+            }
+            _ => {
+                Land { id: format!("{name}-{serial}"), base, changes: paths::changes(&mut random) }
+            }
         };
         settle(&client, &urls, &land, &mut random, &stop).await;
         if random.random_ratio(1, 25) {

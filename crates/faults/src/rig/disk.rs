@@ -20,7 +20,11 @@ const DISK_SIZE: &str = "size=4g";
 pub fn empty(folder: &Path) -> io::Result<()> {
     fs::read_dir(folder)?.try_for_each(|entry| {
         let entry = entry?;
-        if entry.file_type()?.is_dir() { fs::remove_dir_all(entry.path()) } else { fs::remove_file(entry.path()) }
+        if entry.file_type()?.is_dir() {
+            fs::remove_dir_all(entry.path())
+        } else {
+            fs::remove_file(entry.path())
+        }
     })
 }
 
@@ -81,7 +85,8 @@ pub async fn mount(folder: &Path) -> Result<()> {
 /// Shrinks such a file system to what it holds, and a little more. Nothing may write meanwhile.
 pub async fn fill(folder: &Path, spare_blocks: u64) -> Result<()> {
     let usage = rustix::fs::statvfs(folder)?;
-    resize(folder, &format!("nr_blocks={}", usage.f_blocks - usage.f_bfree + 1 + spare_blocks)).await
+    resize(folder, &format!("nr_blocks={}", usage.f_blocks - usage.f_bfree + 1 + spare_blocks))
+        .await
 }
 
 /// Undoes [`fill`].

@@ -72,12 +72,20 @@ impl Rig {
         let program = plan.trunkline.canonicalize().context("finding --trunkline")?;
         let mut nodes = lay_out(plan, &program, dir, is_confined)?;
         let network = if is_confined { Some(Network::create(nodes.len()).await?) } else { None };
-        try_join_all(nodes.iter_mut().filter(|node| node.role == Role::Store).map(Node::start)).await?;
+        try_join_all(nodes.iter_mut().filter(|node| node.role == Role::Store).map(Node::start))
+            .await?;
 
         let (description, admin) = (dir.join("cluster.toml"), dir.join("admin"));
         fs::write(&description, describe(&nodes, dir, build)?)?;
         let trunkline = &*program.to_string_lossy();
-        run(&[trunkline, "init", &description.to_string_lossy(), "--dir", &admin.to_string_lossy()]).await?;
+        run(&[
+            trunkline,
+            "init",
+            &description.to_string_lossy(),
+            "--dir",
+            &admin.to_string_lossy(),
+        ])
+        .await?;
         for node in nodes.iter().filter(|node| node.role != Role::Store) {
             fs::create_dir_all(node.data())?;
             if is_confined && build == Build::Cramped {
@@ -90,7 +98,8 @@ impl Rig {
         }
 
         let client: toml::Table = fs::read_to_string(admin.join("client.toml"))?.parse()?;
-        let urls = |role| nodes.iter().filter(move |n| n.role == role && n.is_member).map(Node::url);
+        let urls =
+            |role| nodes.iter().filter(move |n| n.role == role && n.is_member).map(Node::url);
         let access = Access {
             replicas: urls(Role::Replica).collect(),
             caches: urls(Role::Cache).collect(),
@@ -116,13 +125,25 @@ impl Rig {
 
     /// The indexes of the members of one role.
     pub fn members(&self, role: Role) -> Vec<usize> {
-        let is_one = |index: &usize| self.nodes[*index].role == role && self.nodes[*index].is_member;
+        let is_one =
+            |index: &usize| self.nodes[*index].role == role && self.nodes[*index].is_member;
         (0..self.nodes.len()).filter(is_one).collect()
     }
 
     /// Starts the members that are not running.
     pub async fn start_members(&mut self) -> Result<()> {
-        try_join_all(self.nodes.iter_mut().filter(|node| node.is_member).map(Node::start)).await.map(drop)
+        try_join_all(self.nodes.iter_mut().filter(|node| node.is_member).map(Node::start))
+            .await
+            .map(drop)
+    }
+
+    /// Heals the network, wakes what is paused, and starts what was killed.
+    pub async fn reconnect_and_restart(&mut self) -> Result<()> {
+        if let Some(network) = &mut self.network {
+            network.heal().await?;
+        }
+        self.nodes.iter().for_each(|node| node.signal(rustix::process::Signal::CONT));
+        self.start_members().await
     }
 
     /// The replica that says that it leads, if one does.
@@ -208,7 +229,9 @@ fn lay_out(plan: &Plan, program: &Path, dir: &Path, is_confined: bool) -> Result
 
 fn describe(nodes: &[Node], dir: &Path, build: Build) -> Result<String> {
     let mut text = String::from("tls = true\n");
-    for Node { name, role, address, ports: [port, peer_port], .. } in nodes.iter().filter(|n| n.is_member) {
+    for Node { name, role, address, ports: [port, peer_port], .. } in
+        nodes.iter().filter(|n| n.is_member)
+    {
         let place = format!("name = '{name}'\nhost = '{address}'\nport = {port}");
         match role {
             Role::Replica => writeln!(text, "[[replicas]]\n{place}\npeer_port = {peer_port}")?,
@@ -216,7 +239,7 @@ fn describe(nodes: &[Node], dir: &Path, build: Build) -> Result<String> {
             Role::Store => {}
         }
         if (*role, build) == (Role::Cache, Build::Cramped) {
-            text += "memory_bytes = 4_000_000\ndisk_bytes = 500_000_000\n";
+            text += "memory_bytes = 16_777_216\ndisk_bytes = 500_000_000\n";
         }
     }
     if build == Build::Cramped {
@@ -235,11 +258,17 @@ pub async fn trunkline(access: &Access, cache_dir: &Path, arguments: &[&str]) ->
     let output = tokio::time::timeout(RECOVERY_TIMEOUT, command.output()).await;
     let output = output.with_context(|| format!("trunkline {} hung", arguments[0]))??;
     let text = String::from_utf8_lossy(&output.stdout);
-    ensure!(output.status.success(), "trunkline {}: {}: {}", arguments[0], output.status, text.trim());
+    ensure!(
+        output.status.success(),
+        "trunkline {}: {}: {}",
+        arguments[0],
+        output.status,
+        text.trim()
+    );
     Ok(serde_json::from_str(&text)?)
 }
 
-async fn run(command: &[&str]) -> Result<()> {
+pub(crate) async fn run(command: &[&str]) -> Result<()> {
     let output = Command::new(command[0]).args(&command[1..]).output().await;
     let output = output.with_context(|| format!("running {}", command[0]))?;
     ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));

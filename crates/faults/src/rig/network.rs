@@ -39,7 +39,11 @@ impl Host {
 
     /// What to put before a command, to run it there.
     pub fn prefix(self) -> String {
-        if self == Self::CLIENTS { String::new() } else { format!("nsenter --net=/run/netns/n{}", self.0) }
+        if self == Self::CLIENTS {
+            String::new()
+        } else {
+            format!("nsenter --net=/run/netns/n{}", self.0)
+        }
     }
 
     fn hardware(self) -> String {
@@ -71,7 +75,8 @@ impl Network {
         for n in 0..=count {
             if n > 0 {
                 hub.run(&format!("ip netns add n{n}")).await?;
-                hub.run(&format!("ip link add name v{n} type veth peer name eth0 netns n{n}")).await?;
+                hub.run(&format!("ip link add name v{n} type veth peer name eth0 netns n{n}"))
+                    .await?;
                 hub.run(&format!("ip link set dev v{n} master eth0 up")).await?;
             }
             Host(n).run(&format!("ip address add {}/24 dev eth0", Host(n).address())).await?;
@@ -86,7 +91,9 @@ impl Network {
         for sender in senders {
             for receiver in receivers.iter().filter(|receiver| *receiver != sender) {
                 let entry = format!("{} dev eth0", receiver.address());
-                sender.run(&format!("ip neighbour replace {entry} lladdr {NOWHERE} nud permanent")).await?;
+                sender
+                    .run(&format!("ip neighbour replace {entry} lladdr {NOWHERE} nud permanent"))
+                    .await?;
                 self.plan_repair(*sender, reconnect(*receiver));
             }
         }

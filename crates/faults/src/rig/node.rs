@@ -90,7 +90,8 @@ impl Node {
 
     /// Whether it has ended by itself. It can then be started again.
     pub fn has_exited(&mut self) -> bool {
-        let is_over = |pid: &mut Pid| matches!(waitpid(Some(*pid), WaitOptions::NOHANG), Ok(Some(_)));
+        let is_over =
+            |pid: &mut Pid| matches!(waitpid(Some(*pid), WaitOptions::NOHANG), Ok(Some(_)));
         self.pid.take_if(is_over).is_some()
     }
 }

@@ -89,7 +89,11 @@ impl Attack<'_> {
 
     pub(super) async fn reset_cache(&mut self) -> Result<()> {
         let cache = self.shuffled(Role::Cache)[0];
-        if self.random.random() { self.wipe(&[cache]) } else { self.roll_back_later(&[cache]).await }
+        if self.random.random() {
+            self.wipe(&[cache])
+        } else {
+            self.roll_back_later(&[cache]).await
+        }
     }
 
     /// The store has the only copy of old contents, so the damage is undone, as from a backup.

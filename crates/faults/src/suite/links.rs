@@ -45,7 +45,8 @@ impl Attack<'_> {
         let known = self.rig.wait_until_whole().await?;
         let replicas = self.rig.members(Role::Replica);
         self.cut(&replicas, &replicas).await?;
-        self.expect_refusals(&[replicas, self.rig.members(Role::Cache)].concat(), Some(known)).await;
+        self.expect_refusals(&[replicas, self.rig.members(Role::Cache)].concat(), Some(known))
+            .await;
         Ok(())
     }
 
@@ -79,7 +80,8 @@ impl Attack<'_> {
     pub(super) async fn slow_links(&mut self) -> Result<()> {
         for index in self.any_nodes(3) {
             let host = self.rig.nodes[index].host;
-            let (rate_kbit, queue_ms) = (self.random.random_range(100..1500), self.random.random_range(5..600));
+            let (rate_kbit, queue_ms) =
+                (self.random.random_range(100..1500), self.random.random_range(5..600));
             self.network().narrow(host, rate_kbit, queue_ms).await?;
         }
         self.linger().await;

@@ -26,7 +26,8 @@ impl Attack<'_> {
 
     async fn add(&mut self, index: usize) -> Result<()> {
         let node = &self.rig.nodes[index];
-        let (host, port) = (format!("--host={}", node.address), format!("--port={}", node.ports[0]));
+        let (host, port) =
+            (format!("--host={}", node.address), format!("--port={}", node.ports[0]));
         let (verb, more) = match node.role {
             Role::Replica => ("add-replica", format!("--peer-port={}", node.ports[1])),
             _ => ("add-cache", "--region=one".into()),

@@ -95,8 +95,10 @@ impl Fault {
         match self {
             KillStore | LoseStoreAndReplicas => (!has_garage).then_some("--garage"),
             DamageStore => has_garage.then_some("a folder store"),
-            FullDisk | UnplugLeader | SplitReplicas | SplitAll | CutSomeLinks | CutOneWay | CutCache
-            | SlowLinks | ForgetfulMajority | Storm => rig.network.is_none().then_some("root"),
+            FullDisk | UnplugLeader | SplitReplicas | SplitAll | CutSomeLinks | CutOneWay
+            | CutCache | SlowLinks | ForgetfulMajority | Storm => {
+                rig.network.is_none().then_some("root")
+            }
             _ => None,
         }
     }
@@ -122,7 +124,11 @@ pub async fn run(
     let mut attack = Attack { rig, client: Client::new(&shared)?, random, full_disks: Vec::new() };
     for fault in schedule {
         let sent_us = shared.recorder.now_us();
-        progress(&format!("{:7.1} s, head {}: {fault:?}", sent_us as f64 / 1e6, attack.client.newest()));
+        progress(&format!(
+            "{:7.1} s, head {}: {fault:?}",
+            sent_us as f64 / 1e6,
+            attack.client.newest()
+        ));
         let outcome = attack.strike(fault).await;
         let stuck = outcome.and(attack.recover().await).err().map(|error| format!("{error:#}"));
         let is_stuck = stuck.is_some();
@@ -188,12 +194,8 @@ impl Attack<'_> {
 
     /// Undoes whatever was done, as an operator would who only reconnects and restarts.
     async fn repair(&mut self) -> Result<()> {
-        if let Some(network) = &mut self.rig.network {
-            network.heal().await?;
-        }
         self.make_room().await?;
-        self.rig.nodes.iter().for_each(|node| node.signal(Signal::CONT));
-        self.rig.start_members().await
+        self.rig.reconnect_and_restart().await
     }
 
     async fn recover(&mut self) -> Result<()> {
