@@ -11,6 +11,7 @@ use std::{fs, io};
 use anyhow::{Context, Result};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::time::sleep;
@@ -18,8 +19,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Client, Shared, paths};
 use crate::change::{Mode, digest};
-use crate::record::{Answer, Call, Failure, Phase, SeenFile};
-use crate::rig::{disk, has_fuse, is_root, trunkline};
+use crate::record::{Answer, Call, Failure, Phase, Refusal, SeenFile};
+use crate::rig::{Exit, disk, has_fuse, is_root, trunkline};
 
 pub struct Machine {
     pub client: Client,
@@ -93,7 +94,7 @@ impl Machine {
         };
         let read = read.await;
         let _ = self.command(&["release", "--force", &place]).await;
-        read.map_err(|error| Failure::Lost(format!("{error:#}")))
+        read.map_err(failure)
     }
 
     async fn command(&self, arguments: &[&str]) -> Result<Value> {
@@ -131,6 +132,19 @@ impl Machine {
             _ => None,
         }
     }
+}
+
+/// Faults may make a command say "try again", or a mount give I/O errors, and nothing else.
+fn failure(error: anyhow::Error) -> Failure {
+    const TRY_AGAIN: i32 = 75;
+    let message = format!("{error:#}");
+    let is_retryable =
+        error.downcast_ref().is_some_and(|Exit(status, _)| status.code() == Some(TRY_AGAIN));
+    let errno = error.downcast_ref().and_then(Errno::from_io_error);
+    if is_retryable || matches!(errno, Some(Errno::IO | Errno::NOTCONN | Errno::CONNABORTED)) {
+        return Failure::Lost(message);
+    }
+    Failure::Refused(Box::new(Refusal { error: "failed".into(), message, ..Refusal::default() }))
 }
 
 fn read_all(root: &Path, top: &str, is_mount: bool) -> io::Result<Vec<SeenFile>> {

@@ -249,6 +249,11 @@ fn describe(nodes: &[Node], dir: &Path, build: Build) -> Result<String> {
     Ok(text + garage.as_deref().unwrap_or("[store]\nfolder = 'blobs'\n"))
 }
 
+/// How `trunkline` ended when it failed, and what it printed.
+#[derive(Debug, thiserror::Error)]
+#[error("trunkline: {0}: {1}")]
+pub struct Exit(pub std::process::ExitStatus, pub String);
+
 /// Runs `trunkline --json` against a cluster's caches, with the node cache in `cache_dir`.
 pub async fn trunkline(access: &Access, cache_dir: &Path, arguments: &[&str]) -> Result<Value> {
     let mut command = Command::new(&access.trunkline);
@@ -258,13 +263,9 @@ pub async fn trunkline(access: &Access, cache_dir: &Path, arguments: &[&str]) ->
     let output = tokio::time::timeout(RECOVERY_TIMEOUT, command.output()).await;
     let output = output.with_context(|| format!("trunkline {} hung", arguments[0]))??;
     let text = String::from_utf8_lossy(&output.stdout);
-    ensure!(
-        output.status.success(),
-        "trunkline {}: {}: {}",
-        arguments[0],
-        output.status,
-        text.trim()
-    );
+    if !output.status.success() {
+        return Err(Exit(output.status, text.trim().to_owned()).into());
+    }
     Ok(serde_json::from_str(&text)?)
 }
 

@@ -201,6 +201,11 @@ impl Attack<'_> {
     async fn recover(&mut self) -> Result<()> {
         self.repair().await?;
         self.rig.wait_until_whole().await?;
+        // A build for tests goes on after a panic in one of its tasks.
+        for node in self.rig.nodes.iter().filter(|node| node.is_member) {
+            let log = std::fs::read_to_string(node.home.join("node.log")).unwrap_or_default();
+            anyhow::ensure!(!log.contains("panicked at"), "{} panicked", node.name);
+        }
         self.expect_a_land().await
     }
 

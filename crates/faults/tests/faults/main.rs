@@ -1,0 +1,4 @@
+//! Plants violations in a sound record, and sees each check fire.
+
+mod planted;
+mod sound;
