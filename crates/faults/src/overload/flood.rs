@@ -91,8 +91,8 @@ fn body() -> String {
 /// Each of `writers` sends its next land when it has an answer.
 pub async fn closed_loop(lines: &Lines, writers: usize, length: Duration) -> Tally {
     let (phase, mut tasks) = (Phase::new(length), JoinSet::new());
-    for line in lines.iter().cycle().take(writers).cloned() {
-        let phase = phase.clone();
+    for line in lines.iter().cycle().take(writers) {
+        let (phase, line) = (phase.clone(), line.clone());
         tasks.spawn(async move {
             while Instant::now() < phase.measured.end {
                 phase.land(&line).await;
@@ -132,7 +132,8 @@ pub async fn open_loop(lines: &Lines, rate: f64, length: Duration) -> Tally {
 pub async fn modest_writer(lines: &Lines, length: Duration) -> Vec<Duration> {
     sleep(WARM_UP).await;
     let mut lands = JoinSet::new();
-    for (api, url) in lines.iter().cycle().take(length.as_secs() as usize * 10).cloned() {
+    for line in lines.iter().cycle().take(length.as_secs() as usize * 10) {
+        let (api, url) = line.clone();
         lands.spawn(async move {
             let (began, body) = (Instant::now(), body());
             while api.land(&url, body.clone()).await.is_err() && began.elapsed() < length {

@@ -1,6 +1,7 @@
 //! Faults that empty, roll back, damage or fill disks.
 
 use std::fs;
+use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -112,7 +113,11 @@ impl Attack<'_> {
         self.wipe(&self.rig.members(Role::Cache))?;
         self.recover().await?;
         self.linger().await;
-        Ok(originals.into_iter().try_for_each(|(path, bytes)| fs::write(path, bytes))?)
+        for (path, bytes) in originals {
+            // In place: ext4 syncs a file that is emptied and written again.
+            fs::File::options().write(true).open(path)?.write_all(&bytes)?;
+        }
+        Ok(())
     }
 
     pub(super) async fn fill_disk(&mut self) -> Result<()> {
