@@ -22,6 +22,10 @@ pub struct Config {
     pub region: Vec<String>,
     /// The URLs of the replicas.
     pub replicas: Vec<String>,
+    /// In a far region: the URLs of the caches beside the blob store, to ask before it. Those must
+    /// not fill from any region themselves.
+    #[serde(default)]
+    pub fills_from: Vec<String>,
     /// The key with which it checks tokens, which also names the trunk.
     pub public_key_file: PathBuf,
     /// A token with the role `read`, which it shows to replicas and other caches.
@@ -63,6 +67,10 @@ impl Config {
         }
         for (at, url) in self.region.iter().enumerate() {
             ensure!(!self.region[..at].contains(url), "`region` lists {url} twice; list it once");
+            ensure!(
+                !self.fills_from.contains(url),
+                "`fills_from` lists {url} of this region; remove it"
+            );
         }
         let place = self.region.iter().position(|url| *url == self.url);
         place

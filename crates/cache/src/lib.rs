@@ -5,6 +5,7 @@
 //!   so a manifest needs no trip upstream.
 //! - `objects` holds contents and tree nodes in memory and on disk. Each key has one owner in the
 //!   region, and only the owner asks the origin. The next in rank keeps a copy, and takes over.
+//!   A far region's owners ask the caches beside the blob store before the store itself.
 //! - `ahead` fetches each land's contents as it appears, and `warm` the whole head at the start.
 //! - Writes, and questions that need a quorum, go on to the `replicas`.
 //!

@@ -60,6 +60,7 @@ impl Service for Cache {
             Asker::Client => (Holder::BlobStore, Purpose::Client),
             Asker::Peer => (Holder::BlobStore, Purpose::Peer),
             Asker::PeerForUnstored => (Holder::Replicas, Purpose::Peer),
+            Asker::Borrower => (Holder::BlobStore, Purpose::Loan),
             Asker::Owner => {
                 self.ahead.offered(ids);
                 return stream::empty().boxed();

@@ -23,6 +23,8 @@ use crate::{Cache, Config};
 
 /// Requests are left waiting for this long at most, so that the first are not refused for nothing.
 const READY_WAIT: Duration = Duration::from_secs(1);
+/// Time to get round one dead cache of the region that this one fills from.
+const REGION_RETRY_FOR: Duration = Duration::from_secs(1);
 const FLUSH_WAIT: Duration = Duration::from_secs(1);
 
 /// Runs a regional cache until `shutdown`.
@@ -55,7 +57,10 @@ async fn assemble(
     trunk_id: TrunkId,
     tasks: &mut JoinSet<()>,
 ) -> anyhow::Result<Cache> {
-    let client = connect(config, trunk_id)?;
+    let client = connect(config, &config.replicas, trunk_id)?;
+    let near_region =
+        (!config.fills_from.is_empty()).then(|| connect(config, &config.fills_from, trunk_id));
+    let near_region = near_region.transpose()?.map(|client| client.with_deadline(REGION_RETRY_FOR));
     let store = config.store.as_ref().map(BlobStore::open).transpose()?;
     let disk = open_disk(config, trunk_id).await.with_context(|| {
         format!("cannot keep objects in {}; check `data_dir`", config.data_dir.display())
@@ -65,7 +70,7 @@ async fn assemble(
     let objects = Arc::new(Objects::new(
         Local::new(12 * sixteenth, disk),
         Peers::new(&client, &config.region, place)?,
-        Origin::new(store, replicas.clone()),
+        Origin::new(near_region, store, replicas.clone()),
     ));
     let watched = objects.clone();
     tasks.spawn(async move { watched.peers.watch().await });
@@ -81,12 +86,12 @@ async fn assemble(
     })
 }
 
-fn connect(config: &Config, trunk_id: TrunkId) -> anyhow::Result<Client> {
+fn connect(config: &Config, urls: &[String], trunk_id: TrunkId) -> anyhow::Result<Client> {
     let token = fs::read_to_string(&config.token_file)
         .with_context(|| format!("cannot read `token_file` {}", config.token_file.display()))?;
     let client = Client::new(trunkline_client::Config {
         ca_file: config.server.tls.as_ref().map(|tls| tls.ca.clone()),
-        ..trunkline_client::Config::new(&config.replicas.join(","), &token)
+        ..trunkline_client::Config::new(&urls.join(","), &token)
     })?;
     anyhow::ensure!(
         client.trunk() == trunk_id,

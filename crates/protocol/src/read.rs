@@ -88,6 +88,8 @@ pub enum Asker {
     PeerForUnstored,
     /// The keys' owner, which has just got them and wants no answer: its standby fetches copies.
     Owner,
+    /// The keys' owner, which lacks them. Its standby sends what it has in memory, and fetches nothing.
+    Borrower,
 }
 
 /// An object as it travels: nobody has checked that the bytes match the id.

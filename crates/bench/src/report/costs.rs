@@ -69,6 +69,7 @@ pub struct Traffic {
     pub origin: Flow,
     /// The regions but the first, whose every fetch crosses between regions.
     pub between_regions: Flow,
+    /// All that came from outside each. The first may have fetched some of it for the others.
     pub by_region: Vec<Flow>,
     /// The origin's reads counted where they leave: objects that replicas sent, and the caches'
     /// requests to the blob store. Unlike `origin.reads`, it has those that never arrived.
@@ -98,12 +99,12 @@ pub struct Fetched {
 impl Traffic {
     pub fn new(records: &[Record], demand: &Demand) -> Self {
         let regions = demand.read.len();
-        let flow = |regions: std::ops::Range<usize>| {
+        let flow = |regions: std::ops::Range<usize>, sources: &[&'static str]| {
             let from_origin = |name, kind| {
                 let caches = records.iter().flat_map(|record| &record.usage);
                 let caches = caches.filter(|it| it.region.is_some_and(|it| regions.contains(&it)));
                 let sources = caches.flat_map(|cache| {
-                    ["store", "replica"].map(|from| total(&cache.counters, name, &[from, kind]))
+                    sources.iter().map(move |from| total(&cache.counters, name, &[from, kind]))
                 });
                 sources.flatten().reduce(|sum, value| sum + value)
             };
@@ -131,11 +132,12 @@ impl Traffic {
                 _ => total(&node.counters, names::STORE_READS, &[]),
             }
         });
+        let outside = ["store", "replica", "region"];
         Self {
             origin_asked: asked.reduce(|sum, value| sum + value),
-            origin: flow(0..regions),
-            between_regions: flow(1..regions),
-            by_region: (0..regions).map(|region| flow(region..region + 1)).collect(),
+            origin: flow(0..regions, &["store", "replica"]),
+            between_regions: flow(1..regions, &outside),
+            by_region: (0..regions).map(|region| flow(region..region + 1, &outside)).collect(),
         }
     }
 }

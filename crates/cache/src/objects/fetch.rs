@@ -1,4 +1,7 @@
 //! The way of a miss: the disk, then the key's owner, or the origin if this cache is the owner.
+//!
+//! Before either, an owner tries its standby's memory. That holds what came while the owner was
+//! away, and after a restart it is also much faster than the owner's disk.
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -26,7 +29,47 @@ impl Objects {
 
         let usable =
             if purpose == Purpose::Peer { self.peers.only_me() } else { self.peers.alive() };
-        let on_disk: Vec<_> = ids.into_iter().filter(|id| self.local.may_be_on_disk(*id)).collect();
+        for (standby, ids) in self.lenders(claim.keys(), &usable) {
+            for ids in ids.chunks(BATCH_IDS_MAX) {
+                let (objects, usable) = (self.clone(), usable.clone());
+                let mut part = claim.split_off(ids.iter().copied());
+                tokio::spawn(async move {
+                    let mut order = Order { claim: &mut part, local: &objects.local };
+                    // It usually lacks some, which is no failure.
+                    let _ = order
+                        .ask(objects.peers.client(standby), Asker::Borrower, Source::Peer)
+                        .await;
+                    objects.try_disk(part, holder, purpose, &usable);
+                });
+            }
+        }
+        self.try_disk(claim, holder, purpose, &usable);
+        gauge!("trunkline_cache_memory_bytes").set(self.local.memory_bytes() as f64);
+    }
+
+    /// The keys of this cache's own that are worth asking a standby for, by standby.
+    fn lenders(&self, mut ids: Vec<ObjectId>, usable: &Usable) -> HashMap<usize, Vec<ObjectId>> {
+        ids.retain(|id| {
+            self.peers.owner(*id, usable).is_none() && !self.local.belongs_on_disk(*id)
+        });
+        let mut fresh = self.fresh.lock();
+        fresh.age();
+        ids.retain(|id| !fresh.contains(*id));
+        drop(fresh);
+        let mut lenders = self.peers.by_standby(ids);
+        lenders.retain(|standby, _| !self.peers.client(*standby).is_cut_off());
+        lenders
+    }
+
+    fn try_disk(
+        self: &Arc<Self>,
+        mut claim: Claim,
+        holder: Holder,
+        purpose: Purpose,
+        usable: &Usable,
+    ) {
+        let mut on_disk = claim.keys();
+        on_disk.retain(|id| self.local.may_be_on_disk(*id));
         for ids in on_disk.chunks(BATCH_IDS_MAX) {
             let (objects, usable) = (self.clone(), usable.clone());
             let mut part = claim.split_off(ids.iter().copied());
@@ -35,8 +78,7 @@ impl Objects {
                 objects.route(part, holder, purpose, &usable);
             });
         }
-        self.route(claim, holder, purpose, &usable);
-        gauge!("trunkline_cache_memory_bytes").set(self.local.memory_bytes() as f64);
+        self.route(claim, holder, purpose, usable);
     }
 
     async fn fetch_from_disk(&self, claim: &mut Claim) {
@@ -130,13 +172,7 @@ impl Objects {
     /// Each standby then fetches a copy from here, when it has time. If it never does, the price
     /// is one more read of the origin should this cache die.
     async fn offer_to_standbys(&self, ids: Vec<ObjectId>) {
-        let alive = self.peers.alive();
-        let mut shares: HashMap<_, Vec<_>> = HashMap::new();
-        for id in ids {
-            if let Some(standby) = self.peers.heir(id, &alive) {
-                shares.entry(standby).or_default().push(id);
-            }
-        }
+        let shares = self.peers.by_standby(ids);
         let offers = shares.into_iter().map(|(standby, ids)| self.peers.client(standby).offer(ids));
         futures::future::join_all(offers).await;
     }

@@ -45,6 +45,11 @@ impl Local {
         self.disk.may_hold(id)
     }
 
+    /// Whether it is on disk for lack of room, and not merely since the last restart.
+    pub(super) fn belongs_on_disk(&self, id: ObjectId) -> bool {
+        self.may_be_on_disk(id) && self.memory.weight() > self.memory.capacity() / 4 * 3
+    }
+
     /// Brings into memory those of the objects that the disk has intact.
     pub(super) fn read_disk(&self, ids: Vec<ObjectId>) -> impl Stream<Item = Object> {
         let reads = stream::iter(ids).map(|id| self.disk.get(id));
@@ -55,7 +60,9 @@ impl Local {
     /// The object must have a buffer of its own, or it would hold on to more than it weighs.
     pub(crate) fn keep(&self, object: &Object) {
         self.memory.insert(object.id(), object.clone());
-        self.disk.insert(object);
+        if !self.disk.may_hold(object.id()) {
+            self.disk.insert(object);
+        }
     }
 
     pub(super) fn memory_bytes(&self) -> u64 {

@@ -1,4 +1,4 @@
-//! Objects: served from memory, else from the disk, the key's owner or the origin.
+//! Objects: served from memory, else from another cache, the disk or the origin.
 //!
 //! A hit costs a lookup and a reference count. Misses are merged (`Flights`), and fetched in batches
 //! by tasks that no asker can cancel.
@@ -46,6 +46,8 @@ pub(crate) enum Purpose {
     Peer,
     /// Nobody waits, and the standby is fetching the same.
     Ahead,
+    /// The owner lacks them, and takes only what is in memory here.
+    Loan,
 }
 
 pub(crate) struct Objects {
@@ -87,13 +89,13 @@ impl Objects {
             .boxed()
     }
 
-    /// Makes sure that the cache holds these objects, without reading those that are on its disk.
+    /// Makes sure that the cache holds these objects: in memory, while that has room.
     pub(crate) async fn hold(
         self: &Arc<Self>,
         mut ids: Vec<ObjectId>,
         holder: Holder,
     ) -> Result<()> {
-        ids.retain(|id| !self.local.is_in_memory(*id) && !self.local.may_be_on_disk(*id));
+        ids.retain(|id| !self.local.is_in_memory(*id) && !self.local.belongs_on_disk(*id));
         let mut arrivals = self.start_fetch(ids, holder, Purpose::Ahead)?;
         while arrivals.next().await.transpose()?.is_some() {}
         Ok(())
@@ -105,6 +107,9 @@ impl Objects {
         holder: Holder,
         purpose: Purpose,
     ) -> Result<Arrivals<ObjectId, Object>> {
+        if purpose == Purpose::Loan {
+            return Err(Error::not_found("this cache does not have them all in memory"));
+        }
         if self.flights.count() > FLIGHTS_MAX {
             return Err(Error::overloaded("this cache is fetching all that it can; try again"));
         }
@@ -155,7 +160,7 @@ impl Answer {
         let mut hits = std::mem::take(&mut self.unsorted);
         let misses: Vec<_> =
             hits.extract_if(.., |id| !self.objects.local.is_in_memory(*id)).collect();
-        if self.purpose != Purpose::Ahead {
+        if matches!(self.purpose, Purpose::Client | Purpose::Peer) {
             counter!("trunkline_cache_hits_total").increment(hits.len() as u64);
             counter!("trunkline_cache_misses_total").increment(misses.len() as u64);
         }

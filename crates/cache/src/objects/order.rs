@@ -16,6 +16,8 @@ pub(super) enum Source {
     Store,
     Replica,
     Peer,
+    /// A cache of another region.
+    Region,
 }
 
 pub(super) struct Order<'a> {
@@ -38,6 +40,7 @@ impl Order<'_> {
             Source::Store => "store",
             Source::Replica => "replica",
             Source::Peer => "peer",
+            Source::Region => "region",
         };
         for (kind, is_tree) in [("content", false), ("tree", true)] {
             let chosen = objects.iter().filter(|it| (it.kind() == ObjectKind::Tree) == is_tree);

@@ -1,11 +1,13 @@
 //! Where an owner gets what its region lacks: the blob store and the replicas, each within a cap.
 //!
-//! It asks the one that is expected to hold an object, and the other only if that fails.
+//! It asks the one that is expected to hold an object, and the other only if that fails. A far
+//! region first tries the caches beside the blob store, which answer thousands of ids in one trip.
 
 use std::sync::Arc;
 
 use futures::StreamExt;
 use tokio::sync::Semaphore;
+use trunkline_client::Client;
 use trunkline_protocol::{Asker, Error, ErrorCode, Result};
 use trunkline_store::BlobStore;
 
@@ -14,8 +16,11 @@ use super::order::{Order, Source};
 use crate::replicas::Replicas;
 
 const REPLICA_REQUESTS_MAX: usize = 16;
+const REGION_REQUESTS_MAX: usize = 32;
 
 pub(crate) struct Origin {
+    near_region: Option<Client>,
+    region_slots: Semaphore,
     /// Without one, the replicas read it for this cache.
     store: Option<BlobStore>,
     replicas: Arc<Replicas>,
@@ -23,20 +28,48 @@ pub(crate) struct Origin {
 }
 
 impl Origin {
-    pub(crate) fn new(store: Option<BlobStore>, replicas: Arc<Replicas>) -> Self {
-        Origin { store, replicas, replica_slots: Semaphore::new(REPLICA_REQUESTS_MAX) }
+    pub(crate) fn new(
+        near_region: Option<Client>,
+        store: Option<BlobStore>,
+        replicas: Arc<Replicas>,
+    ) -> Self {
+        Origin {
+            near_region,
+            region_slots: Semaphore::new(REGION_REQUESTS_MAX),
+            store,
+            replicas,
+            replica_slots: Semaphore::new(REPLICA_REQUESTS_MAX),
+        }
     }
 
     /// Fills the order, or says why a part is left.
     pub(super) async fn fill(&self, order: &mut Order<'_>, holder: Holder) -> Result<()> {
         let (store, replicas) = match holder {
-            Holder::BlobStore => (self.ask_store(order).await, self.ask_replicas(order).await),
+            Holder::BlobStore => {
+                self.ask_near_region(order).await?;
+                (self.ask_store(order).await, self.ask_replicas(order).await)
+            }
             Holder::Replicas => {
                 let replicas = self.ask_replicas(order).await;
                 (self.ask_store(order).await, replicas)
             }
         };
         if order.is_filled() { Ok(()) } else { store.and(replicas) }
+    }
+
+    /// Fails only if that region's word is final. If it is down, the order is left for the origin.
+    async fn ask_near_region(&self, order: &mut Order<'_>) -> Result<()> {
+        let Some(region) = &self.near_region else { return Ok(()) };
+        let _slot = self.region_slots.acquire().await.expect("it is never closed");
+        if region.is_cut_off() {
+            return Ok(());
+        }
+        match order.ask(region, Asker::Client, Source::Region).await {
+            Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Overloaded) => {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// What the store lacks stays in the order, and is no error.

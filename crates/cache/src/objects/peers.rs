@@ -1,5 +1,6 @@
 //! The other caches of the region, and which of them owns a key.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -67,9 +68,15 @@ impl Peers {
         self.region.owner(id, |at| usable.0[at]).filter(|owner| *owner != self.me)
     }
 
-    /// The peer that would own the key without this cache.
-    pub(super) fn heir(&self, id: ObjectId, usable: &Usable) -> Option<usize> {
-        self.region.owner(id, |at| at != self.me && usable.0[at])
+    /// Keys by the live peer that would own them without this cache.
+    pub(super) fn by_standby(&self, ids: Vec<ObjectId>) -> HashMap<usize, Vec<ObjectId>> {
+        let (alive, mut shares) = (self.alive(), HashMap::<_, Vec<_>>::new());
+        for id in ids {
+            if let Some(standby) = self.region.owner(id, |at| at != self.me && alive.0[at]) {
+                shares.entry(standby).or_default().push(id);
+            }
+        }
+        shares
     }
 
     /// What this cache is for the key while all are alive, if anything.

@@ -55,6 +55,9 @@ pub struct Cache {
     pub disk_bytes: u64,
     #[serde(default)]
     pub warm: bool,
+    /// The region whose caches it asks before the blob store: the first, unless given. Its own
+    /// region means none.
+    pub fills_from: Option<String>,
     /// If not, it reads contents through the replicas, and gets no key to the blob store.
     #[serde(default = "yes")]
     pub reads_store: bool,
@@ -91,6 +94,7 @@ impl Cache {
             memory_bytes: trunkline_cache::Config::default_memory_bytes(),
             disk_bytes: trunkline_cache::Config::default_disk_bytes(),
             warm: false,
+            fills_from: None,
             reads_store: true,
         }
     }
@@ -148,7 +152,26 @@ impl Description {
                 ensure!(is_own, "{name} cannot have {}; give it a free port", host.with_port(port));
             }
         }
+        for cache in &self.caches {
+            let Some(source) = self.source_region(cache) else { continue };
+            let name = &cache.name;
+            let mut sources = self.caches.iter().filter(|it| it.region == source).peekable();
+            ensure!(
+                sources.peek().is_some(),
+                "{name} fills from {source:?}; name a region that exists"
+            );
+            ensure!(
+                sources.all(|it| self.source_region(it).is_none()),
+                "{name} fills from {source}, which fills from another; name a region that does not"
+            );
+        }
         Ok(())
+    }
+
+    /// The other region that a cache fills from, if any.
+    pub fn source_region<'a>(&'a self, cache: &'a Cache) -> Option<&'a str> {
+        let source = cache.fills_from.as_ref().unwrap_or(&self.caches.first()?.region);
+        (*source != cache.region).then_some(source)
     }
 
     pub fn url(&self, host: &Host, port: u16) -> String {

@@ -101,6 +101,8 @@ fn write_cache(plan: &Plan, keys: &Keys, cache: &Cache) -> Result<()> {
         url: plan.description.url(host, cache.port),
         region: plan.description.region_urls(&cache.region),
         replicas: plan.description.replica_urls(),
+        fills_from: (plan.description.source_region(cache))
+            .map_or_else(Vec::new, |region| plan.description.region_urls(region)),
         public_key_file: keys.give_public_key(&folder)?,
         token_file: keys.give_token(&folder, name)?,
         memory_bytes: cache.memory_bytes,

@@ -12,6 +12,7 @@ use crate::harness::{Cluster, Running, numbered, wait_until};
 const FILES: u64 = 1100;
 const FROM_STORE: &str = r#"trunkline_cache_upstream_objects_total{source="store"}"#;
 const FROM_REPLICAS: &str = r#"trunkline_cache_upstream_objects_total{source="replica"}"#;
+const FROM_REGION: &str = r#"trunkline_cache_upstream_objects_total{source="region"}"#;
 const CHECKPOINTS: &str = "trunkline_cache_checkpoints_total";
 const FROM_ANYWHERE: &str = "trunkline_cache_upstream_objects_total";
 
@@ -77,6 +78,34 @@ fn the_standby_takes_over_from_a_killed_owner_without_asking_the_origin() {
     cluster.expect_checkout("after", 1, 0..FILES);
     cluster.expect_files("cache-2", 1, 0..20);
     assert_eq!(origin_reads(&cluster), before);
+}
+
+#[test]
+fn an_owner_that_returns_empty_fills_from_its_standby() {
+    let cluster = cold("--replicas 1 --caches 2");
+    cluster.stop("cache-1", Signal::KILL);
+    cluster.expect_checkout("before", 1, 0..FILES);
+    fs::remove_dir_all(cluster.node("cache-1").data_dir).unwrap();
+    cluster.restart();
+
+    cluster.expect_checkout("after", 1, 0..FILES);
+    assert!(cluster.metric("cache-1", "trunkline_cache_misses_total") > FILES / 4);
+    assert_eq!(cluster.metric("cache-1", FROM_STORE), 0);
+}
+
+#[test]
+fn a_far_region_fills_from_the_first_and_from_the_origin_once_that_is_down() {
+    let mut cluster = cold("--replicas 1 --caches 2 --regions 2");
+    cluster.use_region(1);
+    let in_far = |series| cluster.metric("cache-3", series) + cluster.metric("cache-4", series);
+    cluster.expect_files("cache-3", 1, 0..20);
+    cluster.stop("cache-1", Signal::KILL);
+    cluster.expect_files("cache-3", 1, 20..40);
+    assert_eq!((in_far(FROM_REGION), in_far(FROM_STORE)), (40, 0));
+
+    cluster.stop("cache-2", Signal::KILL);
+    cluster.expect_checkout("machine", 1, 0..FILES);
+    assert!((FILES - 40..=FILES).contains(&in_far(FROM_STORE)));
 }
 
 #[test]

@@ -67,6 +67,12 @@ impl Cluster {
         Cluster { land_count: self.land_count, ..Cluster::in_sandbox(self.sandbox, flags) }
     }
 
+    /// Points later commands at the caches of this region, counted from 0.
+    pub fn use_region(&mut self, region: usize) {
+        let urls = self.manifest().regions[region].join(",");
+        self.sandbox.set_variable("TRUNKLINE_URL", urls);
+    }
+
     pub fn manifest(&self) -> Manifest {
         serde_json::from_str(&self.read("cluster/cluster.json")).unwrap()
     }
