@@ -11,7 +11,7 @@ use trunkline_workspace::{Origin, Touched};
 
 use crate::chores::{Chores, blocking};
 use crate::error::At;
-use crate::overlay::{self, Layers};
+use crate::overlay::{self, Durability, Layers};
 use crate::{Error, Listing, Result, Target, plain, remove, target};
 
 /// Fewer files are written in a few milliseconds, which does not make up for being a mount.
@@ -28,6 +28,9 @@ pub enum Method {
     Plain,
     /// An overlay, or an error.
     Overlay,
+    /// Like `Auto`, but for a folder that need not survive a power cut: an overlay ignores `fsync`.
+    /// In return, releasing it does not make the kernel sync the whole disk beneath it.
+    Volatile,
 }
 
 /// Makes and releases checkouts. Those that it has made do not depend on it. Cloning is cheap.
@@ -49,14 +52,26 @@ impl Checkouts {
         method: Method,
     ) -> Result<Method> {
         let target = Arc::new(target);
-        if method == Method::Overlay
-            || method == Method::Auto && files.len() >= OVERLAY_FILES_MIN && overlay::is_allowed()
-        {
-            match self.overlay(&target, &origin, &files, contents).await {
-                Err(error @ Error::CannotMount { .. }) if method == Method::Auto => {
+        let tries_overlay = match method {
+            Method::Plain => false,
+            Method::Overlay => true,
+            Method::Auto | Method::Volatile => {
+                files.len() >= OVERLAY_FILES_MIN && overlay::is_allowed()
+            }
+        };
+        if tries_overlay {
+            let is_volatile = method == Method::Volatile;
+            let durability = if is_volatile { Durability::Volatile } else { Durability::Synced };
+            match overlay::make(&target, &origin, &files, contents, durability, &self.chores).await
+            {
+                Ok(held) => {
+                    self.remember(target.root(), held);
+                    return Ok(if is_volatile { method } else { Method::Overlay });
+                }
+                Err(error @ Error::CannotMount { .. }) if method != Method::Overlay => {
                     tracing::warn!(%error, "writing plain files instead");
                 }
-                other => return other.map(|()| Method::Overlay),
+                Err(error) => return Err(error),
             }
         }
         plain::write(&target, &files, contents).await?;
@@ -68,35 +83,12 @@ impl Checkouts {
         .await
     }
 
-    async fn overlay(
-        &self,
-        target: &Arc<Target>,
-        origin: &Origin,
-        files: &Listing,
-        contents: &Contents,
-    ) -> Result<()> {
-        let held = hold(files, contents).await?;
-        let (this, target, origin, files) =
-            (self.clone(), target.clone(), origin.clone(), files.clone());
-        blocking(move || {
-            let unsynced = overlay::create(target.root(), &origin, &files, &held)?;
-            this.chores.start(move || unsynced.sync());
-            this.remember(target.root(), held);
-            target.keep()
-        })
-        .await
-    }
-
     /// Mounts a dormant checkout again, with all its local work. `files` are those of
     /// [`Layers::origin`].
     pub async fn resume(&self, layers: Layers, files: Listing, contents: &Contents) -> Result<()> {
-        let (this, held) = (self.clone(), hold(&files, contents).await?);
-        blocking(move || {
-            layers.mount(&files, &held)?;
-            this.remember(layers.root(), held);
-            Ok(())
-        })
-        .await
+        let root = layers.root().to_owned();
+        self.remember(&root, overlay::make_again(layers, files, contents).await?);
+        Ok(())
     }
 
     /// Removes a working copy, unless it holds unlanded work and `force` is off.
@@ -149,9 +141,4 @@ impl Checkouts {
         let replaced = self.mounted.lock().insert(root.to_owned(), held);
         self.chores.start(move || drop((spare, replaced)));
     }
-}
-
-async fn hold(files: &Listing, contents: &Contents) -> Result<Held> {
-    let entries: Vec<_> = files.iter().map(|(_, file)| *file).collect();
-    Ok(contents.hold(&entries).await?)
 }

@@ -21,11 +21,18 @@ impl Default for Chores {
 impl Chores {
     /// Starts the work. If too much is under way already, the caller does it instead.
     pub fn start(&self, work: impl FnOnce() + Send + 'static) {
-        let Ok(slot) = self.0.clone().try_acquire_owned() else { return work() };
-        tokio::task::spawn_blocking(move || {
+        self.try_start(work).unwrap_or_else(|work| work());
+    }
+
+    /// Starts the work, or gives it back if too much is under way already.
+    pub fn try_start<W: FnOnce() + Send + 'static>(&self, work: W) -> Result<(), W> {
+        let Ok(slot) = self.0.clone().try_acquire_owned() else { return Err(work) };
+        // Not the runtime's, which waits for its threads when it stops. Unmounting can take long.
+        std::thread::spawn(move || {
             work();
             drop(slot);
         });
+        Ok(())
     }
 }
 

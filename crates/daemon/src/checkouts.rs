@@ -1,6 +1,7 @@
 //! Making and resuming checkouts.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use trunkline_checkout::{Checkouts, Error, Layers, Listing, Target};
 use trunkline_model::{FileChange, RepoPath, Selection, Seq};
@@ -17,7 +18,8 @@ pub(crate) async fn create(
 ) -> Result<CheckedOut> {
     let target = Target::claim(Path::new(&folder))?;
     // Beside the manifest, so that a cold machine's first fetch finds its connections open.
-    let client = remote.client.clone();
+    // It is not waited for, so its few bytes are left off the bill, which would depend on a race.
+    let client = remote.client.metered(Arc::default());
     tokio::spawn(async move { client.connect_to_owners().await });
     let base = match at {
         Some(seq) => seq,

@@ -34,7 +34,7 @@ pub(crate) struct Shared {
 impl NodeCache {
     /// Takes over what an earlier process left in `folder`, or makes the folder.
     pub fn open(folder: &Path, capacity_bytes: u64) -> io::Result<Self> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        make_folder(folder)?;
         let mut inventory = Inventory::new(folder.to_owned(), capacity_bytes);
         for entry in fs::read_dir(folder)? {
             let entry = entry?;
@@ -106,6 +106,14 @@ impl NodeCache {
     pub(crate) fn disk_error(&self, cause: &io::Error) -> Error {
         let folder = self.0.folder.display();
         Error::unavailable(format!("cannot use the node cache in {folder}: {cause}"))
+    }
+}
+
+/// Also called before each fetch, since somebody may have cleared the cache by removing it.
+pub(crate) fn make_folder(folder: &Path) -> io::Result<()> {
+    match DirBuilder::new().mode(0o700).create(folder) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        other => other,
     }
 }
 

@@ -113,9 +113,15 @@ impl Segment {
         self.outcome.get()?.as_ref().ok()
     }
 
-    /// Creates the file, for the fetch that fills it.
-    pub fn create(&self) -> io::Result<File> {
-        File::options().write(true).create_new(true).mode(0o600).open(&self.path)
+    /// Creates the file, empty, so that an image can name it while its fetch is under way.
+    pub fn create(&self) -> io::Result<()> {
+        File::options().write(true).create_new(true).mode(0o600).open(&self.path).map(drop)
+    }
+
+    /// For the fetch that fills it. If the file has gone, a new one would not be the one that
+    /// images have opened, so that is an error.
+    pub fn open_to_write(&self) -> io::Result<File> {
+        File::options().write(true).open(&self.path)
     }
 
     /// Notes that the file, as it is now, holds verified bytes. Gives its size.

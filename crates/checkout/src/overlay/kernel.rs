@@ -13,6 +13,14 @@ use rustix::mount::{
 
 const OVERLAYFS_MAGIC: u32 = 0x794C_7630;
 
+/// Whether an overlay passes `fsync` on. If it does, unmounting it syncs the whole file system of
+/// its upper folder; the kernel offers no way to have one without the other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Durability {
+    Synced,
+    Volatile,
+}
+
 /// A short path to something that is open, whatever its own path is or has become.
 pub(super) fn path_of(open: &impl AsRawFd) -> PathBuf {
     format!("/proc/self/fd/{}", open.as_raw_fd()).into()
@@ -55,6 +63,7 @@ pub(super) fn mount_overlay(
     upper: &Path,
     work: &Path,
     root: &Path,
+    durability: Durability,
 ) -> io::Result<()> {
     let context = fsopen("overlay", FsOpenFlags::FSOPEN_CLOEXEC)?;
     fsconfig_set_string(&context, "source", "trunkline")?;
@@ -67,6 +76,9 @@ pub(super) fn mount_overlay(
         [("redirect_dir", "on"), ("xino", "on"), ("index", "off"), ("metacopy", "off")]
     {
         fsconfig_set_string(&context, key, value)?;
+    }
+    if durability == Durability::Volatile {
+        fsconfig_set_flag(&context, "volatile")?;
     }
     fsconfig_create(&context)?;
     let mount = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
@@ -87,7 +99,7 @@ pub(super) fn uncovered_parent(root: &Path) -> io::Result<OwnedFd> {
 }
 
 /// Takes the mount out of sight at once, in use or not. Whoever closes the answer last pays for
-/// freeing its inodes and pages, and waits for the file system beneath it to be synced.
+/// freeing its inodes and pages, and for the sync that [`Durability`] speaks of.
 pub(super) fn detach(root: &Path) -> io::Result<OwnedFd> {
     let mount = open_folder(root)?;
     rustix::mount::unmount(root, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW)?;

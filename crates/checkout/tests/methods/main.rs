@@ -26,6 +26,12 @@ fn awkward_tree() -> Tree {
             bytes(number),
         );
     }
+    // Folders of every size around the most that fits beside an inode, and into a block.
+    for length in 100..=255 {
+        for name in ["a".repeat(255), "b".repeat(length)] {
+            add(format!("edge/{length}/{name}").as_bytes(), Mode::File, Vec::new());
+        }
+    }
     for name in
         [&b"!"[..], b"-", b".a", b"a.b", b"a/b", b"a b", b"\xff\xfe", b"README", &[b'x'; 255]]
     {
@@ -129,13 +135,19 @@ async fn an_overlay_outlives_its_cache_and_comes_back_with_its_work() {
     if !machine.methods().await.contains(&Method::Overlay) {
         return;
     }
+    for method in [Method::Overlay, Method::Volatile] {
+        outlive_the_cache(&machine, &tree, method).await;
+    }
+}
+
+async fn outlive_the_cache(machine: &Machine, tree: &Tree, method: Method) {
     let root = machine.path("job");
     fs::create_dir(&root).unwrap();
     fs::set_permissions(&root, fs::Permissions::from_mode(0o700)).unwrap();
-    machine.checkout(&root, &tree, Method::Overlay).await.unwrap();
+    assert_eq!(machine.checkout(&root, tree, method).await.unwrap(), method);
     assert_eq!(root.metadata().unwrap().permissions().mode() & 0o777, 0o700);
     machine.wipe_cache();
-    assert!(read_tree(&root) == tree);
+    assert!(read_tree(&root) == *tree);
     fs::write(root.join("sizes/513"), "edited").unwrap();
     fs::rename(root.join("wide"), root.join("a/moved")).unwrap();
     fs::remove_file(root.join("-")).unwrap();
@@ -145,7 +157,7 @@ async fn an_overlay_outlives_its_cache_and_comes_back_with_its_work() {
     assert!(matches!(Target::claim(&root), Err(Error::Dormant(_))));
     assert!(matches!(machine.checkouts.release(root.clone(), false).await, Err(Error::Dormant(_))));
     let layers = Layers::find(&root).unwrap().unwrap();
-    machine.checkouts.resume(layers, machine.list(&tree), &machine.contents).await.unwrap();
+    machine.checkouts.resume(layers, machine.list(tree), &machine.contents).await.unwrap();
     assert!(read_tree(&root) == changed);
 
     // `rm -rf` takes all but the mount, which must still be releasable.

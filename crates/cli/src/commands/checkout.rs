@@ -34,7 +34,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     paths_from: Option<PathBuf>,
     /// How the files get there. `auto` mounts an overlay if there are 256 or more and the system
-    /// allows it, which is several times faster; `plain` always gives an ordinary folder
+    /// allows it, which is several times faster; `plain` always gives an ordinary folder. `volatile`
+    /// is `auto` for CI: an overlay ignores fsync, and releasing it does not sync the disk
     #[arg(long, env = "TRUNKLINE_CHECKOUT_METHOD", default_value = "auto", value_parser = method())]
     method: Method,
     /// Mount the overlay checkout in DIR again after a reboot, with all its local work
@@ -48,7 +49,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         return run_resume(context, &dir);
     }
     // A shell that is in the folder would go on seeing what a mount hides.
-    if method == Method::Auto && dir.canonicalize().ok() == std::env::current_dir().ok() {
+    if method != Method::Overlay && dir.canonicalize().ok() == std::env::current_dir().ok() {
         method = Method::Plain;
     }
     match paths_from {
@@ -89,10 +90,13 @@ fn run_resume(context: &Context, dir: &Path) -> Result {
 }
 
 fn method() -> impl TypedValueParser<Value = Method> {
-    PossibleValuesParser::new(["auto", "plain", "overlay"]).map(|name| match name.as_str() {
-        "plain" => Method::Plain,
-        "overlay" => Method::Overlay,
-        _ => Method::Auto,
+    PossibleValuesParser::new(["auto", "plain", "overlay", "volatile"]).map(|name| {
+        match name.as_str() {
+            "plain" => Method::Plain,
+            "overlay" => Method::Overlay,
+            "volatile" => Method::Volatile,
+            _ => Method::Auto,
+        }
     })
 }
 

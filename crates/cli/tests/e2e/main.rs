@@ -12,6 +12,7 @@ mod house_rules;
 mod http_api;
 mod local_cluster;
 mod main_job;
+mod node_cache;
 mod operations;
 mod regional_cache;
 mod working_copy;

@@ -1,0 +1,231 @@
+//! Checkouts, and the daemon that makes them.
+
+use std::fs;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::{Cluster, wait_until};
+
+/// Enough files for an overlay, where one can be mounted.
+const FILES: usize = 300;
+
+fn text(number: usize) -> String {
+    format!("file {number}\n").repeat(number)
+}
+
+fn cluster_with_files() -> Cluster {
+    let cluster = Cluster::small();
+    let files: Vec<_> = (0..FILES).map(|n| (format!("src/{}/{n}", n % 7), text(n))).collect();
+    let files: Vec<_> = files.iter().map(|(path, text)| (path.as_str(), text.as_str())).collect();
+    cluster.land("Start", &files);
+    cluster
+}
+
+#[track_caller]
+fn expect_files(cluster: &Cluster, job: &str) {
+    for n in 0..FILES {
+        assert!(cluster.read(&format!("{job}/src/{}/{n}", n % 7)) == text(n), "file {n} of {job}");
+    }
+}
+
+fn daemon_pid(cluster: &Cluster) -> Option<Pid> {
+    Pid::from_raw(cluster.run("daemon status --json").json()["pid"].as_i64()? as i32)
+}
+
+fn fetched_bytes(cluster: &Cluster, arguments: &str) -> u64 {
+    cluster.run(&format!("checkout --json {arguments}")).json()["fetched_bytes"].as_u64().unwrap()
+}
+
+fn segments(cluster: &Cluster) -> Vec<fs::DirEntry> {
+    fs::read_dir(cluster.path("cache/node/segments")).unwrap().map(Result::unwrap).collect()
+}
+
+#[test]
+fn checkout_and_release_say_what_is_wrong_and_change_nothing() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("src/a", "one"), ("docs/b", "two"), ("other", "three")]);
+    cluster.write("list", "docs/b\nnowhere/\n");
+    cluster.write("mine/precious", "keep");
+    let steps = [
+        "checkout work src/ --paths-from list",
+        "checkout work",
+        "checkout mine",
+        "checkout mine/precious",
+        "checkout new ../up",
+        "checkout new --paths-from missing",
+        "release mine --force",
+    ];
+    let mut transcript = steps.map(|step| format!("$ {step}\n{}", cluster.run(step))).concat();
+    cluster.write("work/src/a", "edited");
+    for step in ["release work", "release work --force"] {
+        transcript += &format!("$ {step}\n{}", cluster.run(step));
+    }
+    insta::assert_snapshot!(transcript, @r#"
+    $ checkout work src/ --paths-from list
+    Checked out 2 files of trunk 1 into work.
+    [stderr]
+    warning: trunk 1 has no nowhere
+    $ checkout work
+    [stderr]
+    Error: $ROOT/work exists and is not an empty folder
+    Hint: name a new folder, or `trunkline release` the one that is there
+    [exit 1]
+    $ checkout mine
+    [stderr]
+    Error: $ROOT/mine exists and is not an empty folder
+    Hint: name a new folder, or `trunkline release` the one that is there
+    [exit 1]
+    $ checkout mine/precious
+    [stderr]
+    Error: $ROOT/mine/precious exists and is not an empty folder
+    Hint: name a new folder, or `trunkline release` the one that is there
+    [exit 1]
+    $ checkout new ../up
+    [stderr]
+    error: invalid value '../up' for '[PATH]...': "../up" is not a valid path: it may not contain `.` or `..`
+
+    For more information, try '--help'.
+    [exit 2]
+    $ checkout new --paths-from missing
+    [stderr]
+    Error: cannot read missing: No such file or directory (os error 2)
+    [exit 2]
+    $ release mine --force
+    [stderr]
+    Error: $ROOT/mine is not the root of a working copy
+    Hint: name the folder that was given to `checkout` or `mount`
+    [exit 1]
+    $ release work
+    [stderr]
+    Error: $ROOT/work holds work that has not landed
+    Hint: see it with `trunkline status`; land it, or pass --force
+    [exit 1]
+    $ release work --force
+    Released work.
+    "#);
+    assert_eq!(cluster.run("checkout new/deep --at 99").code(), 75);
+    assert!(!cluster.path("new").exists() && !cluster.path("work").exists());
+    assert_eq!(cluster.read("mine/precious"), "keep");
+}
+
+#[test]
+fn jobs_that_start_together_share_one_daemon_and_one_fetch() {
+    let cluster = cluster_with_files();
+    assert_eq!(daemon_pid(&cluster), None);
+    cluster
+        .shell("for n in $(seq 12); do trunkline checkout job$n --method volatile & done; wait")
+        .ok();
+    (1..=12).for_each(|n| expect_files(&cluster, &format!("job{n}")));
+    let status = cluster.run("daemon status --json").json();
+    let misses = format!("trunkline_cache_misses_total {FILES}\n");
+    assert!(status["metrics"].as_str().unwrap().contains(&misses), "{status}");
+    let mode = cluster.path("cache/node").metadata().unwrap().permissions().mode();
+    assert_eq!(mode & 0o777, 0o700);
+
+    assert_eq!(cluster.run("daemon stop --json").json()["stopped"], true);
+    assert_eq!(cluster.run("daemon stop --json").json()["stopped"], false);
+    expect_files(&cluster, "job1");
+    cluster.run("release job1").ok();
+}
+
+#[test]
+fn a_killed_daemon_and_a_damaged_cache_cost_only_a_fetch() {
+    let cluster = cluster_with_files();
+    let cold = fetched_bytes(&cluster, "cold");
+    let warm = fetched_bytes(&cluster, "warm");
+    assert!(warm < cold);
+    kill_process(daemon_pid(&cluster).unwrap(), Signal::KILL).unwrap();
+    assert_eq!(fetched_bytes(&cluster, "restarted"), warm);
+    for (job, kill) in [("a", false), ("b --method plain", false), ("c", true)] {
+        for segment in segments(&cluster) {
+            let segment = fs::File::options().write(true).open(segment.path()).unwrap();
+            segment.write_all_at(b"rot", 0).unwrap();
+        }
+        if kill {
+            kill_process(daemon_pid(&cluster).unwrap(), Signal::KILL).unwrap();
+        }
+        assert!(fetched_bytes(&cluster, job) > warm);
+        expect_files(&cluster, &job[..1]);
+    }
+}
+
+#[test]
+fn a_checkout_outlives_its_daemon_and_is_undone_if_its_caller_dies() {
+    let cluster = cluster_with_files();
+    // Trunk 2 does not exist yet, so these wait in the daemon with their folder claimed.
+    let start = |job: &str| {
+        let mut command = cluster.trunkline(&format!("checkout {job} --at 2"));
+        let child = command.stdout(Stdio::null()).spawn().unwrap();
+        wait_until("the folder is claimed", || {
+            cluster.path(job).join(".trunkline/unfinished").exists()
+        });
+        child
+    };
+    let mut abandoned = start("abandoned");
+    abandoned.kill().unwrap();
+    abandoned.wait().unwrap();
+    wait_until("the folder is gone", || !cluster.path("abandoned").exists());
+
+    let mut job = start("job");
+    kill_process(daemon_pid(&cluster).unwrap(), Signal::KILL).unwrap();
+    cluster.land("Second", &[("new", "file")]);
+    assert!(job.wait().unwrap().success());
+    expect_files(&cluster, "job");
+}
+
+#[test]
+fn a_revoked_token_reads_nothing_through_a_warm_cache() {
+    let cluster = cluster_with_files();
+    let token = cluster.run("token create --name ci --role read --json").json()["token"].clone();
+    let checkout = format!("checkout job --at 1 --json --token {token}");
+    wait_until("the token works", || cluster.run(&checkout).code() == 0);
+    cluster.run("token revoke ci").ok();
+    wait_until("the token is refused", || {
+        let _ = cluster.run("release job");
+        cluster.run(&checkout).code() != 0
+    });
+    assert_eq!(cluster.run(&checkout).error_json(1)["error"], "unauthenticated");
+    assert!(!cluster.path("job").exists());
+    cluster.run("checkout job").ok();
+}
+
+#[test]
+fn the_cache_keeps_to_its_limit_and_its_daemon_ends_with_it() {
+    let cluster = cluster_with_files();
+    cluster.run("checkout job --cache-bytes 1000").ok();
+    expect_files(&cluster, "job");
+    cluster.run("release job").ok();
+    wait_until("the cache is emptied", || segments(&cluster).is_empty());
+    let lock = fs::File::open(cluster.path("cache/node/running.lock")).unwrap();
+    fs::remove_dir_all(cluster.path("cache")).unwrap();
+    wait_until("the daemon has ended", || lock.try_lock().is_ok());
+}
+
+#[test]
+fn local_work_comes_back_after_a_reboot_that_lost_the_cache() {
+    let cluster = cluster_with_files();
+    let method = cluster.run("checkout work --json").json()["method"].clone();
+    cluster.write("work/committed", "first");
+    cluster.run_in("work", "commit -m First").ok();
+    cluster.land("Elsewhere", &[("pulled", "second")]);
+    cluster.run_in("work", "pull").ok();
+    cluster.write("work/pending", "third");
+
+    cluster.run("daemon stop").ok();
+    fs::remove_dir_all(cluster.path("cache")).unwrap();
+    if method == "overlay" {
+        cluster.shell("umount --lazy work").ok();
+        for refused in [cluster.run("release work"), cluster.run_in("work", "status")] {
+            assert!(refused.code() == 1 && refused.to_string().contains("--resume"), "{refused}");
+        }
+    }
+    cluster.run("checkout work --resume").ok();
+    expect_files(&cluster, "work");
+    cluster.run_in("work", "land -m Last").ok();
+    for (path, text) in [("committed", "first"), ("pulled", "second"), ("pending", "third")] {
+        assert_eq!(cluster.run(&format!("cat {path}")).ok(), text);
+    }
+    cluster.run("release work").ok();
+}
