@@ -16,6 +16,8 @@ use crate::{Error, Listing, Result, Target, plain, remove, target};
 
 /// Fewer files are written in a few milliseconds, which does not make up for being a mount.
 const OVERLAY_FILES_MIN: usize = 256;
+/// Preloading spends CPU to save time. A job that lacked fewer of its files is quick enough.
+const PRELOAD_IF_ONE_MISSED_IN: usize = 10;
 
 /// How files reach the folder.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,12 +64,8 @@ impl Checkouts {
         if tries_overlay {
             let is_volatile = method == Method::Volatile;
             let durability = if is_volatile { Durability::Volatile } else { Durability::Synced };
-            match overlay::make(&target, &origin, &files, contents, durability, &self.chores).await
-            {
-                Ok(held) => {
-                    self.remember(target.root(), held);
-                    return Ok(if is_volatile { method } else { Method::Overlay });
-                }
+            match self.overlay(&target, &origin, &files, contents, durability).await {
+                Ok(()) => return Ok(if is_volatile { method } else { Method::Overlay }),
                 Err(error @ Error::CannotMount { .. }) if method != Method::Overlay => {
                     tracing::warn!(%error, "writing plain files instead");
                 }
@@ -83,12 +81,43 @@ impl Checkouts {
         .await
     }
 
+    async fn overlay(
+        &self,
+        target: &Arc<Target>,
+        origin: &Origin,
+        files: &Listing,
+        contents: &Contents,
+        durability: Durability,
+    ) -> Result<()> {
+        let held = hold(files, contents).await?;
+        let (this, target, origin, files) =
+            (self.clone(), target.clone(), origin.clone(), files.clone());
+        blocking(move || {
+            let root = target.root().to_owned();
+            let unsynced = overlay::create(&root, &origin, &files, &held, durability)?;
+            let was_cold = held.missed() * PRELOAD_IF_ONE_MISSED_IN > files.len();
+            this.remember(&root, held);
+            if was_cold {
+                this.chores.start_optional(move || overlay::preload(&root, &files));
+            }
+            if durability == Durability::Synced {
+                this.chores.start(move || unsynced.sync());
+            }
+            target.keep()
+        })
+        .await
+    }
+
     /// Mounts a dormant checkout again, with all its local work. `files` are those of
     /// [`Layers::origin`].
     pub async fn resume(&self, layers: Layers, files: Listing, contents: &Contents) -> Result<()> {
-        let root = layers.root().to_owned();
-        self.remember(&root, overlay::make_again(layers, files, contents).await?);
-        Ok(())
+        let (this, held) = (self.clone(), hold(&files, contents).await?);
+        blocking(move || {
+            layers.mount_again(&files, &held)?;
+            this.remember(layers.root(), held);
+            Ok(())
+        })
+        .await
     }
 
     /// Removes a working copy, unless it holds unlanded work and `force` is off.
@@ -141,4 +170,9 @@ impl Checkouts {
         let replaced = self.mounted.lock().insert(root.to_owned(), held);
         self.chores.start(move || drop((spare, replaced)));
     }
+}
+
+async fn hold(files: &Listing, contents: &Contents) -> Result<Held> {
+    let entries: Vec<_> = files.iter().map(|(_, file)| *file).collect();
+    Ok(contents.hold(&entries).await?)
 }

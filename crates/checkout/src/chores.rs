@@ -24,8 +24,12 @@ impl Chores {
         self.try_start(work).unwrap_or_else(|work| work());
     }
 
-    /// Starts the work, or gives it back if too much is under way already.
-    pub fn try_start<W: FnOnce() + Send + 'static>(&self, work: W) -> Result<(), W> {
+    /// Starts work that can be done without, unless too much is under way already.
+    pub fn start_optional(&self, work: impl FnOnce() + Send + 'static) {
+        drop(self.try_start(work));
+    }
+
+    fn try_start<W: FnOnce() + Send + 'static>(&self, work: W) -> Result<(), W> {
         let Ok(slot) = self.0.clone().try_acquire_owned() else { return Err(work) };
         // Not the runtime's, which waits for its threads when it stops. Unmounting can take long.
         std::thread::spawn(move || {

@@ -1,9 +1,8 @@
 //! The folder, and what all of its users share.
 
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io;
 use std::num::NonZero;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,7 +12,7 @@ use trunkline_model::TrunkId;
 use trunkline_protocol::Error;
 
 use crate::inventory::Inventory;
-use crate::segment::Segment;
+use crate::segment::{Segment, make_folder};
 use crate::{Contents, Upstream};
 
 /// The most plain bytes that may be asked for and not yet written, which bounds memory.
@@ -106,14 +105,6 @@ impl NodeCache {
     pub(crate) fn disk_error(&self, cause: &io::Error) -> Error {
         let folder = self.0.folder.display();
         Error::unavailable(format!("cannot use the node cache in {folder}: {cause}"))
-    }
-}
-
-/// Also called before each fetch, since somebody may have cleared the cache by removing it.
-pub(crate) fn make_folder(folder: &Path) -> io::Result<()> {
-    match DirBuilder::new().mode(0o700).create(folder) {
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-        other => other,
     }
 }
 

@@ -4,13 +4,12 @@ use std::fs::File;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, Unpacked};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
 use crate::inventory::Key;
 use crate::segment::Segment;
-use crate::{Held, NodeCache, Placement, fill};
+use crate::{Held, NodeCache, fill};
 
 /// A try fails without being the caller's fault if a segment turns out to be damaged, or if
 /// another caller's fetch, which it had joined, fails.
@@ -32,59 +31,28 @@ pub struct Contents {
     pub(crate) upstream: Arc<dyn Upstream>,
 }
 
-/// Files that are on their way to being held.
-pub struct Holding<'a> {
-    contents: &'a Contents,
-    files: &'a [FileEntry],
-    wanted: Vec<(Key, u64)>,
-    first_try: Try,
-}
-
-/// Pins on segments that may be unwritten or unverified, and the fetch of those that were missing.
-struct Try {
-    held: Held,
-    fetch: BoxFuture<'static, Result<u64>>,
-}
-
-impl Holding<'_> {
-    /// Where the files will lie, unless a segment turns out to be damaged or its fetch fails.
-    pub fn forecast(&self) -> Placement {
-        self.first_try.held.placement()
-    }
-
-    /// Waits until the files are held.
-    pub async fn finish(self) -> Result<Held> {
-        let held = self.contents.finish(self.first_try, &self.wanted).await?;
+impl Contents {
+    /// Brings these files onto the disk, each in one piece, and keeps them there while the answer
+    /// lives. All that is missing is asked for at once.
+    pub async fn hold(&self, files: &[FileEntry]) -> Result<Held> {
+        let key_of = |file: &FileEntry| match file.is_chunked() {
+            true => Key::Whole(file.content),
+            false => Key::Object(file.content.into()),
+        };
+        let wanted: Vec<_> = files.iter().map(|file| (key_of(file), file.size)).collect();
+        let held = self.hold_keys(&wanted).await?;
         let fits = |(index, file): &(usize, &FileEntry)| {
             let slots = held.slots(*index);
             slots.iter().all(|slot| slot.kind == ObjectKind::Blob)
                 && slots.iter().map(|slot| u64::from(slot.size)).sum::<u64>() == file.size
         };
-        match self.files.iter().enumerate().find(|file| !fits(file)) {
+        match files.iter().enumerate().find(|file| !fits(file)) {
             Some((_, file)) => Err(Error::invalid(format!(
                 "content {} is not a file of {} bytes, as the trunk says; run `trunkline verify`",
                 file.content, file.size
             ))),
             None => Ok(held),
         }
-    }
-}
-
-impl Contents {
-    /// Brings these files onto the disk, each in one piece, and keeps them there while the answer
-    /// lives. All that is missing is asked for at once.
-    pub async fn hold(&self, files: &[FileEntry]) -> Result<Held> {
-        self.start_holding(files).finish().await
-    }
-
-    /// The same in two steps, for a caller that has work to do while the files arrive.
-    pub fn start_holding<'a>(&'a self, files: &'a [FileEntry]) -> Holding<'a> {
-        let key_of = |file: &FileEntry| match file.is_chunked() {
-            true => Key::Whole(file.content),
-            false => Key::Object(file.content.into()),
-        };
-        let wanted: Vec<_> = files.iter().map(|file| (key_of(file), file.size)).collect();
-        Holding { first_try: self.start(&wanted), contents: self, files, wanted }
     }
 
     /// Objects of any kind, in the order asked for. They are all in memory at once.
@@ -97,7 +65,7 @@ impl Contents {
             if wanted.is_empty() {
                 return Ok(found.into_iter().flatten().collect());
             }
-            let _held = self.finish(self.start(&wanted), &wanted).await?;
+            let _held = self.hold_keys(&wanted).await?;
             for (id, object) in ids.iter().zip(&mut found).filter(|(_, object)| object.is_none()) {
                 *object = self.read_back(*id);
             }
@@ -152,31 +120,26 @@ impl Contents {
         Some(Unpacked { id, kind: slot.kind, plain: plain.into() })
     }
 
-    fn start(&self, wanted: &[(Key, u64)]) -> Try {
-        let claim = self.cache.0.inventory.lock().claim(self.trunk, wanted.iter().copied());
-        let misses: usize = claim.plans.iter().map(|plan| plan.keys.len()).sum();
-        metrics::counter!("trunkline_cache_misses_total").increment(misses as u64);
-        metrics::counter!("trunkline_cache_hits_total").increment((wanted.len() - misses) as u64);
-        let held = Held::new(self.cache.clone(), claim.pins, claim.places);
-        Try { held, fetch: fill::start(self, claim.plans) }
-    }
+    async fn hold_keys(&self, wanted: &[(Key, u64)]) -> Result<Held> {
+        // Kept until the next try has its own pins, so that what did arrive is not evicted.
+        let mut last_try: Option<Held> = None;
+        for _ in 0..TRIES_MAX {
+            let claim = self.cache.0.inventory.lock().claim(self.trunk, wanted.iter().copied());
+            let mut held = Held::new(self.cache.clone(), claim.pins, claim.places);
+            held.fetched_bytes = last_try.take().map_or(0, |last| last.fetched_bytes);
+            let misses: usize = claim.plans.iter().map(|plan| plan.keys.len()).sum();
+            metrics::counter!("trunkline_cache_misses_total").increment(misses as u64);
+            metrics::counter!("trunkline_cache_hits_total")
+                .increment((wanted.len() - misses) as u64);
 
-    async fn finish(&self, mut current: Try, wanted: &[(Key, u64)]) -> Result<Held> {
-        let mut tries = 1;
-        loop {
-            let Try { mut held, fetch } = current;
-            held.fetched_bytes += fetch.await?;
+            held.fetched_bytes += fill::start(self, claim.plans).await?;
             let checks = held.pinned().map(|segment| self.is_sound(segment));
             if !futures::future::join_all(checks).await.contains(&false) {
                 return Ok(held);
             }
-            if tries == TRIES_MAX {
-                return Err(self.keeps_failing());
-            }
-            // Before this try's pins go, so that what did arrive is not evicted.
-            (current, tries) = (self.start(wanted), tries + 1);
-            current.held.fetched_bytes = held.fetched_bytes;
+            last_try = Some(held);
         }
+        Err(self.keeps_failing())
     }
 
     /// Waits for a segment to be written. If this gives `false`, the inventory has forgotten it.

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use trunkline_model::{ContentId, DamagedObject, ObjectId, Unpacked};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
-use crate::cache::{IN_FLIGHT_KIB_MAX, make_folder};
+use crate::cache::IN_FLIGHT_KIB_MAX;
 use crate::inventory::{Key, Plan};
 use crate::segment::{BLOCK_BYTES, Segment, Slot, Table};
 use crate::{Contents, NodeCache, large};
@@ -75,8 +75,6 @@ pub(crate) fn start(contents: &Contents, plans: Vec<Plan>) -> BoxFuture<'static,
     if plans.is_empty() {
         return std::future::ready(Ok(0)).boxed();
     }
-    let create = |()| plans.iter().try_for_each(|plan| plan.segment.create());
-    let created = make_folder(&contents.cache.0.folder).and_then(create);
     let (mut requests, mut wholes) = (Vec::<Request>::new(), Vec::<(ContentId, Duty)>::new());
     for Plan { segment, keys, bytes } in plans {
         let duty = Duty { cache: contents.cache.clone(), segment };
@@ -96,9 +94,6 @@ pub(crate) fn start(contents: &Contents, plans: Vec<Plan>) -> BoxFuture<'static,
         let request = requests.last_mut().expect("one was just made");
         request.bytes += bytes;
         request.parts.push(Part { duty, packed: vec![None; ids.len()], lacking: ids.len(), ids });
-    }
-    if let Err(cause) = created {
-        return std::future::ready(Err(contents.cache.disk_error(&cause))).boxed();
     }
     let contents = contents.clone();
     let task = tokio::spawn(async move {
@@ -153,7 +148,7 @@ fn write(contents: &Contents, Part { duty, ids, packed, .. }: Part) -> Result<()
             plain.resize(plain.len().next_multiple_of(BLOCK_BYTES as usize), 0);
         }
         plain.extend(table.trailer());
-        let written = duty.segment.open_to_write().and_then(|mut file| {
+        let written = duty.segment.create().and_then(|mut file| {
             file.write_all(plain)?;
             duty.segment.seal(&file)
         });

@@ -2,11 +2,12 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::path::Path;
 use std::sync::Arc;
 
+use crate::NodeCache;
 use crate::inventory::{Pin, Place};
 use crate::segment::{Segment, Slot, Table};
-use crate::{Extent, NodeCache, Placement};
 
 /// The answer to [`Contents::hold`](crate::Contents::hold). Files are named by their index there.
 ///
@@ -16,11 +17,24 @@ pub struct Held {
     pins: Vec<Pin>,
     places: Vec<Place<u32>>,
     pub(crate) fetched_bytes: u64,
+    missed: usize,
+}
+
+/// Where a file's bytes start. They are followed by zeros up to the next block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Extent {
+    /// An index into [`Held::segments`].
+    pub segment: usize,
+    /// A multiple of [`BLOCK_BYTES`](crate::BLOCK_BYTES).
+    pub offset: u64,
 }
 
 impl Held {
     pub(crate) fn new(cache: NodeCache, pins: Vec<Pin>, places: Vec<Place<u32>>) -> Self {
-        Held { cache, pins, places, fetched_bytes: 0 }
+        let is_unwritten =
+            |place: &&Place<u32>| pins[place.segment as usize].segment.table().is_none();
+        let missed = places.iter().filter(is_unwritten).count();
+        Held { cache, pins, places, fetched_bytes: 0, missed }
     }
 
     /// What crossed the wire for this caller, leaving out the fetches of others that it joined.
@@ -28,19 +42,25 @@ impl Held {
         self.fetched_bytes
     }
 
-    /// Where the files lie.
-    pub fn placement(&self) -> Placement {
-        let extent = |place: &Place<u32>| {
-            let table = self.pins[place.segment as usize].segment.table();
-            let slot = table.and_then(|table| table.slots.get(place.slot as usize));
-            let offset = slot.map_or(place.planned_offset.into(), |slot| slot.offset);
-            Extent { segment: place.segment as usize, offset }
-        };
-        Placement {
-            folder: self.cache.0.folder.clone(),
-            segments: self.pinned().cloned().collect(),
-            extents: self.places.iter().map(extent).collect(),
-        }
+    /// How many of the files had to be waited for, whoever fetched them.
+    pub fn missed(&self) -> usize {
+        self.missed
+    }
+
+    /// The folder of the segments.
+    pub fn folder(&self) -> &Path {
+        &self.cache.0.folder
+    }
+
+    /// The names of the files that hold the bytes. They are never written again.
+    pub fn segments(&self) -> impl ExactSizeIterator<Item = &Path> {
+        self.pins.iter().map(|pin| Path::new(pin.segment.path.file_name().unwrap_or_default()))
+    }
+
+    /// Where the file lies.
+    pub fn extent(&self, index: usize) -> Extent {
+        let offset = self.slots(index).first().map_or(0, |slot| slot.offset);
+        Extent { segment: self.places[index].segment as usize, offset }
     }
 
     /// For reading files out, on one thread.
@@ -63,7 +83,7 @@ impl Held {
 
     /// The one blob of a small file, or the chunks of a large one.
     pub(crate) fn slots(&self, index: usize) -> &[Slot] {
-        let Place { segment, slot, .. } = self.places[index];
+        let Place { segment, slot } = self.places[index];
         match table(&self.pins[segment as usize].segment) {
             Table { whole: Some(_), slots, .. } => slots,
             Table { slots, .. } => std::slice::from_ref(&slots[slot as usize]),

@@ -36,14 +36,6 @@ pub(crate) enum Key {
 pub(crate) struct Place<S> {
     pub segment: S,
     pub slot: u32,
-    /// Where the slot will start if the sizes that were claimed are right.
-    pub planned_offset: u32,
-}
-
-impl<S> Place<S> {
-    fn in_segment<T>(self, segment: T) -> Place<T> {
-        Place { segment, slot: self.slot, planned_offset: self.planned_offset }
-    }
 }
 
 /// One user's hold on a segment.
@@ -153,7 +145,7 @@ impl Inventory {
                 claim.pins.len() - 1
             });
             claim.pins[pin].used_bytes += bytes;
-            claim.places.push(place.in_segment(pin as u32));
+            claim.places.push(Place { segment: pin as u32, slot: place.slot });
         }
         for plan in &claim.plans {
             self.update(plan.segment.number, |account| {
@@ -192,11 +184,7 @@ impl Inventory {
             *filling = Some(index);
         }
         let plan = &mut plans[index];
-        let place = Place {
-            segment: plan.segment.number,
-            slot: plan.keys.len() as u32,
-            planned_offset: plan.bytes as u32,
-        };
+        let place = Place { segment: plan.segment.number, slot: plan.keys.len() as u32 };
         plan.keys.push(key);
         plan.bytes += bytes;
         self.places.insert((trunk, key), place);
@@ -209,7 +197,7 @@ impl Inventory {
         let segment = self.accounts[&place.segment].segment.clone();
         let size = segment.table()?.slots[place.slot as usize].size;
         self.warm(place.segment, size.into());
-        Some(place.in_segment(segment))
+        Some(Place { segment, slot: place.slot })
     }
 
     /// Notes that a segment has been written, and enters all that its table lists.
@@ -223,7 +211,7 @@ impl Inventory {
         let mut entered = Vec::new();
         for (key, slot) in slots.chain(table.whole.map(|content| (Key::Whole(content), 0))) {
             if let Entry::Vacant(vacant) = self.places.entry((*trunk, key)) {
-                vacant.insert(Place { segment: segment.number, slot, planned_offset: 0 });
+                vacant.insert(Place { segment: segment.number, slot });
                 entered.push(key);
             }
         }

@@ -46,7 +46,7 @@ async fn fill_one(
         table.slots.push(Slot { id: blob, kind: ObjectKind::Blob, offset, size });
     }
     let disk_error = |cause| contents.cache.disk_error(&cause);
-    let file = Arc::new(duty.segment.open_to_write().map_err(disk_error)?);
+    let file = Arc::new(duty.segment.create().map_err(disk_error)?);
     let runs = table.slots.chunks(CHUNKS_IN_REQUEST);
     let fills = runs.map(|slots| fill_run(contents, &file, slots).boxed());
     let wire_bytes = sum(fills.collect(), REQUESTS_AT_ONCE).await?;

@@ -20,11 +20,9 @@ mod fill;
 mod held;
 mod inventory;
 mod large;
-mod placement;
 mod segment;
 
 pub use cache::NodeCache;
-pub use contents::{Contents, Holding, Upstream};
-pub use held::{Copier, Held};
-pub use placement::{Extent, Placement};
+pub use contents::{Contents, Upstream};
+pub use held::{Copier, Extent, Held};
 pub use segment::BLOCK_BYTES;

@@ -4,10 +4,10 @@
 //! is synced, because nothing is believed: a segment that this process did not write, or whose
 //! size or ctime has moved, is hashed again before the kernel may serve from it.
 
-use std::fs::{self, File, Metadata};
+use std::fs::{self, DirBuilder, File, Metadata};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -113,15 +113,11 @@ impl Segment {
         self.outcome.get()?.as_ref().ok()
     }
 
-    /// Creates the file, empty, so that an image can name it while its fetch is under way.
-    pub fn create(&self) -> io::Result<()> {
-        File::options().write(true).create_new(true).mode(0o600).open(&self.path).map(drop)
-    }
-
-    /// For the fetch that fills it. If the file has gone, a new one would not be the one that
-    /// images have opened, so that is an error.
-    pub fn open_to_write(&self) -> io::Result<File> {
-        File::options().write(true).open(&self.path)
+    /// Creates the file, for the fetch that fills it.
+    pub fn create(&self) -> io::Result<File> {
+        // Somebody may have cleared the cache by removing its folder.
+        self.path.parent().map_or(Ok(()), make_folder)?;
+        File::options().write(true).create_new(true).mode(0o600).open(&self.path)
     }
 
     /// Notes that the file, as it is now, holds verified bytes. Gives its size.
@@ -161,6 +157,14 @@ impl Slot {
         buffer.resize(self.size as usize, 0);
         segment.read_exact_at(buffer, self.offset)?;
         if self.kind.id_of(buffer) == self.id { Ok(()) } else { Err(damaged()) }
+    }
+}
+
+/// Makes the segments' folder, unless it exists.
+pub(crate) fn make_folder(folder: &Path) -> io::Result<()> {
+    match DirBuilder::new().mode(0o700).create(folder) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        other => other,
     }
 }
 

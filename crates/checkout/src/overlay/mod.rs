@@ -14,10 +14,8 @@
 //! daemon nor the cache folder is needed to keep it. A reboot leaves the checkout *dormant*; making
 //! the image again from `origin` brings it back.
 
-mod erofs;
 mod image;
 mod kernel;
-mod make;
 mod preload;
 
 use std::fs::{self, File};
@@ -25,15 +23,17 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
+use rustix::process::{getegid, geteuid};
 use trunkline_model::{FileEntry, RepoPath};
+use trunkline_nodecache::Held;
 use trunkline_workspace::{Origin, STATE_FOLDER};
 
-use self::image::Image;
 pub(crate) use self::kernel::{Durability, is_allowed, is_overlay as is_mounted};
-pub(crate) use self::make::{make, make_again};
-use crate::Result;
+pub(crate) use self::preload::preload;
 use crate::error::At;
+use crate::{Error, Result};
 
 const LAYERS: &str = ".trunkline/layers";
 const README: &str = "\
@@ -74,7 +74,7 @@ impl Layers {
         Ok(folder.is_dir().then_some(Layers { root, folder, uncovered_parent: Some(parent) }))
     }
 
-    pub(crate) fn of_unmounted(root: PathBuf) -> Self {
+    fn of_unmounted(root: PathBuf) -> Self {
         Layers { folder: root.join(LAYERS), root, uncovered_parent: None }
     }
 
@@ -100,33 +100,32 @@ impl Layers {
         Ok(origin.map_err(|_| trunkline_workspace::Error::Damaged(path))?)
     }
 
-    pub(crate) fn mount(&self, image: &Image, durability: Durability) -> io::Result<()> {
-        let (upper, work) = (self.upper(), self.folder.join("work"));
-        kernel::mount_overlay(&image.mount, &upper, &work, &self.root, durability)
+    /// Mounts a dormant checkout, whose `files` are held.
+    pub(crate) fn mount_again(&self, files: &[(RepoPath, FileEntry)], held: &Held) -> Result<()> {
+        // It holds only scraps, and the mark with which a volatile overlay bars the next.
+        let work = self.folder.join("work");
+        fs::remove_dir_all(&work).and_then(|()| fs::create_dir(&work)).at(&work)?;
+        self.mount(files, held, Durability::Synced)
     }
 
-    /// The work folder holds only scraps, and the mark with which a volatile overlay bars the next.
-    pub(crate) fn clear_work_folder(&self) -> Result<()> {
-        let work = self.folder.join("work");
-        fs::remove_dir_all(&work).and_then(|()| fs::create_dir(&work)).at(&work)
+    fn mount(
+        &self,
+        files: &[(RepoPath, FileEntry)],
+        held: &Held,
+        durability: Durability,
+    ) -> Result<()> {
+        let (upper, work) = (self.upper(), self.folder.join("work"));
+        mount_image(files, held)
+            .and_then(|lower| kernel::mount_overlay(&lower, &upper, &work, &self.root, durability))
+            .map_err(|cause| Error::CannotMount { root: self.root.clone(), cause })
     }
 
     pub(crate) fn detach(&self) -> Result<OwnedFd> {
         kernel::detach(&self.root).at(&self.root)
     }
 
-    /// Undoes [`Self::write`].
-    pub(crate) fn erase(&self) -> Result<()> {
-        fs::remove_dir_all(&self.folder).at(&self.root)?;
-        fs::remove_file(self.root.join("README")).at(&self.root)
-    }
-
     /// Makes all that lies beneath the mount.
-    pub(crate) fn write(
-        &self,
-        origin: &Origin,
-        files: &[(RepoPath, FileEntry)],
-    ) -> io::Result<Unsynced> {
+    fn write(&self, origin: &Origin, files: &[(RepoPath, FileEntry)]) -> io::Result<Unsynced> {
         let upper = self.upper();
         for folder in [&self.folder, &upper, &self.folder.join("work")] {
             fs::create_dir(folder)?;
@@ -158,4 +157,37 @@ impl Unsynced {
             tracing::warn!(%cause, "cannot sync a checkout's state");
         }
     }
+}
+
+/// Makes and mounts the layers. If it cannot mount them, the folder is left as it was.
+pub(crate) fn create(
+    root: &Path,
+    origin: &Origin,
+    files: &[(RepoPath, FileEntry)],
+    held: &Held,
+    durability: Durability,
+) -> Result<Unsynced> {
+    let layers = Layers::of_unmounted(root.to_owned());
+    let unsynced = layers.write(origin, files).at(root)?;
+    if let Err(error) = layers.mount(files, held, durability) {
+        fs::remove_dir_all(&layers.folder).at(root)?;
+        fs::remove_file(root.join("README")).at(root)?;
+        return Err(error);
+    }
+    Ok(unsynced)
+}
+
+fn mount_image(files: &[(RepoPath, FileEntry)], held: &Held) -> io::Result<OwnedFd> {
+    let segments = held.segments();
+    if segments.len() > image::SEGMENTS_MAX {
+        return Err(io::Error::other("its files lie in too many segments of the cache"));
+    }
+    let attributes = image::Attributes {
+        uid: geteuid().as_raw(),
+        gid: getegid().as_raw(),
+        modified_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+    };
+    let image = image::build(files, |index| held.extent(index), segments.len(), attributes)
+        .ok_or_else(|| io::Error::other("its list of files names a path twice"))?;
+    kernel::mount_image(&image, held.folder(), segments)
 }

@@ -96,9 +96,7 @@ impl Machine {
     }
 
     pub fn wipe_cache(&self) {
-        for segment in fs::read_dir(self.path("cache")).unwrap() {
-            fs::remove_file(segment.unwrap().path()).unwrap();
-        }
+        fs::remove_dir_all(self.path("cache")).unwrap();
     }
 }
 

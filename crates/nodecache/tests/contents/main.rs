@@ -82,10 +82,9 @@ fn disk_bytes(folder: &TempDir) -> u64 {
 
 /// Reads as the kernel would: straight from the extent, with no check.
 fn raw(held: &Held, index: usize, size: usize) -> Vec<u8> {
-    let (placement, mut bytes) = (held.placement(), vec![0; size]);
-    let extent = placement.extents()[index];
-    let name = placement.segments().nth(extent.segment).unwrap();
-    let segment = fs::File::open(placement.folder().join(name)).unwrap();
+    let (extent, mut bytes) = (held.extent(index), vec![0; size]);
+    let segment =
+        fs::File::open(held.folder().join(held.segments().nth(extent.segment).unwrap())).unwrap();
     segment.read_exact_at(&mut bytes, extent.offset).unwrap();
     bytes
 }
@@ -96,9 +95,7 @@ async fn files_of_every_size_lie_in_one_piece_and_are_fetched_once() {
     let mut plain = [0, 1, 512, 513, 1 << 20, (1 << 20) + 1, 5 << 20].map(|n| noise(7, n)).to_vec();
     plain.extend([vec![0; 6 << 20], vec![0; 1 << 20], noise(7, 513), b"text ".repeat(999)]);
     let files: Vec<_> = plain.iter().map(|bytes| region.add(bytes)).collect();
-    let holding = contents.start_holding(&files);
-    let (forecast, held) = (holding.forecast(), holding.finish().await.unwrap());
-    assert!(forecast == held.placement());
+    let held = contents.hold(&files).await.unwrap();
     for (index, bytes) in plain.iter().enumerate() {
         let mut copied = Vec::new();
         held.copier().copy(index, &mut copied).unwrap();
