@@ -26,4 +26,14 @@ lost; a test plants exactly that. Its first version blamed two bad objects with 
 node's error names only one of those that it could not deliver. Reading the test's transcript showed it.
 The few that fail are now asked for again one by one.
 
+**Measured** once, with 200,000 files (190,000 objects, 1.2 GB on disk), three replicas and folders for
+both stores, on a very busy machine (load about 200 on 32 cores).
+
+| | Seconds | Peak MiB |
+|---|---|---|
+| First backup, while write-behind was still draining | 79 | 114 |
+| Next backup, 778 lands later | 1.7 | 33 |
+| `verify`; `verify --backup` | 19; 7.6 | 103; 296 |
+| `restore`; then `up`, which founds three replicas | 72; 7.1 | 305; 205 |
+
 **The price.** A restore replays the whole history on each founder, and derives its trees again.

@@ -108,7 +108,10 @@ impl Sandbox {
     /// Runs a command to its end. Transcripts show the sandbox as `$ROOT` and ports as `$PORT+n`.
     pub fn finish(&self, command: &mut Command) -> Run {
         let mut masks = vec![(self.root.display().to_string(), "$ROOT".to_owned())];
-        masks.extend((0..PORTS_IN_BLOCK).map(|n| (self.port(n).to_string(), format!("$PORT+{n}"))));
+        // Only where a port is meant: the mode 120000 holds one too.
+        for (index, before) in (0..PORTS_IN_BLOCK).flat_map(|n| [(n, "127.0.0.1:"), (n, "port ")]) {
+            masks.push((format!("{before}{}", self.port(index)), format!("{before}$PORT+{index}")));
+        }
         Run::of(command, masks)
     }
 
