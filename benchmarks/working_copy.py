@@ -157,7 +157,7 @@ class Day:
 
 
 def build(args, work):
-    trunkline = Trunkline(SOURCE, work, args.port + 25, args.programs, work)
+    trunkline = Trunkline(SOURCE, work, args.programs, work)
     test = ["cargo", "test", "--offline", "-j8", "-p", "trunkline-model", "-p", "trunkline-trunk"]
     try:
         for where in ["plain", "mount", "bypassed"] * 2:
@@ -187,7 +187,7 @@ def main():
         work = Path(scratch).resolve()
         if days := [name for name in args.tests if name != "build"]:
             sh(args.programs / "trunkline-bench", "generate", "cold", "--small-files", "--files", args.files, "--seed", args.seed, "--out", work)
-            trunkline = Trunkline(work / "repo.git", work, args.port, args.programs, work)
+            trunkline = Trunkline(work / "repo.git", work, args.programs, work)
             try:
                 day = Day(args, work, trunkline)
                 for name in days:

@@ -45,11 +45,7 @@ impl Workspace<'_> {
     pub(crate) fn carry_out_plan(&mut self) -> Result<()> {
         let Some(Plan { mut steps, moves_mount }) = self.state.plan.clone() else { return Ok(()) };
         if moves_mount {
-            self.host
-                .move_mount(self.state.origin.base, steps.iter().map(Edit::outcome).collect())?;
-            // Asked only now, so that a file which was edited a moment ago is not passed over.
-            let touched = self.touched_in_mount()?;
-            steps.retain(|step| touched.as_ref().is_none_or(|it| it.overlaps(&step.path)));
+            steps = self.move_mount(steps)?;
         }
         steps.retain(|step| step.old != step.new);
         for _ in 0..ATTEMPTS_MAX {
@@ -60,6 +56,20 @@ impl Workspace<'_> {
             }
         }
         Err(Error::Busy)
+    }
+
+    /// Gives the steps that the mount could not make itself, because it has been touched there.
+    fn move_mount(&self, mut steps: Vec<Edit>) -> Result<Vec<Edit>> {
+        self.host.move_mount(self.state.origin.base, steps.iter().map(Edit::outcome).collect())?;
+        // Asked only now, so that a file which was edited a moment ago is not passed over.
+        let touched = self.touched_in_mount()?.unwrap_or_else(Selection::everything);
+        // The trunk may have deleted the last file of a folder in which we had deleted the others.
+        let deletions = steps.iter().filter(|step| step.new.is_none() && step.old.is_some());
+        for folder in folders_above(deletions).iter().rev().filter(|it| touched.overlaps(it)) {
+            self.disk.remove_empty_folder(folder)?;
+        }
+        steps.retain(|step| touched.overlaps(&step.path));
+        Ok(steps)
     }
 
     pub(crate) fn touched_in_mount(&self) -> Result<Option<Selection>> {
@@ -159,18 +169,20 @@ impl Workspace<'_> {
             }
         }
 
+        let planned: Selection =
+            all.iter().filter(|it| it.new.is_some()).map(|it| it.path.clone()).collect();
         let mut folders = HashSet::new();
         let mut files = Vec::new();
         for Due { step, seen } in due {
             let Some(file) = step.new else { continue };
             if file.mode == Mode::Gitlink {
-                self.make_folders(&step.path, &mut folders)?;
+                self.make_folders(&step.path, &mut folders, &planned)?;
                 continue;
             }
-            self.make_folders(&step.path.parent().unwrap_or_default(), &mut folders)?;
+            self.make_folders(&step.path.parent().unwrap_or_default(), &mut folders, &planned)?;
             let is_file = matches!(seen, Some(OnDisk::File(_)));
             if seen.is_some() && !is_file {
-                self.clear_away(&step.path)?;
+                self.clear_away(&step.path, &planned)?;
             }
             files.push((&step.path, file, seen.filter(|_| is_file)));
         }
@@ -185,12 +197,17 @@ impl Workspace<'_> {
         Ok(done.iter().all(Option::is_some))
     }
 
-    fn make_folders(&mut self, path: &RepoPath, made: &mut HashSet<RepoPath>) -> Result<()> {
+    fn make_folders(
+        &mut self,
+        path: &RepoPath,
+        made: &mut HashSet<RepoPath>,
+        planned: &Selection,
+    ) -> Result<()> {
         let upward = std::iter::successors(Some(path.clone()), RepoPath::parent);
         let unknown: Vec<_> = upward.take_while(|it| !it.is_root() && !made.contains(it)).collect();
         for folder in unknown.into_iter().rev() {
             if self.disk.look(&folder)? != Some(OnDisk::Folder) {
-                self.clear_away(&folder)?;
+                self.clear_away(&folder, planned)?;
                 self.disk.make_folder(&folder)?;
             }
             made.insert(folder);
@@ -198,8 +215,9 @@ impl Workspace<'_> {
         Ok(())
     }
 
-    /// Moves whatever of the user's is at `path` to `path~local`, as a conflict.
-    fn clear_away(&mut self, path: &RepoPath) -> Result<()> {
+    /// Moves whatever of the user's is at `path` to `path~local`, as a conflict. The new name is
+    /// none that the plan has yet to write.
+    fn clear_away(&mut self, path: &RepoPath, planned: &Selection) -> Result<()> {
         if self.disk.look(path)?.is_none() || self.disk.remove_hollow_folder(path)? {
             return Ok(());
         }
@@ -209,7 +227,7 @@ impl Workspace<'_> {
             let suffix =
                 if attempt == 1 { "~local".to_owned() } else { format!("~local{attempt}") };
             let aside = folder.join(&Name::new([stem, suffix.as_bytes()].concat())?)?;
-            if self.disk.look(&aside)?.is_none() {
+            if !planned.overlaps(&aside) && self.disk.look(&aside)?.is_none() {
                 self.state.note_conflict(&aside, Sign::Exists);
                 self.save()?;
                 return self.disk.rename(path, &aside);
@@ -224,8 +242,11 @@ impl Workspace<'_> {
         if syncing == Syncing::AllAtOnce {
             return self.disk.sync_all();
         }
-        let above = |step: &Edit| std::iter::successors(step.path.parent(), RepoPath::parent);
-        let folders = Vec::from_iter(steps.iter().flat_map(above).collect::<BTreeSet<_>>());
+        let folders = Vec::from_iter(folders_above(steps.iter()));
         parallel::map(&folders, 8, |folder| self.disk.sync_folder(folder)).map(drop)
     }
+}
+
+fn folders_above<'a>(steps: impl Iterator<Item = &'a Edit>) -> BTreeSet<RepoPath> {
+    steps.flat_map(|step| std::iter::successors(step.path.parent(), RepoPath::parent)).collect()
 }

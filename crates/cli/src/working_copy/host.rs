@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::daemon;
 use crate::error::CommandError;
 
+const ATTEMPTS_MAX: usize = 3;
 /// Less work than this is over before a bar could be read.
 const PROGRESS_ITEMS_MIN: usize = 50;
 
@@ -87,21 +88,20 @@ impl<'a> NodeHost<'a> {
         let settings = self.context.settings().map_err(local)?;
         let request = Request::Work(daemon::access(settings).map_err(local)?, work);
         let mut slot = self.connection.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut connection =
-            slot.take().map_or_else(|| daemon::connect(settings), Ok).map_err(local)?;
-        match connection.call(&request) {
-            Err(Failure::Lost) => {
-                Err(trunkline_protocol::Error::unavailable("the node cache stopped; try again")
-                    .into())
-            }
-            reply => {
-                *slot = Some(connection);
-                reply.map_err(|failure| match failure {
-                    Failure::Trunk(error) => error.into(),
-                    other => local(other.into()),
-                })
-            }
+        // A daemon that has just been killed may still take a connection. All work can be repeated.
+        for _ in 0..ATTEMPTS_MAX {
+            let mut connection =
+                slot.take().map_or_else(|| daemon::connect(settings), Ok).map_err(local)?;
+            let reply = match connection.call(&request) {
+                Err(Failure::Lost) => continue,
+                Err(Failure::Trunk(error)) => Err(error.into()),
+                other => other.map_err(|failure| local(failure.into())),
+            };
+            *slot = Some(connection);
+            return reply;
         }
+        Err(trunkline_protocol::Error::unavailable("the node cache keeps stopping; see its log")
+            .into())
     }
 
     /// Fails if the settings name another history than the working copy's.

@@ -224,6 +224,30 @@ fn a_new_file_in_a_folder_that_was_deleted_here_is_not_lost() {
 }
 
 #[test]
+fn an_emptied_folder_goes_and_a_name_that_is_coming_is_not_taken() {
+    assert_snapshot!(in_every_kind("mkdir two; touch two/a two/b", r"
+        rm two/a; echo ours > thing
+        elsewhere 'rm two/b; mkdir thing; echo theirs | tee thing/in > thing~local'
+        trunkline pull 2>&1 | grep -v Hint
+        ls; grep -r . thing*
+    "), @"
+    $ rm two/a; echo ours > thing
+    $ elsewhere 'rm two/b; mkdir thing; echo theirs | tee thing/in > thing~local'
+    $ trunkline pull 2>&1 | grep -v Hint
+    Error: moved to trunk 2, but these files did not merge
+      thing~local2
+    [exit 3]
+    $ ls; grep -r . thing*
+    thing
+    thing~local
+    thing~local2
+    thing/in:theirs
+    thing~local:theirs
+    thing~local2:ours
+    ");
+}
+
+#[test]
 fn uncommitted_edits_are_merged_when_a_land_moves_the_base() {
     assert_snapshot!(in_every_kind(FILES, r"
         echo new > new; trunkline commit -m New; echo more >> new; sed -i s/1/one/ list

@@ -50,7 +50,15 @@ fn assert_same(left: &Path, right: &Path) {
     let (ours, theirs) = (snapshot(left), snapshot(right));
     let differing =
         ours.keys().chain(theirs.keys()).find(|path| ours.get(*path) != theirs.get(*path));
-    assert_eq!(differing, None, "differs between {left:?} and {right:?}");
+    let kinds =
+        |all: &Snapshot| Vec::from_iter(all.iter().map(|(path, it)| format!("{path:?} {}", it.0)));
+    assert_eq!(
+        differing,
+        None,
+        "{left:?} has {:?}\n{right:?} has {:?}",
+        kinds(&ours),
+        kinds(&theirs)
+    );
 }
 
 /// The trunk holds no empty folder.
