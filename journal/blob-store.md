@@ -49,8 +49,9 @@ files, two caches, Garage, and 40 ms added by a TCP proxy (which does not model 
 | Through the replica | 977, 883, 548 ms | 0.6 to 0.7 s |
 
 We expected batches to win clearly. They were within the noise of simply asking for more at once, and they put a cold
-region's work on the nodes that order lands. So caches read the store by default. A cache with no `[store]` reads through
-the replicas, which suits a region that should hold no key to it.
+region's work on the nodes that order lands. A cache with no `[store]` does read through the replicas, which suits a
+region that should hold no key to it. One job was too small a trial: under a burst the store's round trips were ruinous, and far
+regions now fill from the first region's caches ([regional-cache.md](regional-cache.md)).
 
 ## The cache's disk
 

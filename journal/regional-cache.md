@@ -62,6 +62,30 @@ The rest of the cold cost includes verifying everything twice, on the owner and 
 Warm, the largest parts are copying into frames (18%), TLS (14%), lookups (12%) and the kernel's copy (7%). At 35 jobs
 a second that is 0.6 of a region's 8 cores, so it was left alone. Three caches warm up with the whole head in 6 s.
 
+## Cold regions, and caches that return
+
+Two weaknesses showed only on separate machines.
+
+**A wholly cold far region** read Garage at about 2,400 objects a second, since each took a 40 ms trip, and most jobs of a burst timed
+out. An earlier trial with one job (in [blob-store.md](blob-store.md)) had been too small to show it. Now a far region's owners ask the caches beside the
+blob store (`fills_from`), a thousand ids a request, and the store only if those are down. That also spares the origin. Tree nodes
+and fresh contents still come from the replicas. A checkout of 20,000 files through two cold caches, 40 ms away by a TCP proxy:
+
+| Filled from | Three runs |
+|---|---|
+| Garage | 3,989, 3,952, 3,938 ms |
+| The first region, warm | 630, 412, 355 ms |
+
+**A cache restarted 25 s before a burst** slowed its whole region for 9 s. It read 65,000 objects from its disk one at a time as jobs asked,
+and 10,000 from Garage that its standby held. Warming up had skipped whatever was on disk, and a standby was only ever
+asked once the owner was dead. Now warming up fills memory, and an owner first borrows from its standby's memory. The standby fetches
+nothing for such a request, so the two cannot wait for each other. Holding back a returning cache's keys until it is full would need
+every client to agree on when; it was not built.
+
+With 20,000 files, a killed cache was warm again in 0.6 s with its disk and 0.5 s without, and read nothing from the origin.
+With both of a region's caches killed at once it took 1.2 s, and 10% of the contents were read again: the disk is written behind,
+and one of them had only just filled. The burst itself has not been repeated after these changes.
+
 ## The head never goes back
 
 | Option | Verdict |
