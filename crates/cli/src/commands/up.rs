@@ -38,6 +38,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
     let dir = args.dir.path();
     let (plan, lock) = open_or_create(&dir, &args.shape)?;
     let stop = if args.detach { CancellationToken::new() } else { stop_requests()? };
+    let was_running = plan.nodes().iter().any(local::is_running);
     let started = stop.run_until_cancelled(local::start(&plan, &context.ui)).await;
     let manifest = local::publish(&plan)?;
     drop(lock);
@@ -52,7 +53,8 @@ pub async fn run(context: &Context, args: Args) -> Result {
         Ok(())
     };
     let outcome = serve.await;
-    if !args.detach {
+    // A failure leaves alone a cluster that another run had started.
+    if !args.detach && (outcome.is_ok() || !was_running) {
         let _lock = local::lock(&dir)?;
         local::stop(&plan)?;
     }

@@ -31,10 +31,15 @@ pub async fn start(plan: &Plan, ui: &Ui) -> Result<Vec<Child>> {
     }
     let client = plan.client()?;
     let mut children = Vec::from_iter(nodes.iter().map(|_| None));
-    let began = Instant::now();
+    // A new cluster gets its manifest only once it is ready; an old one's must not stay stale.
+    let (began, mut is_stale) = (Instant::now(), super::is_local(plan));
     loop {
         // A node that was killed just before `up` began may have seemed alive in the last round.
         nodes.iter().zip(&mut children).try_for_each(|(node, child)| keep_started(node, child))?;
+        if is_stale && nodes.iter().all(super::is_running) {
+            super::publish(plan)?;
+            is_stale = false;
+        }
         let ready = join_all(nodes.iter().map(|node| is_ready(&client, node))).await;
         let unready = nodes.iter().zip(&ready).filter(|(_, is_ready)| !**is_ready);
         let unready = Vec::from_iter(unready.map(|(node, _)| &*node.name)).join(", ");

@@ -111,6 +111,18 @@ fn a_taken_port_changes_nothing() {
 }
 
 #[test]
+fn a_dead_node_whose_port_was_taken_is_named_and_the_others_run_on() {
+    let cluster = Cluster::small();
+    let replica = cluster.node("replica-1");
+    cluster.stop("cache-1", Signal::KILL);
+    let _squatter = TcpListener::bind(("127.0.0.1", cluster.port(1))).unwrap();
+    let error = cluster.run("up --json --dir cluster").error_json(1);
+    assert!(error["message"].as_str().unwrap().contains(&cluster.port(1).to_string()), "{error}");
+    assert_eq!(cluster.node("replica-1"), replica);
+    assert_eq!(cluster.node("cache-1").pid, None);
+}
+
+#[test]
 fn a_bad_store_changes_nothing() {
     let sandbox = Sandbox::new();
     let bucket = "[store.s3]\nendpoints = ['https://s3']\nbucket = 'b'\nregion = 'r'\n";
