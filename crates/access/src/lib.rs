@@ -13,11 +13,13 @@
 mod authority;
 mod file;
 mod key;
+mod seal;
 mod tls;
 mod token;
 
 pub use authority::{Authority, NodeKind};
 pub use file::{KeyError, write_secret};
 pub use key::{PublicKey, SigningKey};
+pub use seal::Seal;
 pub use tls::{TlsFiles, client_tls, replica_server_name};
 pub use token::{Verified, Verifier, claimed_trunk, now};

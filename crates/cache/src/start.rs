@@ -31,7 +31,8 @@ const FLUSH_WAIT: Duration = Duration::from_secs(1);
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let place = config.check()?;
     let key = PublicKey::load(&config.public_key_file)?;
-    let server = Server::bind(&config.server)?;
+    let web = trunkline_web::routes(&config.server, &config.token_file)?;
+    let server = Server::bind(&config.server)?.merge(web);
     // Dropping this ends the background work.
     let mut tasks = JoinSet::new();
     let cache = Arc::new(assemble(&config, place, key.trunk(), &mut tasks).await?);

@@ -75,7 +75,8 @@ pub async fn create(
 /// Serves until `shutdown`. A leader then hands over to a peer before it stops.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
     let in_folder = |cause| Error::DataFolder(config.data_dir.clone(), cause);
-    let server = Server::bind(&config.server)?;
+    let web = trunkline_web::routes(&config.server, &config.signing_key)?;
+    let server = Server::bind(&config.server)?.merge(web);
     let key = SigningKey::load(&config.signing_key)?;
     let store = BlobStore::open(&config.store)?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;

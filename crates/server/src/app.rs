@@ -45,11 +45,7 @@ impl App {
         })
     }
 
-    pub(crate) fn router(self: Arc<Self>, mut extra_routes: Router) -> Router {
-        if extra_routes.has_routes() {
-            let gate = from_fn_with_state((self.clone(), Policy::READ), gate::admit);
-            extra_routes = extra_routes.route_layer(gate);
-        }
+    pub(crate) fn router(self: Arc<Self>, extra_routes: Router) -> Router {
         let unknown_route =
             async || Failure(Error::not_found("there is no such route; see /openapi.json"));
         let wrong_method = async || {
@@ -70,5 +66,16 @@ impl App {
     /// Puts a handler behind the gate.
     pub(crate) fn guard(self: &Arc<Self>, policy: Policy, handler: MethodRouter) -> MethodRouter {
         handler.route_layer(from_fn_with_state((self.clone(), policy), gate::admit))
+    }
+}
+
+/// Puts the handlers of other crates behind the same tokens and limits. They may take a
+/// [`Pass`](crate::Pass).
+pub struct Gate(pub(crate) Arc<App>);
+
+impl Gate {
+    /// Lets in any good token, under the limits of a read.
+    pub fn read(&self, handler: MethodRouter) -> MethodRouter {
+        self.0.guard(Policy::READ, handler)
     }
 }

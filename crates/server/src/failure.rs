@@ -7,10 +7,10 @@ use http::{HeaderValue, StatusCode};
 use trunkline_protocol::{Error, ErrorBody, ErrorCode};
 
 /// What a handler gives.
-pub(crate) type Answer<T = Response> = Result<T, Failure>;
+pub type Answer<T = Response> = Result<T, Failure>;
 
-/// An error on its way to the client.
-pub(crate) struct Failure(pub(crate) Error);
+/// An error on its way to the client. Layers further out find it among the answer's extensions.
+pub struct Failure(pub(crate) Error);
 
 impl<E: Into<Error>> From<E> for Failure {
     fn from(error: E) -> Self {
@@ -30,6 +30,7 @@ impl IntoResponse for Failure {
         } else if error.code == ErrorCode::Unauthenticated {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
+        response.extensions_mut().insert(error);
         response
     }
 }

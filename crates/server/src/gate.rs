@@ -74,7 +74,7 @@ impl Policy {
 
 /// A request that has been let in: whose it is, and the node that serves it.
 #[derive(Clone)]
-pub(crate) struct Pass {
+pub struct Pass {
     app: Arc<App>,
     token: Arc<Verified>,
     pub(crate) account: Arc<Account>,
@@ -187,7 +187,8 @@ impl Pass {
         Ok(pass)
     }
 
-    pub(crate) fn caller(&self) -> &Caller {
+    /// Whose request it is.
+    pub fn caller(&self) -> &Caller {
         &self.token.caller
     }
 
@@ -195,7 +196,13 @@ impl Pass {
         &self.app.blames
     }
 
-    pub(crate) fn service(&self) -> &Arc<dyn Service> {
+    /// Counts an answer against the caller's share of the node, until it has been sent.
+    pub fn charge(&self, answer: Bytes) -> Result<Bytes> {
+        self.account.charge(answer)
+    }
+
+    /// The node.
+    pub fn service(&self) -> &Arc<dyn Service> {
         &self.app.service
     }
 

@@ -22,5 +22,9 @@ mod observe;
 mod trunk;
 
 pub use api::parse_json_land;
+pub use app::Gate;
+pub use failure::{Answer, Failure};
+pub use gate::Pass;
 pub use listener::{Config, Server, StartError};
 pub use observe::metrics_text;
+pub use trunk::Trees;

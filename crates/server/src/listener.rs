@@ -17,7 +17,7 @@ use tokio_util::task::TaskTracker;
 use trunkline_access::{KeyError, PublicKey, TlsFiles};
 use trunkline_protocol::Service;
 
-use crate::app::App;
+use crate::app::{App, Gate};
 use crate::connection::Connections;
 
 /// Thousands of writers reconnect at once after a failover. The kernel caps this at `somaxconn`.
@@ -61,8 +61,10 @@ pub struct Server {
     address: SocketAddr,
     tls: Option<TlsAcceptor>,
     connections_max: usize,
-    extra_routes: Router,
+    extra_routes: Vec<MakeRoutes>,
 }
+
+type MakeRoutes = Box<dyn FnOnce(&Gate) -> Router + Send + Sync>;
 
 impl Server {
     /// Binds the port, within a Tokio runtime. It also raises the process's limit on open files and
@@ -81,7 +83,7 @@ impl Server {
         // Some are kept back, so that clients can never take those that the node's storage needs.
         let files_max = raise_open_files_limit();
         let connections_max = (files_max - (files_max / 4).min(4096)).min(CONNECTIONS_MAX) as usize;
-        Ok(Server { listener, address, tls, connections_max, extra_routes: Router::new() })
+        Ok(Server { listener, address, tls, connections_max, extra_routes: Vec::new() })
     }
 
     /// Where it listens.
@@ -89,10 +91,11 @@ impl Server {
         self.address
     }
 
-    /// Adds routes that any good token may read, under the limits of a read.
+    /// Adds routes. Those that are not put behind the gate need no token.
     #[must_use]
-    pub fn merge(self, routes: Router) -> Self {
-        Server { extra_routes: self.extra_routes.merge(routes), ..self }
+    pub fn merge(mut self, routes: impl FnOnce(&Gate) -> Router + Send + Sync + 'static) -> Self {
+        self.extra_routes.push(Box::new(routes));
+        self
     }
 
     /// Serves the holders of `key`'s tokens until `shutdown`. It then ends streams, and gives other
@@ -103,7 +106,10 @@ impl Server {
         key: PublicKey,
         shutdown: CancellationToken,
     ) {
-        let router = App::new(service, key, shutdown.clone()).router(self.extra_routes);
+        let gate = Gate(App::new(service, key, shutdown.clone()));
+        let extra_routes = self.extra_routes.into_iter().map(|make| make(&gate));
+        let extra_routes = extra_routes.fold(Router::new(), Router::merge);
+        let router = gate.0.router(extra_routes);
         let connections = Arc::new(Connections::new(router, self.tls, shutdown.clone()));
         let (slots, tasks) = (Arc::new(Semaphore::new(self.connections_max)), TaskTracker::new());
         let accept_for_ever = async {

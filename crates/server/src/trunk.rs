@@ -19,7 +19,7 @@ const MANIFEST_PAGE_FILES: usize = 250_000;
 const CHUNKS_AHEAD: usize = 4;
 
 /// A service's tree nodes, with those that one request has fetched held so that none is evicted.
-pub(crate) struct Trees {
+pub struct Trees {
     service: Arc<dyn Service>,
     fetched: HashMap<TreeId, Arc<TreeNode>>,
 }
@@ -47,7 +47,8 @@ pub(crate) fn must_exist(error: Error) -> Error {
 }
 
 impl Pass {
-    pub(crate) fn trees(&self) -> Trees {
+    /// What walks over views need.
+    pub fn trees(&self) -> Trees {
         Trees { service: self.service().clone(), fetched: HashMap::new() }
     }
 
@@ -83,7 +84,7 @@ impl Pass {
 
     /// A file's bytes, a chunk at a time. The first is at hand when this returns, so that most
     /// failures come before the answer's head.
-    pub(crate) async fn read_file(&self, file: FileEntry) -> Result<Stream<Bytes>> {
+    pub async fn read_file(&self, file: FileEntry) -> Result<Stream<Bytes>> {
         let held_bytes_max = (CHUNKS_AHEAD + 1) * trunkline_model::BLOB_BYTES_MAX;
         let room = self.account.take(Pool::AnswerBytes, held_bytes_max.min(file.size as usize))?;
         let content = file.open(self.object(file.content.into()).await?);

@@ -17,6 +17,7 @@ mod drop;
 mod export;
 mod found;
 mod head;
+mod highlight;
 mod import;
 mod init;
 mod land;
@@ -92,6 +93,8 @@ pub enum Command {
     Daemon(daemon::Args),
     Config(config::Args),
     Completions(completions::Args),
+    #[command(hide = true)]
+    Highlight(highlight::Args),
 }
 
 impl Command {
@@ -114,6 +117,7 @@ impl Command {
             Command::Export(args) => context.block_on(export::run(context, args)),
             Command::Found(args) => context.block_on(found::run(context, args)),
             Command::Head(args) => head::run(context, args),
+            Command::Highlight(args) => highlight::run(args),
             Command::Import(args) => context.block_on(import::run(context, args)),
             Command::Init(args) => init::run(context, args),
             Command::Land(args) => land::run(context, args),

@@ -44,7 +44,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
     drop(lock);
     let serve = async {
         let Some(children) = started.transpose()? else { return Ok(()) };
-        context.ui.result(&manifest, welcome(&plan))?;
+        context.ui.result(&manifest, welcome(&plan, &plan.web_link()?))?;
         context.ui.flush()?;
         if !args.detach {
             context.ui.note("\nUse another terminal for those. Ctrl-C here stops the cluster.");
@@ -91,7 +91,7 @@ async fn watch(ui: &Ui, nodes: Vec<NodeFolder>, mut children: Vec<Child>) {
     }
 }
 
-fn welcome(plan: &Plan) -> String {
+fn welcome(plan: &Plan, web_link: &str) -> String {
     let quoted = |path: &Path| format!("'{}'", path.to_string_lossy().replace('\'', r"'\''"));
     let (mut setup, mut down) = (String::new(), "trunkline down".to_owned());
     if default_cluster_dir().canonicalize().ok().as_ref() != Some(&plan.dir) {
@@ -99,7 +99,8 @@ fn welcome(plan: &Plan) -> String {
         down += &format!(" --dir {}", quoted(&plan.dir));
     }
     format!(
-        "{} at {}\n\nTo bring in a Git repository, check out a part of it and land an edit:\n\n\
+        "{} at {}\n\nTo see it in a browser:\n\n  {web_link}\n\n\
+         To bring in a Git repository, check out a part of it and land an edit:\n\n\
          {setup}  trunkline import git PATH/TO/REPOSITORY\n  trunkline ls\n  \
          trunkline checkout work SOME/FOLDER\n  cd work     # and edit something\n  \
          trunkline land -m 'My first change'\n\nTo stop it: {down}",

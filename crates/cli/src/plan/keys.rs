@@ -12,6 +12,7 @@ use super::{Host, replace_file};
 
 /// As long as the certificates. Tokens for people and jobs come from `token create`.
 const FIRST_TOKENS_LIFETIME_S: u64 = 3653 * 24 * 3600;
+const WEB_TOKEN_LIFETIME_S: u64 = 30 * 24 * 3600;
 
 pub struct Keys {
     folder: PathBuf,
@@ -33,6 +34,12 @@ impl Keys {
 
     pub fn admin_token(&self) -> String {
         self.token("admin", Role::Admin)
+    }
+
+    /// For the link that `up` prints, which a browser will remember: it can only read.
+    pub fn web_token(&self) -> String {
+        let grant = Grant { name: "web".to_owned(), role: Role::Read, paths: Vec::new() };
+        self.signing.sign(&grant, 0, WEB_TOKEN_LIFETIME_S)
     }
 
     /// Gives a replica the signing key. Like all that follow, it returns the file's name.

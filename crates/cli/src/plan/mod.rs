@@ -100,6 +100,13 @@ impl Plan {
         settings.token.with_context(|| format!("{} has no token", self.settings_file().display()))
     }
 
+    /// Opens the web view and signs in. The token is in the fragment, which browsers never send.
+    pub fn web_link(&self) -> Result<String> {
+        let token = Keys::open(&self.dir.join(KEYS), false, false)?.web_token();
+        let urls = self.description.client_url();
+        Ok(format!("{}/#token={token}", urls.split(',').next().unwrap_or_default()))
+    }
+
     /// The administrator's client, which asks the replicas. It keeps no floor on disk.
     pub fn client(&self) -> Result<Client> {
         let urls = self.description.replica_urls().join(",");

@@ -17,8 +17,14 @@ fn up_says_what_to_type_and_later_commands_need_no_settings() {
     Hint: set TRUNKLINE_URL, or start a cluster here with `trunkline up --detach`
     [exit 2]
     ");
-    assert_snapshot!(sandbox.run(&format!("up --detach --port {}", sandbox.port(0))), @"
+    let welcome = sandbox.run(&format!("up --detach --port {}", sandbox.port(0))).to_string();
+    let token = regex::Regex::new(r"tl1\.\S+").unwrap();
+    assert_snapshot!(token.replace(&welcome, "TOKEN"), @"
     Trunkline is up at http://127.0.0.1:$PORT+3,http://127.0.0.1:$PORT+4
+
+    To see it in a browser:
+
+      http://127.0.0.1:$PORT+3/#token=TOKEN
 
     To bring in a Git repository, check out a part of it and land an edit:
 

@@ -15,4 +15,5 @@ mod main_job;
 mod node_cache;
 mod operations;
 mod regional_cache;
+mod web;
 mod working_copy;

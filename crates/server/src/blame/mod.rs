@@ -57,7 +57,8 @@ struct Version {
 }
 
 impl Pass {
-    pub(crate) async fn blame(&self, request: BlameRequest) -> Result<Arc<Blame>> {
+    /// Which land wrote each line of a file.
+    pub async fn blame(&self, request: BlameRequest) -> Result<Arc<Blame>> {
         let (mut versions, mut next) = self.versions(request.clone()).await?;
         let Some(Version { key, file, .. }) = versions.first() else {
             let BlameRequest { at, path } = request;

@@ -67,7 +67,8 @@ async fn start_one() -> Arc<Node> {
     node.script.lock().head = HEAD;
     let server =
         Server::bind(&Config { listen: "127.0.0.1:0".parse().unwrap(), tls: None }).unwrap();
-    let server = server.merge(axum::Router::new().route("/extra", axum::routing::get("more")));
+    let server = server
+        .merge(|gate| axum::Router::new().route("/extra", gate.read(axum::routing::get("more"))));
     tokio::spawn(relay(link, server.address(), node.silence.clone()));
     tokio::spawn(server.serve(node.clone(), KEY.public(), node.shutdown.clone()));
     node

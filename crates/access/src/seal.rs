@@ -1,0 +1,52 @@
+//! Tokens in a form that only one node can read, for a browser to hold.
+
+use std::path::Path;
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::hmac;
+use ring::rand::{SystemRandom, generate};
+
+use crate::file::{KeyError, read};
+
+/// Encrypts and authenticates tokens. A sealed token is no token: the API refuses it.
+pub struct Seal {
+    key: LessSafeKey,
+    id: String,
+}
+
+impl Seal {
+    /// From a secret that the node has anyway, so that what it has sealed outlives a restart.
+    pub fn derive(secret_file: &Path) -> Result<Self, KeyError> {
+        let secret = hmac::Key::new(hmac::HMAC_SHA256, read(secret_file)?.trim().as_bytes());
+        let derived = |purpose: &str| hmac::sign(&secret, purpose.as_bytes());
+        let key = UnboundKey::new(&CHACHA20_POLY1305, derived("trunkline seal key v1").as_ref());
+        let key = LessSafeKey::new(key.expect("SHA-256 gives the 32 bytes of a key"));
+        Ok(Seal { key, id: hex::encode(&derived("trunkline seal id v1").as_ref()[..4]) })
+    }
+
+    /// Tells seals apart, and is no secret.
+    pub fn id(&self) -> &str {
+        &self.id
+    }
+
+    /// The token, as URL-safe text.
+    pub fn close(&self, token: &str) -> String {
+        let random = generate(&SystemRandom::new()).expect("the kernel gives random bytes");
+        let (nonce, mut sealed): ([u8; NONCE_LEN], _) =
+            (random.expose(), token.as_bytes().to_vec());
+        let once = Nonce::assume_unique_for_key(nonce);
+        let done = self.key.seal_in_place_append_tag(once, Aad::empty(), &mut sealed);
+        done.expect("a token is short");
+        BASE64.encode([&nonce[..], &sealed].concat())
+    }
+
+    /// The token, if this seal closed it. It has yet to be verified.
+    pub fn open(&self, sealed: &str) -> Option<String> {
+        let mut bytes = BASE64.decode(sealed).ok()?;
+        let (nonce, rest) = bytes.split_first_chunk_mut()?;
+        let token =
+            self.key.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), rest);
+        String::from_utf8(token.ok()?.to_vec()).ok()
+    }
+}
