@@ -10,7 +10,7 @@ use crate::{Item, Missing, Name, RepoPath, TreeSource};
 type Listing = Page<(Name, Found), Name>;
 
 impl View {
-    /// About `limit` entries of `folder` whose names sort after `after`; `None` if it is no folder.
+    /// Up to `limit` entries of `folder` whose names sort after `after`; `None` if it is no folder.
     pub fn list(
         &self,
         source: &dyn TreeSource,
@@ -37,7 +37,8 @@ impl View {
         if let Some(Item::Folder(id)) = walk.find(self.checkpoint.root, folder) {
             walk.entries(id, after, limit, &mut in_tree);
         }
-        let next = in_tree.last().filter(|_| in_tree.len() >= limit).map(|last| last.name.clone());
+        let mut next =
+            in_tree.last().filter(|_| in_tree.len() >= limit).map(|last| last.name.clone());
         let found = |item: Item| item.file().map_or(Found::Folder, Found::File);
         let mut entries: BTreeMap<_, _> =
             in_tree.into_iter().map(|entry| (entry.name, found(entry.item))).collect();
@@ -50,6 +51,11 @@ impl View {
         overlaid.retain(|name| {
             *name > after && next.as_ref().is_none_or(|last| *name <= last.as_bytes())
         });
+        if overlaid.len() > limit {
+            overlaid.truncate(limit);
+            next = overlaid.last().copied().map(Name::of_element);
+            entries.retain(|name, _| Some(name) <= next.as_ref());
+        }
         for name in overlaid.into_iter().map(Name::of_element) {
             let path = folder.join(&name).expect("it is the start of a valid path");
             match self.find_in(walk, &path) {
@@ -57,6 +63,11 @@ impl View {
                 None => entries.remove(&name),
             };
         }
-        Page { items: entries.into_iter().collect(), next }
+        let mut items = Vec::from_iter(entries);
+        if items.len() > limit {
+            items.truncate(limit);
+            next = items.last().map(|(name, _)| name.clone());
+        }
+        Page { items, next }
     }
 }

@@ -48,6 +48,7 @@ fn all_entries(
     let (mut all, mut after) = (Vec::new(), None);
     loop {
         let page = trees.cold(|source| view.list(source, folder, after.as_ref(), limit)).0?;
+        assert!(page.items.len() <= limit.max(1), "a page of {}", page.items.len());
         all.extend(page.items);
         after = page.next;
         if after.is_none() {

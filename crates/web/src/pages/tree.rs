@@ -27,10 +27,6 @@ pub(crate) async fn tree(State(web): Site, place: Place, pass: Pass, uri: Uri) -
     let trees = pass.trees();
     let page = resolve(&trees, |trees| view.list(trees, &place.path, after.as_ref(), PAGE_ENTRIES));
     let mut page = page.await?.ok_or_else(missing)?;
-    if page.items.len() > PAGE_ENTRIES {
-        page.items.truncate(PAGE_ENTRIES);
-        page.next = page.items.last().map(|(name, _)| name.clone());
-    }
     if after.is_none() && page.next.is_none() {
         page.items.sort_by_key(|(_, found)| *found != Found::Folder);
     }
