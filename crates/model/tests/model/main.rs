@@ -2,6 +2,7 @@
 
 mod changes;
 mod objects;
+mod pinned;
 mod repo;
 mod trees;
 mod views;

@@ -1,5 +1,7 @@
 //! The encodings give back what they were given, and refuse all that is cut short.
 
+mod pinned;
+
 use bytes::Bytes;
 use proptest::prelude::*;
 use trunkline_model::{
