@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, LsmError};
 
 /// The journal is replayed at every start, so this bounds the time that a restart takes.
@@ -44,7 +45,7 @@ impl Database {
             .open()
             .map_err(io_error)?;
         let open = |(name, options): (String, KeyspaceCreateOptions)| {
-            engine.keyspace(&name, || options.max_memtable_size(MEMTABLE_BYTES))
+            engine.keyspace(&name, || tuned(options))
         };
         let keyspaces = keyspaces.into_iter().map(open).collect::<Result<_, _>>();
         let folder = Folder { path, is_kept: AtomicBool::new(true) };
@@ -60,6 +61,18 @@ impl Database {
     pub(crate) fn is_on_disk(&self) -> bool {
         self.keyspaces.iter().all(|keyspace| keyspace.path().exists())
     }
+}
+
+/// By default a table's filter and index are single blocks, which grow with the table until the
+/// cache will not take them, and every lookup reads them from disk. In parts they always fit. Those
+/// of the first level, which every lookup meets, are few and stay in memory.
+fn tuned(options: KeyspaceCreateOptions) -> KeyspaceCreateOptions {
+    options
+        .max_memtable_size(MEMTABLE_BYTES)
+        .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+        .index_block_pinning_policy(PinningPolicy::new([true, false]))
+        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
 }
 
 impl Drop for Folder {

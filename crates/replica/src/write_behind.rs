@@ -6,7 +6,7 @@
 use std::io;
 use std::time::Duration;
 
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -19,20 +19,22 @@ use crate::database::damaged;
 use crate::service::Replica;
 use crate::state::{Live, State};
 
-/// Puts are started in groups, this many ahead of the oldest that has not finished. With the two
-/// bounds of a group, that is far more than the store takes at once, so one stall holds up nothing.
-const GROUPS_AT_ONCE: usize = 48;
+/// Puts are started in groups, this many ahead of the oldest that has not finished. That is several
+/// times what the store takes at once, so one stalled put holds up nothing, and yet few enough that
+/// an upload does not queue for long behind a backlog.
+const GROUPS_AT_ONCE: usize = 32;
 const GROUP_OBJECTS: usize = 32;
 const GROUP_BYTES: usize = 512 << 10;
 /// A mark's cost to apply follows the objects that it drops, so it covers at most this many groups.
 const GROUPS_A_MARK: usize = 64;
+const MARKS_AT_ONCE: usize = 4;
 /// Also how long the newest contents stay on the replicas, where caches look for them first.
 const MARK_DELAY: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
-/// Whole parcels that follow each other.
 struct Group {
     objects: Vec<Object>,
+    /// The last parcel of which no object is left after this group.
     through: ParcelNumber,
 }
 
@@ -58,54 +60,58 @@ async fn store_and_mark(replica: &Replica) -> io::Result<()> {
             async { Ok(put.await?) }
         })
         .try_buffered(GROUPS_AT_ONCE);
-    let mut runs =
-        std::pin::pin!(tokio_stream::StreamExt::chunks_timeout(stored, GROUPS_A_MARK, MARK_DELAY));
-    while let Some(run) = runs.next().await {
-        let through = run.into_iter().try_fold(0, |_, through| through)?;
-        while let Err(cause) = replica.propose(Command::StoredThrough(through).encode()).await {
-            tracing::debug!(%cause, "the log did not take a mark");
-            sleep(RETRY_PAUSE).await;
-        }
-    }
-    Ok(())
+    let runs = tokio_stream::StreamExt::chunks_timeout(stored, GROUPS_A_MARK, MARK_DELAY);
+    let marks = runs.map(|run| run.into_iter().try_fold(0, |_, through| through));
+    marks.try_for_each_concurrent(MARKS_AT_ONCE, |through| mark(replica, through).map(Ok)).await
 }
 
-/// Every parcel after the last mark, as it arrives.
+async fn mark(replica: &Replica, through: ParcelNumber) {
+    while let Err(cause) = replica.propose(Command::StoredThrough(through).encode()).await {
+        tracing::debug!(%cause, "the log did not take a mark");
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// The objects of every parcel after the last mark, as it arrives.
 fn groups(state: State) -> impl Stream<Item = io::Result<Group>> {
     let start = state.ledger().backlog.stored_through;
-    stream::try_unfold((state, start), |(state, after)| async move {
+    let reads = stream::try_unfold((state, start), |(state, after)| async move {
         state.reach(|ledger| ledger.backlog.last > after).await;
-        let group = state.read(move |live| read_group(live, after)).await?;
-        let through = group.through;
-        Ok(Some((group, (state, through))))
-    })
+        let groups = state.read(move |live| read_groups(live, after)).await?;
+        let through = groups.last().map_or(after, |group| group.through);
+        io::Result::Ok(Some((stream::iter(groups).map(io::Result::Ok), (state, through))))
+    });
+    reads.try_flatten()
 }
 
-fn read_group(live: &Live, after: ParcelNumber) -> io::Result<Group> {
+/// Reads whole parcels, until they have filled a group or there are no more.
+fn read_groups(live: &Live, after: ParcelNumber) -> io::Result<Vec<Group>> {
     let backlog = Ledger::read(live)?.backlog;
     if backlog.last <= after {
         return Err(io::Error::other("the state went back"));
     }
-    let mut group = Group { objects: Vec::new(), through: after.max(backlog.stored_through) };
-    let mut bytes = 0;
-    while group.through < backlog.last && group.objects.len() < GROUP_OBJECTS && bytes < GROUP_BYTES
-    {
-        group.through += 1;
-        let Some(parcel) = Parcel::read(live, group.through)? else {
-            // An earlier leader's mark may have come in meanwhile. Nothing else removes a parcel.
-            if Ledger::read(live)?.backlog.stored_through < group.through {
-                return Err(live.fail(damaged(format!("parcel {} is lost", group.through))));
-            }
-            continue;
-        };
-        for id in parcel.objects {
-            if let Some(object) = live.unstored(id)? {
-                bytes += object.packed().len();
-                group.objects.push(object);
-            }
+    let (mut groups, mut objects, mut bytes) = (Vec::new(), Vec::new(), 0);
+    let mut through = after.max(backlog.stored_through);
+    while through < backlog.last && groups.is_empty() {
+        let number = through + 1;
+        let parcel = Parcel::read(live, number)?;
+        // An earlier leader's mark may have come in meanwhile. Nothing else removes a parcel.
+        if parcel.is_none() && Ledger::read(live)?.backlog.stored_through < number {
+            return Err(live.fail(damaged(format!("parcel {number} is lost"))));
         }
+        for id in parcel.into_iter().flat_map(|parcel| parcel.objects) {
+            let Some(object) = live.unstored(id)? else { continue };
+            if objects.len() >= GROUP_OBJECTS || bytes >= GROUP_BYTES {
+                groups.push(Group { objects: std::mem::take(&mut objects), through });
+                bytes = 0;
+            }
+            bytes += object.packed().len();
+            objects.push(object);
+        }
+        through = number;
     }
-    Ok(group)
+    groups.push(Group { objects, through });
+    Ok(groups)
 }
 
 /// Returns once the store holds all of the group, however long that takes.

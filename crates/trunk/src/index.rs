@@ -3,9 +3,9 @@
 //! A land reads and writes the entries of its own paths and of the folders above them, and no
 //! others. So its cost depends neither on the age of its base nor on the length of history.
 
-use std::collections::HashMap;
 use std::io;
 
+use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 use trunkline_model::{RepoPath, Seq};
 use trunkline_protocol::Error;

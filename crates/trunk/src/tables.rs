@@ -1,10 +1,11 @@
 //! Where the state is kept: a few maps from bytes to bytes.
 
 use std::any::type_name;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
