@@ -203,7 +203,7 @@ fn proposal(index: usize, land: &Land) -> Proposal {
 
 async fn land(consensus: Consensus, commands: Commands) -> Answer {
     for command in commands.ahead {
-        consensus.propose(command).await.ok()?;
+        consensus.propose(command.encode()).await.ok()?;
     }
     let reply = consensus.propose(commands.verdict).await.ok()?;
     Some(Fact::Verdict(match decode_reply(&reply).expect("replies decode") {

@@ -34,8 +34,8 @@ pub struct Proposal {
 #[derive(Debug)]
 pub struct Commands {
     /// Contents and pieces. They may go in any order, but all must be applied before the verdict.
-    /// A usual land has none.
-    pub ahead: Vec<Bytes>,
+    /// A usual land has none. They are not encoded yet, which would double a long land's memory.
+    pub ahead: Vec<Command>,
     /// The entry whose reply is the land's verdict.
     pub verdict: Bytes,
 }
@@ -112,7 +112,7 @@ impl Proposal {
                 bytes += weigh(&object);
                 parcel.push(object);
             }
-            ahead.push(Command::Carry(parcel).encode());
+            ahead.push(Command::Carry(parcel));
         }
         let ticket = Ticket(blake3::hash(&whole).into());
         let mut pieces = whole.chunks(entry_bytes).enumerate().map(|(index, bytes)| Piece {
@@ -121,7 +121,7 @@ impl Proposal {
             bytes: whole.slice_ref(bytes),
         });
         let last = pieces.next_back().expect("an encoded land is not empty");
-        ahead.extend(pieces.map(|piece| Command::Stage(piece).encode()));
+        ahead.extend(pieces.map(Command::Stage));
         Commands { ahead, verdict: Command::Finish(last).encode() }
     }
 }

@@ -115,7 +115,10 @@ impl Tables for Memory {
 }
 
 pub(crate) fn encode(value: &(impl Serialize + ?Sized)) -> Bytes {
-    postcard::to_stdvec(value).expect("these types always serialise into memory").into()
+    // Sized first: these buffers are kept, and one that grew by doubling may be half empty.
+    let size = postcard::experimental::serialized_size(value);
+    let encoded = size.and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)));
+    encoded.expect("these types always serialise into memory").into()
 }
 
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {

@@ -9,7 +9,7 @@ use trunkline_model::{Header, Seq};
 use trunkline_protocol::{
     Authorship, Caller, Draft, Error, ErrorCode, Grant, LandRequest, PackedObject, Result, Role,
 };
-use trunkline_trunk::{Commands, Outcome, Proposal};
+use trunkline_trunk::{Command, Commands, Outcome, Proposal};
 
 use super::contents::Contents;
 use super::{Replica, disk_error, unexpected};
@@ -142,7 +142,7 @@ async fn propose(replica: &Replica, commands: Commands, has_contents: bool) -> R
         return Err(Error::overloaded("the blob store is down or far behind; retry shortly"));
     }
     let ahead = stream::iter(commands.ahead).map(Ok);
-    let send = |command| async move { replica.propose(command).await.map(drop) };
+    let send = |command: Command| async move { replica.propose(command.encode()).await.map(drop) };
     ahead.try_for_each_concurrent(PIECES_AT_ONCE, send).await?;
     match replica.propose(commands.verdict).await? {
         Outcome::Landed(seq) => Ok(seq),

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use bytes::Bytes;
 use trunkline_consensus::Machine;
 use trunkline_model::Changeset;
-use trunkline_trunk::{Proposal, Signer};
+use trunkline_trunk::{Command, Proposal, Signer};
 
 use super::State;
 
@@ -30,7 +30,7 @@ impl State {
             let proposal = Proposal::new(signer, ledger.head, [(header, &changes)]);
             let commands = proposal.map_err(|why| refused(&why.message))?.into_commands(Vec::new());
             let commands: Vec<Bytes> =
-                commands.ahead.into_iter().chain([commands.verdict]).collect();
+                commands.ahead.iter().map(Command::encode).chain([commands.verdict]).collect();
             if let Some(Err(why)) = self.apply_batch(&commands, None)?.pop() {
                 return Err(refused(&why.message));
             }

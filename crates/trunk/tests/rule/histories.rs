@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use trunkline_model::{Change, Changes, Changeset, ChangesetId, RepoPath, Seq};
 use trunkline_protocol::{Error, ErrorCode};
-use trunkline_trunk::{Memory, Proposal, Record, find_change};
+use trunkline_trunk::{Command, Memory, Proposal, Record, find_change};
 
 use crate::naive::{Naive, Stack, Verdict};
 use crate::support::{Trunk, file, header, path, signer};
@@ -126,7 +126,8 @@ impl Run {
         let drafts = stack.iter().map(|(id, changes)| (header(id), changes));
         let commands =
             Proposal::new(signer(0), Seq(base), drafts).unwrap().cut(vec![], entry_bytes);
-        let entries = || commands.ahead.iter().chain([&commands.verdict]).cloned();
+        let entries =
+            || commands.ahead.iter().map(Command::encode).chain([commands.verdict.clone()]);
         self.log.extend(entries());
         if base <= self.naive.history.len() as u64 {
             self.repeatable.extend(entries());

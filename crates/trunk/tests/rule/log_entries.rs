@@ -19,7 +19,7 @@ fn a_land_between_the_pieces_of_a_long_one_goes_first() {
     let mut trunk = Trunk::default();
     let long = proposal(0, &[("long", "a b c")]).unwrap().cut(Vec::new(), 40);
     assert!(long.ahead.len() > 2);
-    long.ahead.into_iter().rev().for_each(|piece| assert!(trunk.apply(piece).is_ok()));
+    long.ahead.into_iter().rev().for_each(|piece| assert!(trunk.command(piece).is_ok()));
     assert_eq!(trunk.land(0, "short", "b"), Ok(1));
     assert_eq!(trunk.apply(long.verdict).unwrap_err().code, ErrorCode::Conflict);
     assert_eq!(in_transit(&trunk), 0);
@@ -34,7 +34,7 @@ fn a_long_land_that_lacks_a_piece_is_retryable_and_its_stage_can_be_cleared() {
     assert!(trunk.send(broken).unwrap_err().is_retryable());
     assert_eq!(trunk.send(cut()), Ok(1));
 
-    trunk.apply(cut().ahead.remove(0)).unwrap();
+    trunk.command(cut().ahead.remove(0)).unwrap();
     assert_eq!(in_transit(&trunk), 1);
     for ticket in stages(&trunk.0).unwrap().into_keys() {
         trunk.command(Command::Abandon(ticket)).unwrap();

@@ -57,7 +57,7 @@ impl Trunk {
 
     pub fn send(&mut self, commands: Commands) -> Result<u64, Error> {
         for entry in commands.ahead {
-            assert_eq!(self.apply(entry), Ok(Outcome::Done));
+            assert_eq!(self.command(entry), Ok(Outcome::Done));
         }
         match self.apply(commands.verdict)? {
             Outcome::Landed(seq) => Ok(seq.0),
