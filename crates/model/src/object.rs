@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -23,9 +24,19 @@ const ZSTD_LEVEL: i32 = 3;
 
 thread_local! {
     // Making a zstd context costs more than packing a typical source file.
-    static COMPRESSOR: RefCell<zstd::bulk::Compressor<'static>> =
-        RefCell::new(zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
     static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
+
+/// A compressor holds a megabyte, and in a server hundreds of threads take turns at packing. So
+/// these are shared, and there are only as many as were ever in use at once.
+static IDLE_COMPRESSORS: Mutex<Vec<zstd::bulk::Compressor<'static>>> = Mutex::new(Vec::new());
+
+fn compress(plain: &[u8]) -> Option<Vec<u8>> {
+    let idle = IDLE_COMPRESSORS.lock().ok()?.pop();
+    let mut zstd = idle.or_else(|| zstd::bulk::Compressor::new(ZSTD_LEVEL).ok())?;
+    let compressed = zstd.compress(plain).ok();
+    IDLE_COMPRESSORS.lock().ok()?.push(zstd);
+    compressed
 }
 
 /// What an object holds.
@@ -97,7 +108,7 @@ impl Object {
         assert!(plain.len() <= kind.plain_bytes_max(), "{kind:?} of {} bytes", plain.len());
         // Trees and chunk lists are mostly hashes, which do not compress.
         let compressed = (kind == ObjectKind::Blob)
-            .then(|| COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain).ok()))
+            .then(|| compress(plain))
             .flatten()
             .filter(|compressed| compressed.len() < plain.len());
         let length = (plain.len() as u32).to_le_bytes();

@@ -12,11 +12,12 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use fjall::{KeyspaceCreateOptions, KvSeparationOptions, Readable};
+use metrics::histogram;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 use tokio_util::io::{StreamReader, SyncIoBridge};
@@ -157,7 +158,7 @@ impl State {
     }
 
     fn apply_batch(&self, commands: &[Bytes], meta: Option<Bytes>) -> io::Result<Vec<Reply>> {
-        let live = self.live()?;
+        let (live, start) = (self.live()?, Instant::now());
         live.check()?;
         let mut applied = trunkline_trunk::apply(&*live, commands).map_err(|e| live.fail(e))?;
         applied.writes.set(Table::Singles, META_KEY, meta);
@@ -175,6 +176,7 @@ impl State {
         } else if unflushed_bytes > FLUSH_EARLY_BYTES {
             self.0.flush_wanted.notify_one();
         }
+        histogram!("trunkline_apply_seconds").record(start.elapsed());
         Ok(applied.replies)
     }
 
