@@ -11,8 +11,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, LsmError};
 
-/// The journal is replayed at every start, so this bounds the time that a restart takes.
-const JOURNAL_BYTES_MAX: u64 = 128 << 20;
+/// The journal is replayed at every start, so this bounds the time that a restart takes. Each
+/// time that it fills, every table is written out, which briefly locks out its readers.
+const JOURNAL_BYTES_MAX: u64 = 512 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Database {

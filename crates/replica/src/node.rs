@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -89,8 +89,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let public_key = key.public();
     let replica = Replica::new(&config, key, log.clone(), state.clone(), derived.clone(), store);
     let mut tasks = JoinSet::new();
-    tasks.spawn(state.clone().keep_flushing());
-    tasks.spawn(derived.keep_deriving(state.clone()));
+    tasks.spawn(on_own_thread(state.clone().keep_flushing()));
+    tasks.spawn(on_own_thread(derived.keep_deriving(state.clone())));
     tasks.spawn(write_behind::keep_storing(replica.clone()));
     tasks.spawn(chores::run(replica.clone()));
 
@@ -136,6 +136,18 @@ fn check_format(data_dir: &Path) -> io::Result<()> {
             "it has {other}, and this version knows {FORMAT_MARK}; run the version that wrote it, or \
              start this replica on an empty folder"
         ))),
+    }
+}
+
+/// Runs a loop that blocks, until the returned future is dropped. On one thread its large buffers
+/// are used again, where each thread of a pool would come to keep its own.
+async fn on_own_thread(work: impl Future<Output = ()> + Send + 'static) {
+    let (stop, runtime) = (CancellationToken::new(), Handle::current());
+    let _stop_on_drop = stop.clone().drop_guard();
+    let thread =
+        tokio::task::spawn_blocking(move || runtime.block_on(stop.run_until_cancelled(work)));
+    if let Err(cause) = thread.await {
+        tracing::error!(%cause, "a background thread has ended");
     }
 }
 

@@ -52,7 +52,7 @@ impl Parcel {
 
 /// An object that rode in the log. If it did and this gives `None`, the blob store holds it.
 pub fn unstored_object(tables: &dyn Tables, id: ObjectId) -> io::Result<Option<PackedObject>> {
-    Ok(tables.get(Table::Transit, &object_key(id))?.map(|packed| PackedObject { id, packed }))
+    Ok(tables.get(Table::Contents, &object_key(id))?.map(|packed| PackedObject { id, packed }))
 }
 
 pub(crate) fn carry(state: &mut Transaction<'_>, objects: Vec<PackedObject>) {
@@ -69,7 +69,7 @@ pub(crate) fn carry(state: &mut Transaction<'_>, objects: Vec<PackedObject>) {
     backlog.bytes += parcel.bytes;
     state.put(Table::Transit, &parcel_key(state.ledger.backlog.last), &parcel);
     for object in objects {
-        state.set(Table::Transit, &object_key(object.id), Some(object.packed));
+        state.set(Table::Contents, &object_key(object.id), Some(object.packed));
     }
 }
 
@@ -79,7 +79,7 @@ pub(crate) fn drop_through(state: &mut Transaction<'_>, mark: ParcelNumber) -> i
         let parcel = Parcel::read(state, number)?;
         let parcel = parcel.ok_or_else(|| damaged(format!("parcel {number} is lost")))?;
         for &id in &parcel.objects {
-            state.set(Table::Transit, &object_key(id), None);
+            state.set(Table::Contents, &object_key(id), None);
         }
         state.set(Table::Transit, &parcel_key(number), None);
         let backlog = &mut state.ledger.backlog;

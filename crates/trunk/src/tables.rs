@@ -22,14 +22,22 @@ pub enum Table {
     ChangeIds,
     /// For each number: its [`Record`](crate::Record), and the pages of its file list.
     History,
-    /// What the log carried and the state will drop: unstored contents and pieces of long lands.
+    /// What a later command will read and drop: parcels, and pieces of long lands.
     Transit,
+    /// The contents that rode in the log, until they are stored. Applying never reads them.
+    Contents,
 }
 
 impl Table {
     /// Every table, each at the index of its discriminant.
-    pub const ALL: [Table; 5] =
-        [Table::Singles, Table::Paths, Table::ChangeIds, Table::History, Table::Transit];
+    pub const ALL: [Table; 6] = [
+        Table::Singles,
+        Table::Paths,
+        Table::ChangeIds,
+        Table::History,
+        Table::Transit,
+        Table::Contents,
+    ];
 }
 
 /// The state, to read.

@@ -22,7 +22,7 @@ use trunkline_trunk::Record;
 
 pub(crate) use shelf::{Milestone, Shelf};
 
-use crate::database::{self, blocking, damaged};
+use crate::database::{self, damaged};
 use crate::state::State;
 
 /// How soon a spoiled or deleted shelf is noticed while no checkpoint is due.
@@ -99,17 +99,18 @@ impl Derived {
         load_node(shelf, &self.nodes, id)
     }
 
-    /// Follows the state, for as long as it is polled.
+    /// Follows the state, for as long as it is polled. Polling blocks.
     pub(crate) async fn keep_deriving(self, state: State) {
         loop {
             let last = self.tip().milestone;
             let due = state.reach(|ledger| last.is_outgrown_at(ledger.head, ledger.change_total));
             let _ = timeout(INSPECTION_INTERVAL, due).await;
-            let (derived, state) = (self.clone(), state.clone());
-            if let Err(cause) = blocking(move || derived.step(&state)).await {
+            if let Err(cause) = self.step(&state) {
                 tracing::warn!(%cause, "cannot derive the next checkpoint; trying again");
                 sleep(RETRY_PAUSE).await;
             }
+            // With checkpoints always due, nothing else would let a shutdown in.
+            tokio::task::yield_now().await;
         }
     }
 

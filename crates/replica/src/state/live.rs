@@ -16,6 +16,7 @@ use trunkline_model::{Changes, Object, ObjectId, RepoPath, Seq};
 use trunkline_protocol::{FEED_CHANGES_MAX, Landed, PackedObject};
 use trunkline_trunk::{Record, Table, Tables, Writes, unstored_object};
 
+use super::hot::HotRows;
 use super::seal::Seal;
 use crate::database::{Database, damaged, io_error};
 
@@ -24,6 +25,7 @@ const RECENT_LANDS_BYTES: u64 = 32 << 20;
 pub(crate) struct Live {
     pub(super) database: Database,
     unflushed: RwLock<Unflushed>,
+    hot: HotRows,
     /// Held through a flush, so that flushes reach the database in order.
     seal: Mutex<Seal>,
     /// The first failure. After one nothing more is written, until the state is opened anew.
@@ -53,6 +55,7 @@ impl Live {
             seal: Mutex::new(Seal::verify(&database)?),
             database,
             unflushed: RwLock::default(),
+            hot: HotRows::new(),
             failure: OnceLock::new(),
             recent_lands: Cache::with_weighter(16_384, RECENT_LANDS_BYTES, LandWeight),
         })
@@ -90,6 +93,7 @@ impl Live {
             seal.renew(&self.database, &mut batch);
         }
         batch.commit().map_err(|cause| self.fail(io_error(cause)))?;
+        self.hot.refresh(&writes);
         self.unflushed.write().flushing = Arc::default();
         Ok(self.database.engine.snapshot())
     }
@@ -143,19 +147,32 @@ impl Live {
             Ok(Arc::new(Landed { summary: record.summary, changes }))
         })
     }
-}
 
-impl Tables for Live {
-    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
+    fn get_unflushed(&self, table: Table, key: &[u8]) -> Option<Option<Bytes>> {
         let unflushed = self.unflushed.read();
-        let found = unflushed.newest.get(table, key).or_else(|| unflushed.flushing.get(table, key));
-        drop(unflushed);
-        if let Some(value) = found {
-            return Ok(value);
-        }
+        unflushed.newest.get(table, key).or_else(|| unflushed.flushing.get(table, key))
+    }
+
+    fn get_flushed(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
         match self.database.keyspaces[table as usize].get(key) {
             Ok(value) => Ok(value.map(|value| Bytes::copy_from_slice(&value))),
             Err(cause) => Err(self.fail(io_error(cause))),
         }
+    }
+}
+
+impl Tables for Live {
+    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.get_unflushed(table, key).map_or_else(|| self.get_flushed(table, key), Ok)
+    }
+}
+
+/// The state as its one writer reads it.
+pub(super) struct Applying<'a>(pub(super) &'a Live);
+
+impl Tables for Applying<'_> {
+    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
+        let flushed = || self.0.hot.get_or_load(table, key, || self.0.get_flushed(table, key));
+        self.0.get_unflushed(table, key).map_or_else(flushed, Ok)
     }
 }

@@ -3,6 +3,7 @@
 //! The folder holds numbered databases, and a file that names the one in use. Installing a peer's
 //! snapshot fills the next number and then replaces that file, so a crash leaves one or the other.
 
+mod hot;
 mod live;
 mod restore;
 mod seal;
@@ -25,13 +26,14 @@ use trunkline_consensus::{Chunks, Digest, Machine, Snapshot, StagedState};
 use trunkline_protocol::Revocations;
 use trunkline_trunk::{Ledger, Reply, Table, Tables, Writes, encode_reply, revocations};
 
+use live::Applying;
 pub(crate) use live::Live;
 
 use crate::database::{self, Database, blocking, damaged, io_error};
 
 const META_KEY: &[u8] = b"log position";
 const CURRENT_FILE: &str = "current";
-const CACHE_BYTES: u64 = 128 << 20;
+const CACHE_BYTES: u64 = 64 << 20;
 const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 const FLUSH_EARLY_BYTES: usize = 32 << 20;
 /// Beyond this, applying waits for the disk.
@@ -104,12 +106,12 @@ impl State {
         reached.expect("`self` holds the sender").ledger
     }
 
-    /// Moves writes from memory to the database, for as long as it is polled.
+    /// Moves writes from memory to the database, for as long as it is polled. Polling blocks.
     pub(crate) async fn keep_flushing(self) {
         loop {
             let _ = tokio::time::timeout(FLUSH_INTERVAL, self.0.flush_wanted.notified()).await;
             // A failure is kept by the state, and the next batch reports it.
-            let _ = self.sync().await;
+            let _ = self.live().and_then(|live| live.flush());
         }
     }
 
@@ -135,7 +137,7 @@ impl State {
     fn open_database(&self, generation: u64) -> io::Result<Database> {
         let keyspaces = Table::ALL.map(|table| {
             // A backlog of contents is large and soon dropped, so compaction should not copy it.
-            let apart = (table == Table::Transit)
+            let apart = (table == Table::Contents)
                 .then(|| KvSeparationOptions::default().compression(fjall::CompressionType::None));
             (format!("{table:?}"), KeyspaceCreateOptions::default().with_kv_separation(apart))
         });
@@ -160,7 +162,8 @@ impl State {
     fn apply_batch(&self, commands: &[Bytes], meta: Option<Bytes>) -> io::Result<Vec<Reply>> {
         let (live, start) = (self.live()?, Instant::now());
         live.check()?;
-        let mut applied = trunkline_trunk::apply(&*live, commands).map_err(|e| live.fail(e))?;
+        let mut applied =
+            trunkline_trunk::apply(&Applying(&live), commands).map_err(|e| live.fail(e))?;
         applied.writes.set(Table::Singles, META_KEY, meta);
         let unflushed_bytes = live.write(applied.writes);
 

@@ -11,7 +11,7 @@ fn object(text: &str) -> PackedObject {
 }
 
 fn in_transit(trunk: &Trunk) -> usize {
-    trunk.0.0.keys().filter(|(table, _)| *table == Table::Transit).count()
+    trunk.0.0.keys().filter(|(table, _)| matches!(table, Table::Transit | Table::Contents)).count()
 }
 
 #[test]
