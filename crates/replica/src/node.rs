@@ -26,7 +26,7 @@ use crate::transport::TlsTransport;
 use crate::{Config, chores, write_behind};
 
 /// Changes with the layout or encoding of the log or the state.
-const FORMAT_MARK: &str = "format-1";
+const FORMAT_MARK: &str = "format-2";
 const LOG_THREADS: usize = 3;
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 

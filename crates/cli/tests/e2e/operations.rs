@@ -245,14 +245,14 @@ fn bad_configurations_and_other_formats_are_clear_errors() {
 
     [exit 1]
     ");
-    cluster.shell("cd cluster/replica-1/data; mv format-1 format-2").ok();
+    cluster.shell("cd cluster/replica-1/data; mv format-2 format-3").ok();
     assert_snapshot!(serve("cluster/replica-1/node.toml"), @"
     [stderr]
-    Error: cannot use the data folder data: it has format-2, and this version knows format-1; run the version that wrote it, or start this replica on an empty folder
+    Error: cannot use the data folder data: it has format-3, and this version knows format-2; run the version that wrote it, or start this replica on an empty folder
     [exit 1]
     ");
     let failure = cluster.run("up --detach --dir cluster --json").error_json(1);
-    assert!(failure["message"].as_str().unwrap().contains("format-2"), "{failure}");
+    assert!(failure["message"].as_str().unwrap().contains("format-3"), "{failure}");
 
     let open = cluster.read("cluster/cluster.toml").replace("127.0.0.1", "192.0.2.1");
     cluster.write("open.toml", open);
