@@ -7,12 +7,12 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::thread;
 
 use metrics::counter;
 use trunkline_model::{Change, Checkpoint, Seq, TreeId, TreeNode, TreeSource, derive, net_changes};
 use trunkline_protocol::FEED_CHANGES_MAX;
 
-use super::shelf::Stocking;
 use super::{Milestone, NodeCache, Shelf, load_node};
 use crate::database::damaged;
 use crate::state::Live;
@@ -51,34 +51,48 @@ pub(super) fn derive_next(
             break record;
         }
     };
-    let mut stocking = shelf.stock();
-    index(&lands, &mut stocking)?;
-    let changes = net_changes(lands.iter().flat_map(|(_, changes)| changes));
-    drop(lands);
+    // The two halves cost about the same, and one thread cannot keep up with the log at its fastest.
+    let root = thread::scope(|scope| {
+        let indexing = thread::Builder::new().spawn_scoped(scope, || index(&lands, shelf))?;
+        let root = grow_tree(&lands, shelf, cache, last.checkpoint.root);
+        indexing.join().map_err(|_| io::Error::other("indexing panicked"))?.and(root)
+    })?;
+    let milestone = Milestone {
+        checkpoint: Checkpoint { seq, root },
+        changeset: record.summary.id,
+        change_total: record.change_total,
+    };
+    shelf.stock().finish(&milestone)?;
+    counter!("trunkline_checkpoints_total").increment(1);
+    Ok(milestone)
+}
 
+/// Lays the lands over the tree at `root`, shelves the new nodes, and gives the new root.
+fn grow_tree(
+    lands: &[(Seq, Vec<Change>)],
+    shelf: &Shelf,
+    cache: &NodeCache,
+    root: Option<TreeId>,
+) -> io::Result<Option<TreeId>> {
+    let changes = net_changes(lands.iter().flat_map(|(_, changes)| changes));
     let source = Source { shelf, cache, failure: RefCell::default() };
-    let tree = derive(&source, last.checkpoint.root, &changes).map_err(|missing| {
+    let tree = derive(&source, root, &changes).map_err(|missing| {
         source.failure.take().unwrap_or_else(|| shelf.spoil(damaged(missing)))
     })?;
-    let mut tree_bytes = 0;
+    let (mut stocking, mut tree_bytes) = (shelf.stock(), 0);
     for (object, node) in tree.nodes {
         tree_bytes += object.packed().len() as u64;
         stocking.node(&object)?;
         cache.insert(TreeId(object.id().0), node);
     }
-    let milestone = Milestone {
-        checkpoint: Checkpoint { seq, root: tree.root },
-        changeset: record.summary.id,
-        change_total: record.change_total,
-    };
-    stocking.finish(&milestone)?;
+    stocking.commit()?;
     counter!("trunkline_tree_bytes_total").increment(tree_bytes);
-    counter!("trunkline_checkpoints_total").increment(1);
-    Ok(milestone)
+    Ok(tree.root)
 }
 
 /// Notes which contents have landed, and which lands touched each path and folder.
-fn index(lands: &[(Seq, Vec<Change>)], stocking: &mut Stocking<'_>) -> io::Result<()> {
+fn index(lands: &[(Seq, Vec<Change>)], shelf: &Shelf) -> io::Result<()> {
+    let mut stocking = shelf.stock();
     let mut history: HashMap<&[u8], Vec<Seq>> = HashMap::new();
     for (seq, changes) in lands {
         for change in changes {
@@ -94,7 +108,8 @@ fn index(lands: &[(Seq, Vec<Change>)], stocking: &mut Stocking<'_>) -> io::Resul
             change.file.iter().try_for_each(|file| stocking.content(file))?;
         }
     }
-    history.into_iter().try_for_each(|(path, touches)| stocking.history(path, &touches))
+    history.into_iter().try_for_each(|(path, touches)| stocking.history(path, &touches))?;
+    stocking.commit()
 }
 
 /// Reads from disk as the walk goes, since derivation has a thread to itself.

@@ -173,7 +173,7 @@ impl Stocking<'_> {
         if self.rows.len() < BATCH_ROWS { Ok(()) } else { self.commit() }
     }
 
-    fn commit(&mut self) -> io::Result<()> {
+    pub(super) fn commit(&mut self) -> io::Result<()> {
         // The engine takes sorted rows faster, but a batch may not hold a key twice.
         self.rows.sort_unstable_by(|left, right| left.0.cmp(&right.0));
         self.rows.dedup_by(|later, kept| later.0 == kept.0);

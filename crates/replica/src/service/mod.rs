@@ -16,7 +16,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use quick_cache::sync::Cache;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::timeout;
 use trunkline_access::SigningKey;
 use trunkline_consensus::{self as consensus, Consensus, Role};
@@ -59,6 +59,8 @@ pub(crate) struct Parts {
     /// The plain size of blobs that the store was lately seen to hold.
     stored_blobs: Cache<ObjectId, u32>,
     views: views::ViewCache,
+    /// A view far from its checkpoint takes much memory, so they are built one at a time.
+    far_view_turn: Mutex<()>,
     /// Keeps a flood of requests from becoming a flood of threads.
     computing: Arc<Semaphore>,
     /// Ticks whenever a quorum has confirmed that this replica is current.
@@ -96,6 +98,7 @@ impl Replica {
             uploads: Admission::new(Load { count: UPLOADS_MAX, bytes: land_bytes_max }),
             stored_blobs: Cache::new(UPLOADS_REMEMBERED),
             views: views::cache(),
+            far_view_turn: Mutex::default(),
             computing: Arc::new(Semaphore::new((2 * cores).clamp(16, 64))),
             heartbeat: watch::Sender::new(()),
         }))

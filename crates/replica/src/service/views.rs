@@ -50,6 +50,10 @@ pub(super) async fn view(replica: &Replica, at: Seq) -> Result<Arc<View>> {
         };
         let near = |tip: &Milestone| distance(tip) <= OVERLAY_CHANGES_USUAL;
         let tip = replica.derived.reach(READ_PATIENCE, near).await;
+        let _turn = match tip {
+            Some(_) => None,
+            None => Some(replica.far_view_turn.try_lock().map_err(|_| still_deriving())?),
+        };
         let tip = tip.unwrap_or_else(|| replica.derived.tip());
         if distance(&tip.milestone) > OVERLAY_CHANGES_MAX {
             return Err(still_deriving());
