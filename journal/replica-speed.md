@@ -30,3 +30,7 @@ copies of `big-file` filled its disk (the 1 GiB land itself took 2.6 s). On a ma
   requests, so when cores are short it spends most of its time waiting for one.
 - **Memory under the highest rates.** A replica reached 4.4 GiB at 6,000 lands a second. We suspect views built far from
   their checkpoint while derivation lagged, and now build those one at a time; the effect is not measured.
+
+## Not measured
+
+Latency, memory and restart time after a million lands; old bases against new ones; a changeset of 3 million files.
