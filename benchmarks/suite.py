@@ -1,0 +1,218 @@
+#!/usr/bin/env python3
+"""Plays the one-machine workloads, several to an import. Prints one JSON line for each.
+
+  compare    The import, `lands` and a small `burst`: with --baseline if it is given, then with this build.
+  load       `lands` at rising rates, with write-behind drained before each.
+  peak       `peak`, from two slices, since one process may not open 23,000 files.
+  ceiling    `ceiling` at each of --ceiling-rates.
+  big        `big-change`, then `big-file`.
+  old-bases  `old-bases`.
+
+Each starts a new cluster. Latencies are [p50, p99, worst] in milliseconds.
+"""
+import contextlib
+import json
+import re
+import ssl
+import subprocess
+import tempfile
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from common import flags, result
+from systems import sh
+
+SLICE_START_S = 12
+
+
+def spread(latency):
+    figures = (latency[key] for key in ("p50_ms", "p99_ms", "worst_ms"))
+    return [round(it, 1) if isinstance(it, float) else it for it in figures]
+
+
+def digest(report):
+    """The figures of a report that the targets speak of."""
+    lands, jobs, roles = report["lands"], report["jobs"], report["roles"]
+    backlog = [int(second["write_behind_backlog"]) for second in report["timeline"]]
+    elections = sum(count for name, count in roles["replica"]["counters"].items() if "elections_total" in name)
+    line = dict(wrong=report["wrong"], failed=report["failed"], writers=lands["writers_connected"],
+                accepted_per_s=lands["accepted_per_s"], refused=lands["refused"], land=spread(lands),
+                readable=spread(report["readable"][0]), backlog_peak=max(backlog), elections=int(elections),
+                peak_mib={role: roles[role]["peak_bytes"] >> 20 for role in ("replica", "cache")})
+    if lands["huge"]["count"]:
+        line.update(small=spread(lands["small_by_region"][0]), huge_ms=lands["huge"]["worst_ms"])
+    if jobs["count"] > 1:  # a run of lands has one job, to check the head
+        line.update(jobs=jobs["count"], job=spread(jobs),
+                    job_cpu_ms={role: roles[role]["cpu_ms_per_job"] for role in ("job", "node_cache", "cache")})
+    else:
+        line.update(land_cpu_ms=roles["replica"]["cpu_ms_per_land"])
+    if examples := report["wrong_examples"] + report["failure_examples"]:
+        line.update(example=str(examples[0])[:200])
+    return line
+
+
+def peak_mib(pid):
+    """The most memory that a process has held, or 0 once it has ended."""
+    with contextlib.suppress(OSError, TypeError):
+        return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
+    return 0
+
+
+class Cluster:
+    """A running cluster of one build."""
+
+    def __init__(self, suite, program, dir):
+        self.suite, self.program, self.dir, self.file = suite, program, dir, dir / "cluster.json"
+        self.address, self.played = json.loads(self.file.read_text()), 0
+        self.flags = ["--cluster", self.file, "--trunkline", program, "--work-dir", dir]
+
+    def take_in(self, repo):
+        began, importer_mib = time.monotonic(), 0
+        settings = {f"TRUNKLINE_{name.upper()}": self.address[name] for name in ("url", "token", "ca")}
+        settings["TRUNKLINE_CACHE_DIR"] = str(self.dir / "importer")
+        command = ["env", *map("=".join, settings.items()), self.program, "--json", "import", "git", repo]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as importer:
+            while importer.poll() is None:
+                importer_mib = max(importer_mib, peak_mib(importer.pid))
+                time.sleep(0.05)
+        assert importer.returncode == 0, "the import failed"
+        seconds = time.monotonic() - began
+        self.imported = dict(seconds=seconds, until_stored_s=seconds + self.drain(), importer_mib=importer_mib,
+                             server_mib=max(peak_mib(node["pid"]) for node in self.address["nodes"]))
+
+    def backlog(self, node):
+        request = urllib.request.Request(node["url"] + "/metrics")
+        request.add_header("Authorization", f"Bearer {self.address['token']}")
+        with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=self.address["ca"])) as answer:
+            return sum(map(float, re.findall(r"^trunkline_write_behind_backlog (\S+)", answer.read().decode(), re.M)))
+
+    def drain(self):
+        """Waits until the blob store has everything, and returns the seconds that took."""
+        began = time.monotonic()
+        while any(self.backlog(node) for node in self.address["nodes"] if node["role"] == "replica"):
+            assert time.monotonic() - began < 300, "write-behind did not drain in five minutes"
+            time.sleep(0.2)
+        return time.monotonic() - began
+
+    def trace(self, workload):
+        self.played += 1  # a seed's change ids land only once
+        self.suite.generate(*workload, "--seed", self.suite.seed + self.played, "--trace-only", "--out", self.dir)
+        return ["--trace", self.dir / "trace.jsonl"]
+
+    def checked(self, *command):
+        """The report, which is written before a wrong answer makes the command fail."""
+        file = self.dir / f"report{self.played}.json"
+        try:
+            sh(self.suite.bench, *command, "--repo", self.suite.repo, "--report", file)
+        except RuntimeError:
+            if not file.exists():
+                raise
+        return json.loads(file.read_text())
+
+    def replay(self, *workload):
+        trace = self.trace(workload)
+        warm_up_ms = json.loads((self.dir / "workload.json").read_text())["warm_up_ms"]
+        return self.checked("replay", *trace, *self.flags, "--warm-up-ms", warm_up_ms)
+
+    def replay_in_two_slices(self, *workload):
+        trace, records = self.trace(workload), [self.dir / "record0", self.dir / "record1"]
+        imported = sh("git", "-C", self.suite.repo, "rev-list", "--count", "HEAD").strip()
+        shared = ["slice", *trace, *self.flags, "--start-at", time.time() + SLICE_START_S]
+        parts = [["--writers", "0/2", "--audit", imported], ["--writers", "1/2"]]
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda part, record: sh(self.suite.bench, *shared, *part, "--record", record), parts, records))
+        return self.checked("merge", *trace, *records)
+
+
+class Suite:
+    """One generated repository, and the tests that use it."""
+
+    def __init__(self, args, work):
+        self.args, self.work, self.seed, self.repo = args, work, args.seed, work / "repo.git"
+        self.bench, self.program = (args.programs.resolve() / name for name in ("trunkline-bench", "trunkline"))
+        self.generate("lands", "--seed", self.seed, "--out", work)
+
+    def generate(self, *workload):
+        sh(self.bench, "generate", *workload, "--files", self.args.files, "--repo-seed", self.seed)
+
+    def seconds(self, usual):
+        return "--seconds", self.args.seconds or usual
+
+    @contextlib.contextmanager
+    def cluster(self, program=None):
+        program = program or self.program
+        with tempfile.TemporaryDirectory(dir=self.work) as dir:
+            sh("sync")
+            sh(program, "up", "--detach", "--tls", "--port", 0, "--dir", dir + "/cluster")
+            try:
+                cluster = Cluster(self, program, Path(dir) / "cluster")
+                cluster.take_in(self.repo)
+                sh("sync")
+                yield cluster
+            finally:
+                sh(program, "down", "--dir", dir + "/cluster")
+
+    def compare(self):
+        builds = {"baseline": self.args.baseline.resolve()} if self.args.baseline else {}
+        for build, program in (builds | {"new": self.program}).items():
+            with self.cluster(program) as cluster:
+                result(test="import", build=build, **cluster.imported)
+                result(test="lands", build=build, **digest(cluster.replay("lands", *self.seconds(15))))
+                sh(self.bench, "warm", *cluster.flags)
+                burst = cluster.replay("burst", "--scale", 0.015, "--bursts", 1, "--spacing-s", 4)
+                result(test="burst", build=build, **digest(burst))
+
+    def load(self):
+        with self.cluster() as cluster:
+            for rate in self.args.load_rates:
+                report = cluster.replay("lands", "--rate", rate, *self.seconds(10))
+                result(test="load", offered_per_s=rate, **digest(report))
+                cluster.drain()
+
+    def peak(self):
+        with self.cluster() as cluster:
+            report = cluster.replay_in_two_slices("peak", *self.seconds(60))
+            backlog = [int(second["write_behind_backlog"]) for second in report["timeline"][9::10]]
+            result(test="peak", **digest(report), backlog_every_10_s=backlog)
+
+    def ceiling(self):
+        with self.cluster() as cluster:
+            for rate in self.args.ceiling_rates:
+                cluster.drain()
+                report = cluster.replay("ceiling", "--rate", rate, *self.seconds(10))
+                result(test="ceiling", offered_per_s=rate, **digest(report))
+
+    def big(self):
+        with self.cluster() as cluster:
+            result(test="big-change", **digest(cluster.replay("big-change", *self.seconds(15))))
+            cluster.drain()
+            report = cluster.replay("big-file", "--burst-jobs", self.args.big_file_jobs, *self.seconds(25))
+            result(test="big-file", **digest(report))
+
+    def old_bases(self):
+        with self.cluster() as cluster:
+            report = cluster.replay("old-bases", *self.seconds(60))
+            ages = {age: [it["count"], *spread(it)] for age, it in report["lands"]["by_base_age"].items()}
+            result(test="old-bases", **digest(report), count_and_latency_by_base_age=ages)
+
+
+def main():
+    parser = flags(__doc__)
+    parser.add_argument("tests", nargs="+", choices=["compare", "load", "peak", "ceiling", "big", "old-bases"])
+    parser.add_argument("--baseline", type=Path, help="an older trunkline program")
+    parser.add_argument("--seconds", type=float, help="of lands, in place of each test's own")
+    parser.add_argument("--load-rates", type=int, nargs="+", default=[80, 500, 1_000, 2_000, 4_000, 8_000])
+    parser.add_argument("--ceiling-rates", type=int, nargs="+", default=[10_000])
+    parser.add_argument("--big-file-jobs", type=int, default=30, help="each needs 1 GiB of disk")
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="bench-", dir=args.work) as work:
+        suite = Suite(args, Path(work).resolve())
+        result(seed=args.seed, files=args.files)
+        for test in args.tests:
+            getattr(suite, test.replace("-", "_"))()
+
+
+if __name__ == "__main__":
+    main()
