@@ -11,7 +11,7 @@ use trunkline_workspace::{Origin, Touched};
 
 use crate::chores::{Chores, blocking};
 use crate::error::At;
-use crate::overlay::{self, Durability, Layers};
+use crate::overlay::{self, Bases, Durability, Layers};
 use crate::{Error, Listing, Result, Target, plain, remove, target};
 
 /// Fewer files are written in a few milliseconds, which does not make up for being a mount.
@@ -40,6 +40,7 @@ pub enum Method {
 pub struct Checkouts {
     /// The segments of mounted checkouts. Evicting those would free no space.
     mounted: Arc<Mutex<HashMap<PathBuf, Held>>>,
+    bases: Bases,
     chores: Chores,
 }
 
@@ -94,7 +95,7 @@ impl Checkouts {
             (self.clone(), target.clone(), origin.clone(), files.clone());
         blocking(move || {
             let root = target.root().to_owned();
-            let unsynced = overlay::create(&root, &origin, &files, &held, durability)?;
+            let unsynced = overlay::create(&root, &origin, &this.bases, &files, &held, durability)?;
             let was_cold = held.missed() * PRELOAD_IF_ONE_MISSED_IN > files.len();
             this.remember(&root, held);
             if was_cold {
@@ -113,7 +114,7 @@ impl Checkouts {
     pub async fn resume(&self, layers: Layers, files: Listing, contents: &Contents) -> Result<()> {
         let (this, held) = (self.clone(), hold(&files, contents).await?);
         blocking(move || {
-            layers.mount_again(&files, &held)?;
+            layers.mount_again(&this.bases, &files, &held)?;
             this.remember(layers.root(), held);
             Ok(())
         })
@@ -151,17 +152,23 @@ impl Checkouts {
         let held = self.mounted.lock().remove(&root);
         let removed = remove::working_copy(&root).at(&root);
         // Evicting comes first, or unmounting would sync segments that are about to be removed.
-        self.chores.start(move || drop((held, layers, mount)));
+        let bases = self.bases.clone();
+        self.chores.start(move || {
+            drop(held);
+            bases.prune();
+            drop((layers, mount));
+        });
         removed
     }
 
-    /// Lets go of the segments of checkouts that somebody else has unmounted.
-    pub fn forget_unmounted(&self) {
-        let mounted = self.mounted.clone();
+    /// Lets go of stale images, and of the segments of checkouts that somebody else has unmounted.
+    pub fn tidy(&self) {
+        let (mounted, bases) = (self.mounted.clone(), self.bases.clone());
         self.chores.start(move || {
             let is_gone = |root: &PathBuf, _: &mut Held| !overlay::is_mounted(root);
             let gone: Vec<_> = mounted.lock().extract_if(is_gone).collect();
             drop(gone);
+            bases.prune();
         });
     }
 

@@ -87,7 +87,7 @@ impl Node {
 
     /// Called about once a second.
     pub fn keep_house(&self) {
-        self.checkouts.forget_unmounted();
+        self.checkouts.tidy();
     }
 
     fn remote(&self, mut access: Access) -> Result<Remote> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crate::NodeCache;
 use crate::inventory::{Pin, Place};
-use crate::segment::{Segment, Slot, Table};
+use crate::segment::{Segment, Slot, Stamp, Table};
 
 /// The answer to [`Contents::hold`](crate::Contents::hold). Files are named by their index there.
 ///
@@ -63,6 +63,11 @@ impl Held {
         Extent { segment: self.places[index].segment as usize, offset }
     }
 
+    /// Remembers the segments as they are, without holding them.
+    pub fn witness(&self) -> Witness {
+        Witness(self.pinned().map(|segment| (segment.clone(), segment.verified_as())).collect())
+    }
+
     /// For reading files out, on one thread.
     pub fn copier(&self) -> Copier<'_> {
         Copier { held: self, open: None, buffer: Vec::new() }
@@ -102,6 +107,16 @@ impl Drop for Held {
 
 fn table(segment: &Segment) -> &Table {
     segment.table().expect("a hold is handed out only once its segments are written")
+}
+
+/// Some segments as they were when they were held.
+pub struct Witness(Vec<(Arc<Segment>, Option<Stamp>)>);
+
+impl Witness {
+    /// Whether none of them has been evicted or touched since.
+    pub fn is_intact(&self) -> bool {
+        self.0.iter().all(|(segment, stamp)| segment.is_as(*stamp))
+    }
 }
 
 /// Reads held files. It keeps the last segment open, so it is fastest in the order of the hold.

@@ -24,5 +24,5 @@ mod segment;
 
 pub use cache::NodeCache;
 pub use contents::{Contents, Upstream};
-pub use held::{Copier, Extent, Held};
+pub use held::{Copier, Extent, Held, Witness};
 pub use segment::BLOCK_BYTES;

@@ -71,7 +71,7 @@ impl Table {
 
 /// What changes whenever anyone writes to a file or replaces it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-struct Stamp {
+pub(crate) struct Stamp {
     inode: u64,
     size: u64,
     changed: (i64, i64),
@@ -129,8 +129,17 @@ impl Segment {
 
     /// Whether nothing has touched the file since it was verified.
     pub fn is_untouched(&self) -> bool {
-        let verified = self.verified.try_lock().and_then(|verified| *verified);
-        verified.is_some() && verified == fs::metadata(&self.path).ok().map(Stamp::from)
+        self.is_as(self.verified_as())
+    }
+
+    /// The file as it was when it was last verified, unless it is being verified now.
+    pub fn verified_as(&self) -> Option<Stamp> {
+        self.verified.try_lock().and_then(|verified| *verified)
+    }
+
+    /// Whether the file is there, and as it was.
+    pub fn is_as(&self, stamp: Option<Stamp>) -> bool {
+        stamp.is_some() && stamp == fs::metadata(&self.path).ok().map(Stamp::from)
     }
 
     /// Hashes every object, unless another caller has just done so.

@@ -6,7 +6,9 @@
 //! superblock | a slot for each segment | inodes of folders | inodes of files | large folders' entries
 //! ```
 
-use trunkline_model::{FileEntry, Mode, RepoPath};
+use std::time::Duration;
+
+use trunkline_model::Mode;
 use trunkline_nodecache::{BLOCK_BYTES, Extent};
 
 const BLOCK: usize = BLOCK_BYTES as usize;
@@ -37,7 +39,18 @@ const ENTRY_BYTES: usize = 12;
 pub(super) struct Attributes {
     pub uid: u32,
     pub gid: u32,
-    pub modified_s: u64,
+    /// Since 1970.
+    pub modified: Duration,
+    /// Overlayfs notes in a copied-up file which inode it came from. This keeps it from looking for
+    /// that number in the image of a resumed checkout.
+    pub uuid: [u8; 16],
+}
+
+/// What is at one path.
+pub(super) struct Item<'a> {
+    pub path: &'a [u8],
+    /// With its size. `None` is a whiteout, which hides what a layer beneath has there.
+    pub file: Option<(Mode, u64, Extent)>,
 }
 
 /// An entry of a folder.
@@ -61,12 +74,7 @@ impl Folder<'_> {
 }
 
 /// The image of `files`, which are in path order; `None` if they do not form a tree.
-pub(super) fn build(
-    files: &[(RepoPath, FileEntry)],
-    extent_of: impl Fn(usize) -> Extent,
-    segments: usize,
-    attributes: Attributes,
-) -> Option<Vec<u8>> {
+pub(super) fn build(files: &[Item], segments: usize, attributes: Attributes) -> Option<Vec<u8>> {
     let folders = folders(files)?;
     let inodes_at = (SUPERBLOCK_AT + (1 + segments) * DEVICE_SLOT_BYTES).next_multiple_of(BLOCK);
     let mut files_at = inodes_at + ROOT_NID * NID_BYTES;
@@ -82,7 +90,7 @@ pub(super) fn build(
     let mut image = Image { bytes, inodes_at, folders_at, files_at, files, attributes };
 
     for index in 0..files.len() {
-        image.file(index, extent_of(index));
+        image.file(index);
     }
     for (index, folder) in folders.into_iter().enumerate() {
         image.folder(index, folder)?;
@@ -92,7 +100,7 @@ pub(super) fn build(
 }
 
 /// All folders, the root first.
-fn folders(files: &[(RepoPath, FileEntry)]) -> Option<Vec<Folder<'_>>> {
+fn folders<'a>(files: &[Item<'a>]) -> Option<Vec<Folder<'a>>> {
     fn add<'a>(folders: &mut Vec<Folder<'a>>, parent: usize, name: &'a [u8]) -> usize {
         let index = folders.len();
         let entries = vec![(&b"."[..], Child::Folder(index)), (&b".."[..], Child::Folder(parent))];
@@ -106,9 +114,10 @@ fn folders(files: &[(RepoPath, FileEntry)]) -> Option<Vec<Folder<'_>>> {
     add(&mut folders, 0, b"");
     // The folders down to the last file, without the root.
     let mut open: Vec<(&[u8], usize)> = Vec::new();
-    for (index, (path, file)) in files.iter().enumerate() {
-        let mut elements = path.elements();
-        let (name, mut parent, mut depth) = (elements.next_back()?, 0, 0);
+    for (index, Item { path, file }) in files.iter().enumerate() {
+        let mut elements = path.split(|&byte| byte == b'/');
+        let (name, mut parent, mut depth) =
+            (elements.next_back().filter(|name| !name.is_empty())?, 0, 0);
         for element in elements {
             if open.get(depth).is_none_or(|(name, _)| *name != element) {
                 open.truncate(depth);
@@ -117,8 +126,8 @@ fn folders(files: &[(RepoPath, FileEntry)]) -> Option<Vec<Folder<'_>>> {
             (parent, depth) = (open[depth].1, depth + 1);
         }
         open.truncate(depth);
-        match file.mode {
-            Mode::Gitlink => drop(add(&mut folders, parent, name)),
+        match file {
+            Some((Mode::Gitlink, ..)) => drop(add(&mut folders, parent, name)),
             _ => folders[parent].entries.push((name, Child::File(index))),
         }
     }
@@ -130,7 +139,7 @@ struct Image<'a> {
     inodes_at: usize,
     folders_at: Vec<usize>,
     files_at: usize,
-    files: &'a [(RepoPath, FileEntry)],
+    files: &'a [Item<'a>],
     attributes: Attributes,
 }
 
@@ -152,29 +161,34 @@ impl Image<'_> {
 
     /// Fills in what every inode has, and gives its offset.
     fn inode(&mut self, child: Child, format: u16, mode: u16, size: u64, links: u32) -> usize {
-        let (at, Attributes { uid, gid, modified_s }) = (self.offset(child), self.attributes);
+        let (at, Attributes { uid, gid, modified, .. }) = (self.offset(child), self.attributes);
         self.put(at, format.to_le_bytes());
         self.put(at + 4, mode.to_le_bytes());
         self.put(at + 8, size.to_le_bytes());
         self.put(at + 20, (self.nid(child) as u32).to_le_bytes());
         self.put(at + 24, uid.to_le_bytes());
         self.put(at + 28, gid.to_le_bytes());
-        self.put(at + 32, modified_s.to_le_bytes());
+        self.put(at + 32, modified.as_secs().to_le_bytes());
+        self.put(at + 40, modified.subsec_nanos().to_le_bytes());
         self.put(at + 44, links.to_le_bytes());
         at
     }
 
-    fn file(&mut self, index: usize, extent: Extent) {
-        let file = self.files[index].1;
-        let mode = match file.mode {
+    fn file(&mut self, index: usize) {
+        let Some((mode, size, extent)) = self.files[index].file else {
+            // A character device with the number 0.
+            self.inode(Child::File(index), EXTENDED_FLAT, 0o020_000, 0, 1);
+            return;
+        };
+        let mode = match mode {
             Mode::File => 0o100_644,
             Mode::Exec => 0o100_755,
             Mode::Symlink => 0o120_777,
             Mode::Gitlink => return,
         };
-        let at = self.inode(Child::File(index), EXTENDED_CHUNKED, mode, file.size, 1);
+        let at = self.inode(Child::File(index), EXTENDED_CHUNKED, mode, size, 1);
         // One chunk, of the least power of two that holds the whole file.
-        let chunk_bits = file.size.div_ceil(BLOCK_BYTES).next_power_of_two().ilog2();
+        let chunk_bits = size.div_ceil(BLOCK_BYTES).next_power_of_two().ilog2();
         self.put(at + 16, (CHUNK_NAMES_DEVICE | chunk_bits).to_le_bytes());
         self.put(at + 66, (extent.segment as u16 + 1).to_le_bytes());
         self.put(at + 68, ((extent.offset / BLOCK_BYTES) as u32).to_le_bytes());
@@ -221,8 +235,11 @@ impl Image<'_> {
         for (entry_at, &(name, child)) in (at..).step_by(ENTRY_BYTES).zip(entries) {
             let kind = match child {
                 Child::Folder(_) => 2,
-                Child::File(index) if self.files[index].1.mode == Mode::Symlink => 7,
-                Child::File(_) => 1,
+                Child::File(index) => match self.files[index].file {
+                    None => 3,
+                    Some((Mode::Symlink, ..)) => 7,
+                    Some(_) => 1,
+                },
             };
             self.put(entry_at, self.nid(child).to_le_bytes());
             self.put(entry_at + 8, (name_offset as u16).to_le_bytes());
@@ -242,6 +259,7 @@ impl Image<'_> {
         self.put(at + 16, (inodes as u64).to_le_bytes());
         self.put(at + 36, ((self.bytes.len() / BLOCK) as u32).to_le_bytes());
         self.put(at + 40, ((self.inodes_at / BLOCK) as u32).to_le_bytes());
+        self.put(at + 48, self.attributes.uuid);
         self.put(at + 80, FEATURES.to_le_bytes());
         self.put(at + 86, (segments as u16).to_le_bytes());
         self.put(at + 88, ((at / DEVICE_SLOT_BYTES + 1) as u16).to_le_bytes());

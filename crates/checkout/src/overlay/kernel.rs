@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags};
 use rustix::mount::{
@@ -57,9 +58,9 @@ pub(super) fn mount_image<'a>(
     Ok(fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_RDONLY)?)
 }
 
-/// Mounts `upper` over `lower` at `root`.
+/// Mounts `upper` over `lower`, whose topmost layer comes first, at `root`.
 pub(super) fn mount_overlay(
-    lower: &OwnedFd,
+    lower: &[Arc<OwnedFd>],
     upper: &Path,
     work: &Path,
     root: &Path,
@@ -67,7 +68,7 @@ pub(super) fn mount_overlay(
 ) -> io::Result<()> {
     let context = fsopen("overlay", FsOpenFlags::FSOPEN_CLOEXEC)?;
     fsconfig_set_string(&context, "source", "trunkline")?;
-    fsconfig_set_fd(&context, "lowerdir+", lower)?;
+    lower.iter().try_for_each(|layer| fsconfig_set_fd(&context, "lowerdir+", layer))?;
     fsconfig_set_fd(&context, "upperdir", File::open(upper)?)?;
     fsconfig_set_fd(&context, "workdir", File::open(work)?)?;
     // Folders can be renamed, and all files have one device number. The upper folder holds whole

@@ -1,6 +1,6 @@
 //! A checkout that creates no inode for its files.
 //!
-//! The lower layer is an EROFS `image` that points into the node cache's segments. The upper layer
+//! The `lower` layers are EROFS `image`s that point into the node cache's segments. The upper layer
 //! takes all writes, and lies *beneath the mount*, in the very folder that was asked for:
 //!
 //! ```text
@@ -14,8 +14,10 @@
 //! daemon nor the cache folder is needed to keep it. A reboot leaves the checkout *dormant*; making
 //! the image again from `origin` brings it back.
 
+mod difference;
 mod image;
 mod kernel;
+mod lower;
 mod preload;
 
 use std::fs::{self, File};
@@ -23,17 +25,16 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
-use rustix::process::{getegid, geteuid};
 use trunkline_model::{FileEntry, RepoPath};
 use trunkline_nodecache::Held;
 use trunkline_workspace::{Origin, STATE_FOLDER};
 
 pub(crate) use self::kernel::{Durability, is_allowed, is_overlay as is_mounted};
+pub(crate) use self::lower::Bases;
 pub(crate) use self::preload::preload;
 use crate::error::At;
-use crate::{Error, Result};
+use crate::{Error, Listing, Result};
 
 const LAYERS: &str = ".trunkline/layers";
 const README: &str = "\
@@ -101,21 +102,23 @@ impl Layers {
     }
 
     /// Mounts a dormant checkout, whose `files` are held.
-    pub(crate) fn mount_again(&self, files: &[(RepoPath, FileEntry)], held: &Held) -> Result<()> {
+    pub(crate) fn mount_again(&self, bases: &Bases, files: &Listing, held: &Held) -> Result<()> {
         // It holds only scraps, and the mark with which a volatile overlay bars the next.
         let work = self.folder.join("work");
         fs::remove_dir_all(&work).and_then(|()| fs::create_dir(&work)).at(&work)?;
-        self.mount(files, held, Durability::Synced)
+        self.mount(bases, files, held, Durability::Synced)
     }
 
     fn mount(
         &self,
-        files: &[(RepoPath, FileEntry)],
+        bases: &Bases,
+        files: &Listing,
         held: &Held,
         durability: Durability,
     ) -> Result<()> {
         let (upper, work) = (self.upper(), self.folder.join("work"));
-        mount_image(files, held)
+        bases
+            .lower_layers(files, held)
             .and_then(|lower| kernel::mount_overlay(&lower, &upper, &work, &self.root, durability))
             .map_err(|cause| Error::CannotMount { root: self.root.clone(), cause })
     }
@@ -163,31 +166,17 @@ impl Unsynced {
 pub(crate) fn create(
     root: &Path,
     origin: &Origin,
-    files: &[(RepoPath, FileEntry)],
+    bases: &Bases,
+    files: &Listing,
     held: &Held,
     durability: Durability,
 ) -> Result<Unsynced> {
     let layers = Layers::of_unmounted(root.to_owned());
     let unsynced = layers.write(origin, files).at(root)?;
-    if let Err(error) = layers.mount(files, held, durability) {
+    if let Err(error) = layers.mount(bases, files, held, durability) {
         fs::remove_dir_all(&layers.folder).at(root)?;
         fs::remove_file(root.join("README")).at(root)?;
         return Err(error);
     }
     Ok(unsynced)
-}
-
-fn mount_image(files: &[(RepoPath, FileEntry)], held: &Held) -> io::Result<OwnedFd> {
-    let segments = held.segments();
-    if segments.len() > image::SEGMENTS_MAX {
-        return Err(io::Error::other("its files lie in too many segments of the cache"));
-    }
-    let attributes = image::Attributes {
-        uid: geteuid().as_raw(),
-        gid: getegid().as_raw(),
-        modified_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
-    };
-    let image = image::build(files, |index| held.extent(index), segments.len(), attributes)
-        .ok_or_else(|| io::Error::other("its list of files names a path twice"))?;
-    kernel::mount_image(&image, held.folder(), segments)
 }

@@ -2,6 +2,7 @@
 //! cleanly, and `Auto` must give a plain folder.
 
 mod fixture;
+mod sharing;
 
 use std::fs;
 use std::io::Write;
