@@ -1,0 +1,24 @@
+# The command makes the daemon's socket
+
+## Problem
+
+On an empty machine several jobs start at once, and the daemon's start is on their clock. The usual way, to
+spawn it and poll for its socket, wastes time, and waits out a timeout when the daemon cannot start.
+
+## Choice
+
+Under a lock, the first command binds the socket, connects to it, and hands the listener to the new daemon as its
+standard input. Its request waits in the backlog, as do those of the others. A daemon that cannot start closes the
+listener, so all of them fail at once. Polling was not built or measured.
+
+- `daemon stop` is a fixed header on the socket, not a signal. It works across versions, and cannot hit
+  another process that has the same id.
+- The command marks what it inherited close-on-exec first. Otherwise the daemon would hold a CI runner's pipe open for days.
+- A caller in another mount namespace is refused, because its paths would name other folders.
+- If the daemon dies under a checkout, the command has a new one clear the folder and starts over.
+
+## Found by tests
+
+The kill -9 test compared the `fetched_bytes` of two warm checkouts, and they differed by 52. A new daemon asks which
+caches its region has, beside the manifest and without waiting, and that answer was billed to the job if it
+happened to arrive in time. It is now left off the bill.

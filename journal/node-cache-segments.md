@@ -1,0 +1,43 @@
+# The node cache keeps plain bytes in segments
+
+## Problem
+
+A CI machine may keep 10% of the head, about five jobs' worth, so every job brings thousands of objects
+in and pushes as many out. With a file for each object, that is an inode made and removed for each,
+the very cost that a checkout tries to avoid (`checkout-methods.md`).
+
+## Choice
+
+The missing objects of a request are laid out in path order, in segments of about 1 MiB. A segment is
+unpacked, hashed and written with one call as soon as its last object has arrived. Files start at
+512-byte blocks, so the kernel can serve them in place; a large file has a segment of its own.
+
+- **Merging misses needs no second structure.** A miss is entered in the index as a planned segment, and
+  the next who wants it waits for that. If the fetch fails, say on a revoked token, each waiter tries with its own.
+- **Nothing is synced, because nothing is believed.** A segment is hashed again after a restart, or when its
+  size or ctime has moved. Bytes that the daemon reads itself are hashed on every read.
+- **Eviction is by segment**, least used of late first, a use weighing the share of the segment that it wanted.
+  Under LRU, one job of scattered files would renew every segment. Plain LRU was not measured.
+- **Unlinking is safe under a running job**, since the kernel has the file open. So the daemon needs no record
+  of its jobs and can be killed at any time.
+
+## Measured
+
+Segment size, on two cores of a quiet EPYC machine, one run each (`scripts/bench-machine`, jobs back to back):
+
+| Segment | Steady job: CPU ms, ms until read, MB fetched | Four at once on an empty machine, ms |
+|---|---|---|
+| 256 KiB | 196, 154, 6.02 | 433 |
+| 1 MiB | 192, 155, 5.99 | 409 |
+| 4 MiB | 185, 149, 5.96 | 380 |
+
+That is about the noise between runs, so 1 MiB stayed. One runtime worker instead of two was also within it.
+
+A steady job fetches 6 MB of its 12.5, and 95 machines had a hit rate of 0.48. The burst's report shows 1.35
+to 1.43 times the bytes "lacked" being fetched; its model never evicts, so that counts every refetch.
+
+## Not built
+
+A cache of compressed objects would hold 3.5 times as much, but every hit would have to be unpacked, hashed and
+written again: 67 ms of CPU for 4,000 files (71 cold less 4 warm, on a busy machine). Most of a miss is that same
+work, and the slowest jobs miss nearly everything in either cache. Its hit rate was not measured.
