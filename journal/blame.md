@@ -15,7 +15,7 @@ versions do not depend on each other, so eight runs of them are fetched and comp
 bytes at both ends are cut off before lines are hashed. Neither was measured apart.
 
 A file of 1,000 lines with 1,000 revisions, the whole command, on a busy machine: 76 ms the first time
-and 41 ms again (medians of 3 and 30). The cache had those versions in memory, as it has for anything
-that landed lately. Blame of versions that must come from the blob store was not measured.
+and 41 ms again (medians of 3 and 30). Those versions had just landed, and caches fetch what lands
+ahead. Blame of versions that must come from the blob store was not measured.
 
 The remembered blames are in memory only (64 MiB), and each cache has its own.

@@ -21,7 +21,7 @@ in the answer to `open`.
 | And the daemon calls `stat` on each file after serving it | 69 | 133 | 87 |
 | And on each folder, 5 ms later | 61 | 70 | 71 |
 
-The first row's third read gave it away: every read that reaches the daemon makes the kernel distrust
+The first row's third read shows the cause: every read that reaches the daemon makes the kernel distrust
 the atime, also under `noatime`, so the next `fstat` makes a trip. No notification renews attributes, so
 a thread of the daemon makes that trip in the background. **The work is moved, not saved**, and is
 wasted on a file that is read only once. That thread gives up all its descriptors first; otherwise a
@@ -49,6 +49,6 @@ against 48 and 45 s in a plain folder.
 ## Moving the base
 
 A changed file gets a new inode, and only the changed names are invalidated. Invalidating every folder
-above them would be simpler, but the kernel then detaches the folder in which a shell is standing.
+above them would be simpler, but the kernel then detaches the folder in which a shell is standing (not tried).
 After a land, local files that equal the new base are dropped from the upper layer and keep their inode
 and mtime, so status does not slow down over a day and `make` rebuilds nothing.
