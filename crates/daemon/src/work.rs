@@ -4,15 +4,23 @@
 use std::ffi::OsString;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use trunkline_model::{FileChange, FileEntry, RepoPath, Selection, Seq};
-use trunkline_protocol::Freshness;
+use tokio::time::timeout;
+use trunkline_client::Client;
+use trunkline_model::{FileChange, FileEntry, RepoPath, Selection, Seq, net_changes};
+use trunkline_protocol::{FeedEvent, Freshness, Stream};
 
 use crate::mounts::Mounts;
 use crate::node::Remote;
 use crate::{Failure, Result};
+
+const REPLAYED_LANDS_MAX: u64 = 50_000;
+const REPLAYED_CHANGES_MAX: usize = 500_000;
+const LAND_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One step of a working copy's command. The roots of mounts are real paths.
 #[derive(Debug, Serialize, Deserialize)]
@@ -27,6 +35,13 @@ pub enum Work {
         since: Seq,
         /// The files and folders of interest.
         selection: Selection,
+    },
+    /// What differs in the whole tree, and perhaps more. Answered by [`Worked::Files`].
+    TouchedSince {
+        /// The number to read.
+        at: Seq,
+        /// An earlier one.
+        since: Seq,
     },
     /// Brings contents into the cache. Answered by [`Worked::Done`].
     Prefetch(Vec<FileEntry>),
@@ -71,6 +86,12 @@ pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> 
         Work::Manifest { at, since, selection } => {
             Worked::Files(remote.client.manifest(at, since, &selection).await?)
         }
+        Work::TouchedSince { at, since } => {
+            Worked::Files(match replay(&remote.client, at, since).await? {
+                Some(changes) => changes,
+                None => remote.client.manifest(at, since, &Selection::everything()).await?,
+            })
+        }
         Work::Prefetch(files) => remote.contents.hold(&files).await.map(|_| Worked::Done)?,
         Work::Read(file, offset, length) => {
             Worked::Bytes(remote.contents.read(&file, offset, length).await?)
@@ -96,6 +117,34 @@ pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> 
             Worked::Done
         }
     })
+}
+
+/// The last word on each path of the lands after `since` up to `at`, unless they are too many.
+/// Comparing the two trees instead reads a dozen nodes for each scattered change, often cold ones.
+async fn replay(client: &Client, at: Seq, since: Seq) -> Result<Option<Vec<FileChange>>> {
+    if !(1..=REPLAYED_LANDS_MAX).contains(&at.0.saturating_sub(since.0)) {
+        return Ok(None);
+    }
+    let (mut feed, mut changes) = (client.feed(since.next()), Vec::new());
+    let next_land = async |feed: &mut Stream<FeedEvent>| loop {
+        match feed.try_next().await? {
+            Some(FeedEvent::Landed(land)) => return Ok::<_, Failure>(Some(land)),
+            Some(_) => {}
+            None => return Ok(None),
+        }
+    };
+    // A node that lags sends heartbeats for ever, whereas a manifest fails in time.
+    while let Ok(land) = timeout(LAND_TIMEOUT, next_land(&mut feed)).await
+        && let Some(land) = land?
+        && let Some(listed) =
+            land.changes.as_deref().filter(|_| changes.len() < REPLAYED_CHANGES_MAX)
+    {
+        changes.extend_from_slice(listed);
+        if land.summary.seq == at {
+            return Ok(Some(net_changes(&changes)));
+        }
+    }
+    Ok(None)
 }
 
 /// Goes on even if the command hangs up.

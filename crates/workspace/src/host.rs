@@ -23,6 +23,10 @@ pub trait Host: Sync {
     /// The selected files that differ between two numbers, as they are at `at`, in path order.
     fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Vec<FileChange>>;
 
+    /// Every file that differs between `since` and the later `at`, as it is at `at`, in path order;
+    /// and perhaps some that were changed and changed back.
+    fn touched_since(&self, at: Seq, since: Seq) -> Result<Vec<FileChange>>;
+
     /// Brings these contents to this machine in one go, to be read next.
     fn prefetch(&self, files: &[FileEntry]) -> Result<()>;
 

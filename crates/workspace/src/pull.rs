@@ -1,12 +1,14 @@
 //! Moving the base to a later number, under the local work.
 
-use trunkline_model::{FileChange, RepoPath, Selection, Seq};
+use std::collections::BTreeMap;
+
+use trunkline_model::{FileChange, RepoPath, Seq};
 use trunkline_protocol::Freshness;
 
 use crate::files::Files;
 use crate::sparse::OuterIgnores;
-use crate::steps::Plan;
-use crate::{Edit, Landing, Layout, Result, Workspace, edits_between};
+use crate::steps::{MountMove, Plan};
+use crate::{Edit, Landing, Result, Workspace};
 
 /// The outcome of a pull.
 #[derive(Debug, Clone)]
@@ -29,42 +31,66 @@ impl Workspace<'_> {
         Ok(Pulled { seq, file_count, unresolved: self.unresolved()? })
     }
 
-    /// Gives the number of files that differ between the old base and the new.
+    /// Gives the number of files that the trunk has changed between the old base and the new.
     pub(crate) fn move_base(&mut self, to: Seq) -> Result<usize> {
-        let (from, listed) = (self.state.origin.base, self.listed_base()?);
-        let incoming = match &listed {
-            Some(base) => base.edits_by(self.selected_changes(to)?),
-            None => edits_between(self.host, from, to, &Selection::everything())?,
-        };
+        let from = self.state.origin.base;
+        let Some(base) = self.listed_base()? else { return self.move_mount_base(from, to) };
+        let incoming = base.edits_by(self.selected_changes(to)?);
         let file_count = incoming.len();
         self.state.origin.base = to;
-        self.take_in(listed, incoming)?;
+        self.take_in(base, incoming)?;
         Ok(file_count)
     }
 
-    /// Changes the base by `incoming`, and saves that with the origin as the caller has set it.
-    /// `listed` is the old base, if the state lists it.
-    pub(crate) fn take_in(&mut self, listed: Option<Files>, incoming: Vec<Edit>) -> Result<()> {
+    /// Only the changes that meet local work become steps. The mount makes the others itself.
+    fn move_mount_base(&mut self, from: Seq, to: Seq) -> Result<usize> {
+        let changes = self.host.touched_since(to, from)?;
+        let (file_count, local) =
+            (changes.len(), self.state.with_stack_paths(&self.touched_in_mount()?));
+        let near: Vec<_> = changes.iter().filter(|it| local.overlaps(&it.path)).cloned().collect();
+        let incoming = self.base(&near.iter().map(|it| it.path.clone()).collect())?.edits_by(near);
+        let steps = self.steps_for(incoming)?;
+        self.state.origin.base = to;
+        self.state.plan = Some(Plan { steps, mount_move: Some(MountMove { from, changes }) });
+        self.save()?;
+        self.finish_taking_in().map(|()| file_count)
+    }
+
+    /// Changes a checkout's `base` by `incoming`, and saves that with the origin as the caller has
+    /// set it.
+    pub(crate) fn take_in(&mut self, base: Files, incoming: Vec<Edit>) -> Result<()> {
         let changes: Vec<_> = incoming.iter().map(Edit::outcome).collect();
-        self.prefetch_for(&incoming)?;
-        let steps = if let Landing::Acknowledged(seq) = self.state.landing {
-            let steps = self.steps_past_landed_stack(&changes, incoming)?;
-            self.state.stack.clear();
-            self.state.landing = Landing::Finished(seq);
-            steps
+        let steps = self.steps_for(incoming)?;
+        self.state.plan = (!steps.is_empty()).then_some(Plan { steps, mount_move: None });
+        if changes.is_empty() {
+            self.save()?;
         } else {
-            self.rebase_stack(&incoming)?;
-            self.state.landing = Landing::Idle;
-            incoming
-        };
-        let moves_mount = self.state.origin.layout == Layout::Mount;
-        self.state.plan = (moves_mount || !steps.is_empty()).then_some(Plan { steps, moves_mount });
-        match listed.filter(|_| !changes.is_empty()) {
-            Some(old) => {
-                self.state.save_with_base(&self.disk.state_folder(), &old.with(changes))?
-            }
-            None => self.save()?,
+            self.state.save_with_base(&self.disk.state_folder(), &base.with(changes))?;
         }
+        self.finish_taking_in()
+    }
+
+    /// Brings the stack, in memory, onto a base that has changed by `incoming`, and gives the steps
+    /// for the files.
+    fn steps_for(&mut self, incoming: Vec<Edit>) -> Result<Vec<Edit>> {
+        let (steps, landing) = match self.state.landing {
+            Landing::Acknowledged(seq) => {
+                (self.steps_past_landed_stack(incoming)?, Landing::Finished(seq))
+            }
+            _ => (incoming, Landing::Idle),
+        };
+        // Fetched while a failure still leaves everything as it was.
+        self.contents
+            .prefetch(steps.iter().filter(|it| it.old != it.new).filter_map(|it| it.new))?;
+        match landing {
+            Landing::Idle => self.rebase_stack(&steps)?,
+            _ => self.state.stack.clear(),
+        }
+        self.state.landing = landing;
+        Ok(steps)
+    }
+
+    fn finish_taking_in(&mut self) -> Result<()> {
         self.carry_out_plan()?;
         if self.state.stack.is_empty() {
             self.contents.clear();
@@ -73,34 +99,16 @@ impl Workspace<'_> {
     }
 
     /// The files on disk were written against the tip, so that is what they must move from.
-    fn steps_past_landed_stack(
-        &self,
-        changes: &[FileChange],
-        incoming: Vec<Edit>,
-    ) -> Result<Vec<Edit>> {
+    fn steps_past_landed_stack(&self, incoming: Vec<Edit>) -> Result<Vec<Edit>> {
         let landed = self.state.stack_changes();
-        let new_base =
-            self.base(&landed.iter().map(|it| it.path.clone()).collect())?.with(changes.to_vec());
-        let mut steps: std::collections::BTreeMap<_, _> =
+        let old_base = self.base(&landed.iter().map(|it| it.path.clone()).collect())?;
+        let mut steps: BTreeMap<_, _> =
             incoming.into_iter().map(|edit| (edit.path.clone(), edit)).collect();
         for FileChange { path, file } in landed {
-            steps.insert(path.clone(), Edit { old: file, new: new_base.get(&path), path });
+            let new = steps.get(&path).map_or_else(|| old_base.get(&path), |edit| edit.new);
+            steps.insert(path.clone(), Edit { path, old: file, new });
         }
         Ok(steps.into_values().collect())
-    }
-
-    /// Fetches what the files will need while a failure still leaves everything as it was.
-    fn prefetch_for(&self, incoming: &[Edit]) -> Result<()> {
-        let touched = self.touched_in_mount()?;
-        let needed = incoming
-            .iter()
-            .filter(|edit| touched.as_ref().is_none_or(|it| it.overlaps(&edit.path)));
-        let is_landed = matches!(self.state.landing, Landing::Acknowledged(_));
-        let own =
-            Files::of_manifest(if is_landed { self.state.stack_changes() } else { Vec::new() });
-        self.contents.prefetch(
-            needed.filter_map(|edit| edit.new.filter(|_| own.get(&edit.path) != edit.new)),
-        )
     }
 
     /// What has changed in a checkout's paths. The same request tells whether the ignore rules

@@ -45,7 +45,7 @@ impl Workspace<'_> {
             files.map(|(path, file)| Edit { path: path.clone(), old: Some(*file), new: None });
         let outgoing = outgoing.collect();
         self.reselect(kept.into());
-        self.take_in(Some(base), outgoing)
+        self.take_in(base, outgoing)
     }
 
     /// The trunk may have a file where one was added outside the selection. Landing must not
@@ -66,7 +66,7 @@ impl Workspace<'_> {
         let base = self.base(&new)?;
         let incoming = base.edits_by(self.host.manifest(*at, Seq::ZERO, &new)?);
         self.reselect([old.paths(), new.paths()].concat().into());
-        self.take_in(Some(base), incoming)
+        self.take_in(base, incoming)
     }
 
     fn prepare_to_reselect(&mut self) -> Result<()> {

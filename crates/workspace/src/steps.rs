@@ -8,13 +8,13 @@
 use std::collections::{BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
-use trunkline_model::{FileEntry, Mode, Name, RepoPath, Selection};
+use trunkline_model::{FileChange, FileEntry, Mode, Name, RepoPath, Selection, Seq};
 
 use crate::conflict::Sign;
 use crate::disk::{OnDisk, Syncing};
 use crate::files::Files;
 use crate::merge::Merged;
-use crate::{Edit, Error, Layout, Result, Workspace, parallel};
+use crate::{Edit, Error, Result, Workspace, parallel};
 
 /// A file that changes under this many attempts in a row is being written all the time.
 const ATTEMPTS_MAX: usize = 5;
@@ -23,9 +23,15 @@ const ATTEMPTS_MAX: usize = 5;
 pub(crate) struct Plan {
     /// In path order.
     pub(crate) steps: Vec<Edit>,
-    /// The steps are the change of a mount's base, which the mount itself makes where it has not
-    /// been touched.
-    pub(crate) moves_mount: bool,
+    /// Comes before the steps.
+    pub(crate) mount_move: Option<MountMove>,
+}
+
+/// The move of a mount to the state's base, which it makes itself wherever it is not touched.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct MountMove {
+    pub(crate) from: Seq,
+    pub(crate) changes: Vec<FileChange>,
 }
 
 /// A step, with what was on disk when it was decided.
@@ -37,15 +43,15 @@ struct Due {
 impl Workspace<'_> {
     pub(crate) fn apply(&mut self, steps: Vec<Edit>) -> Result<()> {
         self.contents.prefetch(steps.iter().filter_map(|step| step.new))?;
-        self.state.plan = Some(Plan { steps, moves_mount: false });
+        self.state.plan = Some(Plan { steps, mount_move: None });
         self.save()?;
         self.carry_out_plan()
     }
 
     pub(crate) fn carry_out_plan(&mut self) -> Result<()> {
-        let Some(Plan { mut steps, moves_mount }) = self.state.plan.clone() else { return Ok(()) };
-        if moves_mount {
-            steps = self.move_mount(steps)?;
+        let Some(Plan { mut steps, mount_move }) = self.state.plan.clone() else { return Ok(()) };
+        if let Some(mount_move) = mount_move {
+            steps = self.move_mount(mount_move, steps)?;
         }
         steps.retain(|step| step.old != step.new);
         for _ in 0..ATTEMPTS_MAX {
@@ -58,23 +64,40 @@ impl Workspace<'_> {
         Err(Error::Busy)
     }
 
-    /// Gives the steps that the mount could not make itself, because it has been touched there.
-    fn move_mount(&self, mut steps: Vec<Edit>) -> Result<Vec<Edit>> {
-        self.host.move_mount(self.state.origin.base, steps.iter().map(Edit::outcome).collect())?;
-        // Asked only now, so that a file which was edited a moment ago is not passed over.
-        let touched = self.touched_in_mount()?.unwrap_or_else(Selection::everything);
+    /// Gives the steps that are left because the mount is touched there.
+    fn move_mount(
+        &self,
+        MountMove { from, mut changes }: MountMove,
+        mut steps: Vec<Edit>,
+    ) -> Result<Vec<Edit>> {
+        self.host.move_mount(self.state.origin.base, changes.clone())?;
+        let touched = self.touched_in_mount()?;
+        changes
+            .retain(|change| steps.binary_search_by(|step| step.path.cmp(&change.path)).is_err());
+        // A file that was edited just before the move has no step yet, and must not be passed over.
+        let late: Vec<_> =
+            changes.extract_if(.., |change| touched.overlaps(&change.path)).collect();
+        if !late.is_empty() {
+            let paths = late.iter().map(|change| change.path.clone()).collect();
+            steps.extend(
+                Files::of_manifest(self.host.manifest(from, Seq::ZERO, &paths)?).edits_by(late),
+            );
+            steps.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        }
         // The trunk may have deleted the last file of a folder in which we had deleted the others.
-        let deletions = steps.iter().filter(|step| step.new.is_none() && step.old.is_some());
-        for folder in folders_above(deletions).iter().rev().filter(|it| touched.overlaps(it)) {
+        let with_step =
+            steps.iter().filter(|it| it.old.is_some() && it.new.is_none()).map(|it| &it.path);
+        let deleted =
+            changes.iter().filter(|it| it.file.is_none()).map(|it| &it.path).chain(with_step);
+        for folder in folders_above(deleted).iter().rev().filter(|it| touched.overlaps(it)) {
             self.disk.remove_empty_folder(folder)?;
         }
         steps.retain(|step| touched.overlaps(&step.path));
         Ok(steps)
     }
 
-    pub(crate) fn touched_in_mount(&self) -> Result<Option<Selection>> {
-        let is_mount = self.state.origin.layout == Layout::Mount;
-        is_mount.then(|| self.host.touched()?.roots(&self.disk, &Files::default())).transpose()
+    pub(crate) fn touched_in_mount(&self) -> Result<Selection> {
+        self.host.touched()?.roots(&self.disk, &Files::default())
     }
 
     /// Looks at the files, merges where the user has been, and gives the steps that are still due.
@@ -107,7 +130,7 @@ impl Workspace<'_> {
             }
         }
         if replanned {
-            self.state.plan = Some(Plan { steps: steps.to_vec(), moves_mount: false });
+            self.state.plan = Some(Plan { steps: steps.to_vec(), mount_move: None });
             self.save()?;
         }
         Ok(due)
@@ -242,11 +265,11 @@ impl Workspace<'_> {
         if syncing == Syncing::AllAtOnce {
             return self.disk.sync_all();
         }
-        let folders = Vec::from_iter(folders_above(steps.iter()));
+        let folders = Vec::from_iter(folders_above(steps.iter().map(|step| &step.path)));
         parallel::map(&folders, 8, |folder| self.disk.sync_folder(folder)).map(drop)
     }
 }
 
-fn folders_above<'a>(steps: impl Iterator<Item = &'a Edit>) -> BTreeSet<RepoPath> {
-    steps.flat_map(|step| std::iter::successors(step.path.parent(), RepoPath::parent)).collect()
+fn folders_above<'a>(paths: impl Iterator<Item = &'a RepoPath>) -> BTreeSet<RepoPath> {
+    paths.flat_map(|path| std::iter::successors(path.parent(), RepoPath::parent)).collect()
 }

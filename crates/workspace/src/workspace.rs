@@ -68,7 +68,7 @@ impl State {
         !self.stack.is_empty() && !matches!(self.landing, Landing::Acknowledged(_))
     }
 
-    fn with_stack_paths(&self, paths: &Selection) -> Selection {
+    pub(crate) fn with_stack_paths(&self, paths: &Selection) -> Selection {
         let committed = self.stack_changes().into_iter().map(|change| change.path);
         paths.paths().iter().cloned().chain(committed).collect()
     }

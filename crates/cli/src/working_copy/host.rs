@@ -136,6 +136,10 @@ impl Host for NodeHost<'_> {
         ask!(self, Work::Manifest { at, since, selection: selection.clone() } => Worked::Files(files) => files)
     }
 
+    fn touched_since(&self, at: Seq, since: Seq) -> Result<Vec<FileChange>> {
+        ask!(self, Work::TouchedSince { at, since } => Worked::Files(files) => files)
+    }
+
     fn prefetch(&self, files: &[FileEntry]) -> Result<()> {
         ask!(self, Work::Prefetch(files.to_vec()) => Worked::Done => ())
     }
