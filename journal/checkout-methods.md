@@ -11,7 +11,7 @@ Writing and removing a job's files costs six to eight times as much CPU as readi
 2. **Overlay** (`e9ab926`): an EROFS image of inodes only, whose files point into the segments as extra devices, under
    overlayfs. Making it takes 4 ms for 4,000 files.
 3. Overlay, with the idle core **preloading** it (`b4355d6`).
-4. Overlay, **sharing** a recent job's mounted image, with the differences and whiteouts in a second. This is the default.
+4. Overlay, **sharing** a recent job's mounted image (`c37476d`), with the differences and whiteouts in a second. This is the default.
 
 All figures are means from `scripts/bench-machine`: the standard burst's jobs, through a cluster with TLS, on two
 cores of a quiet EPYC VM. Several figures in a cell are separate runs. The floor is the reader alone, 30 to 40 ms.
