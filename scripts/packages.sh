@@ -1,20 +1,51 @@
 # shellcheck shell=bash
 # Sourced by the other scripts.
 
+tools=${XDG_CACHE_HOME:-$HOME/.cache}/trunkline/tools
+export PATH=$PATH:$tools/bin
+schemathesis=$tools/schemathesis-4.32.5/bin/schemathesis
+
+# Once a run, and only as root; anybody else makes do with the lists that are there.
+update_package_lists() {
+  if (($(id -u) == 0)) && [[ -z ${package_lists_are_new:-} ]]; then
+    apt-get update -qq || return
+    package_lists_are_new=1
+  fi
+}
+
 # install_package PACKAGE: installs Debian's PACKAGE. Where it cannot, it says so and fails.
 install_package() {
   if (($(id -u) != 0)) || ! command -v apt-get >/dev/null; then
     echo "The package $1 is missing, and installing it from here takes root and apt." >&2
     return 1
   fi
-  if [[ -z ${package_lists_are_new:-} ]]; then
-    apt-get update -qq || return
-    package_lists_are_new=1
-  fi
-  DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$1" >/dev/null
+  update_package_lists &&
+    DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$1" >/dev/null
 }
 
 # need_package PROGRAM PACKAGE: the same, unless PROGRAM is there.
 need_package() {
   command -v "$1" >/dev/null || install_package "$2"
+}
+
+need_schemathesis() {
+  local home=${schemathesis%/bin/*}
+  "$schemathesis" --version >/dev/null 2>&1 && return
+  python3 -c 'import ensurepip' 2>/dev/null || install_package python3-venv || return
+  python3 -m venv --clear "$home" && "$home/bin/pip" install --quiet "schemathesis==${home##*-}"
+}
+
+# Every script builds the same targets. Another choice would change the dependencies' features, and
+# so build many of them again.
+build_everything() {
+  cargo build --locked --workspace --bins --tests
+}
+
+# beside_tools COMMAND...: runs it while scripts/tools installs what is missing.
+beside_tools() {
+  local status=0
+  need_package cc build-essential
+  scripts/tools &
+  "$@" || status=1
+  wait $! && return $status
 }

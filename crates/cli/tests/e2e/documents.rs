@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use clap_markdown::MarkdownOptions;
 use rustix::process::{Pid, Signal, kill_process_group};
 
-use crate::harness::{Cluster, Running, Sandbox, repository};
+use crate::harness::{Cluster, Running, Sandbox, needs, repository};
 
 fn read(path: &str) -> String {
     fs::read_to_string(repository().join(path)).unwrap()
@@ -105,6 +105,9 @@ fn racing_curl_scripts_each_land_their_line_once() {
 
 #[test]
 fn promtool_accepts_the_metrics_and_the_alerts_fire() {
+    if !needs::programs(&["promtool"]) {
+        return;
+    }
     let cluster = Cluster::small();
     cluster.wait_until_stored(cluster.land("First", &[("a", "one")]));
     cluster.run("checkout work").ok();

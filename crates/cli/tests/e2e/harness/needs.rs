@@ -8,8 +8,14 @@ use std::io::Write;
 pub fn have(what: &str, is_there: bool) -> bool {
     if !is_there {
         assert!(std::env::var("CI").as_deref() != Ok("true"), "this test needs {what}");
-        // Written directly, so that it shows although the test passes.
-        let _ = writeln!(std::io::stderr(), "SKIPPED, for want of {what}");
+        let test = std::thread::current().name().unwrap_or_default().to_owned();
+        let line = format!("SKIPPED all or part of {test}, for want of {what}\n");
+        // Not printed, which would be hidden when the test passes. `scripts/test` shows the file.
+        let mut list: Box<dyn Write> = match std::env::var_os("SKIPPED_TESTS_FILE") {
+            Some(path) => Box::new(std::fs::File::options().append(true).open(path).unwrap()),
+            None => Box::new(std::io::stderr()),
+        };
+        list.write_all(line.as_bytes()).unwrap();
     }
     is_there
 }
