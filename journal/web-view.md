@@ -47,3 +47,8 @@ No grammar is loaded at start. The binary has 10,000 more relocations, which is 
 **Found on the way.** `View::list` limited the entries from the checkpoint but not those laid over it. Just after a
 large land, a replica could answer with the whole folder in one page. The API's paging test failed on that once, on a
 busy machine; the model's property test now checks each page's length.
+
+**A test that was wrong.** The browser test asserted, as the load ended, that the land rate's line had a height, and
+failed once. A rate above 0 can be the plot's only point, and one point has no height. The test now waits for the same
+condition. A second reader found that as strict: the element is the land rate's line, a flat or empty line still
+fails, and the three plots must still show a value above 0 while the load runs.

@@ -109,11 +109,6 @@ impl Changes {
         }
         ChangesDigest(hasher.finalize().into())
     }
-
-    /// The changes, in order.
-    pub fn into_vec(self) -> Vec<Change> {
-        self.0
-    }
 }
 
 fn check_alone(change: &Change) -> Result<(), InvalidChanges> {
