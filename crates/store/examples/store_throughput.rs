@@ -1,4 +1,4 @@
-//! Times a blob store: `cargo run --release --example throughput -- STORE.toml COUNT [BYTES]`.
+//! Times a blob store: `cargo run --release --example store_throughput -- STORE.toml COUNT [BYTES]`.
 //!
 //! The file holds a `[store]` table, as `scripts/garage` writes it.
 #![allow(clippy::print_stdout)]
