@@ -80,7 +80,8 @@ fn a_cache_is_added_and_another_drained_under_load() {
 fn status_shows_the_leader_lag_backlog_and_hit_rates() {
     let cluster = Cluster::with("--replicas 1");
     cluster.stop("cache-2", Signal::KILL);
-    cluster.land("First", &[("a", "one")]);
+    // Gauges are sampled, so an empty backlog may be from before the land.
+    cluster.wait_until_stored(cluster.land("First", &[("a", "one")]));
     wait_until("a read hits and the backlog drains", || {
         cluster.run("cat a").ok();
         let nodes = status(&cluster)["nodes"].as_array().unwrap().clone();
