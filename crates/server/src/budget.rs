@@ -3,10 +3,14 @@
 //! One rule serves every pool: a token may take more only while it holds no more than is free. A
 //! token alone can so use half a pool, each of n greedy ones gets 1/(n+1), and a share is always
 //! left for a newcomer. Nothing waits and nothing is configured for each token.
+//!
+//! The pool of writes is also a queue, and a full one may be seconds long on a slow cluster. So it
+//! gives up a place for each write that was slow, and gets one back for each that was not.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quick_cache::sync::Cache;
@@ -14,6 +18,10 @@ use tokio::sync::Semaphore;
 use trunkline_protocol::{Error, RequestId, Result};
 
 const ACCOUNTS_MAX: usize = 65_536;
+/// Under a flood, the pool of writes settles where half of them take longer than this.
+const SLOW_WRITE: Duration = Duration::from_millis(250);
+/// Enough for ordinary traffic when it is the disks or the distance that make writes slow.
+const WRITES_MIN: usize = 512;
 
 /// Something of which a node has only so much.
 #[derive(Debug, Clone, Copy)]
@@ -49,6 +57,7 @@ pub(crate) struct Budget {
 
 struct Node {
     used: Counts,
+    capacities: Counts,
     cores: Arc<Semaphore>,
     core_count: usize,
 }
@@ -65,7 +74,8 @@ impl Budget {
     pub(crate) fn new() -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let cores = Arc::new(Semaphore::new(core_count));
-        let node = Arc::new(Node { used: Counts::default(), cores, core_count });
+        let capacities = POOLS.map(|(_, capacity)| capacity.into());
+        let node = Arc::new(Node { used: Counts::default(), capacities, cores, core_count });
         Budget { node, accounts: Cache::new(ACCOUNTS_MAX) }
     }
 
@@ -122,8 +132,9 @@ pub(crate) struct Share {
 impl Share {
     pub(crate) fn grow(&mut self, more: usize) -> Result<()> {
         let (pool, account) = (self.pool as usize, &self.account);
-        let ((name, capacity), own) = (POOLS[pool], account.used[pool].load(Relaxed));
-        let fits = |used: usize| (more.max(own) <= capacity - used).then_some(used + more);
+        let (name, own) = (POOLS[pool].0, account.used[pool].load(Relaxed));
+        let capacity = account.node.capacities[pool].load(Relaxed);
+        let fits = |used: usize| (used + more.max(own) <= capacity).then_some(used + more);
         if more > 0 && account.node.used[pool].fetch_update(Relaxed, Relaxed, fits).is_err() {
             metrics::counter!("trunkline_http_shed_total", "pool" => name).increment(1);
             let message = format!("this token has its share of the node's {name}; try again soon");
@@ -132,6 +143,16 @@ impl Share {
         account.used[pool].fetch_add(more, Relaxed);
         self.amount += more;
         Ok(())
+    }
+
+    /// Notes how long the request that holds this place took to carry out.
+    pub(crate) fn took(&self, time: Duration) {
+        if let Pool::Writes = self.pool {
+            let pool = self.pool as usize;
+            let step = |now| if time > SLOW_WRITE { now - 1 } else { now + 1 };
+            let next = |now| Some(usize::clamp(step(now), WRITES_MIN, POOLS[pool].1));
+            let _ = self.account.node.capacities[pool].fetch_update(Relaxed, Relaxed, next);
+        }
     }
 }
 
@@ -169,6 +190,19 @@ mod tests {
         assert_eq!(greedy.iter().map(Vec::len).collect::<Vec<_>>(), [2049, 1024, 512]);
         assert!(budget.account("modest").take(Pool::Writes, 1).is_ok());
         drop(greedy);
+        assert_eq!(take_all(&budget, "a").len(), 2049);
+    }
+
+    #[test]
+    fn slow_writes_shorten_the_queue_and_quick_ones_restore_it() {
+        let budget = Budget::new();
+        let write = |time| budget.account("a").take(Pool::Writes, 1).unwrap().took(time);
+        (0..5000).for_each(|_| write(2 * SLOW_WRITE));
+        let greedy = take_all(&budget, "a");
+        assert_eq!(greedy.len(), WRITES_MIN / 2 + 1);
+        assert!(budget.account("modest").take(Pool::Writes, 1).is_ok());
+        drop(greedy);
+        (0..5000).for_each(|_| write(Duration::ZERO));
         assert_eq!(take_all(&budget, "a").len(), 2049);
     }
 }

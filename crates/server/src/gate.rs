@@ -101,8 +101,10 @@ pub(crate) async fn admit(
     };
     head.extensions.insert(pass);
     let allowed = policy.timeout + Duration::from_secs((bytes.len() / WORK_BYTES_PER_S_MIN) as u64);
-    let Ok(response) = timeout(allowed, next.run(Request::from_parts(head, bytes.into()))).await
-    else {
+    let began = Instant::now();
+    let response = timeout(allowed, next.run(Request::from_parts(head, bytes.into()))).await;
+    slot.took(began.elapsed());
+    let Ok(response) = response else {
         let message = "the node could not answer in time; send the same request again";
         return Failure(Error::unavailable(message)).into_response();
     };
