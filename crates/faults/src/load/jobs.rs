@@ -93,8 +93,20 @@ impl Machine {
             anyhow::Ok((seq, files.await??))
         };
         let read = read.await;
-        let _ = self.command(&["release", "--force", &place]).await;
+        self.release(&place).await;
         read.map_err(failure)
+    }
+
+    /// A job meets at most one fault of its node cache, so the second attempt must succeed.
+    async fn release(&self, place: &str) {
+        let recorder = &self.client.shared.recorder;
+        let (sent_us, release) = (recorder.now_us(), ["release", "--force", place]);
+        if self.command(&release).await.is_err()
+            && let Err(error) = self.command(&release).await
+        {
+            let call = Call::Fault { name: "release".into(), stuck: Some(format!("{error:#}")) };
+            recorder.add("node cache", sent_us, Phase::Faulty, call);
+        }
     }
 
     async fn command(&self, arguments: &[&str]) -> Result<Value> {

@@ -27,6 +27,9 @@ pub struct Setting {
     /// The cores that all nodes share. The clients get the others
     #[arg(long, default_value_t = 3)]
     pub node_cores: usize,
+    /// Give this many of those to the caches alone, as if they had machines of their own
+    #[arg(long, default_value_t = 0)]
+    pub cache_cores: usize,
     /// The length of each flood
     #[arg(long, default_value_t = 15)]
     pub seconds: u64,
@@ -73,7 +76,7 @@ impl Report {
 /// Gives the report, and whether every target was met.
 pub async fn run(rig: &mut Rig, setting: &Setting) -> Result<(String, bool)> {
     let (mut report, length) = (Report::default(), Duration::from_secs(setting.seconds));
-    share_cores(rig, setting.node_cores).await?;
+    share_cores(rig, setting).await?;
     stampede::run(rig, &mut report).await?;
 
     let mut tokens = Vec::new();
@@ -125,7 +128,9 @@ pub async fn run(rig: &mut Rig, setting: &Setting) -> Result<(String, bool)> {
     Ok((report.text, !report.has_missed))
 }
 
-async fn share_cores(rig: &mut Rig, node_cores: usize) -> Result<()> {
+async fn share_cores(rig: &mut Rig, setting: &Setting) -> Result<()> {
+    let Setting { node_cores, cache_cores, .. } = *setting;
+    ensure!(cache_cores < node_cores, "--cache-cores must leave some to the replicas");
     let cores = std::thread::available_parallelism()?.get();
     ensure!(
         (1..cores).contains(&node_cores),
@@ -133,7 +138,11 @@ async fn share_cores(rig: &mut Rig, node_cores: usize) -> Result<()> {
     );
     for node in rig.nodes.iter_mut().filter(|node| node.role != Role::Store) {
         node.end(Signal::KILL);
-        node.command.splice(..0, ["taskset".into(), "-c".into(), format!("0-{}", node_cores - 1)]);
+        let (first, last) = match (node.role, cache_cores) {
+            (Role::Cache, 1..) => (0, cache_cores - 1),
+            _ => (cache_cores, node_cores - 1),
+        };
+        node.command.splice(..0, ["taskset".into(), "-c".into(), format!("{first}-{last}")]);
     }
     rig.start_members().await?;
     rig.wait_until_whole().await?;
