@@ -1,7 +1,8 @@
 //! Failover as clients see it: the longest gap between acknowledgements when the leader is lost.
 //!
 //! Lands leave at a fixed rate, whatever happens to earlier ones, from writers that each hold a
-//! connection to one node. At the moment of the fault every writer also opens a new connection.
+//! connection to one node. At the moment of the fault every writer also opens a new connection. Those
+//! handshakes have a runtime of their own, or the lands would wait behind them before they even left.
 
 use std::fmt::Write;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use rustix::process::Signal;
+use tokio::runtime::{Handle, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -62,6 +64,23 @@ pub async fn run(rig: &mut Rig, trials: &Trials) -> Result<(String, bool)> {
     Ok((report, longest <= GAP_MAX && findings.violations.is_empty()))
 }
 
+/// A runtime that may be dropped inside another.
+struct Handshakes(Option<Runtime>);
+
+impl Handshakes {
+    fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("only `drop` takes it").handle()
+    }
+}
+
+impl Drop for Handshakes {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
 async fn trial(
     rig: &mut Rig,
     shared: &Arc<Shared>,
@@ -77,6 +96,7 @@ async fn trial(
     let connections = writers.iter().zip(urls.iter().cycle()).map(|(w, url)| w.head(url, 0, false));
     futures::stream::iter(connections).buffer_unordered(64).count().await;
 
+    let handshakes = Handshakes(Some(Runtime::new()?));
     let (began, mut lands, mut reconnections) = (Instant::now(), JoinSet::new(), JoinSet::new());
     let (pause, end) = (Duration::from_secs(1) / trials.rate, began + BEFORE_FAULT + AFTER_FAULT);
     for due in (0..).map(|index| began + pause * index).take_while(|due| *due < end) {
@@ -87,9 +107,11 @@ async fn trial(
                 _ => rig.nodes[leader].signal(Signal::KILL),
             }
             for (writer, url) in new.iter().cloned().zip(urls.iter().cloned().cycle()) {
-                reconnections.spawn(async move { writer.head(&url, 0, false).await });
+                let reconnect = async move { writer.head(&url, 0, false).await };
+                reconnections.spawn_on(reconnect, handshakes.handle());
             }
-            writers = new;
+            let old = std::mem::replace(&mut writers, new);
+            handshakes.handle().spawn_blocking(|| drop(old));
         }
         let index = rand::random_range(0..writers.len());
         lands.spawn(land(writers[index].clone(), urls.clone(), index, due));
