@@ -1,7 +1,9 @@
 //! Objects on a local disk, within a bound. The oldest go first.
 
+use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use foyer::{
@@ -16,6 +18,8 @@ const BLOCKS: usize = 128;
 const BLOCK_BYTES_MIN: usize = 2 << 20;
 /// Objects that wait to be written. A disk that is further behind than this misses some.
 const QUEUE_BYTES_MAX: usize = 32 << 20;
+/// Nothing is queued with less room than this, because foyer may panic after a write has failed.
+const FREE_BYTES_MIN: u64 = 2 * QUEUE_BYTES_MAX as u64;
 
 /// A cache of objects in one folder, which survives restarts. Clones share it.
 ///
@@ -23,6 +27,7 @@ const QUEUE_BYTES_MAX: usize = 32 << 20;
 #[derive(Clone)]
 pub struct DiskCache {
     cache: HybridCache<Key, Bytes>,
+    folder: Arc<File>,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash, Clone)]
@@ -69,7 +74,8 @@ impl DiskCache {
             .storage()
             .with_engine_config(engine)
             .with_recover_mode(RecoverMode::Quiet);
-        Ok(DiskCache { cache: builder.build().await.map_err(io::Error::other)? })
+        let cache = builder.build().await.map_err(io::Error::other)?;
+        Ok(DiskCache { cache, folder: File::open(folder)?.into() })
     }
 
     /// False means that [`Self::get`] would find nothing. It does not touch the disk.
@@ -92,9 +98,14 @@ impl DiskCache {
         object
     }
 
-    /// Queues the object to be written, and never waits.
+    /// Queues the object to be written, unless the disk is nearly full. It never waits.
     pub fn insert(&self, object: &Object) {
-        self.cache.insert(Key(object.id()), object.packed().clone());
+        let disk = rustix::fs::fstatvfs(&self.folder);
+        if disk.is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) >= FREE_BYTES_MIN) {
+            self.cache.insert(Key(object.id()), object.packed().clone());
+        } else {
+            counter!("trunkline_cache_disk_errors_total").increment(1);
+        }
     }
 
     /// Waits until all that was queued has been written.

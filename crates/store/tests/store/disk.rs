@@ -1,5 +1,7 @@
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use trunkline_store::DiskCache;
 
@@ -73,4 +75,33 @@ async fn damaged_copies_are_dropped_and_can_be_replaced() {
         drop(reopened);
         assert_eq!(count_held(&fill(folder.path(), 1000).await, 0..1000).await, 1000);
     }
+}
+
+/// A write that failed used to end foyer's flusher with a panic, and a release build with it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_disk_costs_only_misses() {
+    let folder = tempfile::tempdir().unwrap();
+    let mount = |options: &str| {
+        let mut mount = Command::new("mount");
+        mount.args(["-t", "tmpfs", "-o", options, "full"]).arg(folder.path());
+        mount.output().is_ok_and(|output| output.status.success())
+    };
+    if !mount("size=4k") {
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "this test needs root");
+        return writeln!(std::io::stderr(), "SKIPPED, for want of root").unwrap();
+    }
+    let objects: Vec<_> = (0..2000).map(object).collect();
+    let cache = DiskCache::open(folder.path(), CAPACITY).await.unwrap();
+    for _ in 0..50 {
+        objects.iter().for_each(|object| cache.insert(object));
+        cache.flush().await;
+    }
+    let has_room = mount("remount,size=1g");
+    (5000..5100).for_each(|number| cache.insert(&object(number)));
+    cache.flush().await;
+    drop(cache);
+    let cache = DiskCache::open(folder.path(), CAPACITY).await.unwrap();
+    let held = count_held(&cache, 5000..5100).await;
+    Command::new("umount").arg("--lazy").arg(folder.path()).status().unwrap();
+    assert!(has_room && held == 100, "{held} objects were kept once there was room");
 }
