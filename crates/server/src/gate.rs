@@ -163,7 +163,8 @@ impl Pass {
     fn issue(app: Arc<App>, headers: &HeaderMap, policy: Policy) -> Result<Self> {
         let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
         if let Some(theirs) = text(VERSION_HEADER).filter(|text| text.parse() != Ok(WIRE_VERSION)) {
-            return Err(Error::invalid(format!(
+            // Not final: a cache passes this on to its writer, whose land another replica may take.
+            return Err(Error::unavailable(format!(
                 "this node speaks wire version {WIRE_VERSION} and its caller {theirs}; upgrade the older"
             )));
         }

@@ -72,7 +72,9 @@ async fn another_trunk_or_wire_version_is_refused() {
     let refusal = client(&nodes).expecting(TrunkId([9; 16])).status().await.unwrap_err();
     assert_eq!(refusal.code, ErrorCode::WrongTrunk);
     let request = head("POST /bulk/status", "ada", "trunkline-wire: 0\r\n");
-    assert!(hear(send(&nodes[0], &request).await).await.contains("upgrade the older"));
+    let answer = hear(send(&nodes[0], &request).await).await;
+    // A cache passes it on, so it must not look like a verdict.
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("upgrade the older"), "{answer}");
 }
 
 #[tokio::test]
