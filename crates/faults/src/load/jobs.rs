@@ -93,7 +93,10 @@ impl Machine {
             anyhow::Ok((seq, files.await??))
         };
         let read = read.await;
-        self.release(&place).await;
+        // A checkout that fails may leave nothing.
+        if !matches!(root.try_exists(), Ok(false)) {
+            self.release(&place).await;
+        }
         read.map_err(failure)
     }
 

@@ -1,0 +1,58 @@
+# The fault suite, and what it found
+
+**Problem.** The simulation covers the log. Nothing yet judged what clients of real processes see, by
+checks that share neither code nor an author with the product.
+
+**Design.** Clients only record; the trunk is rebuilt afterwards from the changesets and from what writers
+sent. A general linearizability search is not needed, since numbers give the order. Time gives each call a
+range of heads: from the highest number told before it, to just below the first land sent after it. A
+refusal must be the rule's verdict at some head in that range. 3.4 million calls are judged in 28 s.
+
+Links are cut with a wrong hardware address, since a blackhole route tells the sender at once. The
+kernel at hand had no `netem`, so a slow link is a narrow token bucket, and real delay was left to the VMs.
+
+The first runs, and the long one (845,001 lands, `reports/faults-machines.txt`), found no wrong answer.
+
+## A regional cache aborted when its disk was full
+
+Found in the logs of the long run, both times that a cache's disk was filled. Clients saw only retryable
+errors, and the local suite's lighter load had not caused it. When one write of a batch fails, foyer's
+flusher leaves the others running and then unwraps a buffer that they still hold.
+
+Hiding write errors from foyer needs types that it does not export. Reserving the whole cache at the start
+would cost every small cluster 4 GiB a cache. So the cache queues nothing while less than 64 MiB is free
+(`disk::a_full_disk_costs_only_misses`). **A disk that fills or fails in the middle of a batch can still end
+the process.** The cost of the added system call for each object was not measured.
+
+## A land that had landed was called invalid
+
+Found by accident: the program was replaced by one of the next wire version during the failover trials, so
+restarted replicas were newer than the caches. They refused the caches as `invalid`, and the caches passed
+that on as the verdict, 419 times, also for lands that had their number. A rolling upgrade would do the
+same. The refusal is now `unavailable`, with the same message.
+
+## A flood made every land wait for seconds
+
+At ten times the best rate, each cache admitted 4,096 writes, which at the 1,300 a second that were left
+is a queue of several seconds. Now the pool loses a place for each write over 250 ms and regains one for each
+quicker one, between 512 and 4,096. One VM; all nodes on three cores (`reports/overload.txt`):
+
+| | Before, 2 runs | After, 3 runs |
+|---|---|---|
+| Slowest answer | over 7 s, some never | 1.7 to 3.7 s |
+| A modest token beside a greedy one: median | 2.6, 3.4 s | 0.44 to 0.59 s |
+| The same: slowest | 9.1, 11.4 s | 1.3 to 2.0 s |
+| Share of the best rate | 23 to 43% | 30 to 54% |
+| 3,072 writers that retry at once, lands a second | 2,746, 2,173 | 1,772 to 2,355 |
+
+**The 80% is missed**, for two reasons. The caches spent about 1.4 of the three cores under 33,000 requests a
+second, some 40 µs each, spread over HTTP/2, the allocator (a fifth) and the kernel. And the best rate is
+that of an empty trunk: the same 256 writers got 3,555 a second before the floods and 2,304 after. With the
+caches on cores of their own it kept 48 to 54%, so refusals are not the whole of it. Not tried: refusing before
+the router, another allocator, and putting off derivation and write-behind under load.
+
+## The first failover test measured itself
+
+It gave gaps of 683 to 1,017 ms where the simulation had about 500. In the trial that was looked into, the logs
+had a new leader after 444 ms, and the record had no land *sent* for 607 ms: the test's 2,300 handshakes filled
+its own runtime. With the handshakes on a second runtime, and nothing else changed, the gaps are 451 to 523 ms.
