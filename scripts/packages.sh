@@ -38,7 +38,7 @@ need_schemathesis() {
 # Every script builds the same targets. Another choice would change the dependencies' features, and
 # so build many of them again.
 build_everything() {
-  cargo build --locked --workspace --bins --tests
+  cargo build --locked --workspace --all-targets
 }
 
 # beside_tools COMMAND...: runs it while scripts/tools installs what is missing.

@@ -10,6 +10,12 @@ use time::OffsetDateTime;
 use trunkline_model::Timestamp;
 use trunkline_protocol::Summary;
 
+/// A number with its noun.
+pub fn count(number: impl ToString, noun: &str) -> String {
+    let number = number.to_string();
+    format!("{number} {noun}{}", if number == "1" { "" } else { "s" })
+}
+
 /// Text from the repository, which must not be able to send commands to a terminal.
 pub fn harmless(text: &str) -> Cow<'_, str> {
     let is_harmful = |c: char| c.is_control() && c != '\t';

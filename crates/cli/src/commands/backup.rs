@@ -5,6 +5,7 @@ use serde_json::json;
 use crate::backup::{open_or_create, progress_bar};
 use crate::context::Context;
 use crate::error::Result;
+use crate::render::count;
 
 /// Copy everything that has landed to a safe place, while lands go on
 ///
@@ -25,7 +26,9 @@ pub async fn run(context: &Context, args: Args) -> Result {
     context.ui.result(
         &json!({"seq": seq, "lands": lands, "objects": objects}),
         format_args!(
-            "The backup holds everything up to {seq}. New: {lands} lands, {objects} objects."
+            "The backup holds everything up to {seq}. New: {}, {}.",
+            count(lands, "land"),
+            count(objects, "object")
         ),
     )
 }

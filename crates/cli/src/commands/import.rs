@@ -6,6 +6,7 @@ use serde_json::json;
 use crate::context::Context;
 use crate::error::Result;
 use crate::git::progress_bar;
+use crate::render::count;
 
 /// An import outruns the blob store, and is then told to wait; that must not end it.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -43,8 +44,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
             .await?;
     let text = match imported.commits {
         0 => format!("Nothing new to import. The head is {}.", imported.head),
-        1 => format!("Imported 1 commit. The head is {}.", imported.head),
-        commits => format!("Imported {commits} commits. The head is {}.", imported.head),
+        commits => format!("Imported {}. The head is {}.", count(commits, "commit"), imported.head),
     };
     context.ui.result(&json!({"head": imported.head, "commits": imported.commits}), text)
 }

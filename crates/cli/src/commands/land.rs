@@ -3,7 +3,8 @@ use trunkline_workspace::{Landed, Landing};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
-use crate::working_copy::{WorkingCopy, count, path_text};
+use crate::render::count;
+use crate::working_copy::{WorkingCopy, path_text};
 
 /// Land the local commits on the trunk, all or none
 ///

@@ -6,7 +6,8 @@ use trunkline_workspace::Host;
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::working_copy::{WorkingCopy, count};
+use crate::render::count;
+use crate::working_copy::WorkingCopy;
 
 const BATCH_FILES: usize = 4096;
 

@@ -3,7 +3,8 @@ use trunkline_workspace::Pulled;
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::working_copy::{WorkingCopy, conflicts, count};
+use crate::render::count;
+use crate::working_copy::{WorkingCopy, conflicts};
 
 /// Move the working copy to the head, keeping your commits and changes
 ///

@@ -4,7 +4,8 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::working_copy::{WorkingCopy, count, paths_json};
+use crate::render::count;
+use crate::working_copy::{WorkingCopy, paths_json};
 
 /// Throw away changes that have not been committed
 ///

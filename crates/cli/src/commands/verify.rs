@@ -9,7 +9,7 @@ use trunkline_protocol::Freshness;
 use crate::backup::{open, progress_bar};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
-use crate::render::harmless;
+use crate::render::{count, harmless};
 use crate::survey::survey;
 
 /// A replica takes a damaged object for a passing failure, so each costs this long.
@@ -35,7 +35,8 @@ pub async fn run(context: &Context, args: Args) -> Result {
     drop(bar);
     let Findings { seq, objects, damage } = &findings;
     if damage.is_empty() {
-        let text = format!("Verified {seq} lands and {objects} objects: nothing is damaged.");
+        let (lands, objects) = (count(seq, "land"), count(objects, "object"));
+        let text = format!("Verified {lands} and {objects}: nothing is damaged.");
         return context.ui.result(&findings, text);
     }
     let lines = damage.iter().map(|line| harmless(line).into_owned()).collect();

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::error::{CommandError, Result};
 
 pub use host::NodeHost;
-pub use report::{commit_json, commit_line, conflicts, count, path_text, paths_json, print_patch};
+pub use report::{commit_json, commit_line, conflicts, path_text, paths_json, print_patch};
 
 /// A working copy whose files can be reached: a mount that had gone has been brought back.
 pub struct WorkingCopy<'a> {

@@ -8,13 +8,8 @@ use trunkline_protocol::{Draft, ErrorCode};
 use trunkline_workspace::Error;
 
 use crate::error::{CommandError, Result};
-use crate::render::harmless;
+use crate::render::{count, harmless};
 use crate::ui::Ui;
-
-/// A number with its noun.
-pub fn count(number: usize, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
-}
 
 /// A path that is safe to show on a terminal.
 pub fn path_text(path: &RepoPath) -> String {

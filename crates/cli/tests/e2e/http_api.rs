@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Running, repository, wait_until};
+use crate::harness::{Cluster, Running, Sandbox, repository, wait_until};
 
 const NODES: [&str; 2] = ["replica-1", "cache-1"];
 
@@ -276,4 +276,20 @@ fn the_example_in_the_docs_works() {
     let script = page.split("```").find_map(|block| block.strip_prefix("sh\n")).unwrap();
     let script = format!("export NO_PROXY='*'\n{script}");
     assert_eq!(Cluster::small().shell(&script).ok(), "hello\n");
+}
+
+#[test]
+fn a_request_keeps_its_id_in_the_logs_of_each_tier() {
+    let mut sandbox = Sandbox::new();
+    sandbox.set_variable("TRUNKLINE_LOG", "warn,trunkline=debug");
+    let cluster = Cluster::in_sandbox(sandbox, "--replicas 1 --caches 1");
+    let body = land("followed", 0, json!([{"path": "a", "text": "1"}])).to_string();
+    let arguments = ["--json", &body, "--header", "x-request-id: 00000000c0ffee00"];
+    assert_eq!(cluster.curl("cache-1", "/v1/land", &arguments).status, 200);
+    for node in NODES {
+        let log = cluster.read(&format!("cluster/{node}/node.log"));
+        let line = log.lines().find(|line| line.contains("00000000c0ffee00"));
+        let line = line.unwrap_or_else(|| panic!("{node} does not name the request"));
+        assert!(serde_json::from_str::<Value>(line).is_ok(), "{line}");
+    }
 }
