@@ -112,7 +112,10 @@ pub(crate) fn io_error(error: fjall::Error) -> io::Error {
     match error {
         fjall::Error::Io(cause) | fjall::Error::Storage(LsmError::Io(cause)) => {
             match cause.kind() {
-                ErrorKind::NotFound | ErrorKind::UnexpectedEof => damaged(cause),
+                // The last is a seek to before a file's start, as its length or its trailer is wrong.
+                ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidInput => {
+                    damaged(cause)
+                }
                 _ => cause,
             }
         }

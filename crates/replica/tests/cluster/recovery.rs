@@ -79,6 +79,19 @@ async fn a_replica_whose_state_is_garbled_repairs_itself_and_gives_no_wrong_answ
     }
 }
 
+/// The engine reads these files from their end, so an empty one fails in a seek, not in a read.
+#[tokio::test]
+async fn a_replica_whose_tables_were_emptied_repairs_itself() {
+    let mut cluster = Cluster::start(3).await;
+    let files = many_files(10, "v");
+    cluster.client.land(request("c", 0, &files)).await.unwrap();
+    cluster.stop(0).await;
+    let tables = fs::read_dir(cluster.data(0, "state/0/keyspaces/0/tables")).unwrap();
+    assert!(tables.map(|table| fs::write(table.unwrap().path(), "").unwrap()).count() > 0);
+    cluster.start_all().await;
+    assert_tree(&cluster.only(0), 1, &files.into_iter().collect()).await;
+}
+
 #[tokio::test]
 async fn a_cluster_founded_on_a_history_has_its_ids_and_its_conflicts() {
     let old = request("old", 0, &[("a", "one")]);
