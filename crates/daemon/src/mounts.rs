@@ -35,7 +35,7 @@ impl Mounts {
         let returning = self.returning.lock().await;
         let root = block_in_place(|| real_path(folder));
         let mount = match self.get(&root) {
-            Ok(mount) => mount.set_source(source).map(|()| mount)?,
+            Ok(mount) => mount.set_source(source).await.map(|()| mount)?,
             Err(_) => {
                 block_in_place(|| trunkline_mount::detach_if_dead(&root))?;
                 if !trunkline_workspace::origin(&root).is_ok_and(|it| it.layout == Layout::Mount) {

@@ -10,6 +10,7 @@ use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use fuser::INodeNo;
 use parking_lot::{Mutex, RwLock};
@@ -35,6 +36,8 @@ pub(crate) struct Engine {
     pub root: PathBuf,
     pub runtime: Handle,
     pub source: RwLock<Arc<Source>>,
+    /// Whether the cluster refused the source's token when last asked.
+    pub is_refused: AtomicBool,
     /// Held while what is owed is being synced, so that no `fsync` returns before that is done.
     sync_turn: Mutex<()>,
     fetches_ahead: Arc<Semaphore>,
@@ -78,6 +81,7 @@ impl Engine {
             tree: Mutex::new(tree),
             runtime: Handle::current(),
             source: RwLock::new(Arc::new(source)),
+            is_refused: AtomicBool::new(false),
             sync_turn: Mutex::new(()),
             fetches_ahead: Arc::new(Semaphore::new(FETCHES_AHEAD_MAX)),
         }
@@ -145,6 +149,7 @@ impl Engine {
     /// The copies are durable before they are used: after a power cut, one that had covered the
     /// base's file could otherwise be empty.
     async fn copy(&self, supplies: &mut Supplies, files: &[FileEntry]) -> Result<()> {
+        self.check_permit().map_err(io::Error::from)?;
         let syncs_each = files.len() <= SYNCS_MAX;
         for batch in files.chunks(COPY_BATCH_FILES) {
             let small: Vec<_> = batch.iter().filter(|file| !file.is_chunked()).copied().collect();

@@ -21,6 +21,7 @@ mod hidden;
 mod inodes;
 mod mount;
 mod mount_point;
+mod permit;
 mod read;
 mod refresh;
 mod source;

@@ -19,7 +19,7 @@ use crate::fuse::Fuse;
 use crate::mount_point::{NAME, is_mounted};
 use crate::tree::{Base, Moved, Tree};
 use crate::upper::Upper;
-use crate::{Error, Result, Source};
+use crate::{Error, Result, Source, permit};
 
 /// Holds the base, so that the mount can come back while the cluster cannot be reached.
 const BASE_FILE: &str = "base";
@@ -60,6 +60,7 @@ impl Mount {
         let mut session = session.map_err(Error::NoFuse)?;
         let (notifier, unmounter) = (session.notifier(), session.unmount_callable().into());
         std::thread::Builder::new().name("mount".to_owned()).spawn(move || session.run())?;
+        tokio::spawn(permit::keep_asking(Arc::downgrade(&engine)));
         let mount = Mount { engine, notifier, unmounter, moving: Default::default() };
         block_in_place(|| mount.engine.bypass_again())?;
         Ok(mount)
@@ -78,10 +79,12 @@ impl Mount {
     }
 
     /// Fetches with these settings from now on, as when the token has been renewed.
-    pub fn set_source(&self, source: Source) -> Result<()> {
-        let mut current = self.engine.source.write();
-        check_trunk(current.client.trunk(), &source)?;
-        *current = Arc::new(source);
+    pub async fn set_source(&self, source: Source) -> Result<()> {
+        check_trunk(self.engine.source.read().client.trunk(), &source)?;
+        *self.engine.source.write() = Arc::new(source);
+        if self.engine.check_permit().is_err() {
+            self.engine.renew_permit().await;
+        }
         Ok(())
     }
 

@@ -57,6 +57,9 @@ impl Engine {
                 engine.send(number, length, reply, bytes);
             }
             Ok(Data::Base { file, is_streamed }) => {
+                if let Err(refused) = engine.check_permit() {
+                    return reply.error(io::Error::from(refused).into());
+                }
                 let source = engine.source.read().clone();
                 if let Some(bytes) = source.read_cached(&file, offset, length) {
                     return engine.send(number, length, reply, Ok(bytes));

@@ -1,7 +1,7 @@
 //! What only a mount does: fetching lazily, and outliving its daemon and its cluster.
 
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 
 use insta::assert_snapshot;
@@ -51,6 +51,26 @@ fn contents_are_fetched_only_when_read() {
     let whole = cluster.run("cat large").output.stdout;
     assert_eq!(middle, whole[20_000_000..][..100]);
     assert!(fs::read(cluster.path("work/large")).unwrap() == whole);
+}
+
+#[test]
+fn a_revoked_token_stops_reading_what_the_node_cache_holds() {
+    let Some(cluster) = cold_mount("for n in {1..2000}; do echo same > $n; done") else { return };
+    let token = cluster.run("token create --name ada --role read").ok();
+    cluster.run(&format!("mount ada --token {token}")).ok();
+    assert_eq!(cluster.read("work/1"), "same\n");
+    fs::write(cluster.path("ada/own"), "mine").unwrap();
+
+    cluster.run("token revoke ada").ok();
+    // The kernel keeps a file once it has been read, so each try takes another.
+    let mut unread = (1..=2000).map(|name| cluster.path(&format!("ada/{name}")));
+    let mut read_next = || fs::read(unread.next().unwrap()).map_err(|error| error.kind());
+    wait_until("the mount refuses", || read_next() == Err(ErrorKind::PermissionDenied));
+    assert_eq!(cluster.read("ada/own"), "mine");
+    assert_eq!(cluster.read("work/2"), "same\n");
+
+    cluster.run("mount ada").ok();
+    assert_eq!(read_next(), Ok(b"same\n".to_vec()), "a good token revives it");
 }
 
 #[test]
