@@ -118,7 +118,7 @@ impl Shelf {
         let row = self.checked(self.rows().get(content_key(file.content)))?;
         let landed: Option<(u64, Mode)> = row.map(|row| self.decode(&row)).transpose()?;
         Ok(landed.is_some_and(|(size, mode)| {
-            size == file.size && (file.mode != Mode::Symlink || mode == Mode::Symlink)
+            size == file.size && (matches!(file.mode, Mode::File | Mode::Exec) || mode == file.mode)
         }))
     }
 

@@ -151,7 +151,11 @@ impl Contents {
         if is_plain_blob(&file, blob_size) {
             return Ok(());
         }
-        let Content::Chunked(list) = file.open(object.unpack())? else { return Ok(()) };
+        let content = file.open(object.unpack())?;
+        if file.mode == Mode::Gitlink && !names_a_commit(&content) {
+            return Err(Error::invalid("a submodule link must be a commit's id in hexadecimal"));
+        }
+        let Content::Chunked(list) = content else { return Ok(()) };
         for chunk in list.0 {
             // A larger one would be taken for another chunk list.
             if chunk.size as usize > BLOB_BYTES_MAX {
@@ -170,5 +174,10 @@ impl Contents {
 
 /// Whether a blob of this size fits the file, with no need to see its bytes.
 fn is_plain_blob(file: &FileEntry, blob_size: Option<u32>) -> bool {
-    file.mode != Mode::Symlink && blob_size.map(u64::from) == Some(file.size)
+    matches!(file.mode, Mode::File | Mode::Exec) && blob_size.map(u64::from) == Some(file.size)
+}
+
+fn names_a_commit(content: &Content) -> bool {
+    let Content::Whole(id) = content else { return false };
+    matches!(id.len(), 40 | 64) && id.iter().all(u8::is_ascii_hexdigit)
 }

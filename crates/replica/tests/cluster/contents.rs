@@ -38,6 +38,22 @@ async fn a_content_must_exist_and_be_what_its_file_says() {
     assert_eq!(client.land(naming("uploaded", file)).await, Ok(Seq(1)));
 }
 
+/// History is never rewritten, so one such link would end every later export to Git.
+#[tokio::test]
+async fn a_submodule_link_must_name_a_commit() {
+    let cluster = Cluster::start(1).await;
+    let land = async |id: &str, text: &str| {
+        let (link, objects) = pack_content(text.as_bytes(), Mode::Gitlink);
+        let objects = objects.into_iter().map(PackedObject::from).collect();
+        let landed = cluster.client.land(LandRequest { objects, ..naming(id, link) }).await;
+        landed.map_err(|refusal| refusal.code)
+    };
+    for text in [String::new(), "g".repeat(40), "a".repeat(41), "a".repeat(2 << 20)] {
+        assert_eq!(land("bad", &text).await, Err(ErrorCode::Invalid));
+    }
+    assert_eq!(land("good", &"a".repeat(40)).await, Ok(Seq(1)));
+}
+
 #[tokio::test]
 async fn a_large_file_needs_every_chunk_whichever_replica_took_the_upload() {
     let cluster = Cluster::start(3).await;
