@@ -77,10 +77,10 @@ impl Home {
         }
     }
 
-    /// Whether the folder has been removed, moved or replaced since it was opened.
-    pub fn is_gone(&self) -> bool {
-        let identity = |folder: std::fs::Metadata| (folder.dev(), folder.ino());
-        self.path.metadata().ok().map(identity) != self.folder.metadata().ok().map(identity)
+    /// The socket that commands find now. It changes if the socket or the folder is removed, moved
+    /// or replaced.
+    pub fn socket_identity(&self) -> Option<(u64, u64)> {
+        self.join("socket").metadata().ok().map(|socket| (socket.dev(), socket.ino()))
     }
 }
 

@@ -29,7 +29,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const HOUSEKEEPING_PERIOD: Duration = Duration::from_secs(1);
 
 /// Runs a cache folder's daemon on the socket that [`Connection::open`](crate::Connection::open)
-/// handed over, until it is stopped or the folder is removed.
+/// handed over, until it is stopped or its socket is removed.
 pub fn serve(cache_folder: &Path, cache_bytes: Option<u64>) -> Result<()> {
     let listener = take_listener().map_err(|_| {
         Failure::local("the node cache was not handed a socket", "it starts by itself when needed")
@@ -68,6 +68,8 @@ async fn accept(listener: UnixListener, home: &Home, node: &Arc<Node>) -> Result
     let (stopping, slots) =
         (CancellationToken::new(), Arc::new(Semaphore::new(CONNECTIONS_MAX as usize)));
     let mut terminate = signal(SignalKind::terminate())?;
+    let socket = home.socket_identity();
+    let is_out_of_reach = || socket.is_none() || home.socket_identity() != socket;
     let mut housekeeping = tokio::time::interval(HOUSEKEEPING_PERIOD);
     while !stopping.is_cancelled() {
         let next = async { (slots.clone().acquire_owned().await, listener.accept().await) };
@@ -85,7 +87,7 @@ async fn accept(listener: UnixListener, home: &Home, node: &Arc<Node>) -> Result
                     housekeeping.tick().await;
                 }
             },
-            _ = housekeeping.tick() => if home.is_gone() { stopping.cancel() } else { node.keep_house() },
+            _ = housekeeping.tick() => if is_out_of_reach() { stopping.cancel() } else { node.keep_house() },
             _ = terminate.recv() => stopping.cancel(),
             () = stopping.cancelled() => {}
         }

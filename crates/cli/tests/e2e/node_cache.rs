@@ -43,6 +43,16 @@ fn segments(cluster: &Cluster) -> Vec<fs::DirEntry> {
 }
 
 #[test]
+fn a_daemon_whose_socket_was_deleted_makes_way_for_the_next() {
+    let cluster = Cluster::small();
+    cluster.run("checkout first").ok();
+    let old = daemon_pid(&cluster);
+    fs::remove_file(cluster.path("cache/node/socket")).unwrap();
+    cluster.run("checkout second").ok();
+    assert_ne!(daemon_pid(&cluster), old);
+}
+
+#[test]
 fn checkout_and_release_say_what_is_wrong_and_change_nothing() {
     let cluster = Cluster::small();
     cluster.land("Start", &[("src/a", "one"), ("docs/b", "two"), ("other", "three")]);
