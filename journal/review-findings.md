@@ -2,7 +2,7 @@
 
 Someone who had written none of it read the replica, the caches, the client and the node cache for ways to
 lose data or give a wrong answer, and then attacked a running cluster from outside. No lost land and no wrong
-byte turned up. Two promises were broken.
+byte turned up. Four lesser bugs did.
 
 ## A replica with a damaged table could never start again
 
@@ -27,12 +27,23 @@ and only a refusal counts. The cost is not measured: it is one small request, an
 
 This is policy, not secrecy: the owner of a cache folder can read its segments anyway.
 
+## One land could end every later export
+
+**How it was found.** By reading: `export git` stops at a submodule link that is no commit id, and nothing on the way
+to the log checked that. The JSON API cannot send one, but the client library can, and history is never rewritten.
+The replica now looks at a link's bytes, as it does at a symlink's.
+
+## Emptying the cache folder left two daemons in it
+
+**How it was found.** A script deleted every file of a cache folder, but not the folders, between checkouts. All
+checkouts were right, but each round left a daemon that nobody could reach or stop, beside the new one in the same
+segments. A daemon watched only its folder. It now watches its socket, which covers both.
+
 ## Known, and left
 
 - A writer with its own client can land a large file under a chunk list whose cuts are not ours. Every reader gets
   the right bytes, but `status` would derive another id and call the file modified. Refusing it would mean reading
   every chunk at each land. Found by reading; not reproduced.
-- In the same way it can land a submodule link that is no hash, at which `export git` stops with an error.
 - `status` does not look inside a submodule link's folder, so `release` removes files put there without `--force`.
 - A replica whose data folder is deleted while it runs goes on with its open files. It is an empty disk from then
   on, and nothing says so.
