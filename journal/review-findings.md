@@ -15,6 +15,10 @@ file at once, so some other damage was always noticed first.
 its trailer is garbled, the seek fails with `EINVAL`, which we took for a disk that may recover. It now counts as
 damage. Test: `recovery::a_replica_whose_tables_were_emptied_repairs_itself`.
 
+The older test then failed once by itself: a garbled length in the engine's journal met a `debug_assert` that comes
+before the checksum, and the replica panicked at start. Release builds lack that assertion and go on to the checksum.
+Debug builds now leave it out too; the test is unchanged.
+
 ## A mount outlived its token
 
 **How it was found.** By reading: a checkout asks the cluster for its manifest, which is where a revoked token is
