@@ -86,12 +86,22 @@ impl<'a> NodeHost<'a> {
     fn call(&self, work: Work) -> Result<Reply> {
         self.client()?;
         let settings = self.context.settings().map_err(local)?;
+        // A mount that was cut short leaves a claimed folder, which must go before the next attempt.
+        let undo = match &work {
+            Work::Mount(folder, _) if trunkline_checkout::is_vacant(Path::new(folder)) => {
+                Some(Request::Release { folder: folder.clone(), force: true })
+            }
+            _ => None,
+        };
         let request = Request::Work(daemon::access(settings).map_err(local)?, work);
         let mut slot = self.connection.lock().unwrap_or_else(PoisonError::into_inner);
         // A daemon that has just been killed may still take a connection. All work can be repeated.
-        for _ in 0..ATTEMPTS_MAX {
+        for attempt in 0..ATTEMPTS_MAX {
             let mut connection =
                 slot.take().map_or_else(|| daemon::connect(settings), Ok).map_err(local)?;
+            if let (1.., Some(undo)) = (attempt, &undo) {
+                let _ = connection.call(undo);
+            }
             let reply = match connection.call(&request) {
                 Err(Failure::Lost) => continue,
                 Err(Failure::Trunk(error)) => Err(error.into()),

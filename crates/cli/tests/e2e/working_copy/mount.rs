@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 
 use insta::assert_snapshot;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::{elsewhere, kill_daemon, transcript};
 use crate::harness::{Cluster, needs, wait_until};
@@ -274,4 +275,23 @@ fn it_mounts_without_root() {
         HOME=$PWD TRUNKLINE_CACHE_DIR=$PWD/cache setpriv --reuid 65534 --regid 65534 --clear-groups sh -e script";
     cluster.finish(cluster.command("unshare").args(["--mount", "sh", "-ec", script])).ok();
     assert_eq!(cluster.run("cat moved/file").ok(), "1\n2\n");
+}
+
+#[test]
+fn a_new_mount_starts_over_if_its_daemon_is_killed() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "one\n")]);
+    // With the caches paused, the daemon claims the folder and then waits for the head.
+    let caches = cluster.names("cache");
+    caches.iter().for_each(|cache| cluster.signal(cache, Signal::STOP));
+    let mut mount = cluster.trunkline("mount work").spawn().unwrap();
+    wait_until("the folder is claimed", || cluster.path("work/.trunkline/unfinished").exists());
+    let daemon = cluster.run("daemon status --json").json()["pid"].as_i64().unwrap();
+    kill_process(Pid::from_raw(daemon as i32).unwrap(), Signal::KILL).unwrap();
+    caches.iter().for_each(|cache| cluster.signal(cache, Signal::CONT));
+    assert!(mount.wait().unwrap().success());
+    assert_eq!(cluster.read("work/a"), "one\n");
 }
