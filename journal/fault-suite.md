@@ -31,6 +31,12 @@ restarted replicas were newer than the caches. They refused the caches as `inval
 that on as the verdict, 419 times, also for lands that had their number. A rolling upgrade would do the
 same. The refusal is now `unavailable`, with the same message.
 
+## A mount tripped over its own folder
+
+Found by the run on three replicas, in 3 of 3,760 mounts, each as its node cache was killed. The command sent its
+request again, and the new daemon refused the folder that the old one had claimed. It now releases the
+folder first, as `checkout` does (`mount::a_new_mount_starts_over_if_its_daemon_is_killed`).
+
 ## A flood made every land wait for seconds
 
 At ten times the best rate, each cache admitted 4,096 writes, which at the 1,300 a second that were left

@@ -93,18 +93,16 @@ impl Machine {
             anyhow::Ok((seq, files.await??))
         };
         let read = read.await;
-        // A checkout that fails may leave nothing.
-        if !matches!(root.try_exists(), Ok(false)) {
-            self.release(&place).await;
-        }
+        self.release(&place).await;
         read.map_err(failure)
     }
 
-    /// A job meets at most one fault of its node cache, so the second attempt must succeed.
+    /// A job meets at most one fault of its node cache, so a second attempt must remove what is left.
     async fn release(&self, place: &str) {
         let recorder = &self.client.shared.recorder;
         let (sent_us, release) = (recorder.now_us(), ["release", "--force", place]);
         if self.command(&release).await.is_err()
+            && !matches!(Path::new(place).try_exists(), Ok(false))
             && let Err(error) = self.command(&release).await
         {
             let call = Call::Fault { name: "release".into(), stuck: Some(format!("{error:#}")) };
