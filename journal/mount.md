@@ -52,3 +52,10 @@ A changed file gets a new inode, and only the changed names are invalidated. Inv
 above them would be simpler, but the kernel then detaches the folder in which a shell is standing (not tried).
 After a land, local files that equal the new base are dropped from the upper layer and keep their inode
 and mtime, so status does not slow down over a day and `make` rebuilds nothing.
+
+Which files changed was at first asked as two manifests, one each way. With 200,000 files a pull over
+1,000 lands took 120 ms, and that looked done. With 3 million it took 821 ms: scattered changes share
+few tree nodes, and the regional cache had many of them only upstream (one manifest over 6,000 lands
+took 1,307 ms cold and 190 ms warm). The changesets already say what changed, so the daemon now reads
+them from the feed, and old versions are looked up only where they meet local work: 57 ms. A pull over
+more than 50,000 lands, or over one of more than 4,096 files, still compares trees.
