@@ -2,10 +2,14 @@
 
 use std::process::Command;
 
-use trunkline_daemon::{Access, Connection, Failure, Reply};
+use trunkline_daemon::{Access, Connection, Failure, Reply, Request};
 
 use crate::error::{CommandError, Result};
 use crate::settings::Settings;
+
+/// One death can cost two attempts: a killed daemon may close a connection before its socket, and so
+/// take the next one too.
+const ATTEMPTS_MAX: usize = 3;
 
 /// Connects to the cache folder's daemon, which is started if none is running.
 pub fn connect(settings: &Settings) -> Result<Connection> {
@@ -18,6 +22,29 @@ pub fn connect(settings: &Settings) -> Result<Connection> {
         Ok(command)
     };
     Ok(Connection::open(&settings.cache_dir, daemon)?)
+}
+
+/// Asks over the connection in `slot`, and again if the daemon dies on the way. `undo` is sent before
+/// each further attempt, to clear what the last one left.
+pub fn insist(
+    settings: &Settings,
+    slot: &mut Option<Connection>,
+    request: &Request,
+    undo: Option<&Request>,
+) -> Result<trunkline_daemon::Result<Reply>> {
+    for attempt in 0..ATTEMPTS_MAX {
+        let mut connection = slot.take().map_or_else(|| connect(settings), Ok)?;
+        if let (1.., Some(undo)) = (attempt, undo) {
+            // This fails if nothing was left; and if it fails otherwise, the request says so.
+            let _ = connection.call(undo);
+        }
+        let reply = connection.call(request);
+        if !matches!(reply, Err(Failure::Lost)) {
+            *slot = Some(connection);
+            return Ok(reply);
+        }
+    }
+    Ok(Err(Failure::Lost))
 }
 
 /// What the daemon needs to ask the cluster in this command's name.

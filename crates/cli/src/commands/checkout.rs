@@ -5,14 +5,14 @@ use std::{fs, io};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use trunkline_checkout::Method;
-use trunkline_daemon::{CheckedOut, CheckoutRequest, Failure, Reply, Request};
+use trunkline_daemon::{CheckedOut, CheckoutRequest, Reply, Request};
 use trunkline_model::{RepoPath, Selection, Seq};
 
 use crate::context::Context;
 use crate::daemon;
 use crate::error::{CommandError, Result};
 use crate::flags::repo_path;
-use crate::render::harmless;
+use crate::render::{count, harmless};
 
 const WARNINGS_MAX: usize = 10;
 
@@ -70,11 +70,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     }
     context.ui.result(
         &json!({"seq": seq, "files": files, "fetched_bytes": fetched_bytes, "method": method}),
-        format_args!(
-            "Checked out {files} file{} of trunk {seq} into {}.",
-            if files == 1 { "" } else { "s" },
-            dir.display()
-        ),
+        format_args!("Checked out {} of trunk {seq} into {}.", count(files, "file"), dir.display()),
     )
 }
 
@@ -106,13 +102,12 @@ fn ask_daemon(context: &Context, request: CheckoutRequest) -> Result<CheckedOut>
     let was_vacant = trunkline_checkout::is_vacant(Path::new(&folder));
     let request = Request::Checkout(daemon::access(settings)?, request);
     let _spinner = context.ui.progress("Checking out", None);
-    let mut reply = daemon::connect(settings)?.call(&request);
-    if was_vacant && matches!(reply, Err(Failure::Lost)) {
-        let mut connection = daemon::connect(settings)?;
-        // This fails if nothing was left; and if it fails otherwise, the checkout says so.
-        let _ = connection.call(&Request::Release { folder, force: true });
-        reply = connection.call(&request);
-    }
+    let reply = if was_vacant {
+        let undo = Request::Release { folder, force: true };
+        daemon::insist(settings, &mut None, &request, Some(&undo))?
+    } else {
+        daemon::connect(settings)?.call(&request)
+    };
     match reply? {
         Reply::CheckedOut(done) => Ok(done),
         other => Err(daemon::unexpected(&other)),

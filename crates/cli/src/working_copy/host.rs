@@ -17,7 +17,6 @@ use crate::context::Context;
 use crate::daemon;
 use crate::error::CommandError;
 
-const ATTEMPTS_MAX: usize = 3;
 /// Less work than this is over before a bar could be read.
 const PROGRESS_ITEMS_MIN: usize = 50;
 
@@ -95,23 +94,15 @@ impl<'a> NodeHost<'a> {
         };
         let request = Request::Work(daemon::access(settings).map_err(local)?, work);
         let mut slot = self.connection.lock().unwrap_or_else(PoisonError::into_inner);
-        // A daemon that has just been killed may still take a connection. All work can be repeated.
-        for attempt in 0..ATTEMPTS_MAX {
-            let mut connection =
-                slot.take().map_or_else(|| daemon::connect(settings), Ok).map_err(local)?;
-            if let (1.., Some(undo)) = (attempt, &undo) {
-                let _ = connection.call(undo);
+        // All work can be repeated.
+        match daemon::insist(settings, &mut slot, &request, undo.as_ref()).map_err(local)? {
+            Err(Failure::Trunk(error)) => Err(error.into()),
+            Err(lost @ Failure::Lost) => {
+                let message = format!("{lost}; see its log");
+                Err(trunkline_protocol::Error::unavailable(message).into())
             }
-            let reply = match connection.call(&request) {
-                Err(Failure::Lost) => continue,
-                Err(Failure::Trunk(error)) => Err(error.into()),
-                other => other.map_err(|failure| local(failure.into())),
-            };
-            *slot = Some(connection);
-            return reply;
+            other => other.map_err(|failure| local(failure.into())),
         }
-        Err(trunkline_protocol::Error::unavailable("the node cache keeps stopping; see its log")
-            .into())
     }
 
     /// Fails if the settings name another history than the working copy's.
