@@ -22,3 +22,12 @@ listener, so all of them fail at once. Polling was not built or measured.
 The kill -9 test compared the `fetched_bytes` of two warm checkouts, and they differed by 52. A new daemon asks which
 caches its region has, beside the manifest and without waiting, and that answer was billed to the job if it
 happened to arrive in time. It is now left off the bill.
+
+The same test, on two busy cores, once lost its checkout although the command starts over. The likely cause: a killed
+process closes its descriptors one by one, so the command saw its connection end, connected again to the socket that was
+still open, and lost that too. Working copies already allowed three attempts for this; checkouts now share that code.
+
+The fault suite (3 replicas, seed 1) killed a daemon in the middle of `release --force` of a mount, and the next
+`release` refused the folder. The state folder went last, but its entries in any order, and the file that marks a working
+copy had gone first. That file now goes last, and `--force` also takes a folder with nothing in it but an empty state
+folder. `release_killed_anywhere_is_finished_by_the_next` kills the daemon before each removal in turn.

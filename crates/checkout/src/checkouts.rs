@@ -135,6 +135,9 @@ impl Checkouts {
             false => Ok(()),
         };
         let Some(layers) = Layers::find(path)? else {
+            if force && remove::husk(path).at(path)? {
+                return Ok(());
+            }
             let root = target::working_copy_at(path)?;
             refuse_to_lose(&root, Touched::Anywhere)?;
             return remove::working_copy(&root).at(&root);

@@ -7,26 +7,59 @@ use std::path::Path;
 
 use trunkline_workspace::STATE_FOLDER;
 
+use crate::target::PROOFS;
+
 /// Removes a working copy. A root that someone else has mounted, such as a volume, is left empty.
 pub(crate) fn working_copy(root: &Path) -> io::Result<()> {
     contents(root)?;
+    empty_root(root)
+}
+
+/// Removes a root that holds nothing, or only an empty state folder, and gives whether it was one.
+/// That is what the first steps of a checkout leave, and the last of a removal.
+pub(crate) fn husk(root: &Path) -> io::Result<bool> {
+    let Ok(entries) = fs::read_dir(root) else { return Ok(false) };
+    let root = root.canonicalize()?;
+    for entry in entries {
+        if entry?.file_name() != STATE_FOLDER {
+            return Ok(false);
+        }
+    }
+    match fs::remove_dir(root.join(STATE_FOLDER)) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Ok(false),
+        _ => empty_root(&root).map(|()| true),
+    }
+}
+
+fn empty_root(root: &Path) -> io::Result<()> {
     match fs::remove_dir(root) {
         Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(()),
         other => other,
     }
 }
 
-/// Empties a working copy's root. Its state goes last, so a removal cut short can be run again.
+/// Empties a working copy's root. What shows that it is one goes last, so a removal that is cut short
+/// can be run again.
 pub(crate) fn contents(root: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(root)? {
+    let state = root.join(STATE_FOLDER);
+    all_but(root, &[STATE_FOLDER])?;
+    if state.symlink_metadata()?.is_dir() {
+        // What cannot go now, for want of permission, goes with the folder.
+        let _ = all_but(&state, &PROOFS);
+    }
+    tree(&state)
+}
+
+fn all_but(folder: &Path, kept: &[&str]) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
         let entry = entry?;
         match entry.file_type()?.is_dir() {
-            true if entry.file_name() == STATE_FOLDER => {}
+            _ if kept.iter().any(|name| entry.file_name() == *name) => {}
             true => tree(&entry.path())?,
             false => fs::remove_file(entry.path())?,
         }
     }
-    tree(&root.join(STATE_FOLDER))
+    Ok(())
 }
 
 fn tree(folder: &Path) -> io::Result<()> {

@@ -14,7 +14,7 @@ use crate::{Error, Result, remove};
 /// In the state folder while a checkout is being made, so that one cut short can be released.
 const UNFINISHED: &str = "unfinished";
 /// Any of these in the state folder shows that it is a working copy's, and not a namesake.
-const PROOFS: [&str; 2] = ["state", UNFINISHED];
+pub(crate) const PROOFS: [&str; 2] = ["state", UNFINISHED];
 
 /// An empty folder that one checkout has claimed. Unless it is kept, dropping it undoes all.
 #[derive(Debug)]

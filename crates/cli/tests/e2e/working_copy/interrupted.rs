@@ -16,17 +16,17 @@ use crate::harness::{Cluster, needs, wait_until};
 const CALLS: [&str; 7] =
     ["fsync", "fdatasync", "rename", "renameat", "unlinkat", "mkdirat", "sendto"];
 
+/// A command prefix that kills a process just before it makes `call` for the `count`th time.
+fn killer(call: &str, count: u32) -> String {
+    format!("strace -f -qq -o /dev/null -e trace={call} -e inject={call}:signal=KILL:when={count}")
+}
+
 /// Calls `round` with a command prefix that kills at each of those calls in turn: the first
 /// `fsync`, the second, and so on until `round` says that the command outlived its count.
 fn at_every_point(mut round: impl FnMut(&str) -> bool) {
     let mut kills = 0;
     for call in CALLS {
-        let killer = |count| {
-            format!(
-                "strace -f -qq -o /dev/null -e trace={call} -e inject={call}:signal=KILL:when={count}"
-            )
-        };
-        kills += (1..).take_while(|count| round(&killer(*count))).count();
+        kills += (1..).take_while(|count| round(&killer(call, *count))).count();
     }
     assert!(kills >= 10, "only {kills} points were found");
 }
@@ -199,4 +199,33 @@ fn an_overlay_comes_back_with_what_was_pulled_and_committed() {
     let after =
         cluster.shell("trunkline checkout --resume work >&2; cd work; trunkline land; grep . *");
     assert_eq!(after.ok(), "Landed as 3.\na:2\nc:3\nd:2\n");
+}
+
+/// The daemon is started under `strace`, which kills it before one removal after another.
+#[test]
+fn release_killed_anywhere_is_finished_by_the_next() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("folder/file", "1")]);
+    for kind in Kind::all() {
+        let mut kills = 0;
+        for call in ["unlinkat", "?unlink", "?rmdir"] {
+            let was_cut_short = |count: &u32| {
+                kind.make(&cluster, "work");
+                cluster.run("daemon stop").ok();
+                let release = "trunkline release --force work; trunkline daemon stop";
+                let _ = cluster.shell(&format!("{} sh -c '{release}'", killer(call, *count)));
+                let is_left = cluster.path("work").exists();
+                if is_left {
+                    cluster.run("release --force work").ok();
+                }
+                assert!(!cluster.path("work").exists(), "{call} {count}");
+                is_left
+            };
+            kills += (1..).take_while(was_cut_short).count();
+        }
+        assert!(kills >= 4, "only {kills} points were found");
+    }
 }
