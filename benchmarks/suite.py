@@ -3,10 +3,7 @@
 
   compare    The import, `lands` and a small `burst`: with --baseline if it is given, then with this build.
   load       `lands` at rising rates, with write-behind drained before each.
-  peak       `peak`, from two slices, since one process may not open 23,000 files.
   ceiling    `ceiling` at each of --ceiling-rates.
-  big        `big-change`, then `big-file`.
-  old-bases  `old-bases`.
 
 Each starts a new cluster. Latencies are [p50, p99, worst] in milliseconds.
 """
@@ -18,13 +15,10 @@ import subprocess
 import tempfile
 import time
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from common import flags, result
 from systems import sh
-
-SLICE_START_S = 12
 
 
 def spread(latency):
@@ -41,8 +35,6 @@ def digest(report):
                 accepted_per_s=lands["accepted_per_s"], refused=lands["refused"], land=spread(lands),
                 readable=spread(report["readable"][0]), backlog_peak=max(backlog), elections=int(elections),
                 peak_mib={role: roles[role]["peak_bytes"] >> 20 for role in ("replica", "cache")})
-    if lands["huge"]["count"]:
-        line.update(small=spread(lands["small_by_region"][0]), huge_ms=lands["huge"]["worst_ms"])
     if jobs["count"] > 1:  # a run of lands has one job, to check the head
         line.update(jobs=jobs["count"], job=spread(jobs),
                     job_cpu_ms={role: roles[role]["cpu_ms_per_job"] for role in ("job", "node_cache", "cache")})
@@ -116,15 +108,6 @@ class Cluster:
         warm_up_ms = json.loads((self.dir / "workload.json").read_text())["warm_up_ms"]
         return self.checked("replay", *trace, *self.flags, "--warm-up-ms", warm_up_ms)
 
-    def replay_in_two_slices(self, *workload):
-        trace, records = self.trace(workload), [self.dir / "record0", self.dir / "record1"]
-        imported = sh("git", "-C", self.suite.repo, "rev-list", "--count", "HEAD").strip()
-        shared = ["slice", *trace, *self.flags, "--start-at", time.time() + SLICE_START_S]
-        parts = [["--writers", "0/2", "--audit", imported], ["--writers", "1/2"]]
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda part, record: sh(self.suite.bench, *shared, *part, "--record", record), parts, records))
-        return self.checked("merge", *trace, *records)
-
 
 class Suite:
     """One generated repository, and the tests that use it."""
@@ -171,12 +154,6 @@ class Suite:
                 result(test="load", offered_per_s=rate, **digest(report))
                 cluster.drain()
 
-    def peak(self):
-        with self.cluster() as cluster:
-            report = cluster.replay_in_two_slices("peak", *self.seconds(60))
-            backlog = [int(second["write_behind_backlog"]) for second in report["timeline"][9::10]]
-            result(test="peak", **digest(report), backlog_every_10_s=backlog)
-
     def ceiling(self):
         with self.cluster() as cluster:
             for rate in self.args.ceiling_rates:
@@ -184,34 +161,20 @@ class Suite:
                 report = cluster.replay("ceiling", "--rate", rate, *self.seconds(10))
                 result(test="ceiling", offered_per_s=rate, **digest(report))
 
-    def big(self):
-        with self.cluster() as cluster:
-            result(test="big-change", **digest(cluster.replay("big-change", *self.seconds(15))))
-            cluster.drain()
-            report = cluster.replay("big-file", "--burst-jobs", self.args.big_file_jobs, *self.seconds(25))
-            result(test="big-file", **digest(report))
-
-    def old_bases(self):
-        with self.cluster() as cluster:
-            report = cluster.replay("old-bases", *self.seconds(60))
-            ages = {age: [it["count"], *spread(it)] for age, it in report["lands"]["by_base_age"].items()}
-            result(test="old-bases", **digest(report), count_and_latency_by_base_age=ages)
-
 
 def main():
     parser = flags(__doc__)
-    parser.add_argument("tests", nargs="+", choices=["compare", "load", "peak", "ceiling", "big", "old-bases"])
+    parser.add_argument("tests", nargs="+", choices=["compare", "load", "ceiling"])
     parser.add_argument("--baseline", type=Path, help="an older trunkline program")
     parser.add_argument("--seconds", type=float, help="of lands, in place of each test's own")
     parser.add_argument("--load-rates", type=int, nargs="+", default=[80, 500, 1_000, 2_000, 4_000, 8_000])
     parser.add_argument("--ceiling-rates", type=int, nargs="+", default=[10_000])
-    parser.add_argument("--big-file-jobs", type=int, default=30, help="each needs 1 GiB of disk")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="bench-", dir=args.work) as work:
         suite = Suite(args, Path(work).resolve())
         result(seed=args.seed, files=args.files)
         for test in args.tests:
-            getattr(suite, test.replace("-", "_"))()
+            getattr(suite, test)()
 
 
 if __name__ == "__main__":

@@ -1,0 +1,31 @@
+# The baseline: 301a281
+
+Commit 301a281 is where the main job first ran from start to finish: `up`, a land over HTTP, and a checkout
+through both cache tiers. Its checkouts are plain files. Later speed work is measured against it.
+
+To measure it, build its `trunkline` and drive that with today's `trunkline-bench --trunkline FILE`.
+Its caches' metrics lack labels that the report needs, so the origin's ratios are empty.
+
+## On one machine
+
+A quiet machine with 32 cores, 200,000 files, TLS and fsync on, and no wrong answers. The runs alternated with
+those of a5389bd, whose third was cut off. [The report](../reports/one-machine.md) has the commands and seeds.
+
+| | 301a281, three runs | a5389bd, two runs |
+|---|---|---|
+| Import, s | 20.9, 18.9, 23.2 | 24.2, 18.3 |
+| Largest server in the import, MiB (limit 2,048) | 2,026, 2,167, 2,081 | 1,297, 1,317 |
+| Land p99 at 80 a second for 15 s, ms (limit 25) | 20.1, 16.3, 28.9 | 19.6, 18.2 |
+| The replicas' CPU for a land, ms | 10.2, 8.9, 11.9 | 9.1, 8.5 |
+| The caches' CPU for a land, ms | 6.3, 5.5, 8.1 | 4.0, 3.8 |
+| One job on an empty machine, at the end of each run, ms | 424, 324, 477 | 184, 194 |
+
+So the baseline missed the memory limit in two runs of three, and the land limit in one. At everyday rates
+lands have not become measurably faster since. The import's memory, the caches' CPU and a cold job have improved.
+
+## What did not work
+
+A burst small enough for one machine was meant to be compared too. Even `burst --scale 0.015` (150 jobs in 10 s)
+saturated the machine under the baseline: job p50 2.2 s, p99 5.8 s, load average 72, in the one run whose
+figures were kept. That measures the shared machine and not the design, and there is no matching run of a later commit.
+Bursts are compared on separate machines.
