@@ -29,3 +29,9 @@ A burst small enough for one machine was meant to be compared too. Even `burst -
 saturated the machine under the baseline: job p50 2.2 s, p99 5.8 s, load average 72, in the one run whose
 figures were kept. That measures the shared machine and not the design, and there is no matching run of a later commit.
 Bursts are compared on separate machines.
+
+## On separate machines
+
+The baseline's `trunkline` on 24 CI machines in three regions, against servers of b69a105, in one run of two bursts:
+land-to-checkout p50 180 ms, p99 580 ms, worst 899 ms (`reports/fleet/early-24-baseline.json`). The same size at 828af61, on other
+VMs, gave 153, 494 and 660 ms. The baseline's own servers were not used, because they [lose objects in Garage](garage-lost-objects.md).

@@ -62,3 +62,9 @@ the router, another allocator, and putting off derivation and write-behind under
 It gave gaps of 683 to 1,017 ms where the simulation had about 500. In the trial that was looked into, the logs
 had a new leader after 444 ms, and the record had no land *sent* for 607 ms: the test's 2,300 handshakes filled
 its own runtime. With the handshakes on a second runtime, and nothing else changed, the gaps are 451 to 523 ms.
+
+## Repeated after the fixes
+
+At 828af61, on separate machines with Garage and five replicas: 232 faults on servers, 490 on node caches, 450,446 lands, and no
+violation (`reports/faults-machines-repeat.txt`). No node panicked, though caches' disks were filled 15 times. Two later fixes to
+`checkout` and `release` (0e25f49, e3460f3) have been through the suite on one machine only.
