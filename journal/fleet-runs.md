@@ -7,7 +7,7 @@ three replicas and three Garage nodes. Each round found something that one machi
 | Seen | Cause | Change | After |
 |---|---|---|---|
 | 11 of 565 jobs failed: "there is no object" | A cut-off PUT destroys a stored object in Garage | Multipart puts ([the story](garage-lost-objects.md)) | None failed |
-| The origin was read 4.0 times for each content that a region lacked, 1.5 times the bytes | Every region fetched each checkpoint's tree nodes: 35 of them and 6.4 KB a land | Caches derive checkpoints from the feed, and check the root | 1.0 times; no tree node fetched |
+| The origin was read 4.0 times for each content that a region lacked, 1.5 times the bytes | Every region fetched each checkpoint's tree nodes: 12 of them and 6.4 KB a land | Caches derive checkpoints from the feed, and check the root | 1.0 times; no tree node fetched |
 | Overlays tied with plain writes: p99 586 against 580 ms, on 24 machines | The machines were 85% idle, so the p99 was one job's serial path, and an overlay had moved work into the job's one reading thread | The idle core preloads; similar jobs share an image ([more](checkout-methods.md)) | 492 to 508 ms against 646 for plain, on 95 machines |
 | A cache that had restarted just before 10,000 small jobs gave its region a p99 of 4.3 s, against 0.3 s elsewhere | It took its keys back with an empty memory, read its disk one object at a time, and asked Garage for what its standby held | It borrows from the standby's memory | 714 ms over all jobs, from 4,120. Still the slow region |
 | A wholly cold far region: most jobs timed out at 30 s | 256 requests at once over 40 ms read Garage at 2,400 objects a second, and the burst wants nearly all 190,000 | Far regions fill from the first region's caches, in batches | None failed; p99 1.15 s there |
