@@ -68,3 +68,9 @@ its own runtime. With the handshakes on a second runtime, and nothing else chang
 At 828af61, on separate machines with Garage and five replicas: 232 faults on servers, 490 on node caches, 450,446 lands, and no
 violation (`reports/faults-machines-repeat.txt`). No node panicked, though caches' disks were filled 15 times. Two later fixes to
 `checkout` and `release` (0e25f49, e3460f3) have been through the suite on one machine only.
+
+## The release check was loosened too far
+
+To stop counting folders that a failed job never made, it came to excuse every failed release whose folder was gone. A second
+reader saw that this also hid a folder that vanished, and a release that removed it and then failed for good. Now it excuses
+only a job that had failed, or "try again". The runs on separate machines used the looser form.

@@ -84,29 +84,41 @@ impl Machine {
             _ => vec!["checkout", &place, folder, "--method", method],
         };
         arguments.extend(at.as_deref());
+        let made = self.command(&arguments).await;
+        let was_made = made.is_ok();
         let read = async {
-            let seq =
-                self.command(&arguments).await?["seq"].as_u64().context("it gave no number")?;
+            let seq = made?["seq"].as_u64().context("it gave no number")?;
             let (root, folder) = (root.clone(), folder.to_owned());
             let is_mount = method == "mount";
             let files = tokio::task::spawn_blocking(move || read_all(&root, &folder, is_mount));
             anyhow::Ok((seq, files.await??))
         };
         let read = read.await;
-        self.release(&place).await;
+        self.release(&place, was_made).await;
         read.map_err(failure)
     }
 
-    /// A job meets at most one fault of its node cache, so a second attempt must remove what is left.
-    async fn release(&self, place: &str) {
+    async fn release(&self, place: &str, was_made: bool) {
         let recorder = &self.client.shared.recorder;
-        let (sent_us, release) = (recorder.now_us(), ["release", "--force", place]);
-        if self.command(&release).await.is_err()
-            && !matches!(Path::new(place).try_exists(), Ok(false))
-            && let Err(error) = self.command(&release).await
-        {
+        let sent_us = recorder.now_us();
+        if let Err(error) = self.remove(place, was_made).await {
             let call = Call::Fault { name: "release".into(), stuck: Some(format!("{error:#}")) };
             recorder.add("node cache", sent_us, Phase::Faulty, call);
+        }
+    }
+
+    /// A job meets at most one fault of its node cache, so a second attempt must remove what is left.
+    async fn remove(&self, place: &str, was_made: bool) -> Result<()> {
+        // A dead mount gives an error here, and is not gone.
+        let is_gone = || matches!(Path::new(place).try_exists(), Ok(false));
+        anyhow::ensure!(!(was_made && is_gone()), "the folder vanished before it was released");
+        let release = ["release", "--force", place];
+        match self.command(&release).await {
+            Ok(_) => Ok(()),
+            Err(_) if !is_gone() => self.command(&release).await.map(drop),
+            // A failed job may have left nothing, and a killed node cache may have removed it all.
+            Err(error) if !was_made || says_try_again(&error) => Ok(()),
+            Err(error) => Err(error),
         }
     }
 
@@ -147,14 +159,18 @@ impl Machine {
     }
 }
 
+fn says_try_again(error: &anyhow::Error) -> bool {
+    const TRY_AGAIN: i32 = 75;
+    error.downcast_ref().is_some_and(|Exit(status, _)| status.code() == Some(TRY_AGAIN))
+}
+
 /// Faults may make a command say "try again", or a mount give I/O errors, and nothing else.
 fn failure(error: anyhow::Error) -> Failure {
-    const TRY_AGAIN: i32 = 75;
     let message = format!("{error:#}");
-    let is_retryable =
-        error.downcast_ref().is_some_and(|Exit(status, _)| status.code() == Some(TRY_AGAIN));
     let errno = error.downcast_ref().and_then(Errno::from_io_error);
-    if is_retryable || matches!(errno, Some(Errno::IO | Errno::NOTCONN | Errno::CONNABORTED)) {
+    if says_try_again(&error)
+        || matches!(errno, Some(Errno::IO | Errno::NOTCONN | Errno::CONNABORTED))
+    {
         return Failure::Lost(message);
     }
     Failure::Refused(Box::new(Refusal { error: "failed".into(), message, ..Refusal::default() }))
