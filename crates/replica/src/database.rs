@@ -1,137 +1,140 @@
-//! An open `fjall` database in a numbered folder.
+//! What a replica needs of a disk: a folder of numbered databases, each a few sorted tables.
 //!
 //! Replacing a database means opening the next number. The old one is deleted once its last reader
 //! has let go, so a replacement never waits for readers and never pulls files from under them.
+//!
+//! Every call may block. An error of kind `InvalidData` is damage, and calls for a new copy; after
+//! any other the disk may recover.
 
-use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::ops::{Bound, Deref};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use fjall::config::{PartitioningPolicy, PinningPolicy};
-use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, LsmError};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
 
-/// The journal is replayed at every start, so this bounds the time that a restart takes. Each
-/// time that it fills, every table is written out, which briefly locks out its readers.
-const JOURNAL_BYTES_MAX: u64 = 512 << 20;
-const MEMTABLE_BYTES: u64 = 16 << 20;
+/// A folder of databases, by their generation.
+pub trait Folder: Send + Sync {
+    /// Those that exist.
+    fn generations(&self) -> io::Result<Vec<u64>>;
 
-pub(crate) struct Database {
-    // Fields drop in order, and the folder must go last.
-    pub(crate) keyspaces: Vec<Keyspace>,
-    pub(crate) engine: fjall::Database,
-    pub(crate) generation: u64,
-    folder: Folder,
+    /// Opens one, which is empty if it did not exist.
+    fn open(&self, generation: u64) -> io::Result<Box<dyn Engine>>;
+
+    /// Deletes one, as far as it can.
+    fn remove(&self, generation: u64);
+
+    /// The one that was last made current, or 0.
+    fn current(&self) -> io::Result<u64>;
+
+    /// Atomic and durable. After an error, either the old one or the new one is current.
+    fn make_current(&self, generation: u64) -> io::Result<()>;
 }
 
-struct Folder {
-    path: PathBuf,
-    is_kept: AtomicBool,
+/// A key and its value.
+pub type Row = (Bytes, Bytes);
+
+/// Rows in the order of their keys.
+pub type Rows = Box<dyn DoubleEndedIterator<Item = io::Result<Row>> + Send>;
+
+/// The two ends of a run of keys.
+pub type Keys<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
+
+/// A table's number, a key, and its new value or `None` to remove it.
+pub type Write<'a> = (usize, &'a [u8], Option<&'a [u8]>);
+
+/// What a power cut may do to a commit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Durability {
+    /// Nothing.
+    Synced,
+    /// Undo it, and all later ones.
+    Unsynced,
+}
+
+/// An open database. Tables go by their numbers.
+#[async_trait]
+pub trait Engine: Send + Sync {
+    /// The value under a key.
+    fn get(&self, table: usize, key: &[u8]) -> io::Result<Option<Bytes>>;
+
+    /// The rows as they are now, whatever is committed while they are being read.
+    fn scan(&self, table: usize, keys: Keys<'_>) -> Rows;
+
+    /// Makes all of the writes or none. No key may come twice, and sorted ones go in faster.
+    fn commit(
+        &self,
+        writes: &mut dyn Iterator<Item = Write<'_>>,
+        durability: Durability,
+    ) -> io::Result<()>;
+
+    /// Fills an empty table, durably. Each key must be above the last, and under 64 KiB.
+    async fn fill(&self, table: usize, rows: BoxStream<'_, io::Result<Row>>) -> io::Result<()>;
+
+    /// False once someone has deleted its files.
+    fn is_on_disk(&self) -> bool;
+}
+
+pub(crate) struct Database {
+    // Fields drop in order, and the files must go last.
+    engine: Box<dyn Engine>,
+    files: Files,
+}
+
+struct Files {
+    folder: Arc<dyn Folder>,
+    generation: u64,
+    are_kept: AtomicBool,
 }
 
 impl Database {
-    pub(crate) fn open(
-        parent: &Path,
-        generation: u64,
-        cache_bytes: u64,
-        keyspaces: impl IntoIterator<Item = (String, KeyspaceCreateOptions)>,
-    ) -> io::Result<Self> {
-        let path = parent.join(generation.to_string());
-        let engine = fjall::Database::builder(&path)
-            .cache_size(cache_bytes)
-            .max_journaling_size(JOURNAL_BYTES_MAX)
-            // Large values are contents, which are compressed already, or mostly hashes.
-            .journal_compression(CompressionType::None)
-            .max_cached_files(Some(256))
-            .open()
-            .map_err(io_error)?;
-        let open = |(name, options): (String, KeyspaceCreateOptions)| {
-            engine.keyspace(&name, || tuned(options))
-        };
-        let keyspaces = keyspaces.into_iter().map(open).collect::<Result<_, _>>();
-        let folder = Folder { path, is_kept: AtomicBool::new(true) };
-        Ok(Database { keyspaces: keyspaces.map_err(io_error)?, engine, generation, folder })
+    pub(crate) fn open(folder: &Arc<dyn Folder>, generation: u64) -> io::Result<Self> {
+        let engine = folder.open(generation)?;
+        let files = Files { folder: folder.clone(), generation, are_kept: AtomicBool::new(true) };
+        Ok(Database { engine, files })
     }
 
-    /// Whether the folder outlives this handle, as it does at first.
+    pub(crate) fn generation(&self) -> u64 {
+        self.files.generation
+    }
+
+    /// Whether its files outlive this handle, as they do at first.
     pub(crate) fn keep(&self, is_kept: bool) {
-        self.folder.is_kept.store(is_kept, Ordering::Relaxed);
-    }
-
-    /// False once someone has deleted the folder.
-    pub(crate) fn is_on_disk(&self) -> bool {
-        self.keyspaces.iter().all(|keyspace| keyspace.path().exists())
+        self.files.are_kept.store(is_kept, Ordering::Relaxed);
     }
 }
 
-/// By default a table's filter and index are single blocks, which grow with the table until the
-/// cache will not take them, and every lookup reads them from disk. In parts they always fit. Those
-/// of the first level, which every lookup meets, are few and stay in memory.
-fn tuned(options: KeyspaceCreateOptions) -> KeyspaceCreateOptions {
-    options
-        .max_memtable_size(MEMTABLE_BYTES)
-        .filter_block_pinning_policy(PinningPolicy::new([true, false]))
-        .index_block_pinning_policy(PinningPolicy::new([true, false]))
-        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+impl Deref for Database {
+    type Target = dyn Engine;
+
+    fn deref(&self) -> &Self::Target {
+        &*self.engine
+    }
 }
 
-impl Drop for Folder {
+impl Drop for Files {
     fn drop(&mut self) {
-        if !*self.is_kept.get_mut() {
-            remove(&self.path);
+        if !*self.are_kept.get_mut() {
+            self.folder.remove(self.generation);
         }
     }
 }
 
-/// The numbered folders in `parent`, which is created if need be.
-pub(crate) fn generations(parent: &Path) -> io::Result<Vec<u64>> {
-    fs::create_dir_all(parent)?;
-    let names = fs::read_dir(parent)?.flatten().map(|entry| entry.file_name());
-    Ok(names.filter_map(|name| name.to_str()?.parse().ok()).collect())
-}
-
-/// Deletes what a crash or a failed replacement left beside the database in use.
-pub(crate) fn remove_all_but(parent: &Path, kept: u64) -> io::Result<()> {
-    for generation in generations(parent)?.into_iter().filter(|found| *found != kept) {
-        remove(&parent.join(generation.to_string()));
+impl dyn Folder {
+    pub(crate) fn newest(&self) -> io::Result<u64> {
+        Ok(self.generations()?.into_iter().max().unwrap_or(0))
     }
-    Ok(())
-}
 
-fn remove(path: &Path) {
-    if let Err(cause) = fs::remove_dir_all(path)
-        && cause.kind() != ErrorKind::NotFound
-    {
-        tracing::warn!(path = %path.display(), %cause, "cannot delete a replaced database");
-    }
-}
-
-/// Tells damage, which is `InvalidData` and calls for a new copy, from a disk that may recover.
-pub(crate) fn io_error(error: fjall::Error) -> io::Error {
-    match error {
-        fjall::Error::Io(cause) | fjall::Error::Storage(LsmError::Io(cause)) => {
-            match cause.kind() {
-                // The last is a seek to before a file's start, as its length or its trailer is wrong.
-                ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidInput => {
-                    damaged(cause)
-                }
-                _ => cause,
-            }
-        }
-        fjall::Error::Poisoned => io::Error::other("an earlier write failed; is the disk full?"),
-        fjall::Error::Locked => io::Error::other("the database is still open, here or elsewhere"),
-        other => damaged(other),
+    /// Deletes what a crash or a failed replacement left beside the database in use.
+    pub(crate) fn remove_all_but(&self, kept: u64) -> io::Result<()> {
+        let others = self.generations()?.into_iter().filter(|found| *found != kept);
+        others.for_each(|generation| self.remove(generation));
+        Ok(())
     }
 }
 
 pub(crate) fn damaged(cause: impl ToString) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, cause.to_string())
-}
-
-/// Runs disk work or a long computation off the async threads.
-pub(crate) async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await?
 }

@@ -12,18 +12,32 @@
 //!
 //! `service` answers requests from these. All that a land needs before the log (`admission`,
 //! access, hashes) runs in parallel on whichever replica got it.
+//!
+//! Only `node`, `engine` and `Threads::pool` touch the operating system. The simulation puts the
+//! other [`parts`] together on a disk, a clock and threads of its own.
 
 mod admission;
 mod chores;
 mod config;
 mod database;
 mod derived;
+mod engine;
 mod node;
 mod service;
 mod state;
+mod threads;
 mod transport;
 mod write_behind;
 
 pub use config::{Config, Limits};
 pub use node::{Error, create, run};
 pub use trunkline_consensus::Member;
+
+/// A replica in pieces, to run elsewhere than on the operating system.
+pub mod parts {
+    pub use crate::database::{Durability, Engine, Folder, Keys, Row, Rows, Write};
+    pub use crate::derived::Derived;
+    pub use crate::service::{Assembly, Replica};
+    pub use crate::state::State;
+    pub use crate::threads::Threads;
+}

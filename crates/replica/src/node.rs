@@ -7,8 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::task::JoinSet;
+use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use trunkline_access::{KeyError, SigningKey};
@@ -18,12 +17,15 @@ use trunkline_consensus::{
 use trunkline_model::Changeset;
 use trunkline_server::Server;
 use trunkline_store::BlobStore;
+use trunkline_trunk::ENTRY_BYTES;
 
+use crate::Config;
 use crate::derived::Derived;
-use crate::service::Replica;
+use crate::engine::{derived_folder, state_folder};
+use crate::service::{Assembly, Replica};
 use crate::state::State;
+use crate::threads::Threads;
 use crate::transport::TlsTransport;
-use crate::{Config, chores, write_behind};
 
 /// Changes with the layout or encoding of the log or the state.
 const FORMAT_MARK: &str = "format-2";
@@ -64,7 +66,7 @@ pub async fn create(
     let trunk = SigningKey::load(&config.signing_key)?.trunk().to_string();
     let found = async {
         let _lock = lock(&config.data_dir)?;
-        let state = State::new(config.data_dir.join("state"));
+        let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
         state.restore(history).await?;
         let log = DiskLog::new(config.data_dir.join("log"));
         create_cluster(&trunk, &config.members, &config.name, &log, &state).await
@@ -80,19 +82,23 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let key = SigningKey::load(&config.signing_key)?;
     let store = BlobStore::open(&config.store)?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
-    let state = State::new(config.data_dir.join("state"));
-    let derived = Derived::open(config.data_dir.join("derived"), config.limits.tree_cache_bytes);
-    let derived = derived.map_err(in_folder)?;
+    let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
+    let derived = derived_folder(config.data_dir.join("derived"));
+    let derived = Derived::open(derived, config.limits.tree_cache_bytes).map_err(in_folder)?;
     let log_runtime = LogRuntime::new().map_err(in_folder)?;
     let log = log_runtime.start(&config, &key, state.clone()).await?;
 
     let public_key = key.public();
-    let replica = Replica::new(&config, key, log.clone(), state.clone(), derived.clone(), store);
-    let mut tasks = JoinSet::new();
-    tasks.spawn(on_own_thread(state.clone().keep_flushing()));
-    tasks.spawn(on_own_thread(derived.keep_deriving(state.clone())));
-    tasks.spawn(write_behind::keep_storing(replica.clone()));
-    tasks.spawn(chores::run(replica.clone()));
+    let (replica, mut tasks) = Replica::start(Assembly {
+        name: config.name.clone(),
+        limits: config.limits,
+        entry_bytes: ENTRY_BYTES,
+        key,
+        log: log.clone(),
+        state: state.clone(),
+        derived,
+        store,
+    });
 
     let stop_serving = CancellationToken::new();
     let serving = server.serve(Arc::new(replica), public_key, stop_serving.clone());
@@ -136,18 +142,6 @@ fn check_format(data_dir: &Path) -> io::Result<()> {
             "it has {other}, and this version knows {FORMAT_MARK}; run the version that wrote it, or \
              start this replica on an empty folder"
         ))),
-    }
-}
-
-/// Runs a loop that blocks, until the returned future is dropped. On one thread its large buffers
-/// are used again, where each thread of a pool would come to keep its own.
-async fn on_own_thread(work: impl Future<Output = ()> + Send + 'static) {
-    let (stop, runtime) = (CancellationToken::new(), Handle::current());
-    let _stop_on_drop = stop.clone().drop_guard();
-    let thread =
-        tokio::task::spawn_blocking(move || runtime.block_on(stop.run_until_cancelled(work)));
-    if let Err(cause) = thread.await {
-        tracing::error!(%cause, "a background thread has ended");
     }
 }
 

@@ -8,7 +8,6 @@ mod checkpoint;
 mod shelf;
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +21,7 @@ use trunkline_trunk::Record;
 
 pub(crate) use shelf::{Milestone, Shelf};
 
-use crate::database::{self, damaged};
+use crate::database::{Folder, damaged};
 use crate::state::State;
 
 /// How soon a spoiled or deleted shelf is noticed while no checkpoint is due.
@@ -47,19 +46,20 @@ pub(crate) struct Tip {
     pub(crate) milestone: Milestone,
 }
 
+/// The data that follows from history. Cloning is cheap.
 #[derive(Clone)]
-pub(crate) struct Derived {
-    folder: Arc<PathBuf>,
+pub struct Derived {
+    folder: Arc<dyn Folder>,
     tip: watch::Sender<Tip>,
     nodes: Arc<NodeCache>,
 }
 
 impl Derived {
     /// Goes on from what the folder holds, or starts afresh if that cannot be read.
-    pub(crate) fn open(folder: PathBuf, cache_bytes: u64) -> io::Result<Self> {
-        let newest = database::generations(&folder)?.into_iter().max().unwrap_or(0);
+    pub fn open(folder: Arc<dyn Folder>, cache_bytes: u64) -> io::Result<Self> {
+        let newest = folder.newest()?;
         let resume = |generation| {
-            database::remove_all_but(&folder, generation)?;
+            folder.remove_all_but(generation)?;
             let shelf = Shelf::open(&folder, generation)?;
             io::Result::Ok(Tip { milestone: shelf.milestone_through(Seq(u64::MAX))?, shelf })
         };
@@ -68,7 +68,7 @@ impl Derived {
             resume(newest + 1)
         })?;
         let nodes = Cache::with_weighter((cache_bytes / 2048) as usize, cache_bytes, NodeWeight);
-        Ok(Derived { folder: folder.into(), tip: watch::Sender::new(tip), nodes: nodes.into() })
+        Ok(Derived { folder, tip: watch::Sender::new(tip), nodes: nodes.into() })
     }
 
     pub(crate) fn tip(&self) -> Tip {
@@ -139,9 +139,9 @@ impl Derived {
 
     fn replace(&self, spoiled: &Shelf) -> io::Result<()> {
         spoiled.database.keep(false);
-        let generation = spoiled.database.generation + 1;
+        let generation = spoiled.generation() + 1;
         // Also clears what an earlier try left, which on a full disk may be half a database.
-        database::remove_all_but(&self.folder, spoiled.database.generation)?;
+        self.folder.remove_all_but(spoiled.generation())?;
         let shelf = Shelf::open(&self.folder, generation)?;
         self.tip.send_replace(Tip { shelf, milestone: Milestone::START });
         counter!("trunkline_derived_rebuilds_total").increment(1);

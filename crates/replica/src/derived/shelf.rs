@@ -4,21 +4,21 @@
 //! written after all that belongs to it, so a crash can only leave an earlier checkpoint newest.
 
 use std::io;
-use std::path::Path;
+use std::ops::Bound::Included;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
     ChangesetId, Checkpoint, ContentId, FileEntry, Mode, Object, ObjectId, RepoPath, Seq,
 };
 
-use crate::database::{Database, damaged, io_error};
+use crate::database::{Database, Durability, Folder, Rows, damaged};
 
-const CACHE_BYTES: u64 = 64 << 20;
+/// All rows are in one table.
+const TABLE: usize = 0;
 const BATCH_ROWS: usize = 16_384;
 
 /// A checkpoint, and what ties it to history.
@@ -67,23 +67,22 @@ fn history_key(path: &[u8], first: Seq) -> Vec<u8> {
 }
 
 impl Shelf {
-    pub(super) fn open(parent: &Path, generation: u64) -> io::Result<Arc<Self>> {
-        // Tree nodes are never deleted, so they are written once and compaction moves only keys.
-        let apart = KvSeparationOptions::default()
-            .separation_threshold(256)
-            .compression(CompressionType::None);
-        let options = KeyspaceCreateOptions::default().with_kv_separation(Some(apart));
-        let database = Database::open(parent, generation, CACHE_BYTES, [("rows".into(), options)])?;
+    pub(super) fn open(folder: &Arc<dyn Folder>, generation: u64) -> io::Result<Arc<Self>> {
+        let database = Database::open(folder, generation)?;
         Ok(Arc::new(Shelf { database, is_spoiled: AtomicBool::new(false) }))
     }
 
     /// Rises each time that derivation starts over.
     pub(crate) fn generation(&self) -> u64 {
-        self.database.generation
+        self.database.generation()
     }
 
-    fn rows(&self) -> &Keyspace {
-        &self.database.keyspaces[0]
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.checked(self.database.get(TABLE, key))
+    }
+
+    fn scan(&self, first: &[u8], last: &[u8]) -> Rows {
+        self.database.scan(TABLE, (Included(first), Included(last)))
     }
 
     /// Has everything derived anew.
@@ -98,8 +97,8 @@ impl Shelf {
         self.is_spoiled.load(Ordering::Relaxed)
     }
 
-    fn checked<T>(&self, result: fjall::Result<T>) -> io::Result<T> {
-        result.map_err(|cause| self.spoil(io_error(cause)))
+    fn checked<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        result.map_err(|cause| self.spoil(cause))
     }
 
     fn decode<T: DeserializeOwned>(&self, value: &[u8]) -> io::Result<T> {
@@ -108,14 +107,14 @@ impl Shelf {
 
     /// A tree node, verified against its id.
     pub(crate) fn node(&self, id: ObjectId) -> io::Result<Option<Object>> {
-        let Some(packed) = self.checked(self.rows().get(node_key(id)))? else { return Ok(None) };
-        let verified = Object::verify(id, Bytes::copy_from_slice(&packed));
+        let Some(packed) = self.get(&node_key(id))? else { return Ok(None) };
+        let verified = Object::verify(id, packed);
         verified.map(Some).map_err(|cause| self.spoil(damaged(cause)))
     }
 
     /// Whether a land has named this content in a way that makes `file` right too.
     pub(crate) fn vouches_for(&self, file: &FileEntry) -> io::Result<bool> {
-        let row = self.checked(self.rows().get(content_key(file.content)))?;
+        let row = self.get(&content_key(file.content))?;
         let landed: Option<(u64, Mode)> = row.map(|row| self.decode(&row)).transpose()?;
         Ok(landed.is_some_and(|(size, mode)| {
             size == file.size && (matches!(file.mode, Mode::File | Mode::Exec) || mode == file.mode)
@@ -124,20 +123,20 @@ impl Shelf {
 
     /// The newest checkpoint at or before `seq`.
     pub(crate) fn milestone_through(&self, seq: Seq) -> io::Result<Milestone> {
-        match self.rows().range(milestone_key(Seq::ZERO)..=milestone_key(seq)).next_back() {
-            Some(row) => self.decode(&self.checked(row.value())?),
+        match self.scan(&milestone_key(Seq::ZERO), &milestone_key(seq)).next_back() {
+            Some(row) => self.decode(&self.checked(row)?.1),
             None => Ok(Milestone::START),
         }
     }
 
     /// The newest `limit` lands at or before `from` that touched `path` or anything beneath it.
     pub(crate) fn history(&self, path: &RepoPath, from: Seq, limit: usize) -> io::Result<Vec<Seq>> {
-        let keys = history_key(path.as_bytes(), Seq::ZERO)..=history_key(path.as_bytes(), from);
-        let (mut rows, mut found) = (self.rows().range(keys).rev(), Vec::new());
+        let [first, last] = [Seq::ZERO, from].map(|seq| history_key(path.as_bytes(), seq));
+        let (mut rows, mut found) = (self.scan(&first, &last).rev(), Vec::new());
         while found.len() < limit
             && let Some(row) = rows.next()
         {
-            let lands: Vec<Seq> = self.decode(&self.checked(row.value())?)?;
+            let lands: Vec<Seq> = self.decode(&self.checked(row)?.1)?;
             found.extend(lands.into_iter().rev().filter(|seq| *seq <= from));
         }
         found.truncate(limit);
@@ -177,11 +176,10 @@ impl Stocking<'_> {
         // The engine takes sorted rows faster, but a batch may not hold a key twice.
         self.rows.sort_unstable_by(|left, right| left.0.cmp(&right.0));
         self.rows.dedup_by(|later, kept| later.0 == kept.0);
-        let mut batch = self.shelf.database.engine.batch();
-        for (key, value) in self.rows.drain(..) {
-            batch.insert(self.shelf.rows(), key, &value[..]);
-        }
-        self.shelf.checked(batch.commit())
+        let mut writes = self.rows.iter().map(|(key, value)| (TABLE, &key[..], Some(&value[..])));
+        let committed = self.shelf.database.commit(&mut writes, Durability::Unsynced);
+        self.rows.clear();
+        self.shelf.checked(committed)
     }
 }
 

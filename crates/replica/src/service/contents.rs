@@ -3,7 +3,7 @@
 //! Once a land is accepted its files must be readable for good, and the log cannot look: applying
 //! never reads the blob store. So this is the only place where that is made sure of.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -69,8 +69,8 @@ fn remember_stored(replica: &Replica, object: &Object) {
 pub(super) struct Contents {
     /// Came with the request, and no file has named them yet.
     offered: HashMap<ObjectId, Object>,
-    /// Came with the request and are named, so they go into the log.
-    riders: HashMap<ObjectId, Object>,
+    /// Came with the request and are named, so they go into the log, always in one order.
+    riders: BTreeMap<ObjectId, Object>,
     /// Files and chunks whose content has not been found yet.
     sought: Vec<FileEntry>,
     seen: HashSet<FileEntry>,
@@ -84,7 +84,7 @@ impl Contents {
         }
         let offered = verify(objects)?.into_iter().map(|object| (object.id(), object)).collect();
         let mut contents =
-            Contents { offered, riders: HashMap::new(), sought: Vec::new(), seen: HashSet::new() };
+            Contents { offered, riders: BTreeMap::new(), sought: Vec::new(), seen: HashSet::new() };
         let changes = stack.iter().flat_map(|draft| draft.changes.iter());
         changes.filter_map(|change| change.file).for_each(|file| contents.seek(file));
         Ok(contents)

@@ -121,7 +121,7 @@ fn header(grant: &Grant, draft: &mut Draft) -> Header {
 fn advance(replica: &Replica, live: &Live, mut candidate: Candidate) -> Result<Step> {
     let ready = |proposal: Proposal, objects: Vec<PackedObject>| Step::Ready {
         has_contents: !objects.is_empty(),
-        commands: proposal.into_commands(objects),
+        commands: proposal.cut(objects, replica.entry_bytes),
     };
     match candidate.proposal.settled_by_ids(live).map_err(disk_error)? {
         Some(Ok(seq)) => return Ok(Step::Landed(seq)),

@@ -17,6 +17,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use quick_cache::sync::Cache;
 use tokio::sync::{Mutex, Semaphore, watch};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use trunkline_access::SigningKey;
 use trunkline_consensus::{self as consensus, Consensus, Role};
@@ -31,23 +32,43 @@ use trunkline_store::BlobStore;
 use trunkline_trunk::{Outcome, decode_reply, find_change};
 
 use crate::admission::{Admission, Load};
-use crate::database::blocking;
 use crate::derived::Derived;
 use crate::state::{Live, State};
-use crate::{Config, Limits};
+use crate::{Limits, chores, write_behind};
 
 /// How long a read waits for a number that this replica has not reached, or for derivation.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
 const UPLOADS_MAX: usize = 256;
 const UPLOADS_REMEMBERED: usize = 4 << 20;
 
-/// Cloning is cheap.
-#[derive(Clone)]
-pub(crate) struct Replica(Arc<Parts>);
+/// What a replica is put together from.
+pub struct Assembly {
+    /// Its seat in the cluster.
+    pub name: String,
+    /// Its bounds.
+    pub limits: Limits,
+    /// The size of the log's entries for a long land. All replicas must have the same.
+    pub entry_bytes: usize,
+    /// Signs tokens.
+    pub key: SigningKey,
+    /// Already started, on `state`.
+    pub log: Consensus,
+    /// What the log comes to.
+    pub state: State,
+    /// Trees and path history.
+    pub derived: Derived,
+    /// The blob store.
+    pub store: BlobStore,
+}
 
-pub(crate) struct Parts {
+/// Answers all that a node can be asked. Cloning is cheap.
+#[derive(Clone)]
+pub struct Replica(Arc<Parts>);
+
+pub struct Parts {
     name: String,
     limits: Limits,
+    entry_bytes: usize,
     key: SigningKey,
     pub(crate) log: Consensus,
     pub(crate) state: State,
@@ -76,19 +97,28 @@ impl Deref for Replica {
 }
 
 impl Replica {
-    pub(crate) fn new(
-        config: &Config,
-        key: SigningKey,
-        log: Consensus,
-        state: State,
-        derived: Derived,
-        store: BlobStore,
-    ) -> Self {
-        let Limits { lands_max, land_bytes_max, .. } = config.limits;
+    /// Its background work runs until the set of tasks is shut down or dropped.
+    pub fn start(assembly: Assembly) -> (Self, JoinSet<()>) {
+        let replica = Self::new(assembly);
+        let (state, threads) = (&replica.state, replica.state.threads());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(threads.clone().keep_running(state.clone().keep_flushing()));
+        tasks.spawn(
+            threads.clone().keep_running(replica.derived.clone().keep_deriving(state.clone())),
+        );
+        tasks.spawn(write_behind::keep_storing(replica.clone()));
+        tasks.spawn(chores::run(replica.clone()));
+        (replica, tasks)
+    }
+
+    fn new(assembly: Assembly) -> Self {
+        let Assembly { name, limits, entry_bytes, key, log, state, derived, store } = assembly;
+        let Limits { lands_max, land_bytes_max, .. } = limits;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Replica(Arc::new(Parts {
-            name: config.name.clone(),
-            limits: config.limits,
+            name,
+            limits,
+            entry_bytes,
             key,
             log,
             state,
@@ -147,7 +177,7 @@ impl Replica {
     ) -> Result<T> {
         let turn = self.computing.clone().acquire_owned().await.expect("it is never closed");
         let replica = self.clone();
-        let outcome = blocking(move || {
+        let outcome = self.state.threads().run(async move {
             let _turn = turn;
             Ok(work(&replica, &*replica.state.live()?))
         });

@@ -5,10 +5,10 @@
 //! once for a thousand lands, and most contents are stored and dropped without ever reaching it.
 
 use std::io::{self, ErrorKind};
+use std::ops::Bound::Unbounded;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use fjall::{PersistMode, Snapshot};
 use parking_lot::{Mutex, RwLock};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -16,9 +16,10 @@ use trunkline_model::{Changes, Object, ObjectId, RepoPath, Seq};
 use trunkline_protocol::{FEED_CHANGES_MAX, Landed, PackedObject};
 use trunkline_trunk::{Record, Table, Tables, Writes, unstored_object};
 
+use super::META_KEY;
 use super::hot::HotRows;
 use super::seal::Seal;
-use crate::database::{Database, damaged, io_error};
+use crate::database::{Database, Rows, damaged};
 
 const RECENT_LANDS_BYTES: u64 = 32 << 20;
 
@@ -68,34 +69,44 @@ impl Live {
         unflushed.newest.bytes()
     }
 
-    /// Makes all writes so far durable, and gives the database as it then is.
-    pub(super) fn flush(&self) -> io::Result<Snapshot> {
+    /// Makes all writes so far durable.
+    pub(super) fn flush(&self) -> io::Result<()> {
+        self.flush_under(&mut self.seal.lock())
+    }
+
+    /// Flushes, and gives the log's position and every table as they then are.
+    pub(super) fn freeze(&self) -> io::Result<(Bytes, Vec<Rows>)> {
         let mut seal = self.seal.lock();
+        self.flush_under(&mut seal)?;
+        let meta = self.get_flushed(Table::Singles, META_KEY)?;
+        let tables =
+            (0..Table::ALL.len()).map(|table| self.database.scan(table, (Unbounded, Unbounded)));
+        Ok((meta.ok_or(io::Error::other("the state is empty"))?, tables.collect()))
+    }
+
+    fn flush_under(&self, seal: &mut Seal) -> io::Result<()> {
         self.check()?;
         let writes = {
             let mut unflushed = self.unflushed.write();
             unflushed.flushing = Arc::new(std::mem::take(&mut unflushed.newest));
             unflushed.flushing.clone()
         };
-        // Synced before any table can be written out, so that a power cut cannot part the tables.
-        let mut batch = self.database.engine.batch().durability(Some(PersistMode::SyncData));
-        for (table, keyspace) in Table::ALL.into_iter().zip(&self.database.keyspaces) {
-            let mut sorted: Vec<_> = writes.of(table).collect();
-            sorted.sort_unstable_by_key(|(key, _)| *key);
-            for (key, value) in sorted {
-                match value {
-                    Some(value) => batch.insert(keyspace, key, &value[..]),
-                    None => batch.remove(keyspace, key),
-                }
-            }
+        let mut rows = Vec::new();
+        for table in Table::ALL {
+            let start = rows.len();
+            rows.extend(
+                writes
+                    .of(table)
+                    .map(|(key, value)| (table as usize, key, value.map(|value| &value[..]))),
+            );
+            rows[start..].sort_unstable_by_key(|(_, key, _)| *key);
         }
-        if !batch.is_empty() {
-            seal.renew(&self.database, &mut batch);
+        if !rows.is_empty() {
+            seal.commit(&self.database, &rows).map_err(|cause| self.fail(cause))?;
         }
-        batch.commit().map_err(|cause| self.fail(io_error(cause)))?;
         self.hot.refresh(&writes);
         self.unflushed.write().flushing = Arc::default();
-        Ok(self.database.engine.snapshot())
+        Ok(())
     }
 
     /// Notes a failure, so that the next batch reports it to the log and takes the replica out.
@@ -154,10 +165,7 @@ impl Live {
     }
 
     fn get_flushed(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
-        match self.database.keyspaces[table as usize].get(key) {
-            Ok(value) => Ok(value.map(|value| Bytes::copy_from_slice(&value))),
-            Err(cause) => Err(self.fail(io_error(cause))),
-        }
+        self.database.get(table as usize, key).map_err(|cause| self.fail(cause))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The replicated state on disk, as the machine that the log drives.
 //!
-//! The folder holds numbered databases, and a file that names the one in use. Installing a peer's
-//! snapshot fills the next number and then replaces that file, so a crash leaves one or the other.
+//! The folder holds numbered databases, of which one is current. Installing a peer's snapshot
+//! fills the next number and then makes that current, so a crash leaves one or the other.
 
 mod hot;
 mod live;
@@ -9,19 +9,15 @@ mod restore;
 mod seal;
 mod snapshot;
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::path::PathBuf;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use fjall::{KeyspaceCreateOptions, KvSeparationOptions, Readable};
 use metrics::histogram;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
-use tokio_util::io::{StreamReader, SyncIoBridge};
 use trunkline_consensus::{Chunks, Digest, Machine, Snapshot, StagedState};
 use trunkline_protocol::Revocations;
 use trunkline_trunk::{Ledger, Reply, Table, Tables, Writes, encode_reply, revocations};
@@ -29,11 +25,10 @@ use trunkline_trunk::{Ledger, Reply, Table, Tables, Writes, encode_reply, revoca
 use live::Applying;
 pub(crate) use live::Live;
 
-use crate::database::{self, Database, blocking, damaged, io_error};
+use crate::database::{Database, Folder};
+use crate::threads::Threads;
 
 const META_KEY: &[u8] = b"log position";
-const CURRENT_FILE: &str = "current";
-const CACHE_BYTES: u64 = 64 << 20;
 const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 const FLUSH_EARLY_BYTES: usize = 32 << 20;
 /// Beyond this, applying waits for the disk.
@@ -48,11 +43,13 @@ pub(crate) struct Progress {
     pub(crate) generation: u64,
 }
 
+/// The replicated state. Cloning is cheap.
 #[derive(Clone)]
-pub(crate) struct State(Arc<Shared>);
+pub struct State(Arc<Shared>);
 
 struct Shared {
-    folder: PathBuf,
+    folder: Arc<dyn Folder>,
+    threads: Threads,
     /// `None` until the log first asks for its position, and while the state cannot be opened.
     live: RwLock<Option<Arc<Live>>>,
     /// Held while `live` is being opened or replaced.
@@ -62,14 +59,20 @@ struct Shared {
 }
 
 impl State {
-    pub(crate) fn new(folder: PathBuf) -> Self {
+    /// It is opened when the log first asks for its position.
+    pub fn new(folder: Arc<dyn Folder>, threads: Threads) -> Self {
         State(Arc::new(Shared {
             folder,
+            threads,
             live: RwLock::default(),
             opening_turn: Mutex::default(),
             progress: watch::Sender::default(),
             flush_wanted: Notify::new(),
         }))
+    }
+
+    pub(crate) fn threads(&self) -> &Threads {
+        &self.0.threads
     }
 
     /// Hold it only for one piece of work: a failed state cannot be opened anew until all let go.
@@ -83,10 +86,16 @@ impl State {
         work: impl FnOnce(&Live) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let live = self.live()?;
-        blocking(move || work(&live)).await
+        self.threads().run(async move { work(&live) }).await
     }
 
-    pub(crate) fn ledger(&self) -> Ledger {
+    /// The state's tables, to read. That may block.
+    pub fn tables(&self) -> io::Result<Arc<dyn Tables>> {
+        Ok(self.live()?)
+    }
+
+    /// Where it stands after the last batch.
+    pub fn ledger(&self) -> Ledger {
         self.0.progress.borrow().ledger
     }
 
@@ -125,30 +134,16 @@ impl State {
                 Err(_) => *self.0.live.write() = None,
             }
         }
-        let generation = match fs::read_to_string(self.0.folder.join(CURRENT_FILE)) {
-            Ok(text) => text.trim().parse().map_err(|_| damaged("state/current is garbled"))?,
-            Err(cause) if cause.kind() == ErrorKind::NotFound => 0,
-            Err(cause) => return Err(cause),
-        };
-        database::remove_all_but(&self.0.folder, generation)?;
-        self.adopt(Live::new(self.open_database(generation)?)?)
-    }
-
-    fn open_database(&self, generation: u64) -> io::Result<Database> {
-        let keyspaces = Table::ALL.map(|table| {
-            // A backlog of contents is large and soon dropped, so compaction should not copy it.
-            let apart = (table == Table::Contents)
-                .then(|| KvSeparationOptions::default().compression(fjall::CompressionType::None));
-            (format!("{table:?}"), KeyspaceCreateOptions::default().with_kv_separation(apart))
-        });
-        Database::open(&self.0.folder, generation, CACHE_BYTES, keyspaces)
+        let generation = self.0.folder.current()?;
+        self.0.folder.remove_all_but(generation)?;
+        self.adopt(Live::new(Database::open(&self.0.folder, generation)?)?)
     }
 
     fn adopt(&self, live: Live) -> io::Result<Arc<Live>> {
         let progress = Progress {
             ledger: Ledger::read(&live)?,
             revocations: Arc::new(revocations(&live)?),
-            generation: live.database.generation,
+            generation: live.database.generation(),
         };
         let live = Arc::new(live);
         let replaced = self.0.live.write().replace(live.clone());
@@ -191,15 +186,10 @@ impl State {
         live.write(writes);
         live.flush()?;
 
-        let (folder, draft) = (File::open(&self.0.folder)?, self.0.folder.join("next"));
-        let mut file = File::create(&draft)?;
-        writeln!(file, "{}", live.database.generation)?;
-        file.sync_all()?;
-        folder.sync_all()?;
-        fs::rename(draft, self.0.folder.join(CURRENT_FILE))?;
         // From here a restart may find the new state, so this process must not go on with the old.
         live.database.keep(true);
-        let adopted = folder.sync_all().and_then(|()| self.adopt(live));
+        let made_current = self.0.folder.make_current(live.database.generation());
+        let adopted = made_current.and_then(|()| self.adopt(live));
         adopted.map(drop).inspect_err(|_| *self.0.live.write() = None)
     }
 }
@@ -208,17 +198,17 @@ impl State {
 impl Machine for State {
     async fn meta(&self) -> io::Result<Option<Bytes>> {
         let state = self.clone();
-        blocking(move || state.open()?.get(Table::Singles, META_KEY)).await
+        self.threads().run(async move { state.open()?.get(Table::Singles, META_KEY) }).await
     }
 
     async fn apply(&self, commands: Vec<Bytes>, meta: Bytes) -> io::Result<Vec<Bytes>> {
         let state = self.clone();
         let apply = move || state.apply_batch(&commands, Some(meta));
-        blocking(move || Ok(apply()?.iter().map(encode_reply).collect())).await
+        self.threads().run(async move { Ok(apply()?.iter().map(encode_reply).collect()) }).await
     }
 
     async fn sync(&self) -> io::Result<()> {
-        self.read(|live| live.flush().map(drop)).await
+        self.read(Live::flush).await
     }
 
     fn digest(&self) -> Digest {
@@ -226,29 +216,23 @@ impl Machine for State {
     }
 
     async fn snapshot(&self) -> io::Result<Snapshot> {
-        let live = self.live()?;
-        blocking(move || {
-            let frozen = live.flush()?;
-            let meta = frozen.get(&live.database.keyspaces[Table::Singles as usize], META_KEY);
-            let meta = meta.map_err(io_error)?.ok_or(io::Error::other("the state is empty"))?;
-            Ok(Snapshot {
-                meta: Bytes::copy_from_slice(&meta),
-                chunks: snapshot::send(live, frozen),
-            })
-        })
-        .await
+        let (live, threads) = (self.live()?, self.threads().clone());
+        let open = async move {
+            let (meta, tables) = live.freeze()?;
+            Ok(Snapshot { meta, chunks: snapshot::send(live, tables, &threads) })
+        };
+        self.threads().run(open).await
     }
 
     async fn stage(&self, chunks: Chunks) -> io::Result<Box<dyn StagedState>> {
-        let (state, input) = (self.clone(), SyncIoBridge::new(StreamReader::new(chunks)));
-        blocking(move || {
-            let newest = database::generations(&state.0.folder)?.into_iter().max().unwrap_or(0);
-            let database = state.open_database(newest + 1)?;
+        let state = self.clone();
+        let receive = async move {
+            let database = Database::open(&state.0.folder, state.0.folder.newest()? + 1)?;
             database.keep(false);
-            snapshot::receive(input, &database)?;
+            snapshot::receive(chunks, &database).await?;
             Ok(Box::new(Staged { state, database }) as _)
-        })
-        .await
+        };
+        self.threads().run(receive).await
     }
 }
 
@@ -260,6 +244,7 @@ struct Staged {
 #[async_trait]
 impl StagedState for Staged {
     async fn install(self: Box<Self>, meta: Bytes) -> io::Result<()> {
-        blocking(move || self.state.install(self.database, meta)).await
+        let threads = self.state.threads().clone();
+        threads.run(async move { self.state.install(self.database, meta) }).await
     }
 }

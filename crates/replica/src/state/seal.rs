@@ -6,13 +6,15 @@
 //! differ have different seals, and a gap leaves a seal behind.
 
 use std::io;
+use std::ops::Bound;
 
-use fjall::OwnedWriteBatch;
+use trunkline_trunk::Table;
 
-use crate::database::{Database, damaged, io_error};
+use crate::database::{Database, Durability, Write, damaged};
 
 /// No path holds NUL, no change id is other than UTF-8, and no other key starts this high.
 const PREFIX: &[u8] = b"\xff\0";
+const BEYOND: &[u8] = b"\xff\x01";
 
 /// The number of the last flush; 0 before the first.
 pub(super) struct Seal(u64);
@@ -20,8 +22,9 @@ pub(super) struct Seal(u64);
 impl Seal {
     pub(super) fn verify(database: &Database) -> io::Result<Self> {
         let mut by_table = Vec::new();
-        for keyspace in &database.keyspaces {
-            let seals = keyspace.prefix(PREFIX).map(|row| row.key().map_err(io_error));
+        for table in 0..Table::ALL.len() {
+            let rows = database.scan(table, (Bound::Included(PREFIX), Bound::Excluded(BEYOND)));
+            let seals = rows.map(|row| row.map(|(key, _)| key));
             by_table.push(seals.collect::<io::Result<Vec<_>>>()?);
         }
         by_table.dedup();
@@ -33,38 +36,41 @@ impl Seal {
         number.map(Seal).ok_or_else(|| damaged("some of the state's writes are lost"))
     }
 
-    pub(super) fn renew(&mut self, database: &Database, batch: &mut OwnedWriteBatch) {
-        let key = |number: u64| [PREFIX, &number.to_be_bytes()].concat();
-        for keyspace in &database.keyspaces {
-            batch.remove(keyspace, key(self.0));
-            batch.insert(keyspace, key(self.0 + 1), []);
-        }
+    /// Makes the writes durable, under the next seal.
+    pub(super) fn commit(&mut self, database: &Database, writes: &[Write<'_>]) -> io::Result<()> {
+        let (old, new) = (key(self.0), key(self.0 + 1));
+        let seals = (0..Table::ALL.len())
+            .flat_map(|table| [(table, &old[..], None), (table, &new[..], Some(&[][..]))]);
         self.0 += 1;
+        database.commit(&mut writes.iter().copied().chain(seals), Durability::Synced)
     }
+}
+
+fn key(number: u64) -> Vec<u8> {
+    [PREFIX, &number.to_be_bytes()].concat()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::engine::state_folder;
 
     #[test]
     fn a_table_that_is_ahead_and_a_gap_are_both_damage() {
         let folder = tempfile::tempdir().unwrap();
-        let tables = ["a", "b"].map(|name| (name.to_owned(), Default::default()));
-        let database = Database::open(folder.path(), 0, 1 << 20, tables).unwrap();
-        let flush = |seal: &mut Seal| {
-            let mut batch = database.engine.batch();
-            seal.renew(&database, &mut batch);
-            batch.commit().unwrap();
-        };
-        flush(&mut Seal::verify(&database).unwrap());
+        let database = Database::open(&state_folder(folder.path().into()), 0).unwrap();
+        Seal::verify(&database).unwrap().commit(&database, &[]).unwrap();
         assert_eq!(Seal::verify(&database).unwrap().0, 1);
 
-        let stray = [PREFIX, &2u64.to_be_bytes()].concat();
-        database.keyspaces[1].insert(&stray[..], []).unwrap();
+        let stray = key(2);
+        let set_stray = |value| {
+            let mut write = [(1, &stray[..], value)].into_iter();
+            database.commit(&mut write, Durability::Unsynced).unwrap();
+        };
+        set_stray(Some(&[][..]));
         assert!(Seal::verify(&database).is_err());
-        database.keyspaces[1].remove(stray).unwrap();
-        flush(&mut Seal(2));
+        set_stray(None);
+        Seal(2).commit(&database, &[]).unwrap();
         assert!(Seal::verify(&database).is_err());
     }
 }

@@ -3,52 +3,49 @@
 //! Each table's rows go in key order, the key and the value each behind its length. An empty key
 //! ends a table. The hash of all that comes last.
 
-use std::io::{self, Read, Write};
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fjall::{Readable, Snapshot};
 use futures::{StreamExt, stream};
+use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc;
+use tokio_util::io::StreamReader;
 use trunkline_consensus::Chunks;
+use trunkline_trunk::Table;
 
 use super::Live;
-use crate::database::{Database, io_error};
+use crate::database::{Database, Row, Rows};
+use crate::threads::Threads;
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// Far above any row, so that a garbled length cannot exhaust the memory.
 const FIELD_BYTES_MAX: usize = 256 << 20;
 
-/// Reads `snapshot` only as fast as the stream is consumed.
-pub(super) fn send(live: Arc<Live>, snapshot: Snapshot) -> Chunks {
+/// Reads `tables` only as fast as the stream is consumed.
+pub(super) fn send(live: Arc<Live>, tables: Vec<Rows>, threads: &Threads) -> Chunks {
     let (chunks, mut receiver) = mpsc::channel(2);
-    tokio::task::spawn_blocking(move || {
+    threads.spawn(async move {
         let mut out = ChunkWriter { chunks, unsent: Vec::new(), hasher: blake3::Hasher::new() };
-        if let Err(cause) = write_tables(&live, &snapshot, &mut out) {
+        if let Err(cause) = write_tables(&live, tables, &mut out).await {
             // This fails only if the receiver has gone, and then nobody needs to know.
-            let _ = out.chunks.blocking_send(Err(cause));
+            let _ = out.chunks.send(Err(cause)).await;
         }
     });
     stream::poll_fn(move |context| receiver.poll_recv(context)).boxed()
 }
 
-fn write_tables(live: &Live, snapshot: &Snapshot, out: &mut ChunkWriter) -> io::Result<()> {
-    for keyspace in &live.database.keyspaces {
-        for row in snapshot.iter(keyspace) {
-            let (key, value) = row.into_inner().map_err(|cause| live.fail(io_error(cause)))?;
-            write_field(out, &key)?;
-            write_field(out, &value)?;
+async fn write_tables(live: &Live, tables: Vec<Rows>, out: &mut ChunkWriter) -> io::Result<()> {
+    for rows in tables {
+        for row in rows {
+            let (key, value) = row.map_err(|cause| live.fail(cause))?;
+            out.write_field(&key).await?;
+            out.write_field(&value).await?;
         }
-        write_field(out, b"")?;
+        out.write_field(b"").await?;
     }
-    let hash = out.hasher.finalize();
-    out.write_all(hash.as_bytes())?;
-    out.flush()
-}
-
-fn write_field(out: &mut impl Write, field: &[u8]) -> io::Result<()> {
-    out.write_all(&(field.len() as u32).to_le_bytes())?;
-    out.write_all(field)
+    out.write(out.hasher.finalize().as_bytes()).await?;
+    out.flush().await
 }
 
 struct ChunkWriter {
@@ -57,62 +54,80 @@ struct ChunkWriter {
     hasher: blake3::Hasher,
 }
 
-impl Write for ChunkWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.unsent.len() == CHUNK_BYTES {
-            self.flush()?;
-        }
-        let taken = &bytes[..bytes.len().min(CHUNK_BYTES - self.unsent.len())];
-        self.hasher.update(taken);
-        self.unsent.extend_from_slice(taken);
-        Ok(taken.len())
+impl ChunkWriter {
+    async fn write_field(&mut self, field: &[u8]) -> io::Result<()> {
+        self.write(&(field.len() as u32).to_le_bytes()).await?;
+        self.write(field).await
     }
 
-    fn flush(&mut self) -> io::Result<()> {
+    async fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        self.hasher.update(bytes);
+        while let Some((fitting, rest)) = bytes.split_at_checked(CHUNK_BYTES - self.unsent.len()) {
+            self.unsent.extend_from_slice(fitting);
+            self.flush().await?;
+            bytes = rest;
+        }
+        self.unsent.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> io::Result<()> {
         let chunk = std::mem::take(&mut self.unsent).into();
-        self.chunks.blocking_send(Ok(chunk)).map_err(|_| io::ErrorKind::BrokenPipe.into())
+        self.chunks.send(Ok(chunk)).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 }
 
-/// Fills an empty database. Rows arrive sorted, so they go straight into its files.
-pub(super) fn receive(mut input: impl Read, database: &Database) -> io::Result<()> {
-    let mut hasher = blake3::Hasher::new();
-    for keyspace in &database.keyspaces {
-        let mut ingestion = keyspace.start_ingestion().map_err(io_error)?;
-        let mut previous = Vec::new();
-        loop {
-            let key = read_field(&mut input, &mut hasher)?;
-            if key.is_empty() {
-                break;
-            }
-            if key <= previous || key.len() > usize::from(u16::MAX) {
-                return Err(garbled());
-            }
-            ingestion.write(&key[..], read_field(&mut input, &mut hasher)?).map_err(io_error)?;
-            previous = key;
-        }
-        ingestion.finish().map_err(io_error)?;
+/// Fills an empty database.
+pub(super) async fn receive(chunks: Chunks, database: &Database) -> io::Result<()> {
+    let mut reader =
+        ChunkReader { input: StreamReader::new(chunks), hasher: blake3::Hasher::new() };
+    for table in 0..Table::ALL.len() {
+        let rows =
+            stream::try_unfold((&mut reader, Bytes::new()), |(reader, previous)| async move {
+                let row = reader.row_after(&previous).await?;
+                Ok(row.map(|(key, value)| ((key.clone(), value), (reader, key))))
+            });
+        database.fill(table, rows.boxed()).await?;
     }
     let mut hash = [0; 32];
-    input.read_exact(&mut hash)?;
+    reader.input.read_exact(&mut hash).await?;
     // Reading on to the end lets the sender finish, and brings up a failure of its own.
-    if hasher.finalize() != hash || input.read(&mut [0])? != 0 {
+    if reader.hasher.finalize() != hash || reader.input.read(&mut [0]).await? != 0 {
         return Err(garbled());
     }
     Ok(())
 }
 
-fn read_field(input: &mut impl Read, hasher: &mut blake3::Hasher) -> io::Result<Vec<u8>> {
-    let mut header = [0; 4];
-    input.read_exact(&mut header)?;
-    let length = u32::from_le_bytes(header) as usize;
-    if length > FIELD_BYTES_MAX {
-        return Err(garbled());
+struct ChunkReader {
+    input: StreamReader<Chunks, Bytes>,
+    hasher: blake3::Hasher,
+}
+
+impl ChunkReader {
+    /// `None` at the end of a table.
+    async fn row_after(&mut self, previous: &[u8]) -> io::Result<Option<Row>> {
+        let key = self.field().await?;
+        if key.is_empty() {
+            return Ok(None);
+        }
+        if key <= previous || key.len() > usize::from(u16::MAX) {
+            return Err(garbled());
+        }
+        Ok(Some((key, self.field().await?)))
     }
-    let mut field = vec![0; length];
-    input.read_exact(&mut field)?;
-    hasher.update(&header).update(&field);
-    Ok(field)
+
+    async fn field(&mut self) -> io::Result<Bytes> {
+        let mut header = [0; 4];
+        self.input.read_exact(&mut header).await?;
+        let length = u32::from_le_bytes(header) as usize;
+        if length > FIELD_BYTES_MAX {
+            return Err(garbled());
+        }
+        let mut field = vec![0; length];
+        self.input.read_exact(&mut field).await?;
+        self.hasher.update(&header).update(&field);
+        Ok(field.into())
+    }
 }
 
 fn garbled() -> io::Error {

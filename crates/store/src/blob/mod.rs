@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use trunkline_model::{DamagedObject, Object, ObjectId};
 
 pub use config::{Config, S3Config};
+use config::Backend;
 use doors::Doors;
 pub use read::Answer;
 use silence::Silence;
@@ -73,19 +74,28 @@ impl BlobStore {
     /// Checks the configuration, and creates a local folder. It sends no request, so a node can
     /// start while the store is down.
     pub fn open(config: &Config) -> Result<Self, Error> {
-        let backend = config.connect()?;
+        config.connect().map(Self::new)
+    }
+
+    /// A store behind any endpoints, all of which serve the same objects and put them atomically.
+    pub fn behind(doors: Vec<Arc<dyn ObjectStore>>) -> Self {
+        let width = S3Config::default_requests_max();
+        Self::new(Backend { doors, reads_max: width, writes_max: width, folder: None, plain_put_bytes_max: usize::MAX })
+    }
+
+    fn new(backend: Backend) -> Self {
         let lane = |width| {
             // A second request can overtake a stalled one on a network, but not on a disk.
             let doors = Doors::new(&backend.doors, backend.folder.is_none());
             Arc::new(Lane { doors, slots: Semaphore::new(width), width })
         };
-        Ok(BlobStore {
+        BlobStore {
             reads: lane(backend.reads_max),
             writes: lane(backend.writes_max),
             silence: Arc::new(Silence::new()),
             folder: backend.folder.clone().map(Into::into),
             plain_put_bytes_max: backend.plain_put_bytes_max,
-        })
+        }
     }
 
     /// Where an object lies, relative to the folder or the bucket.
