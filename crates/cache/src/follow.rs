@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use metrics::counter;
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
-use trunkline_model::{Checkpoint, Seq};
-use trunkline_protocol::{Error, FeedEvent, Freshness, Result};
+use trunkline_model::{ChangesetId, Checkpoint, RepoPath, Seq};
+use trunkline_protocol::{Error, ErrorCode, FeedEvent, Freshness, LogRequest, Result};
 
 use crate::Cache;
 use crate::trees::Walked;
@@ -37,49 +38,92 @@ pub(crate) async fn persist<T, F: Future<Output = Result<T>>>(
     }
 }
 
+/// What lasts from one feed to the next.
+struct Listener {
+    /// Lands up to here are history, and not fetched ahead.
+    started_at: Seq,
+    newest_land: Mutex<(Seq, ChangesetId)>,
+    checkpoints: watch::Sender<Checkpoint>,
+    /// Rung when the source is behind this cache: it may lag, or have lost lands.
+    doubt: Notify,
+}
+
 impl Cache {
     /// Runs for as long as the cache does.
     pub(crate) async fn follow(self: Arc<Self>) {
-        let client = || self.replicas.client();
-        let first_view = || async { client().view(client().head(Freshness::Known).await?).await };
-        let start = persist("reach the replicas", first_view).await;
-        self.trunk.start_at(start.checkpoint());
-        self.trunk.saw(start.seq());
-        let (announce, checkpoints) = watch::channel(start.checkpoint());
-        let confirm = || self.trunk.head(Seq::ZERO, Freshness::Confirmed);
-        let listen = || self.listen(start.seq(), &announce);
+        let listener = persist("reach the replicas", || self.find_start()).await;
+        let confirm = async {
+            loop {
+                persist("confirm the head", || self.trunk.head(Seq::ZERO, Freshness::Confirmed))
+                    .await;
+                listener.doubt.notified().await;
+            }
+        };
         tokio::join!(
-            persist("confirm the head", confirm),
-            persist("follow the replicas' feed", listen),
-            self.get_trees(checkpoints),
+            confirm,
+            persist("follow the replicas' feed", || self.listen(&listener)),
+            self.get_trees(listener.checkpoints.subscribe()),
         );
     }
 
-    /// Ends only with an error. Lands up to `started_at` are history, and not fetched ahead.
-    async fn listen(&self, started_at: Seq, announce: &watch::Sender<Checkpoint>) -> Result<()> {
+    async fn find_start(&self) -> Result<Listener> {
+        let client = self.replicas.client();
+        let view = client.view(client.head(Freshness::Known).await?).await?;
+        let checkpoint = view.checkpoint();
+        let request = LogRequest { from: checkpoint.seq, path: RepoPath::root(), limit: 1 };
+        let id = client.log(request).await?.first().map_or(ChangesetId::ROOT, |land| land.id);
+        self.trunk.start_at(checkpoint);
+        self.trunk.saw(view.seq());
+        Ok(Listener {
+            started_at: view.seq(),
+            newest_land: Mutex::new((checkpoint.seq, id)),
+            checkpoints: watch::Sender::new(checkpoint),
+            doubt: Notify::new(),
+        })
+    }
+
+    /// Ends only with an error.
+    async fn listen(&self, listener: &Listener) -> Result<()> {
         let mut leader = self.replicas.leader();
         loop {
             leader.mark_unchanged();
-            let mut feed = self.replicas.client().feed(self.trunk.next_to_hear());
+            let (seq, id) = *listener.newest_land.lock();
+            let mut feed = self.replicas.client().feed_after(seq, id);
             loop {
                 let event = tokio::select! {
-                    event = feed.try_next() => event?,
+                    event = feed.try_next() => event,
                     // The leader hears first, and a follower can lag without falling silent.
                     _ = leader.changed() => break,
                 };
-                let event = event.ok_or_else(|| Error::unavailable("the feed ended"))?;
-                match &event {
-                    FeedEvent::Landed(land) if land.summary.seq > started_at => {
-                        self.ahead.landed(land)
+                match event {
+                    Ok(Some(event)) => self.hear(event, listener),
+                    Ok(None) => return Err(Error::unavailable("the feed ended")),
+                    Err(error) if error.code == ErrorCode::WrongTrunk => {
+                        return Err(self.trunk.abandon());
                     }
-                    FeedEvent::Checkpoint(new) if new.seq > announce.borrow().seq => {
-                        announce.send_replace(*new);
-                    }
-                    _ => {}
+                    Err(error) => return Err(error),
                 }
-                self.trunk.hear(event);
             }
         }
+    }
+
+    fn hear(&self, event: FeedEvent, listener: &Listener) {
+        match &event {
+            FeedEvent::Landed(land) => {
+                *listener.newest_land.lock() = (land.summary.seq, land.summary.id);
+                if land.summary.seq > listener.started_at {
+                    self.ahead.landed(land);
+                }
+            }
+            FeedEvent::Checkpoint(new) if new.seq > listener.checkpoints.borrow().seq => {
+                listener.checkpoints.send_replace(*new);
+            }
+            FeedEvent::Heartbeat(head) if *head < self.trunk.newest() => {
+                listener.doubt.notify_one()
+            }
+            _ => {}
+        }
+        self.trunk.hear(event);
     }
 
     /// When checkpoints come faster than their trees, those in between are skipped.

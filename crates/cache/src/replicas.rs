@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use trunkline_client::Client;
 use trunkline_model::Seq;
-use trunkline_protocol::{Caller, Error, Freshness, NodeRole, Result};
+use trunkline_protocol::{Caller, Error, NodeRole, Result};
 
 /// Long enough to sit out an election, and short enough to refuse well within 5 s.
 const RETRY_FOR: Duration = Duration::from_millis(1500);
@@ -115,7 +115,7 @@ impl Replicas {
             waiters.recv_many(&mut batch, CONFIRMATION_WAITERS_MAX).await;
             let client = self.client();
             tokio::spawn(async move {
-                let head = timeout(Self::READ_TIMEOUT, client.head(Freshness::Confirmed)).await;
+                let head = timeout(Self::READ_TIMEOUT, client.quorum_head()).await;
                 let head = head.unwrap_or_else(|_| Err(Self::too_slow()));
                 batch.into_iter().for_each(|waiter| drop(waiter.send(head.clone())));
                 drop(slot);

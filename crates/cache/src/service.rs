@@ -96,7 +96,12 @@ impl Service for Cache {
 
     async fn land(&self, caller: &Caller, request: LandRequest) -> Result<Seq> {
         let client = self.replicas.client_for(caller)?;
+        let known = self.trunk.newest();
         let seq = within(time_allowed(&request), client.land(request)).await?;
+        // Nearly always a land that was sent again, but it could be a lost land's number.
+        if seq <= known {
+            self.trunk.head(seq, Freshness::Confirmed).await?;
+        }
         self.trunk.saw(seq);
         Ok(seq)
     }

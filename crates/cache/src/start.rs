@@ -29,13 +29,21 @@ const FLUSH_WAIT: Duration = Duration::from_secs(1);
 
 /// Runs a regional cache until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
+    while !shutdown.is_cancelled() {
+        run_once(&config, shutdown.child_token()).await?;
+    }
+    Ok(())
+}
+
+/// The cache itself ends a run if it finds that it holds lands that the replicas have lost.
+async fn run_once(config: &Config, run: CancellationToken) -> anyhow::Result<()> {
     let place = config.check()?;
     let key = PublicKey::load(&config.public_key_file)?;
     let web = trunkline_web::routes(&config.server, &config.token_file)?;
     let server = Server::bind(&config.server)?.merge(web);
     // Dropping this ends the background work.
     let mut tasks = JoinSet::new();
-    let cache = Arc::new(assemble(&config, place, key.trunk(), &mut tasks).await?);
+    let cache = Arc::new(assemble(config, place, key.trunk(), &run, &mut tasks).await?);
     tasks.spawn(cache.clone().follow());
     if config.warm {
         // Plain sizes are counted, and objects are packed, so this leaves room for what comes later.
@@ -47,7 +55,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         }
     };
     let _ = timeout(READY_WAIT, ready).await;
-    server.serve(cache.clone(), key, shutdown).await;
+    server.serve(cache.clone(), key, run).await;
     let _ = timeout(FLUSH_WAIT, cache.objects.local.flush()).await;
     Ok(())
 }
@@ -56,6 +64,7 @@ async fn assemble(
     config: &Config,
     place: usize,
     trunk_id: TrunkId,
+    run: &CancellationToken,
     tasks: &mut JoinSet<()>,
 ) -> anyhow::Result<Cache> {
     let client = connect(config, &config.replicas, trunk_id)?;
@@ -79,7 +88,7 @@ async fn assemble(
         name: config.name.clone(),
         trunk_id,
         region: config.region.clone(),
-        trunk: Arc::new(Trunk::new(replicas.clone(), sixteenth)),
+        trunk: Arc::new(Trunk::new(replicas.clone(), sixteenth, run.clone())),
         trees: Arc::new(Trees::new(objects.clone(), 3 * sixteenth)),
         ahead: Ahead::start(objects.clone(), tasks),
         replicas,

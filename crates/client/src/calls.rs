@@ -29,6 +29,13 @@ impl Client {
         Ok(self.floor().raise(head))
     }
 
+    /// The head that a quorum confirms, not held to the floor. It is below a number that was seen
+    /// earlier only if an operator has accepted a loss of data.
+    pub async fn quorum_head(&self) -> Result<Seq> {
+        let confirmed = Freshness::Confirmed;
+        self.asking_for(confirmed).call(HeadCall(Seq::ZERO, confirmed)).await
+    }
+
     /// The tree at a number.
     pub async fn view(&self, at: Seq) -> Result<View> {
         self.saw(at, self.call(ViewCall(at)).await)

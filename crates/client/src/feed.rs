@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::{sleep_until, timeout};
-use trunkline_model::Seq;
+use trunkline_model::{ChangesetId, Seq};
 use trunkline_protocol::wire::{FeedCall, Frame};
-use trunkline_protocol::{Error, FeedEvent, RequestId, Result, Stream};
+use trunkline_protocol::{Error, ErrorCode, FeedEvent, RequestId, Result, Stream};
 
 use crate::Client;
 use crate::node::{Health, Node};
@@ -25,11 +25,24 @@ impl Client {
     /// It ends with an error that is not retryable, or once no node has sent anything for as long
     /// as the deadline; `with_deadline(Duration::MAX)` follows for ever. After a change of node,
     /// revocations, checkpoints and heartbeats are the new node's, and may be older.
+    ///
+    /// Each new node must first repeat the last land. If it has another under that number, an
+    /// operator has accepted a loss of data, and the feed ends with `wrong_trunk`.
     pub fn feed(&self, from: Seq) -> Stream<FeedEvent> {
+        self.follow(from.max(Seq(1)), None)
+    }
+
+    /// Like [`Self::feed`], for one who has followed as far as this land.
+    pub fn feed_after(&self, seq: Seq, id: ChangesetId) -> Stream<FeedEvent> {
+        self.follow(seq.next(), Some(id).filter(|_| seq > Seq::ZERO))
+    }
+
+    fn follow(&self, next: Seq, last_id: Option<ChangesetId>) -> Stream<FeedEvent> {
         let follower = Follower {
             client: self.clone(),
             id: RequestId::current(),
-            next: from.max(Seq(1)),
+            next,
+            last_id,
             turns: Turns::new(&self.nodes),
             backoff: None,
             silence: SILENCE_MIN,
@@ -46,12 +59,21 @@ struct Follower {
     client: Client,
     id: RequestId,
     next: Seq,
+    /// The id of the land before `next`, if that is known.
+    last_id: Option<ChangesetId>,
     turns: Turns,
     /// Since the last land or heartbeat. Other events are no progress: a node that is cut off
     /// still opens each feed with its revocations.
     backoff: Option<Backoff>,
     silence: Duration,
-    source: Option<(Arc<Node>, Answer)>,
+    source: Option<Source>,
+}
+
+struct Source {
+    node: Arc<Node>,
+    answer: Answer,
+    /// The number that it must send next.
+    due: Seq,
 }
 
 impl Follower {
@@ -77,37 +99,56 @@ impl Follower {
     }
 
     async fn attempt(&mut self) -> Result<FeedEvent> {
-        let (node, mut answer) = match self.source.take() {
+        let mut source = match self.source.take() {
             Some(source) => source,
             None => self.subscribe().await?,
         };
-        let frame = loop {
-            let before = answer.received_bytes();
-            match timeout(self.silence, answer.frame()).await {
-                Ok(frame) => break frame?,
-                // A long frame on a slow link is not silence.
-                Err(_) if answer.received_bytes() > before => {}
-                Err(_) => return Err(self.note_silence(&node)),
+        let event = loop {
+            let event = self.listen(&mut source).await?;
+            let FeedEvent::Landed(landed) = &event else { break event };
+            let (seq, id) = (landed.summary.seq, landed.summary.id);
+            if seq != source.due {
+                return Err(garbled(&source.node, "it misses or repeats a number"));
+            }
+            source.due = seq.next();
+            if seq == self.next {
+                self.client.floor().raise(seq);
+                (self.next, self.last_id) = (seq.next(), Some(id));
+                break event;
+            }
+            if self.last_id != Some(id) {
+                let message = format!("land {seq} was lost, and its number reused; start again");
+                return Err(Error::new(ErrorCode::WrongTrunk, message));
             }
         };
-        let Frame::Event(event) = frame else { return Err(garbled(&node, "it is not a feed")) };
-        if let FeedEvent::Landed(landed) = &event {
-            if landed.summary.seq != self.next {
-                return Err(garbled(&node, "it misses or repeats a number"));
-            }
-            self.client.floor().raise(self.next);
-            self.next = self.next.next();
-        }
-        self.source = Some((node, answer));
+        self.source = Some(source);
         Ok(event)
     }
 
-    async fn subscribe(&mut self) -> Result<(Arc<Node>, Answer)> {
+    async fn listen(&mut self, Source { node, answer, .. }: &mut Source) -> Result<FeedEvent> {
+        loop {
+            let before = answer.received_bytes();
+            match timeout(self.silence, answer.frame()).await {
+                Ok(frame) => {
+                    let Frame::Event(event) = frame? else {
+                        return Err(garbled(node, "it is not a feed"));
+                    };
+                    return Ok(event);
+                }
+                // A long frame on a slow link is not silence.
+                Err(_) if answer.received_bytes() > before => {}
+                Err(_) => return Err(self.note_silence(node)),
+            }
+        }
+    }
+
+    async fn subscribe(&mut self) -> Result<Source> {
         let at = self.turns.next(|_| true).expect("a client has a node");
         let node = self.client.nodes[at].clone();
-        let outgoing = Outgoing::new(&FeedCall(self.next), self.id.clone())?;
+        let due = Seq(self.next.0 - u64::from(self.last_id.is_some()));
+        let outgoing = Outgoing::new(&FeedCall(due), self.id.clone())?;
         match timeout(self.silence, self.client.open(&node, &outgoing)).await {
-            Ok(answer) => Ok((node, answer?)),
+            Ok(answer) => Ok(Source { answer: answer?, node, due }),
             Err(_) => Err(self.note_silence(&node)),
         }
     }

@@ -3,6 +3,9 @@
 //! The head never goes back. Within one run it only rises, with every number that the cache hears
 //! of. A new run gives no head until a quorum has confirmed one, which is at least whatever an
 //! earlier run gave, even if the disk was wiped or rolled back in between.
+//!
+//! Only an operator who accepts a loss of data can make the replicas forget a land. A cache notices
+//! by a confirmed head below its own, or by another land under its newest number, and starts afresh.
 
 mod feed;
 mod window;
@@ -16,6 +19,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use trunkline_model::{Change, ChangeId, Checkpoint, FileChange, Page, RepoPath, Seq, View};
 use trunkline_protocol::{
     Error, FeedEvent, Freshness, Landed, LogRequest, Result, Revocations, Summary,
@@ -45,6 +49,8 @@ pub(crate) struct Trunk {
     revocations: RwLock<Option<Arc<Revocations>>>,
     /// For followers that are further back than the window, and so need a replica's feed.
     history_slots: Arc<Semaphore>,
+    /// Ends the run that this belongs to.
+    run: CancellationToken,
 }
 
 #[derive(Clone)]
@@ -59,7 +65,7 @@ impl Weighter<Seq, Arc<View>> for ViewWeight {
 
 impl Trunk {
     /// Half of `memory_bytes` is for recent lands, and half for views.
-    pub(crate) fn new(replicas: Arc<Replicas>, memory_bytes: u64) -> Self {
+    pub(crate) fn new(replicas: Arc<Replicas>, memory_bytes: u64, run: CancellationToken) -> Self {
         let half = memory_bytes / 2;
         Trunk {
             replicas,
@@ -71,6 +77,7 @@ impl Trunk {
             pulse: watch::Sender::default(),
             revocations: RwLock::default(),
             history_slots: Arc::new(Semaphore::new(HISTORY_FEEDS_MAX)),
+            run,
         }
     }
 
@@ -80,8 +87,13 @@ impl Trunk {
         self.saw(checkpoint.seq);
     }
 
-    pub(crate) fn next_to_hear(&self) -> Seq {
-        self.window.read().newest().next()
+    /// Ends this run, because it holds lands that the replicas have lost.
+    pub(crate) fn abandon(&self) -> Error {
+        tracing::error!("the replicas have lost lands that this cache has seen; starting afresh");
+        self.run.cancel();
+        Error::unavailable(
+            "this cache held lands that were lost, and is starting afresh; try again",
+        )
     }
 
     /// Takes in the next event of the replicas' feed.
@@ -142,8 +154,13 @@ impl Trunk {
 
     pub(crate) async fn head(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
         if freshness == Freshness::Confirmed || !self.is_head_confirmed.load(Ordering::Acquire) {
+            let known = self.newest();
             let confirmed = self.replicas.confirmed_head().await;
-            self.saw(confirmed.map_err(|error| error.with_seq(self.newest()))?);
+            let confirmed = confirmed.map_err(|error| error.with_seq(self.newest()))?;
+            if confirmed < known {
+                return Err(self.abandon());
+            }
+            self.saw(confirmed);
             self.is_head_confirmed.store(true, Ordering::Release);
         }
         self.hear_of(min).await?;

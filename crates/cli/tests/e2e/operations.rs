@@ -146,6 +146,47 @@ fn the_operator_can_go_on_with_a_minority() {
     assert_eq!(cluster.land("Second", &[("a", "two")]), 2);
 }
 
+/// Loses lands 2 and 3 while both caches hold them. One cache sleeps until their numbers are reused.
+#[test]
+fn caches_forget_the_lands_that_the_operator_gave_up() {
+    let cluster = Cluster::start();
+    cluster.land("Kept", &[("a", "kept")]);
+    let text = |cache, seq| {
+        let answer = cluster.get(cache, &format!("/v1/file/{seq}/a"));
+        (answer.status == 200).then(|| String::from_utf8(answer.body).unwrap())
+    };
+    wait_until("the survivor has it", || text("replica-1", 1).is_some());
+    cluster.stop("replica-1", Signal::TERM);
+    cluster.land("Lost", &[("a", "lost")]);
+    cluster.land("Lost too", &[("a", "lost too")]);
+    for cache in ["cache-1", "cache-2"] {
+        wait_until("the cache has them", || text(cache, 3).as_deref() == Some("lost too"));
+    }
+    cluster.stop("replica-2", Signal::KILL);
+    cluster.stop("replica-3", Signal::KILL);
+    cluster.signal("cache-2", Signal::STOP);
+    let survivor = cluster.node("replica-1");
+    let _again = Running::start(cluster.command(&survivor.command[0]).args(&survivor.command[1..]));
+    wait_until("it is back", || cluster.get("replica-1", "/v1/status").status == 200);
+    cluster.run(&format!("cluster accept-data-loss --yes --url {}", survivor.url)).ok();
+
+    wait_until("the running cache's head is the survivor's", || {
+        let answer = cluster.get("cache-1", "/v1/head");
+        answer.status == 200 && answer.json()["seq"] == 1
+    });
+    for seq in 2..=4 {
+        let changes = json!([{"path": "a", "text": format!("new {seq}")}]);
+        let land = json!({"change_id": format!("new-{seq}"), "base": seq - 1, "message": "New",
+                          "changes": changes});
+        wait_until("it lands", || cluster.post("replica-1", "/v1/land", &land).status == 200);
+    }
+    cluster.signal("cache-2", Signal::CONT);
+    for cache in ["cache-1", "cache-2"] {
+        wait_until("it has the new history", || text(cache, 3).as_deref() == Some("new 3"));
+        assert_eq!(text(cache, 2).as_deref(), Some("new 2"));
+    }
+}
+
 #[test]
 fn init_prepares_folders_that_run_wherever_they_are_copied() {
     let sandbox = Sandbox::new();
