@@ -4,6 +4,7 @@ use std::fs;
 use std::process::{Child, Stdio};
 use std::time::Instant;
 
+use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use rustix::process::{Pid, Signal, kill_process};
 use trunkline_model::{Mode, Object, pack_content};
@@ -154,6 +155,29 @@ async fn an_interrupted_put_never_destroys_the_stored_object() {
         join_all(batch.iter().enumerate().map(cut_off)).await;
     }
     expect_stored(&store, &all).await;
+}
+
+/// A backup's index is rewritten in place, and outgrows what Garage writes in one step.
+#[tokio::test]
+async fn an_interrupted_rewrite_of_a_named_object_leaves_the_old_or_the_new() {
+    let garage = Garage::start();
+    let store = &garage.store();
+    let [old, new] = &[1, 2].map(|byte| Bytes::from(vec![byte; 5000]));
+    let names: Vec<_> = (0..320).map(|number| format!("index-{number}")).collect();
+    for (round, batch) in names.chunks(32).enumerate() {
+        let started = Instant::now();
+        try_join_all(batch.iter().map(|name| store.put_named(name, old.clone()))).await.unwrap();
+        let usual = started.elapsed();
+        let cut_off = |at: usize| {
+            let share = (10 * at + round) as f64 / names.len() as f64;
+            tokio::time::timeout(usual.mul_f64(share), store.put_named(&batch[at], new.clone()))
+        };
+        join_all((0..batch.len()).map(cut_off)).await;
+    }
+    for name in &names {
+        let found = store.get_named(name).await.unwrap();
+        assert!(found.is_some_and(|found| found == old || found == new), "{name} is lost");
+    }
 }
 
 #[tokio::test]

@@ -111,18 +111,7 @@ impl BlobStore {
     /// Makes the object durable, replacing whatever was under its id, a damaged copy included.
     /// Cutting it off, at any point, does no harm to a copy that is there already.
     pub async fn put(&self, object: &Object) -> Result<(), Error> {
-        let key = &Path::from(Self::key(object.id()));
-        let write = |store: Arc<dyn ObjectStore>| async move {
-            let payload = object.packed().clone().into();
-            if object.packed().len() <= self.plain_put_bytes_max {
-                return store.put(key, payload).await;
-            }
-            // Never aborted, not even after an error: that too could withdraw a completed version.
-            let mut upload = store.put_multipart(key).await?;
-            upload.put_part(payload).await?;
-            upload.complete().await
-        };
-        self.writes.call(write).await?;
+        self.write(&Self::key(object.id()), object.packed()).await?;
         counter!("trunkline_store_writes_total").increment(1);
         counter!("trunkline_store_written_bytes_total").increment(object.packed().len() as u64);
         Ok(())
@@ -140,17 +129,29 @@ impl BlobStore {
         self.reads.call(read).await
     }
 
-    /// Replaces what [`Self::get_named`] gives, whole and durably.
+    /// Replaces what [`Self::get_named`] gives, durably. If it is cut off, either version remains.
     pub async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        let (key, bytes) = (&Path::from(name), &bytes);
-        let write =
-            |store: Arc<dyn ObjectStore>| async move { store.put(key, bytes.clone().into()).await };
-        self.writes.call(write).await.map(drop)
+        self.write(name, &bytes).await
     }
 
     /// Puts many at once. After an error, any of them may or may not have been stored.
     pub async fn put_all(&self, objects: Vec<Object>) -> Result<(), Error> {
         let puts = stream::iter(objects).map(|object| async move { self.put(&object).await });
         puts.buffer_unordered(self.writes.width).try_collect().await
+    }
+
+    /// Every write goes through here, since on some stores a plain put that is cut off loses the key.
+    async fn write(&self, key: &str, bytes: &Bytes) -> Result<(), Error> {
+        let key = &Path::from(key);
+        let write = |store: Arc<dyn ObjectStore>| async move {
+            if bytes.len() <= self.plain_put_bytes_max {
+                return store.put(key, bytes.clone().into()).await;
+            }
+            // Never aborted, not even after an error: that too could withdraw a completed version.
+            let mut upload = store.put_multipart(key).await?;
+            upload.put_part(bytes.clone().into()).await?;
+            upload.complete().await
+        };
+        self.writes.call(write).await.map(drop)
     }
 }
