@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{
-    Content, FileEntry, ObjectId, RepoPath, Seq, TreeFetcher, TreeId, TreeNode, TreeSource,
-    Unpacked,
+    Content, FileEntry, Found, ObjectId, RepoPath, Seq, TreeFetcher, TreeId, TreeNode, TreeSource,
+    Unpacked, resolve,
 };
 use trunkline_protocol::{Asker, Error, PackedObject, Result, Stream};
 
@@ -21,10 +21,7 @@ impl Client {
     /// The file at `path`; `None` if there is none, or a folder. It does not fetch the listing.
     pub async fn find_file(&self, at: Seq, path: &RepoPath) -> Result<Option<FileEntry>> {
         let view = self.view(at).await?;
-        Ok(match trunkline_model::resolve(self, |trees| view.find(trees, path)).await? {
-            Some(trunkline_model::Found::File(file)) => Some(file),
-            _ => None,
-        })
+        Ok(resolve(self, |trees| view.find(trees, path)).await?.and_then(Found::file))
     }
 
     /// A file's bytes, in order. Each piece is verified before it is given out.
@@ -70,7 +67,7 @@ impl TreeSource for Client {
     }
 }
 
-/// Lets [`trunkline_model::resolve`] walk a view, with a round trip for each level.
+/// Lets [`resolve`] walk a view, with a round trip for each level.
 impl TreeFetcher for Client {
     type Error = Error;
 

@@ -48,6 +48,16 @@ pub enum Found {
     Folder,
 }
 
+impl Found {
+    /// The file, unless this is a folder.
+    pub fn file(self) -> Option<FileEntry> {
+        match self {
+            Found::File(file) => Some(file),
+            Found::Folder => None,
+        }
+    }
+}
+
 /// A part of a long, sorted answer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page<T, Cursor> {

@@ -3,11 +3,11 @@
 use axum::response::IntoResponse;
 use http::{StatusCode, Uri};
 use maud::{Markup, html};
-use trunkline_model::Seq;
-use trunkline_protocol::{Freshness, LogRequest, Result, Summary};
+use trunkline_model::{RepoPath, Seq};
+use trunkline_protocol::{Freshness, LogRequest, Result, Revision, Summary};
 use trunkline_server::{Answer, Pass};
 
-use super::files_at;
+use super::{files_at, found_at};
 use crate::layout::{self, Section, place_bar};
 use crate::link::{Place, link, query_number};
 use crate::text;
@@ -50,9 +50,10 @@ async fn newest(pass: &Pass, head: Seq, seen: Seq) -> Result<Markup> {
 pub(crate) async fn log(place: Place, pass: Pass) -> Answer {
     let mut revisions = pass.service().revisions(request(&place)).await?;
     // Before a rename, the history goes on under the old name.
-    let renamed = revisions.iter().position(|revision| revision.source.is_some());
+    let renamed = first_rename(&pass, &place.path, &revisions).await?;
     revisions.truncate(renamed.map_or(usize::MAX, |index| index + 1));
-    let source = revisions.last().and_then(|last| Some((last.summary.seq, last.source.clone()?)));
+    let rename = renamed.map(|index| &revisions[index]);
+    let source = rename.and_then(|it| Some((it.summary.seq, it.source.clone()?)));
     let lands = Vec::from_iter(revisions.into_iter().map(|revision| revision.summary));
     let is_file = files_at(&pass, place.at, &[&place.path]).await?[0].is_some();
     let content = html! {
@@ -71,6 +72,22 @@ pub(crate) async fn log(place: Place, pass: Pass) -> Answer {
     };
     let section = if place.path.is_root() { Section::Timeline } else { Section::Files };
     layout::page(&pass, section, &format!("History of {}", place.title()), content)
+}
+
+/// The newest revision that renamed `path`. Moving files into a folder that was there already does not.
+async fn first_rename(
+    pass: &Pass,
+    path: &RepoPath,
+    revisions: &[Revision],
+) -> Result<Option<usize>> {
+    for (index, Revision { summary, file, source }) in revisions.iter().enumerate() {
+        let before = Seq(summary.seq.0 - 1);
+        if source.is_some() && (file.is_some() || found_at(pass, before, &[path]).await? == [None])
+        {
+            return Ok(Some(index));
+        }
+    }
+    Ok(None)
 }
 
 fn request(place: &Place) -> LogRequest {

@@ -52,3 +52,14 @@ fn the_cookie_reads_pages_and_can_do_nothing_else() {
     let land = ["--json", "{}", "--oauth2-bearer", printed];
     assert_eq!(cluster.curl("cache-1", "/v1/land", &land).status, 403);
 }
+
+#[test]
+fn a_folders_history_goes_on_under_another_name_only_where_it_was_renamed() {
+    let cluster = Cluster::small();
+    cluster.land("Begin", &[("old/a", "a"), ("misc/m", "m"), ("misc/n", "n")]);
+    cluster.run("checkout work").ok();
+    let moves = "mv old new; trunkline land -m Rename; mv misc/m new; trunkline land -m Gather";
+    cluster.shell(&format!("cd work; {moves}")).ok();
+    let page = String::from_utf8(cluster.get("cache-1", "/log/3/new").body).unwrap();
+    assert!(["Gather", "Rename", "Older, as old"].iter().all(|it| page.contains(it)), "{page}");
+}
