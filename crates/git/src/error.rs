@@ -20,6 +20,9 @@ pub enum Error {
         /// In Git's words.
         reason: String,
     },
+    /// The path is a folder within a repository.
+    #[error("{0} is a folder within a repository, which is imported whole; name its root")]
+    NotTheRoot(PathBuf),
     /// Git could not be run, or could not read an object.
     #[error("cannot read the repository: {0}; check that git is installed and `git fsck` passes")]
     Git(io::Error),

@@ -91,6 +91,8 @@ fn what_cannot_be_imported_is_named() {
     let message =
         |arguments| cluster.run(arguments).error_json(1)["message"].as_str().unwrap().to_owned();
     assert!(message("import git nowhere --json").contains("check the path and --ref"));
+    cluster.write("source/inner/file", "");
+    assert!(message("import git source/inner --json").contains("name its root"));
     assert!(message("import git source --ref nothing --json").contains("check the path and --ref"));
     assert!(
         message("import git source --json").contains(r#"".trunkline/state" is not a valid path"#)

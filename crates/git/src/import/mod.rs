@@ -34,7 +34,7 @@ pub async fn import(
     reference: &str,
     on_progress: OnProgress<'_>,
 ) -> Result<Imported, Error> {
-    let repository = Repository::at(path);
+    let repository = tokio::task::block_in_place(|| Repository::open(path))?;
     let history = tokio::task::block_in_place(|| repository.first_parents(reference))?;
     let head = client.head(Freshness::Confirmed).await?;
     let agreed = count_landed(client, &history[..history.len().min(head.0 as usize)]).await?;

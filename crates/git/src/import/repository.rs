@@ -24,8 +24,15 @@ pub(crate) struct Repository {
 }
 
 impl Repository {
-    pub(crate) fn at(path: &Path) -> Self {
-        Repository { path: path.to_owned() }
+    /// Git would take any folder for the repository around it, and an import cannot be undone.
+    pub(crate) fn open(path: &Path) -> Result<Self, Error> {
+        let repository = Repository { path: path.to_owned() };
+        let prefix = repository.command(["rev-parse", "--show-prefix"]).output();
+        // If this is no repository at all, reading its history says so.
+        if !prefix.map_err(Error::Git)?.stdout.trim_ascii().is_empty() {
+            return Err(Error::NotTheRoot(repository.path));
+        }
+        Ok(repository)
     }
 
     /// The commits on the first-parent chain of `reference`, oldest first.
@@ -59,7 +66,8 @@ impl Repository {
 
     fn command(&self, arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
         let mut command = Command::new("git");
-        command.arg("-C").arg(&self.path);
+        // Git's hooks run with these set, and they would win over the path.
+        command.env_remove("GIT_DIR").env_remove("GIT_WORK_TREE").arg("-C").arg(&self.path);
         // Left alone, Git maps whole packs and holds blobs of up to 512 MiB in memory.
         for setting in [
             "core.packedGitWindowSize=32m",
