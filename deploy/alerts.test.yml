@@ -4,6 +4,7 @@ tests:
   - name: the three failures each raise an alert
     interval: 10s
     input_series:
+      - { series: trunkline_is_leader, values: 1+0x60 }
       - { series: 'trunkline_lands_total{verdict="accepted"}', values: 0+100x60 }
       - { series: 'trunkline_lands_total{verdict="overloaded"}', values: 0+700x60 }
       - { series: trunkline_store_reads_total, values: 0+90000x60 }
@@ -15,6 +16,16 @@ tests:
           - { labels: '{alertname="TrunklineLandsRefused"}', value: 1 }
           - { labels: '{alertname="TrunklineStoreFlooded"}', value: 1 }
           - { labels: '{alertname="TrunklineDerivationLagging"}', value: 1 }
+
+  - name: no leader pages, whether the replicas say so or are all down
+    interval: 10s
+    input_series:
+      - { series: trunkline_is_leader, values: 0+0x12 stale }
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: &no-leader [{ labels: '{alertname="TrunklineNoLeader"}', value: 1 }]
+      - { expr: *firing, eval_time: 10m, exp_samples: *no-leader }
 
   - name: a busy day raises none
     interval: 10s

@@ -3,7 +3,7 @@ groups:
   - name: lands stalling
     rules:
       - alert: TrunklineNoLeader
-        expr: max(trunkline_is_leader) == 0
+        expr: absent(trunkline_is_leader == 1)
         for: 30s
         labels: { severity: page }
         annotations: { summary: "No replica leads, so nothing can land" }
