@@ -14,6 +14,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 use crate::error::{CommandError, Result};
+use crate::render::harmless;
 
 /// How every command prints.
 #[derive(clap::Args, Default)]
@@ -150,7 +151,7 @@ impl Ui {
         let label = |text| style(text).for_stderr().bold();
         self.note(format_args!("{} {}", label("Error:").red(), error.message));
         for detail in error.details() {
-            self.note(format_args!("  {detail}"));
+            self.note(format_args!("  {}", harmless(&detail)));
         }
         for hint in &error.hints {
             self.note(format_args!("{} {hint}", label("Hint:").cyan()));

@@ -9,7 +9,7 @@ use trunkline_protocol::Freshness;
 use crate::backup::{open, progress_bar};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
-use crate::render::{count, harmless};
+use crate::render::count;
 use crate::survey::survey;
 
 /// A replica takes a damaged object for a passing failure, so each costs this long.
@@ -39,9 +39,8 @@ pub async fn run(context: &Context, args: Args) -> Result {
         let text = format!("Verified {lands} and {objects}: nothing is damaged.");
         return context.ui.result(&findings, text);
     }
-    let lines = damage.iter().map(|line| harmless(line).into_owned()).collect();
     Err(CommandError::failed("there is damage")
-        .with_details(lines, json!(findings))
+        .with_details(damage.clone(), json!(findings))
         .hint("docs/operations.md says how to repair each kind"))
 }
 

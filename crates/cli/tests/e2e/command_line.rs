@@ -152,6 +152,16 @@ fn a_terminal_gets_colour_and_a_pager() {
 }
 
 #[test]
+fn a_path_in_an_error_cannot_command_the_terminal() {
+    let cluster = Cluster::small();
+    cluster.run("checkout work").ok();
+    cluster.land("Theirs", &[("clear\u{1b}[2J", "theirs")]);
+    cluster.write("work/clear\u{1b}[2J", "ours");
+    let refusal = cluster.run_in("work", "land -m Ours").to_string();
+    assert!(refusal.contains(r"clear\u{1b}[2J (touched by 1)"), "{refusal:?}");
+}
+
+#[test]
 fn watch_misses_nothing_while_nodes_fail() {
     let cluster = Cluster::start();
     cluster.land("First", &[]);
