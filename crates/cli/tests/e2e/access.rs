@@ -37,7 +37,8 @@ fn every_route_refuses_a_missing_forged_foreign_or_expired_token() {
     wait_until("the token expires", || read_status(&cluster, "cache-1", &brief) == 401);
 
     let reads = "head file/0/a tree/0/ changeset/1 change/a watch status".split(' ');
-    let calls = "status head view manifest objects feed log changes find-change upload land admin";
+    let calls = "status head view manifest objects feed log revisions blame changes find-change \
+                 upload land admin";
     let routes = (reads.map(|route| ("GET", format!("/v1/{route}"))))
         .chain(calls.split(' ').map(|call| ("POST", format!("/bulk/{call}"))))
         .chain([("POST", "/v1/land".into())]);

@@ -1,6 +1,5 @@
 //! The real binary against real clusters. A module for each topic; see [`harness`] to add one.
 
-mod git;
 mod harness;
 
 mod access;
@@ -8,6 +7,7 @@ mod backups;
 mod command_line;
 mod documents;
 mod garage;
+mod git;
 mod house_rules;
 mod http_api;
 mod local_cluster;
