@@ -9,7 +9,7 @@ use trunkline_protocol::{AdminRequest, Error};
 
 use crate::error::{CommandError, Result};
 use crate::local;
-use crate::plan::{self, Description, NodeFolder, NodeRole, Plan};
+use crate::plan::{self, Description, NodeFolder, NodeRole, Plan, unless_gone};
 use crate::ui::Ui;
 
 /// What differs, by the node's name.
@@ -57,7 +57,7 @@ impl Rollout {
         // The cluster has been founded, so no folder that is copied from now on may found another.
         old.nodes()
             .iter()
-            .try_for_each(|node| remove(fs::remove_file(plan::ticket(&node.config()))))?;
+            .try_for_each(|node| unless_gone(fs::remove_file(plan::ticket(&node.config()))))?;
         let configs = |plan: &Plan| -> HashMap<_, _> {
             plan.nodes().into_iter().map(|n| (n.name.clone(), fs::read(n.config()).ok())).collect()
         };
@@ -166,12 +166,6 @@ fn named(plan: &Plan, name: &str) -> NodeFolder {
 /// Keeps the data until the next time, and leaves none for a later node of the same name.
 fn set_data_aside(node: &NodeFolder) -> io::Result<()> {
     let aside = node.data_dir.with_added_extension("old");
-    remove(fs::remove_dir_all(&aside))?;
-    remove(fs::rename(&node.data_dir, aside))
-}
-
-/// What is to go may be gone already.
-fn remove(outcome: io::Result<()>) -> io::Result<()> {
-    outcome
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    unless_gone(fs::remove_dir_all(&aside))?;
+    unless_gone(fs::rename(&node.data_dir, aside))
 }

@@ -21,7 +21,7 @@ const QUICK_BYTES_MAX: usize = 256 << 10;
 const ANSWER_BYTES_MAX: usize = 2 << 30;
 /// The longest that a live node may take over a small request. Servers give up sooner.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(75);
-const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
+const OPEN_ROUTE_TIMEOUT: Duration = Duration::from_secs(5);
 const FINISH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A large request gets more time, as if it moved at this rate.
 const BYTES_PER_S_MIN: usize = 64 << 10;
@@ -78,11 +78,21 @@ impl Client {
 
     /// The Prometheus text of the node at `url`.
     pub async fn metrics(&self, url: &str) -> Result<String> {
+        self.get_open(url, "/metrics").await
+    }
+
+    /// Whether the node at `url` would serve a request now. It takes no token to find out.
+    pub async fn is_healthy(&self, url: &str) -> bool {
+        self.get_open(url, "/healthz").await.is_ok()
+    }
+
+    /// Asks a route that is open to all.
+    async fn get_open(&self, url: &str, route: &str) -> Result<String> {
         let node = self.shared.node(url)?;
-        let request = Request::get(format!("{}/metrics", node.url())).body(Full::default());
+        let request = Request::get(format!("{}{route}", node.url())).body(Full::default());
         let request = request.expect("the URL was checked");
         let exchange = async { self.ask(&node, Lane::Quick, request).await?.whole().await };
-        let text = timeout(METRICS_TIMEOUT, exchange).await.map_err(|_| node.silent())??;
+        let text = timeout(OPEN_ROUTE_TIMEOUT, exchange).await.map_err(|_| node.silent())??;
         Ok(String::from_utf8_lossy(&text).into_owned())
     }
 

@@ -121,17 +121,11 @@ pub async fn restart(plan: &Plan, node: &NodeFolder) -> Result {
 /// A head that a quorum confirms through this node shows that a land would go through it too.
 pub async fn is_ready(client: &Client, node: &NodeFolder) -> bool {
     let probe = async {
-        let client = client.only(&node.url)?;
-        if !client.status().await?.ready {
-            return Ok(false);
-        }
-        client.head(Freshness::Confirmed).await.map(|_| true)
+        let Ok(alone) = client.only(&node.url) else { return false };
+        // A refusal means that the first token has been revoked or has expired. Health must do then.
+        let is_answer = |error: trunkline_protocol::Error| !error.is_retryable();
+        client.is_healthy(&node.url).await
+            && alone.head(Freshness::Confirmed).await.err().is_none_or(is_answer)
     };
-    let answer: Result<trunkline_protocol::Result<bool>, _> = timeout(PROBE_TIMEOUT, probe).await;
-    match answer {
-        Ok(Ok(is_ready)) => is_ready,
-        // It is up, and the first token has been revoked or has expired.
-        Ok(Err(refusal)) => !refusal.is_retryable(),
-        Err(_) => false,
-    }
+    timeout(PROBE_TIMEOUT, probe).await.unwrap_or(false)
 }

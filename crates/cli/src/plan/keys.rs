@@ -10,6 +10,8 @@ use trunkline_protocol::{Grant, Role};
 
 use super::{Host, replace_file};
 
+pub const SIGNING_KEY: &str = "signing.key";
+
 /// As long as the certificates. Tokens for people and jobs come from `token create`.
 const FIRST_TOKENS_LIFETIME_S: u64 = 3653 * 24 * 3600;
 const WEB_TOKEN_LIFETIME_S: u64 = 30 * 24 * 3600;
@@ -23,7 +25,7 @@ pub struct Keys {
 impl Keys {
     /// Keys that exist are never replaced.
     pub fn open(folder: &Path, may_create: bool, tls: bool) -> Result<Self> {
-        let signing_file = folder.join("signing.key");
+        let signing_file = folder.join(SIGNING_KEY);
         if may_create && !signing_file.exists() {
             SigningKey::generate(TrunkId(rand::random())).save(&signing_file)?;
         }
@@ -33,18 +35,17 @@ impl Keys {
     }
 
     pub fn admin_token(&self) -> String {
-        self.token("admin", Role::Admin)
+        self.token("admin", Role::Admin, FIRST_TOKENS_LIFETIME_S)
     }
 
     /// For the link that `up` prints, which a browser will remember: it can only read.
     pub fn web_token(&self) -> String {
-        let grant = Grant { name: "web".to_owned(), role: Role::Read, paths: Vec::new() };
-        self.signing.sign(&grant, 0, WEB_TOKEN_LIFETIME_S)
+        self.token("web", Role::Read, WEB_TOKEN_LIFETIME_S)
     }
 
     /// Gives a replica the signing key. Like all that follow, it returns the file's name.
     pub fn give_signing_key(&self, node: &Path) -> Result<PathBuf> {
-        copy_into(node, &self.folder.join("signing.key"), "signing.key")
+        copy_into(node, &self.folder.join(SIGNING_KEY), SIGNING_KEY)
     }
 
     pub fn give_public_key(&self, node: &Path) -> Result<PathBuf> {
@@ -57,7 +58,8 @@ impl Keys {
     /// Gives a cache a token for reading, which `token revoke cache:NAME` voids.
     pub fn give_token(&self, node: &Path, name: &str) -> Result<PathBuf> {
         if !node.join("token").exists() {
-            replace_file(&node.join("token"), self.token(&format!("cache:{name}"), Role::Read))?;
+            let token = self.token(&format!("cache:{name}"), Role::Read, FIRST_TOKENS_LIFETIME_S);
+            replace_file(&node.join("token"), token)?;
         }
         Ok("token".into())
     }
@@ -82,9 +84,9 @@ impl Keys {
         Ok(Some(files))
     }
 
-    fn token(&self, name: &str, role: Role) -> String {
+    fn token(&self, name: &str, role: Role, lifetime_s: u64) -> String {
         let grant = Grant { name: name.to_owned(), role, paths: Vec::new() };
-        self.signing.sign(&grant, 0, FIRST_TOKENS_LIFETIME_S)
+        self.signing.sign(&grant, 0, lifetime_s)
     }
 }
 

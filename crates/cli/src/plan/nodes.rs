@@ -1,17 +1,18 @@
 //! A node's folder: its configuration, with relative paths so that it can be copied anywhere.
 
-use std::fmt;
 use std::path::{Path, PathBuf};
+use std::{fmt, fs};
 
 use anyhow::Result;
 use trunkline_access::NodeKind;
 use trunkline_replica::Member;
 use trunkline_store as store;
 
-use super::keys::{Keys, copy_into};
-use super::{Cache, Host, Plan, Replica, replace_file};
+use super::keys::{Keys, SIGNING_KEY, copy_into};
+use super::{Cache, Host, Plan, Replica, replace_file, unless_gone};
 
 const CONFIG: &str = "node.toml";
+const STORE_KEY: &str = "store.key";
 
 /// What a node is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -95,6 +96,11 @@ fn write_replica(plan: &Plan, keys: &Keys, replica: &Replica) -> Result<()> {
 
 fn write_cache(plan: &Plan, keys: &Keys, cache: &Cache) -> Result<()> {
     let (Cache { name, host, .. }, folder) = (cache, plan.dir.join(&cache.name));
+    // The folder may be that of an earlier node of this name, or from before `reads_store = false`.
+    unless_gone(fs::remove_file(folder.join(SIGNING_KEY)))?;
+    if !cache.reads_store {
+        unless_gone(fs::remove_file(folder.join(STORE_KEY)))?;
+    }
     let config = trunkline_cache::Config {
         name: name.clone(),
         data_dir: data_dir(&cache.data_dir),
@@ -128,7 +134,7 @@ fn give_store(plan: &Plan, node: &Path) -> Result<store::Config> {
         store::Config::Folder(folder) => *folder = Path::new("..").join(&folder),
         store::Config::S3(s3) => {
             if let Some(secret) = &mut s3.secret_key_file {
-                *secret = copy_into(node, &plan.dir.join(&secret), "store.key")?;
+                *secret = copy_into(node, &plan.dir.join(&secret), STORE_KEY)?;
             }
         }
     }

@@ -123,6 +123,26 @@ fn changes_that_would_cost_the_quorum_are_refused() {
 }
 
 #[test]
+fn a_replica_that_refuses_the_token_is_not_taken_for_ready() {
+    let cluster = Cluster::with("--caches 0");
+    let brief = cluster.run("token create --name brief --role admin --expires-in 1s").ok();
+    let settings = cluster.read("cluster/client.toml");
+    cluster.write("cluster/client.toml", settings.replace(&cluster.manifest().token, brief.trim()));
+    wait_until("it expires", || cluster.run(&format!("head --token {brief}")).code() == 1);
+    cluster.restart();
+
+    let others = ["replica-2", "replica-3"];
+    others.iter().for_each(|name| cluster.wipe(name));
+    let _empty = others.map(|name| {
+        let command = cluster.node(name).command;
+        let running = Running::start(cluster.command(&command[0]).args(&command[1..]));
+        wait_until("it listens", || cluster.get(name, "/healthz").status != 0);
+        running
+    });
+    assert_eq!(cluster.run("cluster replace-replica replica-1 --dir cluster").code(), 75);
+}
+
+#[test]
 fn the_operator_can_go_on_with_a_minority() {
     let cluster = Cluster::with("--caches 0");
     cluster.land("First", &[("a", "one")]);
@@ -265,6 +285,20 @@ fn the_example_description_is_accepted() {
     let nodes = made["nodes"].as_array().unwrap();
     assert_eq!(nodes.iter().filter(|node| node["founder"] == true).count(), 5);
     assert_eq!(sandbox.read("admin/replica-1/store.key"), "secret");
+}
+
+#[test]
+fn a_cache_keeps_no_key_that_it_may_no_longer_have() {
+    let sandbox = Sandbox::new();
+    let example = fs::read_to_string(repository().join("deploy/cluster.toml")).unwrap();
+    sandbox.write("s3-secret", "secret");
+    // The second gives a replica's name to a cache that may not read the store.
+    let renamed = example.replace("\"replica-5\"", "\"r\"").replace("\"us-1\"", "\"replica-5\"");
+    for description in [example, renamed] {
+        sandbox.write("cluster.toml", description);
+        sandbox.run("init cluster.toml --dir admin").ok();
+    }
+    assert_eq!(sandbox.shell("cd admin/replica-5; echo *.key").ok(), "node.key public.key\n");
 }
 
 #[test]
