@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use trunkline_model::{Change, ChangeId, Changes, Selection};
+use trunkline_model::{Change, ChangeId, Changes, FileEntry, Mode, Selection};
 use trunkline_protocol::Draft;
 
-use crate::disk::Syncing;
+use crate::conflict::Sign;
+use crate::disk::{OnDisk, Syncing};
 use crate::error::At;
 use crate::files::Files;
 use crate::{Edit, Error, Landing, Result, Workspace, parallel, renames};
@@ -18,7 +19,7 @@ impl Workspace<'_> {
     pub fn commit(&mut self, message: &str, selection: &Selection) -> Result<&Draft> {
         self.settle()?;
         let resolved = self.take_resolutions()?;
-        if !self.commit_edits(message, selection)? && !resolved {
+        if !self.commit_edits(message, self.committable_edits(selection)?)? && !resolved {
             return Err(Error::NothingChanged);
         }
         self.state.stack.last().ok_or(Error::NothingChanged)
@@ -31,7 +32,8 @@ impl Workspace<'_> {
         let newest = self.state.stack.last().ok_or(Error::NoCommit)?;
         let mut outcomes: BTreeMap<_, _> =
             newest.changes.iter().map(|change| (change.path.clone(), change.file)).collect();
-        let edits = self.keep_contents(self.committable_edits(selection)?)?;
+        let edits = self.take_edits(self.committable_edits(selection)?)?;
+        self.end_adoption(&edits);
         outcomes.extend(edits.into_iter().map(|edit| (edit.path, edit.new)));
 
         let mut commit = self.state.stack.pop().expect("it was there a moment ago");
@@ -49,16 +51,19 @@ impl Workspace<'_> {
     pub fn drop_commit(&mut self) -> Result<Draft> {
         self.settle()?;
         let commit = self.state.stack.pop().ok_or(Error::NoCommit)?;
+        let written = commit.changes.iter().filter(|change| change.file.is_some());
+        self.adopt_ignored(written.map(|change| &change.path))?;
         self.save()?;
         Ok(commit)
     }
 
     /// Whether there was anything to commit.
-    pub(crate) fn commit_edits(&mut self, message: &str, selection: &Selection) -> Result<bool> {
-        let edits = self.keep_contents(self.committable_edits(selection)?)?;
+    pub(crate) fn commit_edits(&mut self, message: &str, edits: Vec<Edit>) -> Result<bool> {
+        let edits = self.take_edits(edits)?;
         if edits.is_empty() {
             return Ok(false);
         }
+        self.end_adoption(&edits);
         let change_id = ChangeId::new(format!("{:032x}", rand::random::<u128>()));
         self.state.stack.push(Draft {
             change_id: change_id.expect("32 bytes are within the limit"),
@@ -72,12 +77,31 @@ impl Workspace<'_> {
     }
 
     /// The selected edits, and the deletion of any file that a selected folder has replaced.
-    fn committable_edits(&self, selection: &Selection) -> Result<Vec<Edit>> {
+    pub(crate) fn committable_edits(&self, selection: &Selection) -> Result<Vec<Edit>> {
         let mut edits = self.edits(&Selection::everything())?;
         let selected = edits.iter().filter(|edit| selection.covers(&edit.path));
         let written = Files::of_manifest(selected.map(Edit::outcome).collect());
         edits.retain(|edit| selection.covers(&edit.path) || written.has_folder(&edit.path));
         Ok(edits)
+    }
+
+    /// The one way into a commit: keeps the edits' contents, unless they add markers.
+    pub(crate) fn take_edits(&mut self, edits: Vec<Edit>) -> Result<Vec<Edit>> {
+        let edits = self.keep_contents(edits)?;
+        let marked = self.adding_markers(&edits, |_, file| self.contents.read(file))?;
+        if marked.is_empty() {
+            return Ok(edits);
+        }
+        marked.iter().for_each(|path| self.state.note_conflict(path, Sign::Markers));
+        self.save()?;
+        Err(Error::Unresolved(marked))
+    }
+
+    /// A file need not be adopted once it is committed, and must not be once it has gone.
+    pub(crate) fn end_adoption(&mut self, committed: &[Edit]) {
+        let is_committed = |path: &_| committed.binary_search_by(|it| it.path.cmp(path)).is_ok();
+        let has_gone = |path: &_| matches!(self.disk.look(path), Ok(None | Some(OnDisk::Folder)));
+        self.state.adopted.retain(|path| !is_committed(path) && !has_gone(path));
     }
 
     /// Copies the edits' new contents into the state. A file may have changed again since it was
@@ -91,7 +115,8 @@ impl Workspace<'_> {
         self.contents.prepare(&self.disk)?;
         let kept = parallel::map(&edits, 4, |edit| {
             self.host.progress("Committing", edits.len());
-            let Some(file) = edit.new.filter(|file| !known.contains(&file.content)) else {
+            let is_new = |it: &FileEntry| it.mode != Mode::Gitlink && !known.contains(&it.content);
+            let Some(file) = edit.new.filter(is_new) else {
                 return Ok(edit.clone());
             };
             let bytes = self.disk.reader(&edit.path, file.mode)?;

@@ -1,12 +1,14 @@
 //! Merges that the user must finish, and how it is known that they have.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use trunkline_model::{Change, ChangeId, Changes, FileEntry, RepoPath, Selection};
 
-use crate::disk::OnDisk;
-use crate::merge::{can_be_text, has_markers};
+use crate::merge::can_be_text;
+use crate::recut::Recut;
 use crate::state::State;
-use crate::{Error, Result, Workspace};
+use crate::{Error, Result, Workspace, markers};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Conflict {
@@ -40,51 +42,67 @@ impl State {
             None => self.conflicts.push(Conflict { path: path.clone(), commit: None, sign }),
         }
     }
+}
 
-    /// Drops commits that merging has left with nothing to do and nothing to wait for.
-    pub(crate) fn drop_empty_commits(&mut self) {
-        let awaited = |id| self.conflicts.iter().any(|it| it.commit.as_ref() == Some(&id));
-        self.stack.retain(|commit| !commit.changes.is_empty() || awaited(commit.change_id.clone()));
-    }
+/// What `resolve` does about a file that still holds markers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Markers {
+    /// It fails.
+    Refuse,
+    /// They are meant to be there, and may be committed.
+    Keep,
 }
 
 impl Workspace<'_> {
     /// Declares the selected conflicts resolved as the files are now, and names them.
-    pub fn resolve(&mut self, selection: &Selection) -> Result<Vec<RepoPath>> {
-        let mut resolved = Vec::new();
+    pub fn resolve(&mut self, selection: &Selection, markers: Markers) -> Result<Vec<RepoPath>> {
+        let edits = self.edits(selection)?;
+        let marked = self.adding_markers(&edits, |path, file| self.disk.read(path, file.mode))?;
+        if markers == Markers::Refuse && !marked.is_empty() {
+            return Err(Error::Markers(marked));
+        }
+        let meant = edits.iter().filter(|edit| marked.binary_search(&edit.path).is_ok());
+        self.state.meant_markers.extend(meant.filter_map(|edit| Some(edit.new?.content)));
+        let mut resolved = BTreeSet::from_iter(marked);
         for conflict in self.state.conflicts.iter_mut().filter(|it| selection.covers(&it.path)) {
             conflict.sign = Sign::Resolved;
-            resolved.push(conflict.path.clone());
+            resolved.insert(conflict.path.clone());
         }
         self.save()?;
-        Ok(resolved)
+        Ok(resolved.into_iter().collect())
     }
 
     pub(crate) fn unresolved(&self) -> Result<Vec<RepoPath>> {
-        let mut paths = Vec::new();
+        let mut paths = BTreeSet::new();
         for conflict in &self.state.conflicts {
             if self.is_open(conflict)? {
-                paths.push(conflict.path.clone());
+                paths.insert(conflict.path.clone());
             }
         }
-        paths.sort_unstable();
-        Ok(paths)
+        // The markers may have been moved or copied to another file.
+        if self.state.conflicts.iter().any(|it| it.sign == Sign::Markers) {
+            let edits = self.edits(&Selection::everything())?;
+            paths
+                .extend(self.adding_markers(&edits, |path, file| self.disk.read(path, file.mode))?);
+        }
+        Ok(paths.into_iter().collect())
     }
 
     fn is_open(&self, Conflict { path, sign, .. }: &Conflict) -> Result<bool> {
-        let found = self.disk.look(path)?;
-        let file = match found {
-            Some(OnDisk::File(stat)) => Some(self.disk.identify(path, stat.mode)?),
-            _ => None,
-        };
-        Ok(match (sign, file) {
+        Ok(match (*sign, self.disk.file(path)?) {
+            (Sign::Markers, Some(file)) if self.state.meant_markers.contains(&file.content) => {
+                false
+            }
             (Sign::Markers, Some(file)) if can_be_text(&file) => {
-                has_markers(&self.disk.read(path, file.mode)?)
+                markers::count(&self.disk.read(path, file.mode)?) > 0
             }
             (Sign::Markers, Some(file)) => file.size > crate::TEXT_BYTES_MAX,
             (Sign::Markers, None) | (Sign::Resolved, _) => false,
-            (Sign::Unchanged(left), now) => *left == now,
-            (Sign::Exists, _) => found.is_some(),
+            (Sign::Unchanged(left), now) => {
+                let mut recut = Recut::new(&self.disk, Some(&self.contents));
+                left == now.map(|found| recut.recognise(found, &[left]))
+            }
+            (Sign::Exists, _) => self.disk.look(path)?.is_some(),
         })
     }
 
@@ -98,11 +116,11 @@ impl Workspace<'_> {
         if !open.is_empty() {
             return Err(Error::Unresolved(open));
         }
+        let waiting = self.state.conflicts.iter().filter(|it| it.commit.is_some());
+        let waiting: Selection = waiting.map(|it| it.path.clone()).collect();
+        let (tip, resolutions) = (self.tip(&waiting)?, self.take_edits(self.edits(&waiting)?)?);
         let conflicts = std::mem::take(&mut self.state.conflicts);
-        let waiting: Selection =
-            conflicts.iter().filter(|it| it.commit.is_some()).map(|it| it.path.clone()).collect();
-        let tip = self.tip(&waiting)?;
-        for edit in self.keep_contents(self.edits(&waiting)?)? {
+        for edit in resolutions {
             let id =
                 conflicts.iter().find(|it| it.path == edit.path).and_then(|it| it.commit.as_ref());
             let commit = self.state.stack.iter_mut().find(|commit| Some(&commit.change_id) == id);
@@ -112,7 +130,6 @@ impl Workspace<'_> {
                 commit.changes = Changes::new([&commit.changes[..], &[resolution]].concat())?;
             }
         }
-        self.state.drop_empty_commits();
         self.save()?;
         Ok(true)
     }

@@ -15,7 +15,7 @@ use crate::{Error, Host, Result, state};
 
 /// Reads contents. What has not landed is kept in the working copy, where no cache can evict it.
 pub struct Contents<'a> {
-    host: &'a dyn Host,
+    pub(crate) host: &'a dyn Host,
     folder: Option<PathBuf>,
 }
 
@@ -128,7 +128,7 @@ impl<'a> Contents<'a> {
         let _ = fs::rename(self.folder(), &doomed).and_then(|()| fs::remove_dir_all(&doomed));
     }
 
-    fn is_local(&self, file: &FileEntry) -> bool {
+    pub(crate) fn is_local(&self, file: &FileEntry) -> bool {
         self.folder.is_some() && self.path(file.content.into()).exists()
     }
 

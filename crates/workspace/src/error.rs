@@ -37,6 +37,9 @@ pub enum Error {
     /// Merges that the user has yet to finish.
     #[error("these files have conflicts that are not resolved")]
     Unresolved(Vec<RepoPath>),
+    /// Files that cannot be called resolved.
+    #[error("these files still hold conflict markers")]
+    Markers(Vec<RepoPath>),
     /// The operation would destroy or mix up local work on these paths.
     #[error("these files have local changes")]
     LocalChanges(Vec<RepoPath>),
@@ -46,6 +49,12 @@ pub enum Error {
     /// The stack is empty.
     #[error("there is no local commit")]
     NoCommit,
+    /// Every local commit has lost its changes.
+    #[error("the local commits change nothing")]
+    OnlyEmptyCommits,
+    /// A submodule link cannot be merged.
+    #[error("the submodule link {0} has been changed again since")]
+    LinkChanged(RepoPath),
     /// A number that the working copy does not hold.
     #[error("{seq} is not among the lands that this working copy holds, which are 1 to {base}")]
     NotInBase {

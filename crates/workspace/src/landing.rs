@@ -27,11 +27,11 @@ pub struct Landed {
 impl Workspace<'_> {
     /// Lands the stack, after committing all edits if there is a message.
     pub fn land(&mut self, message: Option<&str>) -> Result<Landed> {
-        let unsettled_count = self.state.stack.len();
+        let unsettled_count = self.state.commits_to_land().count();
         let settled = self.settle()?;
         self.take_resolutions()?;
         if let Some(message) = message {
-            self.commit_edits(message, &Selection::everything())?;
+            self.commit_edits(message, self.edits(&Selection::everything())?)?;
         }
         if self.state.stack.is_empty() {
             // Whoever was killed before hearing of a land must be able to ask again.
@@ -49,7 +49,10 @@ impl Workspace<'_> {
             return Ok(Landed { seq, commit_count, caught_up: Ok(Vec::new()) });
         }
         self.select_committed_paths()?;
-        let commit_count = self.state.stack.len();
+        let commit_count = self.state.commits_to_land().count();
+        if commit_count == 0 {
+            return Err(Error::OnlyEmptyCommits);
+        }
 
         // If the trunk cannot be reached at all, find out while nothing is in doubt and local work
         // can go on.
@@ -78,7 +81,8 @@ impl Workspace<'_> {
 
     /// Sends the stack, and records the verdict if one comes.
     fn send(&mut self, objects: Vec<PackedObject>) -> Result<Seq> {
-        let (base, stack) = (self.state.origin.base, self.state.stack.clone());
+        let (base, stack) =
+            (self.state.origin.base, self.state.commits_to_land().cloned().collect());
         let verdict = match self.host.land(LandRequest { base, stack, objects }) {
             Ok(seq) => Ok(seq),
             Err(Error::Trunk(refusal)) if !refusal.is_retryable() => self.confirm(refusal)?,
@@ -99,7 +103,7 @@ impl Workspace<'_> {
         if matches!(refusal.code, ErrorCode::Conflict | ErrorCode::ChangeIdReused) {
             return Ok(Err(refusal));
         }
-        let last = self.state.stack.last().ok_or(Error::NoCommit)?;
+        let last = self.state.commits_to_land().last().ok_or(Error::NoCommit)?;
         Ok(self.host.find_change(&last.change_id)?.ok_or(refusal))
     }
 

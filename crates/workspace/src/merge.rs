@@ -16,12 +16,6 @@ pub(crate) enum Merged {
     Impossible,
 }
 
-/// Whether a line of `text` opens or closes a conflict.
-pub(crate) fn has_markers(text: &[u8]) -> bool {
-    let mut lines = text.split(|byte| *byte == b'\n');
-    lines.any(|line| line.starts_with(b"<<<<<<< ours") || line.starts_with(b">>>>>>> theirs"))
-}
-
 /// The side that changed, unless both did and differ.
 fn trivial<T: PartialEq>(old: T, ours: T, theirs: T) -> Option<T> {
     if ours == old || ours == theirs { Some(theirs) } else { (theirs == old).then_some(ours) }

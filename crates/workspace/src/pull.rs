@@ -49,8 +49,8 @@ impl Workspace<'_> {
             (changes.len(), self.state.with_stack_paths(&self.touched_in_mount()?));
         let near: Vec<_> = changes.iter().filter(|it| local.overlaps(&it.path)).cloned().collect();
         let incoming = self.base(&near.iter().map(|it| it.path.clone()).collect())?.edits_by(near);
-        let steps = self.steps_for(incoming)?;
         self.state.origin.base = to;
+        let steps = self.steps_for(incoming)?;
         self.state.plan = Some(Plan { steps, mount_move: Some(MountMove { from, changes }) });
         self.save()?;
         self.finish_taking_in().map(|()| file_count)
@@ -84,7 +84,10 @@ impl Workspace<'_> {
             .prefetch(steps.iter().filter(|it| it.old != it.new).filter_map(|it| it.new))?;
         match landing {
             Landing::Idle => self.rebase_stack(&steps)?,
-            _ => self.state.stack.clear(),
+            _ => {
+                self.state.stack.clear();
+                self.state.meant_markers.clear();
+            }
         }
         self.state.landing = landing;
         Ok(steps)

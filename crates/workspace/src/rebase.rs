@@ -1,8 +1,8 @@
 //! Rewriting the local commits for a base that has changed under them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{Change, Changes, RepoPath};
+use trunkline_model::{Change, Changes, FileEntry, RepoPath};
 
 use crate::conflict::{Conflict, Sign};
 use crate::files::Files;
@@ -14,8 +14,8 @@ type Commit = BTreeMap<RepoPath, Change>;
 impl Workspace<'_> {
     /// Merges `incoming` into every commit's version of each file. Changes the state in memory only.
     ///
-    /// No commit ever holds markers. One whose version does not merge loses that file for now, and
-    /// gets it back from the working file once the user has resolved that.
+    /// No commit ever holds markers. One whose version does not merge gives up that file for now,
+    /// and gets it back from the working file once the user has resolved that.
     pub(crate) fn rebase_stack(&mut self, incoming: &[Edit]) -> Result<()> {
         if self.state.stack.is_empty() {
             return Ok(());
@@ -24,50 +24,73 @@ impl Workspace<'_> {
             |changes: &Changes| changes.iter().map(|it| (it.path.clone(), it.clone())).collect();
         let mut commits: Vec<Commit> =
             self.state.stack.iter().map(|it| by_path(&it.changes)).collect();
+        self.contents.prepare(&self.disk)?;
 
-        // Where the trunk has put a file in the place of our folder, or the reverse, ours leaves the
-        // stack. It is still on disk, and is moved aside there.
         let written = Files::of_manifest(incoming.iter().map(Edit::outcome).collect());
-        let displaced: Vec<_> = commits
+        let in_the_way: BTreeSet<_> = commits
             .iter()
             .flat_map(Commit::values)
             .filter(|change| change.file.is_some() && written.obstructs(&change.path))
             .map(|change| change.path.clone())
             .collect();
-        for commit in &mut commits {
-            displaced.iter().for_each(|path| drop(commit.remove(path)));
+        for path in in_the_way {
+            self.make_way(&mut commits, path)?;
         }
-
-        self.contents.prepare(&self.disk)?;
         for edit in incoming {
-            if let Some(index) = self.rebase_file(&mut commits, edit)? {
-                let commit = Some(self.state.stack[index].change_id.clone());
-                let sign = Sign::Unchanged(None);
-                self.state.conflicts.push(Conflict { path: edit.path.clone(), commit, sign });
-            }
+            self.rebase_file(&mut commits, edit)?;
         }
         for (draft, commit) in self.state.stack.iter_mut().zip(commits) {
             draft.changes = Changes::new(commit.into_values().collect())?;
         }
-        self.state.drop_empty_commits();
         Ok(())
     }
 
-    /// Gives the last commit that touches the file, if its version does not merge.
-    fn rebase_file(&self, commits: &mut [Commit], edit: &Edit) -> Result<Option<usize>> {
-        let (mut before, mut conflicted) = (edit.new, None);
+    /// Where the trunk has put a file in the place of our folder, or the reverse, ours leaves the
+    /// stack. If it is still on disk, it is moved aside there, which is the conflict.
+    fn make_way(&mut self, commits: &mut [Commit], path: RepoPath) -> Result<()> {
+        let mut at_tip = None;
+        for (index, commit) in commits.iter_mut().enumerate() {
+            let Some(change) = commit.remove(&path) else { continue };
+            self.give_up(index, &path, change.file)?;
+            at_tip = change.file;
+        }
+        if at_tip.is_some() && self.disk.file(&path)?.is_none() {
+            self.state.note_conflict(&path, Sign::Unchanged(None));
+        }
+        Ok(())
+    }
+
+    /// There is a conflict if the version of the last commit that touches the file does not merge.
+    fn rebase_file(&mut self, commits: &mut [Commit], edit: &Edit) -> Result<()> {
+        let (mut before, mut waiting) = (edit.new, None);
         for (index, commit) in commits.iter_mut().enumerate() {
             let Some(change) = commit.remove(&edit.path) else { continue };
             let Merged::Clean(file) = self.merge(edit, change.file)? else {
-                conflicted = Some(index);
+                self.give_up(index, &edit.path, change.file)?;
+                waiting = Some(self.state.stack[index].change_id.clone());
                 continue;
             };
-            conflicted = None;
+            waiting = None;
             if file != before {
-                commit.insert(edit.path.clone(), Change { file, ..change });
+                let copied_from = change.copied_from.filter(|_| file.is_some());
+                commit.insert(edit.path.clone(), Change { file, copied_from, ..change });
                 before = file;
             }
         }
-        Ok(conflicted)
+        if waiting.is_some() {
+            let (path, sign) = (edit.path.clone(), Sign::Unchanged(edit.new));
+            self.state.conflicts.push(Conflict { path, commit: waiting, sign });
+        }
+        Ok(())
+    }
+
+    /// Sees to it that a version which leaves a commit is not lost.
+    fn give_up(&mut self, index: usize, path: &RepoPath, file: Option<FileEntry>) -> Result<()> {
+        let Some(file) = file else { return Ok(()) };
+        self.state.adopted.insert(path.clone());
+        if self.disk.file(path)? != Some(file) {
+            self.copy_displaced(&self.state.stack[index].change_id, path, file)?;
+        }
+        Ok(())
     }
 }

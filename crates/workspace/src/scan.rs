@@ -1,40 +1,65 @@
 //! Compares the files on disk with a tree.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{Mode, RepoPath, Selection};
 
 use crate::disk::{Disk, OnDisk, Stat};
 use crate::files::{Edit, Files};
 use crate::ignores::Ignores;
+use crate::recut::Recut;
 use crate::{Result, stat_cache};
+
+/// How the files differ from a tree.
+pub(crate) struct Differences {
+    /// In path order.
+    pub(crate) edits: Vec<Edit>,
+    /// Submodule links whose folders hold something, which can neither be committed nor land.
+    pub(crate) filled_links: Vec<RepoPath>,
+}
+
+impl Differences {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.edits.is_empty() && self.filled_links.is_empty()
+    }
+}
 
 pub(crate) struct Scan<'a> {
     disk: &'a Disk,
     tree: &'a Files,
+    adopted: &'a BTreeSet<RepoPath>,
     ignores: Ignores<'a>,
     folders_left: Vec<RepoPath>,
     files: Vec<(RepoPath, Stat)>,
     /// Submodule links whose folders are in place. What is in those is not ours.
-    gitlinks: HashSet<RepoPath>,
+    gitlinks: BTreeSet<RepoPath>,
 }
 
 impl<'a> Scan<'a> {
-    pub(crate) fn new(disk: &'a Disk, tree: &'a Files, ignores: Ignores<'a>) -> Self {
+    pub(crate) fn new(
+        disk: &'a Disk,
+        tree: &'a Files,
+        adopted: &'a BTreeSet<RepoPath>,
+        ignores: Ignores<'a>,
+    ) -> Self {
         Scan {
             disk,
             tree,
+            adopted,
             ignores,
             folders_left: Vec::new(),
             files: Vec::new(),
-            gitlinks: HashSet::new(),
+            gitlinks: BTreeSet::new(),
         }
     }
 
-    /// The edits at or beneath `roots`, in path order.
-    pub(crate) fn run(mut self, roots: &Selection) -> Result<Vec<Edit>> {
+    /// What differs at or beneath `roots`.
+    pub(crate) fn run(mut self, roots: &Selection, mut recut: Recut<'_>) -> Result<Differences> {
         for root in roots.paths() {
-            self.visit(root.clone(), self.disk.look(root)?)?;
+            let mut above = std::iter::successors(root.parent(), RepoPath::parent);
+            if !above.any(|folder| self.is_link(&folder)) {
+                self.visit(root.clone(), self.disk.look(root)?)?;
+            }
         }
         while let Some(path) = self.folders_left.pop() {
             let Some(folder) = self.disk.folder(&path)? else { continue };
@@ -54,7 +79,7 @@ impl<'a> Scan<'a> {
             .collect();
         let mut edits = Vec::new();
         for (path, old) in roots.paths().iter().flat_map(|root| self.tree.under(root)) {
-            let new = now.remove(path);
+            let new = now.remove(path).map(|found| recut.recognise(found, &[Some(*old)]));
             if new != Some(*old) && !self.gitlinks.contains(path) {
                 edits.push(Edit { path: path.clone(), old: Some(*old), new });
             }
@@ -63,23 +88,34 @@ impl<'a> Scan<'a> {
             |(path, new): (&RepoPath, _)| Edit { path: path.clone(), old: None, new: Some(new) };
         edits.extend(now.into_iter().map(added));
         edits.sort_unstable_by(|left, right| left.path.cmp(&right.path));
-        Ok(edits)
+        let mut filled_links = Vec::new();
+        for link in self.gitlinks {
+            filled_links.extend(self.disk.holds_anything(&link)?.then_some(link));
+        }
+        Ok(Differences { edits, filled_links })
+    }
+
+    fn is_link(&self, path: &RepoPath) -> bool {
+        self.tree.get(path).is_some_and(|file| file.mode == Mode::Gitlink)
+    }
+
+    fn has_tracked_files(&self, folder: &RepoPath) -> bool {
+        let mut adopted = self.adopted.range(folder..).take_while(|path| folder.covers(path));
+        self.tree.has_folder(folder) || adopted.any(|path| path != folder)
     }
 
     fn visit(&mut self, path: RepoPath, found: Option<OnDisk>) -> Result<()> {
-        let tracked = self.tree.get(&path);
+        let is_tracked = self.tree.get(&path).is_some() || self.adopted.contains(&path);
         match found {
-            Some(OnDisk::Folder) if tracked.is_some_and(|file| file.mode == Mode::Gitlink) => {
+            Some(OnDisk::Folder) if self.is_link(&path) => {
                 self.gitlinks.insert(path);
             }
             Some(OnDisk::Folder)
-                if self.tree.has_folder(&path) || !self.ignores.is_ignored(&path, true)? =>
+                if self.has_tracked_files(&path) || !self.ignores.is_ignored(&path, true)? =>
             {
                 self.folders_left.push(path);
             }
-            Some(OnDisk::File(stat))
-                if tracked.is_some() || !self.ignores.is_ignored(&path, false)? =>
-            {
+            Some(OnDisk::File(stat)) if is_tracked || !self.ignores.is_ignored(&path, false)? => {
                 self.files.push((path, stat));
             }
             _ => {}

@@ -53,8 +53,7 @@ impl Workspace<'_> {
     pub(crate) fn select_committed_paths(&mut self) -> Result<()> {
         let changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
         self.select(&changes.map(|change| change.path.clone()).collect())?;
-        self.take_resolutions()?;
-        if self.state.stack.is_empty() { Err(Error::NothingChanged) } else { Ok(()) }
+        self.take_resolutions().map(drop)
     }
 
     pub(crate) fn select(&mut self, paths: &Selection) -> Result<()> {

@@ -1,12 +1,15 @@
 //! What a working copy remembers, under `.trunkline` at its root.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use trunkline_model::{FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId, net_changes};
+use trunkline_model::{
+    ContentId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId, net_changes,
+};
 use trunkline_protocol::Draft;
 
 use crate::conflict::Conflict;
@@ -19,7 +22,7 @@ use crate::{Error, Result};
 pub const STATE_FOLDER: &str = ".trunkline";
 
 /// Opens every state file. The last byte is the version of the encoding.
-const MAGIC: &[u8] = b"trunkline\x01";
+const MAGIC: &[u8] = b"trunkline\x02";
 
 /// How the base's files reach the folder.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +57,11 @@ pub(crate) struct State {
     /// What is still to be done to the files to bring them in line with the rest of the state.
     pub(crate) plan: Option<Plan>,
     pub(crate) conflicts: Vec<Conflict>,
+    /// Files that count even if a rule ignores them, since they were tracked before some command
+    /// of ours took them out of the tip, or were put there by one.
+    pub(crate) adopted: BTreeSet<RepoPath>,
+    /// Contents whose marker lines the user has asked to keep.
+    pub(crate) meant_markers: Vec<ContentId>,
 }
 
 /// How far the last land has come.
@@ -86,6 +94,8 @@ pub fn create<'a>(
         landing: Landing::Idle,
         plan: None,
         conflicts: Vec::new(),
+        adopted: BTreeSet::new(),
+        meant_markers: Vec::new(),
     };
     fs::write(folder.join(state.base_name()), encode(&Vec::from_iter(files)))?;
     fs::write(folder.join("state"), encode(&state))
@@ -137,6 +147,11 @@ impl State {
     /// The last word of the stack on each path that it touches.
     pub(crate) fn stack_changes(&self) -> Vec<FileChange> {
         net_changes(self.stack.iter().flat_map(|commit| commit.changes.iter()))
+    }
+
+    /// A commit that has lost all its changes stays in the stack, to be amended, but never lands.
+    pub(crate) fn commits_to_land(&self) -> impl Iterator<Item = &Draft> {
+        self.stack.iter().filter(|commit| !commit.changes.is_empty())
     }
 
     fn base_name(&self) -> String {

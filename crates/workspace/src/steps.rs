@@ -14,6 +14,7 @@ use crate::conflict::Sign;
 use crate::disk::{OnDisk, Syncing};
 use crate::files::Files;
 use crate::merge::Merged;
+use crate::recut::Recut;
 use crate::{Edit, Error, Result, Workspace, parallel};
 
 /// A file that changes under this many attempts in a row is being written all the time.
@@ -58,6 +59,9 @@ impl Workspace<'_> {
             let due = self.decide(&mut steps)?;
             if self.write(&due, &steps)? {
                 self.state.plan = None;
+                if self.state.conflicts.is_empty() {
+                    self.end_adoption(&[]);
+                }
                 return self.save();
             }
         }
@@ -107,11 +111,14 @@ impl Workspace<'_> {
         }
         self.contents.prepare(&self.disk)?;
         let written = Files::of_manifest(steps.iter().map(Edit::outcome).collect());
-        let found = parallel::map(steps, 64, |step| self.find(step))?;
+        let found = self.find_all(steps)?;
         let (mut due, mut replanned) = (Vec::new(), false);
         for (step, (seen, ours)) in steps.iter_mut().zip(found) {
             if ours != step.old && ours != step.new {
                 replanned = true;
+                if ours.is_some() && step.old.is_some() && step.new.is_none() {
+                    self.state.adopted.insert(step.path.clone());
+                }
                 // An edited file in the way of another is not merged, but moved aside.
                 let new = if written.obstructs(&step.path) {
                     ours
@@ -134,6 +141,15 @@ impl Workspace<'_> {
             self.save()?;
         }
         Ok(due)
+    }
+
+    fn find_all(&self, steps: &[Edit]) -> Result<Vec<(Option<OnDisk>, Option<FileEntry>)>> {
+        let mut found = parallel::map(steps, 64, |step| self.find(step))?;
+        let mut recut = Recut::new(&self.disk, Some(&self.contents));
+        for (step, (_, file)) in steps.iter().zip(&mut found) {
+            *file = file.map(|file| recut.recognise(file, &[step.old, step.new]));
+        }
+        Ok(found)
     }
 
     fn find(&self, step: &Edit) -> Result<(Option<OnDisk>, Option<FileEntry>)> {
@@ -252,6 +268,12 @@ impl Workspace<'_> {
             let aside = folder.join(&Name::new([stem, suffix.as_bytes()].concat())?)?;
             if !planned.overlaps(&aside) && self.disk.look(&aside)?.is_none() {
                 self.state.note_conflict(&aside, Sign::Exists);
+                let adopted = self.state.adopted.iter().filter(|it| path.covers(it));
+                let tails = adopted.map(|it| &it.as_bytes()[path.as_bytes().len()..]);
+                let moved: Vec<_> = tails
+                    .flat_map(|tail| RepoPath::new([aside.as_bytes(), tail].concat()))
+                    .collect();
+                self.state.adopted.extend(moved);
                 self.save()?;
                 return self.disk.rename(path, &aside);
             }

@@ -1,6 +1,8 @@
 //! Undoing edits that have not been committed, and changes that have landed.
 
-use trunkline_model::{RepoPath, Selection, Seq};
+use std::collections::BTreeMap;
+
+use trunkline_model::{Mode, RepoPath, Selection, Seq};
 use trunkline_protocol::Draft;
 
 use crate::conflict::Sign;
@@ -35,7 +37,28 @@ impl Workspace<'_> {
             return Err(Error::LocalChanges(edited.into_iter().map(|edit| edit.path).collect()));
         }
         self.select(&paths)?;
+        let links = self.link_edits(&steps, &paths)?;
+        let restored = steps.iter().filter(|step| step.new.is_some());
+        self.state.adopted.extend(restored.map(|step| step.path.clone()));
         self.apply(steps)?;
-        self.commit(message, &paths)
+
+        self.take_resolutions()?;
+        let edits = self.committable_edits(&paths)?.into_iter().chain(links);
+        let edits: BTreeMap<_, _> = edits.map(|edit| (edit.path.clone(), edit)).collect();
+        let is_committed = self.commit_edits(message, edits.into_values().collect())?;
+        self.state.stack.last().filter(|_| is_committed).ok_or(Error::NothingChanged)
+    }
+
+    /// The steps that are due on submodule links, whose folders do not show what they point to.
+    fn link_edits(&self, steps: &[Edit], paths: &Selection) -> Result<Vec<Edit>> {
+        let tip = self.tip(paths)?;
+        let is_link =
+            |it: &&Edit| [it.old, it.new].iter().flatten().any(|it| it.mode == Mode::Gitlink);
+        let due = steps.iter().filter(is_link).filter(|step| tip.get(&step.path) != step.new);
+        due.map(|step| match tip.get(&step.path) == step.old {
+            true => Ok(step.clone()),
+            false => Err(Error::LinkChanged(step.path.clone())),
+        })
+        .collect()
     }
 }

@@ -10,8 +10,9 @@ use trunkline_protocol::Draft;
 use crate::disk::Disk;
 use crate::error::At;
 use crate::files::Files;
-use crate::ignores::{Ignores, OuterRules};
-use crate::scan::Scan;
+use crate::ignores::Ignores;
+use crate::recut::Recut;
+use crate::scan::{Differences, Scan};
 use crate::sparse::OuterIgnores;
 use crate::state::State;
 use crate::{Contents, Edit, Error, Host, Landing, Layout, Origin, Result, STATE_FOLDER, Touched};
@@ -34,6 +35,8 @@ pub struct Status {
     pub edits: Vec<Edit>,
     /// Files whose merge the user has yet to finish.
     pub unresolved: Vec<RepoPath>,
+    /// Submodule links whose folders hold something, which can neither be committed nor land.
+    pub filled_links: Vec<RepoPath>,
 }
 
 /// The root of the working copy that holds the folder `start`.
@@ -54,18 +57,26 @@ pub fn has_unlanded_work(root: &Path, touched: &Touched) -> Result<bool> {
     }
     let base = state.load_base(&disk.state_folder())?;
     let roots = state.with_stack_paths(&touched.roots(&disk, &base)?);
-    let outer = OuterIgnores::new(&disk, &state.origin, None);
-    Ok(!scan(&disk, &base.with(state.stack_changes()), &roots, &|path| outer.text(path))?
-        .is_empty())
-}
-
-fn scan(disk: &Disk, tree: &Files, roots: &Selection, outer: &OuterRules<'_>) -> Result<Vec<Edit>> {
-    Scan::new(disk, tree, Ignores::new(disk, outer)).run(roots)
+    Ok(!state.compare(&disk, base, &roots, None)?.is_empty())
 }
 
 impl State {
+    /// Compares the files with the tip. Without `contents`, the trunk is asked nothing.
+    fn compare(
+        &self,
+        disk: &Disk,
+        base: Files,
+        roots: &Selection,
+        contents: Option<&Contents<'_>>,
+    ) -> Result<Differences> {
+        let outer = OuterIgnores::new(disk, &self.origin, contents.map(|it| it.host));
+        let (tip, rules) = (base.with(self.stack_changes()), |path: &_| outer.text(path));
+        let scan = Scan::new(disk, &tip, &self.adopted, Ignores::new(disk, &rules));
+        scan.run(roots, Recut::new(disk, contents))
+    }
+
     fn has_unlanded_commits(&self) -> bool {
-        !self.stack.is_empty() && !matches!(self.landing, Landing::Acknowledged(_))
+        self.commits_to_land().next().is_some() && !matches!(self.landing, Landing::Acknowledged(_))
     }
 
     pub(crate) fn with_stack_paths(&self, paths: &Selection) -> Selection {
@@ -103,23 +114,31 @@ impl<'a> Workspace<'a> {
 
     /// What has not been committed.
     pub fn status(&self) -> Result<Status> {
-        Ok(Status { edits: self.edits(&Selection::everything())?, unresolved: self.unresolved()? })
+        let Differences { edits, filled_links } = self.differences(&Selection::everything())?;
+        Ok(Status { edits, unresolved: self.unresolved()?, filled_links })
     }
 
     /// Whether there are local commits or changed files.
     pub fn has_unlanded_work(&self) -> Result<bool> {
-        Ok(self.state.has_unlanded_commits() || !self.edits(&Selection::everything())?.is_empty())
+        Ok(self.state.has_unlanded_commits()
+            || !self.differences(&Selection::everything())?.is_empty())
     }
 
     /// How the selected files differ from the tip, in path order.
     pub fn edits(&self, selection: &Selection) -> Result<Vec<Edit>> {
+        Ok(self.differences(selection)?.edits)
+    }
+
+    fn differences(&self, selection: &Selection) -> Result<Differences> {
         let touched = self.host.touched()?;
         let listed = self.listed_base()?;
         let roots = touched.roots(&self.disk, listed.as_ref().unwrap_or(&Files::default()))?;
-        let roots = intersect(&self.state.with_stack_paths(&roots), selection);
-        let base = listed.map_or_else(|| self.base(&roots), Ok)?;
-        let outer = OuterIgnores::new(&self.disk, &self.state.origin, Some(self.host));
-        scan(&self.disk, &base.with(self.state.stack_changes()), &roots, &|path| outer.text(path))
+        let roots = self.state.with_stack_paths(&roots);
+        // Whole, since a selected path may lie inside a submodule link.
+        let near = roots.paths().iter().filter(|root| selection.overlaps(root));
+        let base = listed.map_or_else(|| self.base(&near.cloned().collect()), Ok)?;
+        let roots = intersect(&roots, selection);
+        self.state.compare(&self.disk, base, &roots, Some(&self.contents))
     }
 
     /// How the selected files differ from the base: the stack and the edits together.
@@ -155,6 +174,22 @@ impl<'a> Workspace<'a> {
         let outer = OuterIgnores::new(&self.disk, &self.state.origin, Some(self.host));
         Ok(Ignores::new(&self.disk, &|path| outer.text(path)).is_ignored(path, true)?
             && self.tip(&vec![path.clone()].into())?.under(path).is_empty())
+    }
+
+    /// Has those of these files count that a rule would hide once the tip lacks them.
+    pub(crate) fn adopt_ignored<'p>(
+        &mut self,
+        paths: impl Iterator<Item = &'p RepoPath>,
+    ) -> Result<()> {
+        let outer = OuterIgnores::new(&self.disk, &self.state.origin, Some(self.host));
+        let rules = |path: &_| outer.text(path);
+        let mut ignores = Ignores::new(&self.disk, &rules);
+        for path in paths {
+            if ignores.is_ignored(path, false)? {
+                self.state.adopted.insert(path.clone());
+            }
+        }
+        Ok(())
     }
 
     /// The selected files of the base.

@@ -14,8 +14,10 @@ use crate::working_copy::{WorkingCopy, conflicts};
 pub struct Args {}
 
 pub fn run(context: &Context, _args: Args) -> Result {
-    let Pulled { seq, file_count, unresolved } =
-        WorkingCopy::here(context)?.open_settled()?.pull()?;
+    let copy = WorkingCopy::here(context)?;
+    let mut workspace = copy.open_settled()?;
+    let Pulled { seq, file_count, unresolved } = workspace.pull()?;
+    copy.note_displaced(&workspace);
     if !unresolved.is_empty() {
         return Err(conflicts(
             format!("moved to trunk {seq}, but these files did not merge"),

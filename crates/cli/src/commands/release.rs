@@ -2,7 +2,6 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use trunkline_daemon::{Reply, Request};
-use trunkline_workspace::Layout;
 
 use crate::context::Context;
 use crate::daemon;
@@ -23,19 +22,26 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let folder = std::path::absolute(&args.dir)?;
-    let force = args.force || is_mount_without_work(context, &folder)?;
-    let request = Request::Release { folder: folder.into(), force };
-    match daemon::connect(context.settings()?)?.call(&request)? {
-        Reply::Done => context
-            .ui
-            .result(&json!({"released": true}), format_args!("Released {}.", args.dir.display())),
-        other => Err(daemon::unexpected(&other)),
+    let release = |force| {
+        let request = Request::Release { folder: folder.clone().into(), force };
+        match daemon::connect(context.settings()?)?.call(&request)? {
+            Reply::Done => Ok(()),
+            other => Err(daemon::unexpected(&other)),
+        }
+    };
+    // The daemon refuses whenever it is in doubt: it asks the trunk nothing, and must not wait for
+    // a mount that it serves itself.
+    if let Err(refusal) = release(args.force) {
+        if args.force || !is_without_work(context, &folder)? {
+            return Err(refusal);
+        }
+        release(true)?;
     }
+    context.ui.result(&json!({"released": true}), format_args!("Released {}.", args.dir.display()))
 }
 
-/// The daemon cannot tell, since it must not wait for a mount that it serves itself.
-fn is_mount_without_work(context: &Context, root: &Path) -> Result<bool> {
-    let is_mount = trunkline_mount::dead_mount_above(root) == Some(root)
-        || trunkline_workspace::origin(root).is_ok_and(|origin| origin.layout == Layout::Mount);
-    Ok(is_mount && !WorkingCopy::at(context, root)?.open()?.has_unlanded_work()?)
+fn is_without_work(context: &Context, root: &Path) -> Result<bool> {
+    let is_in_sight = trunkline_mount::dead_mount_above(root) == Some(root)
+        || (trunkline_workspace::origin(root).is_ok() && !trunkline_checkout::is_dormant(root));
+    Ok(is_in_sight && !WorkingCopy::at(context, root)?.open()?.has_unlanded_work()?)
 }

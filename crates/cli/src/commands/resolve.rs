@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
+use trunkline_workspace::Markers;
 
 use crate::context::Context;
 use crate::error::Result;
@@ -16,11 +17,15 @@ pub struct Args {
     /// Files and folders, from the current folder
     #[arg(value_name = "PATH", required = true)]
     paths: Vec<PathBuf>,
+    /// Lines that look like conflict markers are meant, and may land
+    #[arg(long)]
+    keep_markers: bool,
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
     let copy = WorkingCopy::here(context)?;
-    let paths = copy.open()?.resolve(&copy.select(&args.paths)?)?;
+    let markers = if args.keep_markers { Markers::Keep } else { Markers::Refuse };
+    let paths = copy.open()?.resolve(&copy.select(&args.paths)?, markers)?;
     let text = format!("Resolved {}.", count(paths.len(), "conflict"));
     context.ui.result(&json!({"resolved": paths_json(&paths)}), text)
 }

@@ -17,7 +17,9 @@ pub struct Args {}
 pub fn run(context: &Context, _args: Args) -> Result {
     let (ui, copy) = (&context.ui, WorkingCopy::here(context)?);
     let workspace = copy.open()?;
-    let (Status { edits, unresolved }, base) = (workspace.status()?, workspace.origin().base);
+    let Status { edits, unresolved, filled_links } = workspace.status()?;
+    let base = workspace.origin().base;
+    copy.note_displaced(&workspace);
     workspace.unlock()?;
     let is_cut_short =
         matches!(workspace.landing(), Landing::Unanswered | Landing::Acknowledged(_));
@@ -43,6 +45,8 @@ pub fn run(context: &Context, _args: Args) -> Result {
         "Conflicts to resolve:",
         unresolved.iter().map(|it| style(path_text(it)).red().to_string()),
     )?;
+    let title = "Submodule folders with files of yours, which cannot land:";
+    section(context, title, filled_links.iter().map(path_text))?;
     if is_cut_short {
         ui.line("A land of these commits was cut short. `trunkline land` finishes it.")?;
     } else if edits.is_empty() && unresolved.is_empty() {

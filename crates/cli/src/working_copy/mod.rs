@@ -87,6 +87,16 @@ impl<'a> WorkingCopy<'a> {
         Ok(workspace)
     }
 
+    /// Says where the versions are that commits have had to give up, if there are any.
+    pub fn note_displaced(&self, workspace: &Workspace<'_>) {
+        if let Some(folder) = workspace.displaced() {
+            let folder = folder.strip_prefix(&self.root).unwrap_or(&folder).display();
+            self.context.ui.note(format_args!(
+                "Committed versions that did not merge, and differ from the files, are kept in {folder}."
+            ));
+        }
+    }
+
     /// Files and folders named from the current folder; everything if there are none.
     pub fn select(&self, paths: &[PathBuf]) -> Result<Selection> {
         if paths.is_empty() {

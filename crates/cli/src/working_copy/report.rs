@@ -26,7 +26,11 @@ pub fn paths_json(paths: &[RepoPath]) -> Value {
 pub fn commit_line(commit: &Draft) -> String {
     let id: String = commit.change_id.as_str().chars().take(8).collect();
     let subject = harmless(commit.message.lines().next().unwrap_or_default());
-    format!("{} {subject} ({})", style(id).magenta(), count(commit.changes.len(), "file"))
+    let size = match commit.changes.len() {
+        0 => "empty".to_owned(),
+        file_count => count(file_count, "file"),
+    };
+    format!("{} {subject} ({size})", style(id).magenta())
 }
 
 /// A local commit without its files.
@@ -56,10 +60,14 @@ pub fn print_patch(ui: &Ui, patch: &[u8]) -> Result {
 
 /// The error, with exit code 3, for merges that the user has yet to finish.
 pub fn conflicts(message: impl Into<String>, paths: Vec<RepoPath>) -> CommandError {
-    let error = trunkline_protocol::Error::new(ErrorCode::Conflict, message);
-    CommandError::from(trunkline_protocol::Error { paths, ..error })
+    listing(message, paths)
         .hint("edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one")
         .hint("or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH`")
+}
+
+fn listing(message: impl Into<String>, paths: Vec<RepoPath>) -> CommandError {
+    let error = trunkline_protocol::Error::new(ErrorCode::Conflict, message);
+    trunkline_protocol::Error { paths, ..error }.into()
 }
 
 impl From<Error> for CommandError {
@@ -71,6 +79,11 @@ impl From<Error> for CommandError {
                 return cause.downcast().map_or_else(CommandError::failed, |ours| *ours);
             }
             Error::Unresolved(paths) => return conflicts(message, paths),
+            Error::Markers(paths) => {
+                return listing(message, paths).hint(
+                    "edit them until no `<<<<<<<` or `>>>>>>>` line is left, or pass --keep-markers",
+                );
+            }
             Error::LocalChanges(paths) => {
                 let paths: Vec<_> = paths.iter().map(path_text).collect();
                 let listed = CommandError::failed(format!("{message}: {}", paths.join(", ")));
@@ -82,9 +95,12 @@ impl From<Error> for CommandError {
             Error::Damaged(_) => "your files are intact: copy your edits to a new working copy",
             Error::Busy => "wait for it, and try again",
             Error::NoCommit => "`trunkline commit -m MESSAGE` makes one of your edits",
+            Error::OnlyEmptyCommits => {
+                "add to the newest with `trunkline commit --amend`, or `trunkline drop` it"
+            }
             Error::NotInBase { .. } => "`trunkline pull` brings in newer lands",
             Error::NotSelected(_) => "`trunkline paths` lists them",
-            Error::Io { .. } | Error::NothingChanged | Error::NotSparse => {
+            Error::Io { .. } | Error::NothingChanged | Error::NotSparse | Error::LinkChanged(_) => {
                 return CommandError::failed(message);
             }
         };

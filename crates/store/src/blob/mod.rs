@@ -15,8 +15,8 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::sync::Semaphore;
 use trunkline_model::{DamagedObject, Object, ObjectId};
 
-pub use config::{Config, S3Config};
 use config::Backend;
+pub use config::{Config, S3Config};
 use doors::Doors;
 pub use read::Answer;
 use silence::Silence;
@@ -80,7 +80,13 @@ impl BlobStore {
     /// A store behind any endpoints, all of which serve the same objects and put them atomically.
     pub fn behind(doors: Vec<Arc<dyn ObjectStore>>) -> Self {
         let width = S3Config::default_requests_max();
-        Self::new(Backend { doors, reads_max: width, writes_max: width, folder: None, plain_put_bytes_max: usize::MAX })
+        Self::new(Backend {
+            doors,
+            reads_max: width,
+            writes_max: width,
+            folder: None,
+            plain_put_bytes_max: usize::MAX,
+        })
     }
 
     fn new(backend: Backend) -> Self {

@@ -119,6 +119,21 @@ impl Disk {
     pub(crate) fn identify(&self, path: &RepoPath, mode: Mode) -> Result<FileEntry> {
         identify_content(self.reader(path, mode)?, mode).at(self.shown(path))
     }
+
+    /// What the file at `path` holds, if there is one.
+    pub(crate) fn file(&self, path: &RepoPath) -> Result<Option<FileEntry>> {
+        match self.look(path)? {
+            Some(OnDisk::File(stat)) => self.identify(path, stat.mode).map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    /// Whether a folder holds anything, even a name that the trunk could not hold.
+    pub(crate) fn holds_anything(&self, path: &RepoPath) -> Result<bool> {
+        let Some(folder) = self.folder(path)? else { return Ok(false) };
+        let entries = folder.reopen().and_then(fs::Dir::new).at(self.shown(path))?;
+        Ok(entries.flatten().any(|entry| ![c".", c".."].contains(&entry.file_name())))
+    }
 }
 
 impl Folder<'_> {

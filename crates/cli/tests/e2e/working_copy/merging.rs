@@ -142,7 +142,7 @@ fn deletions_and_binary_files_conflict_too() {
     Reverted 1 file.
     Based on trunk 2.
     Local commits, oldest first:
-      <id> Ours (0 files)
+      <id> Ours (empty)
     Not committed:
       modified binary
       modified both

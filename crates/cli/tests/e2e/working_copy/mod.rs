@@ -4,6 +4,7 @@ mod history;
 mod interrupted;
 mod merging;
 mod mount;
+mod nothing_lost;
 mod programs;
 mod random;
 mod tutorial;

@@ -235,6 +235,10 @@ fn any_work_can_be_pulled_over_and_landed() {
         }
 
         let lander = &names[round % names.len()];
+        let marked = "grep -rl --exclude-dir=.trunkline '^<<<<<<<'";
+        cluster
+            .shell(&format!("cd {lander}; {{ {marked} || true; }} | xargs -r sed -i '/^[<=>]/d'"))
+            .ok();
         cluster.run_in(lander, "resolve .").ok();
         remove_empty_folders(&cluster.path(lander));
         land_and_compare(&cluster, lander, &cluster.path(lander), round);

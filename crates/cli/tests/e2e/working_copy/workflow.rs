@@ -428,7 +428,8 @@ fn submodule_links_are_empty_folders_that_stay_as_they_are() {
             ))
             .ok();
         let script = "cd work; echo inner > moves/file; trunkline pull; find * | LC_ALL=C sort; trunkline status";
-        let expected = "At trunk 2; 3 files changed.\nin\nin/comes\nmoves\nmoves/file\nBased on trunk 2.\nNothing to commit.\n";
+        let expected = "At trunk 2; 3 files changed.\nin\nin/comes\nmoves\nmoves/file\nBased on trunk 2.\n\
+                        Submodule folders with files of yours, which cannot land:\n  moves\nNothing to commit.\n";
         assert_eq!(cluster.shell(script).ok(), expected, "{kind:?}");
     }
 }

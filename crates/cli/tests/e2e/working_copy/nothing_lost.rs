@@ -1,0 +1,330 @@
+//! Corners in which local work could vanish, or the wrong thing land.
+
+use insta::assert_snapshot;
+use trunkline_client::{Client, Config};
+use trunkline_model::{
+    BLOB_BYTES_MAX, Change, ChangeId, Changes, Chunk, ChunkList, ContentId, FileEntry, Mode,
+    Object, ObjectKind, Seq, pack_content,
+};
+use trunkline_protocol::{Draft, LandRequest};
+
+use super::{Kind, elsewhere, in_every_kind, transcript};
+use crate::harness::Cluster;
+
+const FILES: &str = "seq 9 > list; seq 5 > other";
+
+#[test]
+fn a_committed_version_that_the_file_no_longer_holds_is_kept() {
+    assert_snapshot!(in_every_kind(FILES, r"
+        sed -i s/5/precious/ list; echo dear > n; trunkline commit -m Ours; seq 9 > list; rm n
+        elsewhere 'sed -i s/5/theirs/ list; mkdir n; echo x > n/x'
+        trunkline pull 2>&1 | grep -v Hint
+        trunkline status
+        grep -rI 'precious\|dear' . | sort
+        trunkline land > /dev/null 2>&1
+        cp .trunkline/displaced/2/*/list .; trunkline resolve n; trunkline land; trunkline cat list | xargs
+    "), @r"
+    $ sed -i s/5/precious/ list; echo dear > n; trunkline commit -m Ours; seq 9 > list; rm n
+    Committed <id> Ours (2 files).
+    $ elsewhere 'sed -i s/5/theirs/ list; mkdir n; echo x > n/x'
+    $ trunkline pull 2>&1 | grep -v Hint
+    Committed versions that did not merge, and differ from the files, are kept in .trunkline/displaced/2.
+    Error: moved to trunk 2, but these files did not merge
+      list
+      n
+    [exit 3]
+    $ trunkline status
+    Committed versions that did not merge, and differ from the files, are kept in .trunkline/displaced/2.
+    Based on trunk 2.
+    Local commits, oldest first:
+      <id> Ours (empty)
+    Conflicts to resolve:
+      list
+      n
+    $ grep -rI 'precious\|dear' . | sort
+    ./.trunkline/displaced/2/<id>/list:precious
+    ./.trunkline/displaced/2/<id>/n:dear
+    $ trunkline land > /dev/null 2>&1
+    [exit 3]
+    $ cp .trunkline/displaced/2/*/list .; trunkline resolve n; trunkline land; trunkline cat list | xargs
+    Resolved 1 conflict.
+    Landed as 3.
+    1 2 3 4 precious 6 7 8 9
+    ");
+}
+
+#[test]
+fn the_version_of_an_earlier_commit_is_kept_too() {
+    assert_snapshot!(in_every_kind(FILES, r"
+        sed -i s/5/first/ list; trunkline commit -m First; seq 9 > list; trunkline commit -m Second
+        elsewhere 'sed -i s/5/theirs/ list'
+        trunkline pull
+        grep -rI first .
+    "), @"
+    $ sed -i s/5/first/ list; trunkline commit -m First; seq 9 > list; trunkline commit -m Second
+    Committed <id> First (1 file).
+    Committed <id> Second (1 file).
+    $ elsewhere 'sed -i s/5/theirs/ list'
+    $ trunkline pull
+    Committed versions that did not merge, and differ from the files, are kept in .trunkline/displaced/2.
+    At trunk 2; 1 file changed.
+    $ grep -rI first .
+    ./.trunkline/displaced/2/<id>/list:first
+    ");
+}
+
+#[test]
+fn markers_do_not_land_under_any_name() {
+    assert_snapshot!(in_every_kind(FILES, r"
+        sed -i s/5/ours/ list; trunkline commit -m Ours
+        elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
+        mv list moved; trunkline status
+        trunkline land -m Moved 2>&1 | grep -v Hint
+        mv moved ..; trunkline commit --amend; mv ../moved .
+        trunkline land -m Back 2>&1 | grep -v Hint
+        trunkline resolve moved
+        trunkline resolve --keep-markers moved; trunkline land -m Meant
+        echo more >> moved; trunkline commit -m More; mv moved again; trunkline land -m Again
+    "), @"
+    $ sed -i s/5/ours/ list; trunkline commit -m Ours
+    Committed <id> Ours (1 file).
+    $ elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
+    [exit 3]
+    $ mv list moved; trunkline status
+    Based on trunk 2.
+    Local commits, oldest first:
+      <id> Ours (empty)
+    Not committed:
+      deleted  list
+      added    moved
+    Conflicts to resolve:
+      moved
+    $ trunkline land -m Moved 2>&1 | grep -v Hint
+    Error: these files have conflicts that are not resolved
+      moved
+    [exit 3]
+    $ mv moved ..; trunkline commit --amend; mv ../moved .
+    Amended <id> Ours (1 file).
+    $ trunkline land -m Back 2>&1 | grep -v Hint
+    Error: these files have conflicts that are not resolved
+      moved
+    [exit 3]
+    $ trunkline resolve moved
+    Error: these files still hold conflict markers
+      moved
+    Hint: edit them until no `<<<<<<<` or `>>>>>>>` line is left, or pass --keep-markers
+    [exit 3]
+    $ trunkline resolve --keep-markers moved; trunkline land -m Meant
+    Resolved 1 conflict.
+    Landed 2 commits as 3 to 4.
+    $ echo more >> moved; trunkline commit -m More; mv moved again; trunkline land -m Again
+    Committed <id> More (1 file).
+    Landed 2 commits as 5 to 6.
+    ");
+}
+
+#[test]
+fn a_backout_restores_a_file_that_is_now_ignored() {
+    assert_snapshot!(in_every_kind("mkdir out; seq 3 | tee out/made > list", r"
+        elsewhere 'rm -r out; echo 4 >> list'; elsewhere 'echo out > .gitignore'; trunkline pull
+        trunkline backout 2; touch out/junk; trunkline drop; trunkline status
+        trunkline land -m Back; trunkline ls out
+    "), @"
+    $ elsewhere 'rm -r out; echo 4 >> list'; elsewhere 'echo out > .gitignore'; trunkline pull
+    At trunk 3; 3 files changed.
+    $ trunkline backout 2; touch out/junk; trunkline drop; trunkline status
+    Committed <id> Back out 2: Elsewhere (2 files).
+    Dropped <id> Back out 2: Elsewhere (2 files). Its changes are still in the files.
+    Based on trunk 3.
+    Not committed:
+      modified list
+      added    out/made
+    $ trunkline land -m Back; trunkline ls out
+    Landed as 4.
+    made
+    ");
+}
+
+#[test]
+fn our_version_of_a_file_that_was_deleted_and_ignored_lands() {
+    assert_snapshot!(in_every_kind(FILES, r"
+        echo ours > list; trunkline commit -m Ours; echo edited > other
+        elsewhere 'rm list other; (echo list; echo other) > .gitignore'; trunkline pull > /dev/null 2>&1
+        sed -i '/^[<=>]/d' list other; trunkline status
+        trunkline land -m Edited; trunkline cat list; trunkline cat other
+    "), @"
+    $ echo ours > list; trunkline commit -m Ours; echo edited > other
+    Committed <id> Ours (1 file).
+    $ elsewhere 'rm list other; (echo list; echo other) > .gitignore'; trunkline pull > /dev/null 2>&1
+    [exit 3]
+    $ sed -i '/^[<=>]/d' list other; trunkline status
+    Based on trunk 2.
+    Local commits, oldest first:
+      <id> Ours (empty)
+    Not committed:
+      added    list
+      added    other
+    $ trunkline land -m Edited; trunkline cat list; trunkline cat other
+    Landed 2 commits as 3 to 4.
+    ours
+    edited
+    ");
+}
+
+#[test]
+fn an_emptied_commit_takes_an_amend_and_never_lands_empty() {
+    assert_snapshot!(in_every_kind(FILES, r"
+        echo below > below; trunkline commit -m Below; sed -i s/5/ours/ list; trunkline commit -m Top
+        elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
+        trunkline revert list; echo top > top; trunkline commit --amend
+        rm top; trunkline commit --amend; trunkline status
+        trunkline land; trunkline log
+        echo new > new; trunkline commit -m New; rm new; trunkline commit --amend; trunkline land
+        cd ..; trunkline release work
+    "), @"
+    $ echo below > below; trunkline commit -m Below; sed -i s/5/ours/ list; trunkline commit -m Top
+    Committed <id> Below (1 file).
+    Committed <id> Top (1 file).
+    $ elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
+    [exit 3]
+    $ trunkline revert list; echo top > top; trunkline commit --amend
+    Reverted 1 file.
+    Amended <id> Top (1 file).
+    $ rm top; trunkline commit --amend; trunkline status
+    Amended <id> Top (empty).
+    Based on trunk 2.
+    Local commits, oldest first:
+      <id> Below (1 file)
+      <id> Top (empty)
+    Nothing to commit.
+    $ trunkline land; trunkline log
+    Landed as 3.
+    3  <date>  admin  Below
+    2  <date>  admin  Elsewhere
+    1  <date>  admin  Elsewhere
+    $ echo new > new; trunkline commit -m New; rm new; trunkline commit --amend; trunkline land
+    Committed <id> New (1 file).
+    Amended <id> New (empty).
+    Error: the local commits change nothing
+    Hint: add to the newest with `trunkline commit --amend`, or `trunkline drop` it
+    [exit 1]
+    $ cd ..; trunkline release work
+    Released work.
+    ");
+}
+
+#[test]
+fn submodule_links_keep_their_files_and_are_backed_out() {
+    let link = |digit: &str| {
+        format!(
+            "git -C git update-index --add --cacheinfo 160000,{},link\n\
+             git -C git -c user.name=A -c user.email=a@example.com commit -qm Link\n",
+            digit.repeat(40)
+        )
+    };
+    let transcripts = Kind::all().into_iter().map(|kind| {
+        let cluster = Cluster::small();
+        cluster
+            .shell(&format!("git init -q git\n{}{}trunkline import git git", link("1"), link("2")))
+            .ok();
+        kind.make(&cluster, "work");
+        transcript(
+            &cluster,
+            "work",
+            r"
+            echo precious > link/file; trunkline status; trunkline revert link/file
+            (cd ..; trunkline release work); cat link/file
+            trunkline backout 2; trunkline land; trunkline cat link | cut -c1-3
+            rm link/file; cd ..; trunkline release work
+        ",
+        )
+    });
+    let mut transcripts: Vec<_> = transcripts.collect();
+    transcripts.dedup();
+    assert_snapshot!(transcripts.join("\nAnother kind:\n"), @"
+    $ echo precious > link/file; trunkline status; trunkline revert link/file
+    Based on trunk 2.
+    Submodule folders with files of yours, which cannot land:
+      link
+    Nothing to commit.
+    Reverted 0 files.
+    $ (cd ..; trunkline release work); cat link/file
+    Error: $ROOT/work holds work that has not landed
+    Hint: see it with `trunkline status`; land it, or pass --force
+    precious
+    $ trunkline backout 2; trunkline land; trunkline cat link | cut -c1-3
+    Committed <id> Back out 2: Link (1 file).
+    Landed as 3.
+    111
+    $ rm link/file; cd ..; trunkline release work
+    Released work.
+
+    ");
+}
+
+/// Lands `bytes` as the file `large`, cut at fixed places as a custom client might.
+fn land_in_other_chunks(cluster: &Cluster, bytes: &[u8]) {
+    let parts = Vec::from_iter(bytes.chunks(BLOB_BYTES_MAX / 2));
+    let blobs = Vec::from_iter(parts.iter().flat_map(|part| pack_content(part, Mode::File).1));
+    let chunk = |blob: &Object| Chunk { blob: blob.id(), size: blob.plain_len() as u32 };
+    let list = postcard::to_stdvec(&ChunkList(blobs.iter().map(chunk).collect())).unwrap();
+    let (kind, length) = (ObjectKind::ChunkList, (list.len() as u32).to_le_bytes());
+    let packed = [&[kind as u8][..], &length, &list].concat();
+    let list = Object::verify(kind.id_of(&list), packed.into()).unwrap();
+    let file =
+        FileEntry { content: ContentId(list.id().0), size: bytes.len() as u64, mode: Mode::File };
+    let draft = Draft {
+        change_id: ChangeId::new("custom").unwrap(),
+        message: "Large".to_owned(),
+        authorship: None,
+        changes: Changes::new(vec![Change::write("large".parse().unwrap(), file)]).unwrap(),
+    };
+    let manifest = cluster.manifest();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Config::new(&manifest.url, &manifest.token)).unwrap();
+        let mut staging = client.stage();
+        for blob in blobs {
+            staging.add_chunk(blob).await.unwrap();
+        }
+        staging.add_object(list).await.unwrap();
+        let objects = staging.finish().await.unwrap();
+        client.land(LandRequest { base: Seq::ZERO, stack: vec![draft], objects }).await.unwrap();
+    });
+}
+
+#[test]
+fn a_large_file_in_other_chunks_is_not_modified() {
+    let transcripts = Kind::all().into_iter().map(|kind| {
+        let cluster = Cluster::small();
+        land_in_other_chunks(&cluster, &Vec::from_iter((0..3_000_000).map(|at| (at % 251) as u8)));
+        ["unused", "work"].into_iter().for_each(|name| kind.make(&cluster, name));
+        elsewhere(&cluster, "echo tail >> large");
+        transcript(
+            &cluster,
+            "work",
+            r"
+            touch ../unused/large; trunkline release ../unused
+            touch large; trunkline status
+            printf x | dd of=large conv=notrunc status=none; trunkline status
+            trunkline revert large; trunkline pull; tail -c 5 large
+        ",
+        )
+    });
+    let mut transcripts: Vec<_> = transcripts.collect();
+    transcripts.dedup();
+    assert_snapshot!(transcripts.join("\nAnother kind:\n"), @"
+    $ touch ../unused/large; trunkline release ../unused
+    Released ../unused.
+    $ touch large; trunkline status
+    Based on trunk 1.
+    Nothing to commit.
+    $ printf x | dd of=large conv=notrunc status=none; trunkline status
+    Based on trunk 1.
+    Not committed:
+      modified large
+    $ trunkline revert large; trunkline pull; tail -c 5 large
+    Reverted 1 file.
+    At trunk 2; 1 file changed.
+    tail
+    ");
+}
