@@ -48,21 +48,22 @@ impl<'a> Recut<'a> {
         let ids = self.our_ids.get_or_insert_with(|| {
             kept().filter(|ids: &HashMap<_, _>| ids.len() < REMEMBERED_MAX).unwrap_or_default()
         });
-        if !ids.contains_key(&file.content) {
-            let contents = self.contents?;
-            if contents.is_local(file) {
-                return Some(file.content);
-            }
-            let bytes = Landed { contents, file, offset: 0, ahead: Bytes::new() };
-            let Ok(ours) = identify_content(bytes, file.mode) else {
-                // Each further file would wait for the trunk in turn.
-                self.contents = None;
-                return None;
-            };
-            ids.insert(file.content, ours.content);
-            self.has_learned = true;
+        if let Some(id) = ids.get(&file.content) {
+            return Some(*id);
         }
-        ids.get(&file.content).copied()
+        let contents = self.contents?;
+        if contents.is_local(file) {
+            return Some(file.content);
+        }
+        let bytes = Landed { contents, file, offset: 0, ahead: Bytes::new() };
+        let Ok(ours) = identify_content(bytes, file.mode) else {
+            // Each further file would wait for the trunk in turn.
+            self.contents = None;
+            return None;
+        };
+        ids.insert(file.content, ours.content);
+        self.has_learned = true;
+        Some(ours.content)
     }
 }
 
