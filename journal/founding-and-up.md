@@ -14,9 +14,15 @@ making of a new trunk id issues, and that `trunkline found` uses up.
 **Chosen: the ticket.** It also turned out to be the place for a restore: the ticket is the history to
 start with, which is empty for a new cluster. So `up`, `init` and `restore` share one path.
 
-**The price.** The administrator's folder keeps its copies of the tickets until the first `cluster`
-change removes them. Copying them out again, onto empty disks, and running `found` there would start a
-second history under the old id. Nothing but that explicit command can.
+**The hole.** The administrator's folder keeps its copies of the tickets. Copied out again onto empty disks,
+they started a second history under the old id; a test now shows that. No file can know that its copy has been used,
+so a witness is needed. The peers are none, since the case is that all their disks are gone. The blob store is.
+
+Each founder now leaves a note there, just before its log is created, and refuses if the note exists. A trunk begins
+only with a majority of founders, so those without a note are too few for a second. One note for the whole trunk,
+written by the first leader, was rejected: lands go on while the store is down, so it could come too late.
+The price is that `found` needs the store, and that a founder killed in the moment between its note and its
+log can only join.
 
 ## A node is whoever holds its lock
 

@@ -51,7 +51,10 @@ none lands.
 - One path of 2,048 elements makes 4 MiB of index keys, so a 16 MiB request could make gigabytes. A stack
   may spend 32 MiB on folders, and beyond that four times the size of its own paths.
 
-## Known limit
+## A verdict larger than a frame
 
-A conflict names every path, and a reply between replicas may have 32 MiB. A land with more than about
-400,000 conflicting paths gets `unavailable` from a follower; only the leader can give it the list.
+A conflict names every path, and a frame between replicas may have 32 MiB. With about 400,000 conflicting paths the leader's
+reply broke the connection, with every other proposal on it, and the follower said `unavailable` for ever. It was found by
+reading, and reproduced on three replicas with 9,000 paths of 4 KB (too slow a test to keep; the one in `consensus` has a reply as long). A long reply now goes in parts, and a long land's verdict gets more time
+than the usual 3 s, by its length. Letting the follower list the conflicts from its own state was rejected: that state moves
+while it is read, so the list would be that of no one moment.

@@ -75,6 +75,15 @@ voter, and the others are promoted again as they catch up. The term leaps by 2^2
 that returns follows the new history. If a leader's entry then contradicts what it has committed, it
 rebuilds itself; `openraft` alone would keep the wrong entries or panic.
 
+## A disk that goes while the process runs
+
+The guard acts at a start. A replica whose folder was deleted under it never started again: it wrote to and synced files
+that had no name, and acknowledged them for as long as it lived (found by reading; four tests showed it). Now the log checks
+after each fsync, and before it acknowledges, that its paths still lead to the files that it holds open. That is three
+system calls. A check on a timer alone would have left a window. The state checks at each flush, because the log is cut behind
+those. A lost log or state is rebuilt from the peers. If the whole folder has gone the process exits: that may be an
+unmounted disk, and nobody holds the lock on what is there now.
+
 ## Limits
 
 A process whose *memory* is rolled back (a virtual machine resumed from a snapshot) has not started,

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
@@ -11,7 +12,7 @@ use tokio_util::sync::DropGuard;
 use crate::disk::Disk;
 use crate::node::Node;
 use crate::peer::{self, LeaderRequest, Response};
-use crate::route::ask_leader;
+use crate::route::{ask_leader, ask_leader_within};
 use crate::types::LogId;
 use crate::{
     Config, Error, LogStore, Machine, Member, MemberStatus, Role, Status, Transport, guard,
@@ -67,6 +68,11 @@ impl Consensus {
     ///
     /// A command is sent again when the leader changes, so it may be applied more than once.
     pub async fn propose(&self, command: Bytes) -> Result<Bytes, Error> {
+        self.propose_slow(command, Duration::ZERO).await
+    }
+
+    /// Like [`Self::propose`], for a command that may take `work` to apply and answer.
+    pub async fn propose_slow(&self, command: Bytes, work: Duration) -> Result<Bytes, Error> {
         let config = &self.node.config;
         if command.len() > config.command_bytes_max {
             let (size, limit) = (command.len(), config.command_bytes_max);
@@ -75,7 +81,8 @@ impl Consensus {
         self.expect_ready()?;
         let share = command.len().max(config.pending_bytes_max / config.pending_count_max);
         let _room = self.room.try_acquire_many(share as u32).map_err(|_| Error::Overloaded)?;
-        match ask_leader(&self.node, LeaderRequest::Propose(command)).await? {
+        let patience = config.request_timeout + work;
+        match ask_leader_within(&self.node, LeaderRequest::Propose(command), patience).await? {
             Response::Reply(reply) => Ok(reply),
             _ => Err(peer::unexpected()),
         }

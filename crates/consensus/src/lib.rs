@@ -18,6 +18,7 @@
 #[cfg(test)]
 extern crate self as trunkline_consensus;
 
+mod anchor;
 mod config;
 mod disk;
 mod error;
@@ -37,6 +38,7 @@ mod supervisor;
 mod transport;
 mod types;
 
+pub use anchor::Anchor;
 pub use config::{Config, Member};
 pub use disk::create_cluster;
 pub use error::Error;

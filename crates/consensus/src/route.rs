@@ -36,8 +36,16 @@ impl Route {
     }
 }
 
-/// A request in flight to a leader that is then replaced is sent again, without waiting for it.
 pub(crate) async fn ask_leader(node: &Node, request: LeaderRequest) -> Result<Response, Error> {
+    ask_leader_within(node, request, node.config.request_timeout).await
+}
+
+/// A request in flight to a leader that is then replaced is sent again, without waiting for it.
+pub(crate) async fn ask_leader_within(
+    node: &Node,
+    request: LeaderRequest,
+    patience: Duration,
+) -> Result<Response, Error> {
     let mut routes = node.route.subscribe();
     let attempts = async {
         loop {
@@ -52,7 +60,7 @@ pub(crate) async fn ask_leader(node: &Node, request: LeaderRequest) -> Result<Re
             }
         }
     };
-    let outcome = timeout(node.config.request_timeout, attempts).await;
+    let outcome = timeout(patience, attempts).await;
     outcome.unwrap_or_else(|_| Err(Error::unavailable("no majority answered in time")))
 }
 

@@ -73,7 +73,7 @@ pub trait Engine: Send + Sync {
     /// Fills an empty table, durably. Each key must be above the last, and under 64 KiB.
     async fn fill(&self, table: usize, rows: BoxStream<'_, io::Result<Row>>) -> io::Result<()>;
 
-    /// False once someone has deleted its files.
+    /// False once someone has deleted or replaced its files.
     fn is_on_disk(&self) -> bool;
 }
 

@@ -16,6 +16,7 @@ use futures::TryStreamExt;
 use futures::executor::block_on;
 use futures::stream::BoxStream;
 use tokio::task::coop::unconstrained;
+use trunkline_consensus::Anchor;
 use trunkline_trunk::Table;
 
 use crate::database::{Durability, Engine, Folder, Keys, Row, Rows, Write, damaged};
@@ -59,7 +60,8 @@ impl Folder for DiskFolder {
     }
 
     fn open(&self, generation: u64) -> io::Result<Box<dyn Engine>> {
-        let database = fjall::Database::builder(self.path.join(generation.to_string()))
+        let path = self.path.join(generation.to_string());
+        let database = fjall::Database::builder(&path)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES_MAX)
             // Large values are contents, which are compressed already, or mostly hashes.
@@ -72,7 +74,8 @@ impl Folder for DiskFolder {
             database.keyspace(name, || tuned(options))
         };
         let keyspaces = self.tables.iter().map(open).collect::<Result<_, _>>();
-        Ok(Box::new(Fjall { keyspaces: keyspaces.map_err(io_error)?, database }))
+        let (keyspaces, anchor) = (keyspaces.map_err(io_error)?, Anchor::new(path.join("lock"))?);
+        Ok(Box::new(Fjall { keyspaces, database, anchor }))
     }
 
     fn remove(&self, generation: u64) {
@@ -106,6 +109,7 @@ impl Folder for DiskFolder {
 struct Fjall {
     keyspaces: Vec<Keyspace>,
     database: fjall::Database,
+    anchor: Anchor,
 }
 
 #[async_trait]
@@ -153,7 +157,9 @@ impl Engine for Fjall {
     }
 
     fn is_on_disk(&self) -> bool {
-        self.keyspaces.iter().all(|keyspace| keyspace.path().exists())
+        let folders = self.keyspaces.iter().map(|keyspace| fs::metadata(keyspace.path()).map(drop));
+        let mut checks = folders.chain([self.anchor.check()]);
+        !checks.any(|check| check.is_err_and(|cause| cause.kind() == ErrorKind::NotFound))
     }
 }
 

@@ -27,6 +27,7 @@ mod service;
 mod state;
 mod threads;
 mod transport;
+mod witness;
 mod write_behind;
 
 pub use config::{Config, Limits};

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use trunkline_access::{KeyError, SigningKey};
 use trunkline_consensus::{
-    self as consensus, Consensus, DiskLog, Machine, TcpTransport, Transport, create_cluster,
+    self as consensus, Anchor, Consensus, DiskLog, Machine, TcpTransport, Transport, create_cluster,
 };
 use trunkline_model::Changeset;
 use trunkline_server::Server;
@@ -26,11 +26,14 @@ use crate::service::{Assembly, Replica};
 use crate::state::State;
 use crate::threads::Threads;
 use crate::transport::TlsTransport;
+use crate::witness::Witness;
 
 /// Changes with the layout or encoding of the log or the state.
 const FORMAT_MARK: &str = "format-2";
 const LOG_THREADS: usize = 3;
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Well below the pause after which the log would start over on whatever is in the folder now.
+const FOLDER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Why a replica could not be created or started.
 #[derive(Debug, thiserror::Error)]
@@ -41,7 +44,14 @@ pub enum Error {
     /// A key or certificate is unusable.
     #[error(transparent)]
     Key(#[from] KeyError),
-    /// The blob store's configuration is wrong.
+    /// The founder has created its data before.
+    #[error(
+        "the blob store says that {0} has founded this trunk before. Just start it: on an empty disk \
+         it joins the others. If every disk is lost, restore a backup or run `trunkline init` on a \
+         new folder"
+    )]
+    FoundedBefore(String),
+    /// The blob store's configuration is wrong, or a founder cannot reach it.
     #[error(transparent)]
     Store(#[from] trunkline_store::Error),
     /// The port for clients cannot be served.
@@ -59,22 +69,27 @@ pub enum Error {
 ///
 /// `history` is empty, unless the cluster is restored from a backup. Then it is the same for each
 /// founder, and the blob store already holds its contents.
+///
+/// The blob store must answer. It remembers each founder, and none can found the same trunk twice.
 pub async fn create(
     config: &Config,
     history: impl IntoIterator<Item = io::Result<Changeset>>,
 ) -> Result<(), Error> {
     let trunk = SigningKey::load(&config.signing_key)?.trunk().to_string();
-    let found = async {
-        let _lock = lock(&config.data_dir)?;
-        let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
-        state.restore(history).await?;
-        let log = DiskLog::new(config.data_dir.join("log"));
-        create_cluster(&trunk, &config.members, &config.name, &log, &state).await
-    };
-    found.await.map_err(|cause| Error::DataFolder(config.data_dir.clone(), cause))
+    let in_folder = |cause| Error::DataFolder(config.data_dir.clone(), cause);
+    let witness = Witness::ask(config, &trunk).await?;
+    let _lock = lock(&config.data_dir).map_err(in_folder)?;
+    let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
+    state.restore(history).await.map_err(in_folder)?;
+    // Late, so that a restore which is cut short can be repeated: without a log the disk is empty.
+    witness.tell().await?;
+    let log = DiskLog::new(config.data_dir.join("log"));
+    create_cluster(&trunk, &config.members, &config.name, &log, &state).await.map_err(in_folder)
 }
 
 /// Serves until `shutdown`. A leader then hands over to a peer before it stops.
+///
+/// It ends with an error if the data folder is deleted or replaced.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
     let in_folder = |cause| Error::DataFolder(config.data_dir.clone(), cause);
     let web = trunkline_web::routes(&config.server, &config.signing_key)?;
@@ -82,6 +97,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let key = SigningKey::load(&config.signing_key)?;
     let store = BlobStore::open(&config.store)?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
+    let anchor = Anchor::new(config.data_dir.join(FORMAT_MARK)).map_err(in_folder)?;
     let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
     let derived = derived_folder(config.data_dir.join("derived"));
     let derived = Derived::open(derived, config.limits.tree_cache_bytes).map_err(in_folder)?;
@@ -103,20 +119,40 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let stop_serving = CancellationToken::new();
     let serving = server.serve(Arc::new(replica), public_key, stop_serving.clone());
     let stopping = async {
-        shutdown.cancelled().await;
-        if let Ok(Err(cause)) = timeout(HAND_OVER_TIMEOUT, log.hand_over()).await {
+        let loss = shutdown.run_until_cancelled(loss_of(anchor)).await;
+        if loss.is_some() {
+            log.shutdown().await;
+        } else if let Ok(Err(cause)) = timeout(HAND_OVER_TIMEOUT, log.hand_over()).await {
             tracing::warn!(%cause, "stopping without a successor");
         }
         stop_serving.cancel();
+        loss
     };
-    tokio::join!(serving, stopping);
+    let ((), loss) = tokio::join!(serving, stopping);
     tasks.shutdown().await;
     log.shutdown().await;
+    if let Some(cause) = loss {
+        return Err(in_folder(cause));
+    }
     // This only shortens the next start: the log holds whatever the state lacks.
     if let Err(cause) = state.sync().await {
         tracing::debug!(%cause, "the state was not flushed");
     }
     Ok(())
+}
+
+/// The log and the state check their own files at each sync. But a folder that has gone as a whole
+/// may be an unmounted disk, and is no longer locked, so the replica does not rebuild itself there.
+async fn loss_of(folder: Anchor) -> io::Error {
+    let folder = Arc::new(folder);
+    loop {
+        sleep(FOLDER_CHECK_INTERVAL).await;
+        let folder = folder.clone();
+        match Threads::pool().run(async move { folder.check() }).await {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return cause,
+            _ => {}
+        }
+    }
 }
 
 /// Two processes on one folder would each take the other's files for leftovers.

@@ -1,7 +1,8 @@
 //! Creating a founding replica's data, which may happen only once.
 //!
 //! A replica with an empty disk joins its cluster; it never starts one. Founding takes a *ticket*,
-//! a file that only the making of a new trunk issues, and that founding uses up.
+//! a file that only the making of a new trunk issues, and that founding uses up. A copy of a
+//! ticket is worth nothing afterwards, because the blob store remembers who has founded.
 
 use std::fs::{self, File};
 use std::io::BufReader;
@@ -10,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use trunkline_backup::{empty_history, read_history};
 
-use super::{NodeRole, Plan, Restored, read_toml, replace_file};
+use super::{NodeRole, Plan, Restored, anchor_store, read_toml, replace_file};
 
 /// Where the ticket of the replica with this configuration file is.
 pub fn ticket(config_file: &Path) -> PathBuf {
@@ -56,9 +57,15 @@ pub async fn found(config_file: &Path) -> Result<()> {
     let aside = aside.take().transpose().with_context(|| format!("cannot create {data_dir:?}"))?;
     config.data_dir = aside.as_ref().map_or(data_dir.clone(), |aside| aside.path().to_owned());
     config.signing_key = folder.join(&config.signing_key);
+    anchor_store(&mut config.store, config_file)?;
     let history = File::open(ticket(config_file)).map(BufReader::new).and_then(read_history);
-    trunkline_replica::create(&config, history.context("cannot read the founder's ticket")?)
-        .await?;
+    let history = history.context("cannot read the founder's ticket")?;
+    let created = trunkline_replica::create(&config, history).await;
+    if let Err(trunkline_replica::Error::FoundedBefore(_)) = created {
+        // Without the ticket, the next `up` starts it as the empty disk that it is.
+        fs::remove_file(ticket(config_file)).ok();
+    }
+    created?;
     if let Some(aside) = aside {
         fs::rename(aside.keep(), &data_dir)?;
         File::open(folder_above(&data_dir)?)?.sync_all()?;

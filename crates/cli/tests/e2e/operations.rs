@@ -255,6 +255,11 @@ fn init_prepares_folders_that_run_wherever_they_are_copied() {
     Error: r has been founded already, or is no founder. Just start it: on an empty disk it joins the others
     [exit 1]
     ");
+    assert_snapshot!(sandbox.run("found --config admin/r/node.toml"), @"
+    [stderr]
+    Error: the blob store says that r has founded this trunk before. Just start it: on an empty disk it joins the others. If every disk is lost, restore a backup or run `trunkline init` on a new folder
+    [exit 1]
+    ");
     let _nodes = ["replica --config machines/r/node.toml", "cache --config machines/c/node.toml"]
         .map(|node| Running::start(&mut sandbox.trunkline(&format!("serve {node}"))));
     wait_until("it serves", || {

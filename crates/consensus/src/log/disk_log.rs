@@ -7,11 +7,12 @@ use std::{fs, io, thread};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use protobuf::well_known_types::BytesValue;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
 use super::{LogStore, LogWrite, StoredLog};
+use crate::Anchor;
 use crate::types::damaged;
 
 // The header has a group of its own, so that all entries can be dropped without it.
@@ -38,12 +39,42 @@ impl MessageExt for IndexedBytes {
 pub struct DiskLog {
     folder: PathBuf,
     engine: Arc<RwLock<Option<Engine>>>,
+    anchors: Arc<Mutex<Option<Anchors>>>,
+}
+
+/// Shows that the files which the engine has open are still the folder's.
+struct Anchors {
+    folder: PathBuf,
+    lock: Anchor,
+    /// The file that is appended to, and its number.
+    newest: (Anchor, u64),
+}
+
+impl Anchors {
+    fn new(folder: PathBuf) -> io::Result<Self> {
+        let names = fs::read_dir(&folder)?.flatten().map(|entry| entry.file_name());
+        let numbers =
+            names.filter_map(|name| name.to_str()?.strip_suffix(".raftlog")?.parse().ok());
+        let newest = Self::log_file(&folder, numbers.max().unwrap_or(1))?;
+        Ok(Anchors { lock: Anchor::new(folder.join("LOCK"))?, newest, folder })
+    }
+
+    fn log_file(folder: &Path, number: u64) -> io::Result<(Anchor, u64)> {
+        Ok((Anchor::new(folder.join(format!("{number:016}.raftlog")))?, number))
+    }
+
+    fn check(&mut self) -> io::Result<()> {
+        while let Ok(next) = Self::log_file(&self.folder, self.newest.1 + 1) {
+            self.newest = next;
+        }
+        self.lock.check().and_then(|()| self.newest.0.check())
+    }
 }
 
 impl DiskLog {
     /// The folder is made when the log is first opened.
     pub fn new(folder: impl Into<PathBuf>) -> Self {
-        Self { folder: folder.into(), engine: Arc::default() }
+        Self { folder: folder.into(), engine: Arc::default(), anchors: Arc::default() }
     }
 
     async fn with_engine<T: Send + 'static>(
@@ -60,11 +91,14 @@ impl DiskLog {
 
     async fn reopen(&self, prepare: fn(&Path) -> io::Result<()>) -> io::Result<()> {
         let (engine, folder) = (self.engine.clone(), self.folder.clone());
+        let anchors = self.anchors.clone();
         tokio::task::spawn_blocking(move || {
             let mut engine = engine.write();
             *engine = None;
             prepare(&folder)?;
-            *engine = Some(open_engine(&folder)?);
+            let opened = open_engine(&folder)?;
+            *anchors.lock() = Some(Anchors::new(folder)?);
+            *engine = Some(opened);
             Ok(())
         })
         .await?
@@ -96,8 +130,14 @@ impl LogStore for DiskLog {
     }
 
     async fn write(&self, write: LogWrite) -> io::Result<()> {
-        let dropped_entries = self.with_engine(move |engine| write_batches(engine, write)).await?;
-        if dropped_entries {
+        let anchors = self.anchors.clone();
+        let write_and_check = move |engine: &Engine| {
+            let dropped_entries = write_batches(engine, write)?;
+            // After the fsync, so that nothing is acknowledged which a restart would not find.
+            anchors.lock().iter_mut().try_for_each(Anchors::check)?;
+            Ok(dropped_entries)
+        };
+        if self.with_engine(write_and_check).await? {
             self.reclaim_space();
         }
         Ok(())

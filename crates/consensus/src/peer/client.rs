@@ -148,9 +148,22 @@ async fn exchange(
     });
     let sending = stream::select(calls.boxed(), framing::keepalives()).forward(sink);
     let receiving = async {
+        // The parts of one reply come in a row.
+        let mut parts = Vec::new();
         loop {
-            let (number, outcome): (u64, Outcome) =
+            let (number, mut outcome): (u64, Outcome) =
                 framing::receive(&mut source, SILENCE_MAX).await?;
+            match &mut outcome {
+                Ok(Response::ReplyPart(part)) => {
+                    parts.extend_from_slice(part);
+                    continue;
+                }
+                Ok(Response::Reply(last)) if !parts.is_empty() => {
+                    parts.extend_from_slice(last);
+                    *last = std::mem::take(&mut parts).into();
+                }
+                _ => {}
+            }
             if let Some(caller) = in_flight.lock().remove(&number) {
                 caller.send(outcome).ok();
             }

@@ -18,6 +18,9 @@ use crate::{Error, Incoming, Transport, guard};
 const CONNECTIONS_MAX: usize = 1024;
 const REQUESTS_AT_ONCE_MAX: usize = 1 << 14;
 const WORK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The proposer knows how long its command may take, and stops waiting by itself.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(120);
+const REPLY_PART_BYTES: usize = 256 << 10;
 /// Long enough for the largest frame on a slow link.
 const SILENCE_MAX: Duration = Duration::from_secs(20);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -75,12 +78,26 @@ async fn answer_calls(node: &Node, mut frames: Frames) -> io::Result<()> {
         io::Result::Ok(Some((numbered, source)))
     });
     let responses = requests.boxed().map_ok(|(number, request)| async move {
-        let outcome = timeout(WORK_TIMEOUT, node.answer(request)).await;
+        let is_proposal = matches!(request, Request::Leader(LeaderRequest::Propose(_)));
+        let patience = if is_proposal { PROPOSAL_TIMEOUT } else { WORK_TIMEOUT };
+        let outcome = timeout(patience, node.answer(request)).await;
         let outcome = outcome.unwrap_or_else(|_| Err(Error::unavailable("a peer took too long")));
-        Ok(encode(&(number, outcome)))
+        let frames = in_parts(outcome).map(move |part| io::Result::Ok(encode(&(number, part))));
+        io::Result::Ok(stream::iter(frames))
     });
-    let responses = responses.try_buffer_unordered(REQUESTS_AT_ONCE_MAX).boxed();
+    let responses = responses.try_buffer_unordered(REQUESTS_AT_ONCE_MAX).try_flatten().boxed();
     stream::select(responses, framing::keepalives()).forward(sink).await
+}
+
+/// A machine's reply has no limit on its size, and a frame has.
+fn in_parts(mut outcome: Result<Response, Error>) -> impl Iterator<Item = Result<Response, Error>> {
+    let mut parts = Vec::new();
+    while let Ok(Response::Reply(rest)) = &mut outcome
+        && rest.len() > REPLY_PART_BYTES
+    {
+        parts.push(Ok(Response::ReplyPart(rest.split_to(REPLY_PART_BYTES))));
+    }
+    parts.into_iter().chain([outcome])
 }
 
 impl Node {

@@ -72,7 +72,10 @@ pub(crate) enum LeaderRequest {
 pub(crate) enum Response {
     Done,
     Appended(Option<LogId>),
-    Conflict { at: LogId, hint: Option<Vec<LogId>> },
+    Conflict {
+        at: LogId,
+        hint: Option<Vec<LogId>>,
+    },
     HigherVote(Vote),
     Voted(VoteResponse<Types>),
     Transferred(TransferLeaderResponse<Types>),
@@ -81,6 +84,8 @@ pub(crate) enum Response {
     Position(LogId),
     StillLearning,
     Report(Report),
+    /// A run of a long reply's bytes. The last run comes as `Reply`.
+    ReplyPart(Bytes),
 }
 
 impl Response {

@@ -16,7 +16,7 @@ struct State {
     meta: Option<Bytes>,
 }
 
-/// Replies with the number of commands so far.
+/// Replies with the number of commands so far; to `repeat:TEXT`, with that text a million times.
 #[derive(Clone, Default)]
 pub struct Counter(Arc<Mutex<State>>);
 
@@ -32,7 +32,10 @@ impl Machine for Counter {
         let apply_one = |command: Bytes| {
             state.count += 1;
             state.digest = blake3::keyed_hash(&state.digest, &command).into();
-            Bytes::from(state.count.to_string())
+            match command.strip_prefix(b"repeat:") {
+                Some(text) => Bytes::from(text.repeat(1_000_000)),
+                None => Bytes::from(state.count.to_string()),
+            }
         };
         Ok(commands.into_iter().map(apply_one).collect())
     }

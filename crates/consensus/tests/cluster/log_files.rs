@@ -65,3 +65,30 @@ async fn damage_is_reported_as_damage_or_as_an_older_log() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_write_to_files_that_were_deleted_or_replaced_fails() {
+    let mishaps: [fn(&Path); 4] = [
+        |folder| fs::remove_dir_all(folder).unwrap(),
+        |folder| fs::rename(folder, folder.with_extension("moved")).unwrap(),
+        |folder| fs::remove_file(folder.join("0000000000000001.raftlog")).unwrap(),
+        |folder| {
+            fs::copy(folder.join("0000000000000001.raftlog"), folder.join("copy")).unwrap();
+            fs::rename(folder.join("copy"), folder.join("0000000000000001.raftlog")).unwrap();
+        },
+    ];
+    let write = |index| LogWrite {
+        first_index: index,
+        entries: vec![entry(index)],
+        keep_from: 1,
+        header: entry(index),
+    };
+    for (case, mishap) in mishaps.into_iter().enumerate() {
+        let scratch = tempfile::tempdir().unwrap();
+        let log = DiskLog::new(scratch.path().join("log"));
+        log.open().await.unwrap();
+        log.write(write(1)).await.unwrap();
+        mishap(&scratch.path().join("log"));
+        assert!(log.write(write(2)).await.is_err(), "case {case}");
+    }
+}

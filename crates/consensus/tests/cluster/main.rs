@@ -119,6 +119,24 @@ async fn damaged_log_files_are_replaced_from_peers() {
     .await;
 }
 
+/// Such as the verdict on a land with half a million conflicts.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replies_larger_than_a_frame_reach_a_follower_whole() {
+    within_a_minute(async {
+        let cluster = Cluster::start(3, |_| {}).await;
+        let follower = cluster.replicas[(cluster.leader().await + 1) % 3].consensus();
+        let ask = async |text: &str| loop {
+            let command = Bytes::from(format!("repeat:{text}"));
+            if let Ok(reply) = follower.propose_slow(command, Duration::from_secs(20)).await {
+                return assert!(reply == text.repeat(1_000_000));
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        };
+        join_all(["a/path/that/is/longer/than/thirty-three/bytes", "abc", ""].map(ask)).await;
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn mistakes_are_refused() {
     within_a_minute(async {

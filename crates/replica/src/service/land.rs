@@ -19,6 +19,8 @@ use crate::state::Live;
 const CATCH_UP_PATIENCE: Duration = Duration::from_millis(100);
 /// Enough to keep the log busy, and few enough that other lands pass between them.
 const PIECES_AT_ONCE: usize = 2;
+/// The time allowed for the verdict on each piece of a file list, which has some 5,000 paths.
+const PIECE_WORK: Duration = Duration::from_millis(100);
 /// What a change takes in memory beside its path.
 const CHANGE_BYTES: usize = 128;
 
@@ -141,10 +143,12 @@ async fn propose(replica: &Replica, commands: Commands, has_contents: bool) -> R
     if has_contents && replica.state.ledger().backlog.bytes >= replica.limits.backlog_bytes_max {
         return Err(Error::overloaded("the blob store is down or far behind; retry shortly"));
     }
+    let pieces = commands.ahead.iter().filter(|command| matches!(command, Command::Stage(_)));
+    let work = PIECE_WORK * pieces.count() as u32;
     let ahead = stream::iter(commands.ahead).map(Ok);
     let send = |command: Command| async move { replica.propose(command.encode()).await.map(drop) };
     ahead.try_for_each_concurrent(PIECES_AT_ONCE, send).await?;
-    match replica.propose(commands.verdict).await? {
+    match replica.propose_slow(commands.verdict, work).await? {
         Outcome::Landed(seq) => Ok(seq),
         other => Err(unexpected(other)),
     }

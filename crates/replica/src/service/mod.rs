@@ -167,7 +167,12 @@ impl Replica {
 
     /// Has a command committed, and gives its reply.
     pub(crate) async fn propose(&self, command: Bytes) -> Result<Outcome> {
-        decode_reply(&self.log.propose(command).await.map_err(log_error)?).map_err(disk_error)?
+        self.propose_slow(command, Duration::ZERO).await
+    }
+
+    async fn propose_slow(&self, command: Bytes, work: Duration) -> Result<Outcome> {
+        let reply = self.log.propose_slow(command, work).await.map_err(log_error)?;
+        decode_reply(&reply).map_err(disk_error)?
     }
 
     /// Does work on the disk or the processor, off the async threads.

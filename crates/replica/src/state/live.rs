@@ -104,6 +104,10 @@ impl Live {
         if !rows.is_empty() {
             seal.commit(&self.database, &rows).map_err(|cause| self.fail(cause))?;
         }
+        // The log is cut behind a flush, so one that a restart would not find must not count.
+        if !self.database.is_on_disk() {
+            return Err(self.fail(damaged("the state's folder was deleted or replaced")));
+        }
         self.hot.refresh(&writes);
         self.unflushed.write().flushing = Arc::default();
         Ok(())

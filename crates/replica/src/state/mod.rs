@@ -227,7 +227,9 @@ impl Machine for State {
     async fn stage(&self, chunks: Chunks) -> io::Result<Box<dyn StagedState>> {
         let state = self.clone();
         let receive = async move {
-            let database = Database::open(&state.0.folder, state.0.folder.newest()? + 1)?;
+            // The one in use may have been deleted, and dropping it would delete its namesake.
+            let newest = state.0.folder.newest()?.max(state.progress().generation);
+            let database = Database::open(&state.0.folder, newest + 1)?;
             database.keep(false);
             snapshot::receive(chunks, &database).await?;
             Ok(Box::new(Staged { state, database }) as _)

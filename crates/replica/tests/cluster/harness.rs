@@ -19,17 +19,19 @@ use trunkline_model::{
 use trunkline_protocol::{
     Draft, Grant, LandRequest, ManifestRequest, NodeRole, PackedObject, Result, Role,
 };
-use trunkline_replica::{Config, Limits, Member};
+use trunkline_replica::{Config, Error, Limits, Member};
 use trunkline_store::{BlobStore, S3Config};
 
 const LOGS: &str = "error,trunkline=info";
 const PATIENCE: Duration = Duration::from_secs(60);
 
+type Running = (CancellationToken, JoinHandle<Result<(), Error>>);
+
 pub struct Cluster {
     /// A change takes effect at a replica's next start.
     pub configs: Vec<Config>,
     pub client: Client,
-    running: Vec<Option<(CancellationToken, JoinHandle<()>)>>,
+    running: Vec<Option<Running>>,
     folder: TempDir,
 }
 
@@ -97,15 +99,21 @@ impl Cluster {
             let running = trunkline_replica::run(config, shutdown.clone());
             let mut runtime = tokio::runtime::Builder::new_multi_thread();
             let runtime = runtime.worker_threads(2).enable_all().build().unwrap();
-            (shutdown, std::thread::spawn(move || runtime.block_on(running).unwrap()))
+            (shutdown, std::thread::spawn(move || runtime.block_on(running)))
         });
     }
 
     pub async fn stop(&mut self, at: usize) {
         if let Some((shutdown, thread)) = self.running[at].take() {
             shutdown.cancel();
-            tokio::task::spawn_blocking(|| thread.join().unwrap()).await.unwrap();
+            tokio::task::spawn_blocking(|| thread.join().unwrap()).await.unwrap().unwrap();
         }
+    }
+
+    /// Waits until a replica has stopped by itself.
+    pub async fn failure(&mut self, at: usize) -> Error {
+        until(async || self.running[at].as_ref()?.1.is_finished().then_some(())).await;
+        self.running[at].take().unwrap().1.join().unwrap().unwrap_err()
     }
 
     pub async fn stop_all(&mut self) {
@@ -167,7 +175,10 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.running.iter().flatten().for_each(|(shutdown, _)| shutdown.cancel());
         for (_, thread) in self.running.drain(..).flatten() {
-            assert!(thread.join().is_ok() || std::thread::panicking(), "a replica failed");
+            assert!(
+                matches!(thread.join(), Ok(Ok(()))) || std::thread::panicking(),
+                "a replica failed"
+            );
         }
     }
 }

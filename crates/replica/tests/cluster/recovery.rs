@@ -113,3 +113,39 @@ async fn a_cluster_founded_on_a_history_has_its_ids_and_its_conflicts() {
     assert_eq!(stale.code, ErrorCode::Conflict);
     assert!(trunkline_replica::create(&cluster.configs[0], []).await.is_err());
 }
+
+#[tokio::test]
+async fn a_replica_whose_folder_is_replaced_under_it_acknowledges_nothing_and_stops() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.client.land(request("1", 0, &[("a", "one")])).await.unwrap();
+    let folder = cluster.configs[0].data_dir.clone();
+    fs::rename(&folder, folder.with_extension("moved")).unwrap();
+    fs::create_dir(&folder).unwrap();
+    let refusal = cluster.only(0).land(request("2", 1, &[("a", "two")])).await.unwrap_err();
+    assert!(refusal.is_retryable());
+    assert!(cluster.failure(0).await.to_string().contains("deleted or replaced"));
+}
+
+#[tokio::test]
+async fn a_log_or_a_state_that_is_deleted_under_a_replica_is_rebuilt() {
+    let cluster = Cluster::start(3).await;
+    let (state, log) = (("state", "state/current"), ("log", "log/LOCK"));
+    for (base, (part, rebuilt)) in (0..).zip([state, state, log]) {
+        let gone = format!("gone{base}");
+        fs::rename(cluster.data(0, part), cluster.data(0, &gone)).unwrap();
+        cluster.client.land(request(&gone, base, &[("a", part)])).await.unwrap();
+        until(async || cluster.data(0, rebuilt).exists().then_some(())).await;
+        assert_eq!(
+            settled(async || cat(&cluster.only(0), base + 1, "a").await).await.unwrap(),
+            part
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_founder_whose_disk_is_lost_cannot_found_the_same_trunk_again() {
+    let cluster = Cluster::create(1, &[]).await;
+    fs::remove_dir_all(&cluster.configs[0].data_dir).unwrap();
+    let refusal = trunkline_replica::create(&cluster.configs[0], []).await.unwrap_err();
+    assert!(refusal.to_string().contains("has founded this trunk before"), "{refusal}");
+}
