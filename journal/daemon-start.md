@@ -31,3 +31,15 @@ The fault suite (3 replicas, seed 1) killed a daemon in the middle of `release -
 `release` refused the folder. The state folder went last, but its entries in any order, and the file that marks a working
 copy had gone first. That file now goes last, and `--force` also takes a folder with nothing in it but an empty state
 folder. `release_killed_anywhere_is_finished_by_the_next` kills the daemon before each removal in turn.
+
+## The head floor needs no fsync
+
+A review found that a power cut could lower the floor, whose file is not synced. Syncing would put a flush into every job, since
+each sees a new number. Instead the file names the boot in which a quorum last confirmed a head. If that is another, or the
+file is new or damaged, the next head is asked of the quorum, which covers all that was ever seen.
+
+## Five answers of 400
+
+Among 200 cold jobs on an overloaded machine, 5 of 1,025 requests for objects got a 400, and no job failed. The server called a
+body that was cut off `invalid`, and a client that finds a node silent drops its request and asks another, which fits. A test
+showed the 400; it is now `unavailable`. That those five were this is inferred, not shown.

@@ -41,3 +41,19 @@ to 1.43 times the bytes "lacked" being fetched; its model never evicts, so that 
 A cache of compressed objects would hold 3.5 times as much, but every hit would have to be unpacked, hashed and
 written again: 67 ms of CPU for 4,000 files (71 cold less 4 warm, on a busy machine). Most of a miss is that same
 work, and the slowest jobs miss nearly everything in either cache. Its hit rate was not measured.
+
+## Segments lost their names
+
+A review found that an overlay served whatever was in the segments' files: overwrite one after mounting, and that job
+read wrong bytes. `damage_to_the_cache_reaches_no_checkout_that_exists_already` reproduced it. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| fs-verity | Our test kernels lack it, and it forbids the write, which people who clean a cache do not expect |
+| A read lease, and copying the files up before the writer may go on | Protects only while the daemon lives, and it may be killed at any time |
+| Unlinking a segment while it is in use | The kernel never gives a name back, so each use would end in a copy of the whole segment |
+| **Nameless segments, and named *bundles* of the compressed objects** | Chosen |
+
+A segment is now an `O_TMPFILE` that the daemon keeps open, so what the section above says of restarts and rehashing is
+gone. What outlasts the daemon is the objects as they came off the wire, verified whenever they are unpacked. That
+costs a second write, of under a third of the bytes, and it is also the compressed cache that was "not built" above.

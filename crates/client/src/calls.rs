@@ -24,9 +24,12 @@ impl Client {
 
     /// Like [`Self::head`], and not below `min` either.
     pub async fn head_at_least(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
-        let min = min.max(self.floor().get());
-        let head = self.asking_for(freshness).call(HeadCall(min, freshness)).await?;
-        Ok(self.floor().raise(head))
+        let (floor, freshness) = self.floor().demand(freshness);
+        let head = self.asking_for(freshness).call(HeadCall(min.max(floor), freshness)).await?;
+        Ok(match freshness {
+            Freshness::Known => self.floor().raise(head),
+            Freshness::Confirmed => self.floor().confirm(head),
+        })
     }
 
     /// The head that a quorum confirms, not held to the floor. It is below a number that was seen

@@ -4,22 +4,31 @@ use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
 use trunkline_model::{Seq, TrunkId};
-use trunkline_protocol::{Error, Result};
+use trunkline_protocol::{Error, Freshness, Result};
+
+/// The kernel's id of this boot, as text.
+type Boot = [u8; 36];
+
+static BOOT: LazyLock<Option<Boot>> =
+    LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").ok()?.first_chunk().copied());
 
 /// A number that only rises. Clones share it, and so do processes that open the same file.
 ///
-/// The file is not synced, since that would put a disk flush into every checkout. It outlives
-/// processes; after a power cut it may hold an earlier number.
+/// The file is not synced, since that would put a disk flush into every checkout. Instead it names
+/// the boot in which a quorum last confirmed a head. If that is not this one, a power cut may have
+/// taken numbers from it, or the whole file. The floor is then *in doubt* until a quorum confirms
+/// a head again, which covers every number that anyone has seen.
 #[derive(Debug, Clone, Default)]
 pub struct HeadFloor(Arc<Mutex<State>>);
 
 #[derive(Debug, Default)]
 struct State {
     highest: Seq,
+    is_in_doubt: bool,
     file: Option<File>,
 }
 
@@ -33,7 +42,8 @@ impl HeadFloor {
         let file = file.map_err(|cause| {
             Error::invalid(format!("cannot keep the head in {}: {cause}", path.display()))
         })?;
-        Ok(HeadFloor(Arc::new(Mutex::new(State { highest: Seq::ZERO, file: Some(file) }))))
+        let state = State { highest: Seq::ZERO, is_in_doubt: true, file: Some(file) };
+        Ok(HeadFloor(Arc::new(Mutex::new(state))))
     }
 
     /// The highest number seen.
@@ -45,30 +55,49 @@ impl HeadFloor {
     pub fn raise(&self, seen: Seq) -> Seq {
         let mut state = self.0.lock();
         state.highest = state.highest.max(seen);
-        match state.file.as_ref().map(|file| raise_in_file(file, state.highest)) {
-            Some(Ok(highest)) => state.highest = highest,
-            Some(Err(cause)) => tracing::warn!(%cause, "cannot save the newest number seen"),
-            None => {}
+        if let Err(cause) = state.share() {
+            tracing::warn!(%cause, "cannot save the newest number seen");
         }
         state.highest
     }
+
+    /// Like [`Self::raise`], for a head that a quorum has confirmed.
+    pub(crate) fn confirm(&self, head: Seq) -> Seq {
+        let mut state = self.0.lock();
+        (state.highest, state.is_in_doubt) = (state.highest.max(head), false);
+        drop(state);
+        self.get()
+    }
+
+    /// The highest number seen, and how fresh a head must be so as not to be below a lost one.
+    pub(crate) fn demand(&self, wanted: Freshness) -> (Seq, Freshness) {
+        self.get();
+        let state = self.0.lock();
+        (state.highest, if state.is_in_doubt { Freshness::Confirmed } else { wanted })
+    }
 }
 
-/// The file holds the number and its complement. Damage then reads as 0, rather than as a number so
-/// high that no node could ever satisfy it.
-fn raise_in_file(file: &File, seen: Seq) -> io::Result<Seq> {
-    file.lock()?;
-    let mut words = [[0; 8]; 2];
-    let outcome = file.read_at(words.as_flattened_mut(), 0).and_then(|_| {
-        let [number, check] = words.map(u64::from_le_bytes);
-        let saved = if number == !check { Seq(number) } else { Seq::ZERO };
-        if seen > saved {
-            file.write_all_at([seen.0, !seen.0].map(u64::to_le_bytes).as_flattened(), 0)?;
-        }
-        Ok(seen.max(saved))
-    });
-    file.unlock()?;
-    outcome
+impl State {
+    /// Merges this with the file, which holds the number, its complement and the boot. Damage then
+    /// reads as doubt, rather than as a number so high that no node could ever satisfy it.
+    fn share(&mut self) -> io::Result<()> {
+        let Some(file) = &self.file else { return Ok(()) };
+        file.lock()?;
+        let mut saved = [0; 16 + size_of::<Boot>()];
+        let outcome = file.read_at(&mut saved, 0).and_then(|_| {
+            let [number, check] = [0, 1].map(|at| u64::from_le_bytes(saved.as_chunks().0[at]));
+            if number == !check {
+                self.highest = self.highest.max(Seq(number));
+                self.is_in_doubt &= BOOT.is_none_or(|boot| !saved.ends_with(&boot));
+            }
+            let boot = BOOT.filter(|_| !self.is_in_doubt).unwrap_or([0; _]);
+            let words = [self.highest.0, !self.highest.0].map(u64::to_le_bytes);
+            let merged = [words.as_flattened(), &boot].concat();
+            if merged == saved { Ok(()) } else { file.write_all_at(&merged, 0) }
+        });
+        file.unlock()?;
+        outcome
+    }
 }
 
 #[cfg(test)]

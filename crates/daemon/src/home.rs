@@ -1,4 +1,4 @@
-//! The daemon's private folder within the cache folder: its socket, locks, log and segments.
+//! The daemon's private folder within the cache folder: its socket, locks, log and cached contents.
 
 use std::fs::{DirBuilder, File, Permissions, TryLockError};
 use std::io;

@@ -24,6 +24,8 @@ use crate::{Failure, Reply, Result};
 const WORKERS_MAX: usize = 4;
 /// Further commands wait in the socket's backlog.
 const CONNECTIONS_MAX: u32 = 4096;
+/// Each segment of the cache takes one.
+const DESCRIPTORS_AT_FIRST: i32 = 4000;
 /// How long the requests under way may take once the daemon is told to stop.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const HOUSEKEEPING_PERIOD: Duration = Duration::from_secs(1);
@@ -38,6 +40,8 @@ pub fn serve(cache_folder: &Path, cache_bytes: Option<u64>) -> Result<()> {
     let _ = rustix::process::setsid();
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    // The table of descriptors grows now, because with threads each doubling stalls them all.
+    let _ = rustix::io::fcntl_dupfd_cloexec(&listener, DESCRIPTORS_AT_FIRST);
     // The first call installs the recorder.
     trunkline_server::metrics_text();
 

@@ -1,17 +1,18 @@
 //! The cache as seen from one trunk: files, ranges and objects, fetched if they are missing.
 
-use std::fs::File;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, Unpacked};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
+use crate::fill::Sources;
 use crate::inventory::Key;
-use crate::segment::Segment;
+use crate::segment::{Segment, damaged};
+use crate::shelf::Reader;
 use crate::{Held, NodeCache, fill};
 
-/// A try fails without being the caller's fault if a segment turns out to be damaged, or if
+/// A try fails without being the caller's fault if a file turns out to be damaged, or if
 /// another caller's fetch, which it had joined, fails.
 const TRIES_MAX: usize = 4;
 /// For laying out objects whose size nobody has said.
@@ -75,7 +76,8 @@ impl Contents {
 
     /// The object, if it is on the disk and undamaged. Never asks upstream.
     pub fn cached(&self, id: ObjectId) -> Option<Unpacked> {
-        self.read_back(id).inspect(|_| metrics::counter!("trunkline_cache_hits_total").increment(1))
+        let found = self.read_back(id).or_else(|| self.unshelve(id));
+        found.inspect(|_| metrics::counter!("trunkline_cache_hits_total").increment(1))
     }
 
     /// Up to `length` bytes of a file. Of a large one, only the chunks in that range are fetched.
@@ -112,27 +114,37 @@ impl Contents {
             let whole = inventory.peek(self.trunk, Key::Object(id));
             whole.or_else(|| inventory.peek(self.trunk, Key::Chunk(id)))?
         };
-        let (slot, mut plain) = (place.segment.table()?.slots[place.slot as usize], Vec::new());
-        File::open(&place.segment.path)
-            .and_then(|file| slot.read(&file, &mut plain))
-            .inspect_err(|cause| self.cache.discard_damaged(&place.segment, cause))
-            .ok()?;
+        let body = place.segment.body()?;
+        let (slot, mut plain) = (body.slots[place.slot as usize], Vec::new());
+        let read = slot.read(&body.file, &mut plain);
+        read.inspect_err(|cause| self.cache.discard_damaged(&place.segment, cause)).ok()?;
         Some(Unpacked { id, kind: slot.kind, plain: plain.into() })
+    }
+
+    fn unshelve(&self, id: ObjectId) -> Option<Unpacked> {
+        let (shelved, mut packed) = (self.cache.0.shelf.lock().find(self.trunk, id)?, Vec::new());
+        let read = Reader::default().read(&shelved, &mut packed).ok();
+        let object = read.and_then(|()| Unpacked::verify(id, &packed.into()).ok());
+        if object.is_none() {
+            self.cache.discard_bundle(&shelved.bundle);
+        }
+        object
     }
 
     async fn hold_keys(&self, wanted: &[(Key, u64)]) -> Result<Held> {
         // Kept until the next try has its own pins, so that what did arrive is not evicted.
         let mut last_try: Option<Held> = None;
-        for _ in 0..TRIES_MAX {
+        for tries in 0..TRIES_MAX {
             let claim = self.cache.0.inventory.lock().claim(self.trunk, wanted.iter().copied());
             let mut held = Held::new(self.cache.clone(), claim.pins, claim.places);
             held.fetched_bytes = last_try.take().map_or(0, |last| last.fetched_bytes);
-            let misses: usize = claim.plans.iter().map(|plan| plan.keys.len()).sum();
-            metrics::counter!("trunkline_cache_misses_total").increment(misses as u64);
+            let planned: usize = claim.plans.iter().map(|plan| plan.keys.len()).sum();
             metrics::counter!("trunkline_cache_hits_total")
-                .increment((wanted.len() - misses) as u64);
+                .increment((wanted.len() - planned) as u64);
 
-            held.fetched_bytes += fill::start(self, claim.plans).await?;
+            // However bad the folder is, the last tries do not depend on it.
+            let sources = if tries < TRIES_MAX / 2 { Sources::Any } else { Sources::Upstream };
+            held.fetched_bytes += fill::start(self, claim.plans, sources).await?;
             let checks = held.pinned().map(|segment| self.is_sound(segment));
             if !futures::future::join_all(checks).await.contains(&false) {
                 return Ok(held);
@@ -144,15 +156,17 @@ impl Contents {
 
     /// Waits for a segment to be written. If this gives `false`, the inventory has forgotten it.
     async fn is_sound(&self, segment: &Arc<Segment>) -> bool {
-        if segment.outcome.wait().await.is_err() {
+        let Some(body) = segment.outcome.wait().await else { return false };
+        if let Some(bundle) = body.bundle.as_ref().filter(|bundle| bundle.is_tampered_with()) {
+            self.cache.discard_bundle(bundle);
+            self.cache.discard(segment);
             return false;
         }
-        if segment.is_untouched() {
-            return true;
+        let is_untouched = segment.is_untouched();
+        if !is_untouched {
+            self.cache.discard_damaged(segment, &damaged());
         }
-        let suspect = segment.clone();
-        let verdict = self.cache.compute(move || suspect.verify()).await;
-        verdict.inspect_err(|cause| self.cache.discard_damaged(segment, cause)).is_ok()
+        is_untouched
     }
 
     fn keeps_failing(&self) -> Error {

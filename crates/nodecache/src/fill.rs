@@ -1,5 +1,5 @@
-//! Fetches planned segments. Each is unpacked, verified and written, with one call, as soon as
-//! its last object has arrived, while later ones are still on the wire.
+//! Fills planned segments, from bundles and from upstream. Each is unpacked, verified and written,
+//! with one call, as soon as its last object has arrived, while later ones are still on the wire.
 
 use std::cell::RefCell;
 use std::io::Write;
@@ -16,7 +16,8 @@ use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
 use crate::cache::IN_FLIGHT_KIB_MAX;
 use crate::inventory::{Key, Plan};
-use crate::segment::{BLOCK_BYTES, Segment, Slot, Table};
+use crate::segment::{BLOCK_BYTES, Body, Segment, Slot};
+use crate::shelf::{Reader, Shelved};
 use crate::{Contents, NodeCache, large};
 
 /// Plain bytes in one request. Several are under way at once, so more do not add round trips.
@@ -27,7 +28,14 @@ const FRAMING_BYTES: usize = 35;
 
 thread_local! {
     /// Reused, because faulting in fresh memory costs as much as decompressing into it.
-    static PLAIN: RefCell<Vec<u8>> = RefCell::default();
+    static BUFFERS: RefCell<[Vec<u8>; 2]> = RefCell::default();
+}
+
+/// Where objects may come from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sources {
+    Any,
+    Upstream,
 }
 
 /// The duty to write a planned segment. Dropping it undone fails all who wait for the segment.
@@ -38,11 +46,11 @@ pub(crate) struct Duty {
 
 impl Duty {
     /// Ends the duty well.
-    pub fn complete(self, table: Table, file_bytes: u64) {
+    pub fn complete(self, body: Body) {
         // Under the lock, so that whoever wakes finds the chunks of a large file entered.
         let mut inventory = self.cache.0.inventory.lock();
-        self.segment.outcome.set(Ok(table)).expect("a segment has one duty");
-        inventory.complete(&self.segment, file_bytes);
+        self.segment.outcome.set(Some(body)).expect("a segment has one duty");
+        inventory.complete(&self.segment);
     }
 }
 
@@ -50,7 +58,7 @@ impl Drop for Duty {
     fn drop(&mut self) {
         if !self.segment.outcome.initialized() {
             self.cache.discard(&self.segment);
-            let _ = self.segment.outcome.set(Err(Error::unavailable("its fetch failed")));
+            let _ = self.segment.outcome.set(None);
         }
     }
 }
@@ -59,8 +67,29 @@ impl Drop for Duty {
 struct Part {
     duty: Duty,
     ids: Vec<ObjectId>,
-    packed: Vec<Option<Bytes>>,
+    packed: Vec<Packed>,
     lacking: usize,
+}
+
+enum Packed {
+    Awaited,
+    Arrived(Bytes),
+    Shelved(Shelved),
+}
+
+impl Part {
+    fn new(contents: &Contents, duty: Duty, ids: Vec<ObjectId>, sources: Sources) -> Self {
+        let shelf = contents.cache.0.shelf.lock();
+        let find = |id: &ObjectId| {
+            let shelved = shelf.find(contents.trunk, *id).filter(|_| sources == Sources::Any);
+            shelved.map_or(Packed::Awaited, Packed::Shelved)
+        };
+        let packed: Vec<_> = ids.iter().map(find).collect();
+        drop(shelf);
+        let lacking = packed.iter().filter(|packed| matches!(packed, Packed::Awaited)).count();
+        metrics::counter!("trunkline_cache_hits_total").increment((ids.len() - lacking) as u64);
+        Part { duty, ids, packed, lacking }
+    }
 }
 
 #[derive(Default)]
@@ -71,7 +100,11 @@ struct Request {
 
 /// Starts filling the plans, and gives the bytes that crossed the wire. The work goes on if the
 /// caller stops waiting, since others may have joined it.
-pub(crate) fn start(contents: &Contents, plans: Vec<Plan>) -> BoxFuture<'static, Result<u64>> {
+pub(crate) fn start(
+    contents: &Contents,
+    plans: Vec<Plan>,
+    sources: Sources,
+) -> BoxFuture<'static, Result<u64>> {
     if plans.is_empty() {
         return std::future::ready(Ok(0)).boxed();
     }
@@ -93,7 +126,7 @@ pub(crate) fn start(contents: &Contents, plans: Vec<Plan>) -> BoxFuture<'static,
         }
         let request = requests.last_mut().expect("one was just made");
         request.bytes += bytes;
-        request.parts.push(Part { duty, packed: vec![None; ids.len()], lacking: ids.len(), ids });
+        request.parts.push(Part::new(contents, duty, ids, sources));
     }
     let contents = contents.clone();
     let task = tokio::spawn(async move {
@@ -108,23 +141,31 @@ pub(crate) fn start(contents: &Contents, plans: Vec<Plan>) -> BoxFuture<'static,
 
 async fn fill(contents: &Contents, Request { parts, bytes }: Request) -> Result<u64> {
     let _room = reserve(&contents.cache, bytes).await;
-    let ids: Vec<_> = parts.iter().flat_map(|part| &part.ids).copied().collect();
-    let slots = parts.iter().enumerate().flat_map(|(index, part)| {
-        part.ids.iter().enumerate().map(move |(slot, id)| (*id, (index, slot)))
-    });
-    let mut awaited: HashMap<_, _> = slots.collect();
+    let (mut ids, mut awaited, mut writes) = (Vec::new(), HashMap::default(), JoinSet::new());
+    for (index, part) in parts.iter().enumerate() {
+        for (slot, id) in part.ids.iter().enumerate() {
+            if matches!(part.packed[slot], Packed::Awaited) {
+                ids.push(*id);
+                awaited.insert(*id, (index, slot));
+            }
+        }
+    }
+    let mut write_if_whole = |part: &mut Option<Part>| {
+        if let Some(part) = part.take_if(|part| part.lacking == 0) {
+            let (cache, contents) = (contents.cache.clone(), contents.clone());
+            writes.spawn(async move { cache.compute(move || write(&contents, part)).await });
+        }
+    };
     let mut parts: Vec<_> = parts.into_iter().map(Some).collect();
-    let (mut answer, mut writes) = (Answer::new(contents, ids), JoinSet::new());
+    parts.iter_mut().for_each(&mut write_if_whole);
+    let mut answer = Answer::new(contents, ids);
     while let Some(batch) = answer.next().await? {
         for PackedObject { id, packed } in batch {
             let Some((index, slot)) = awaited.remove(&id) else { continue };
             let part = parts[index].as_mut().expect("it lacked this object");
-            part.packed[slot] = Some(packed);
+            part.packed[slot] = Packed::Arrived(packed);
             part.lacking -= 1;
-            if let Some(part) = parts[index].take_if(|part| part.lacking == 0) {
-                let (cache, contents) = (contents.cache.clone(), contents.clone());
-                writes.spawn(async move { cache.compute(move || write(&contents, part)).await });
-            }
+            write_if_whole(&mut parts[index]);
         }
     }
     if let Some(id) = awaited.keys().next() {
@@ -136,23 +177,45 @@ async fn fill(contents: &Contents, Request { parts, bytes }: Request) -> Result<
     Ok(answer.wire_bytes)
 }
 
+/// If a bundle turns out to be bad, the duty is left undone, and the holder tries again.
 fn write(contents: &Contents, Part { duty, ids, packed, .. }: Part) -> Result<()> {
-    PLAIN.with_borrow_mut(|plain| {
+    let cache = &contents.cache;
+    BUFFERS.with_borrow_mut(|[plain, scratch]| {
         plain.clear();
-        let mut table = Table { trunk: contents.trunk, whole: None, slots: Vec::new() };
-        for (id, packed) in ids.into_iter().zip(packed.into_iter().flatten()) {
+        let (count, mut reader, mut source) = (ids.len(), Reader::default(), None);
+        let (mut slots, mut arrived) = (Vec::with_capacity(count), Vec::new());
+        for (id, packed) in ids.into_iter().zip(packed) {
             let offset = plain.len();
-            let kind = Unpacked::verify_onto(id, &packed, plain).map_err(arrived_damaged)?;
+            let kind = match packed {
+                Packed::Awaited => return Err(left_out(id)),
+                Packed::Arrived(packed) => {
+                    let kind = Unpacked::verify_onto(id, &packed, plain);
+                    arrived.push(PackedObject { id, packed });
+                    kind.map_err(arrived_damaged)?
+                }
+                Packed::Shelved(shelved) => {
+                    let read = reader.read(&shelved, scratch).ok();
+                    let kind = read.and_then(|()| Unpacked::verify_onto(id, scratch, plain).ok());
+                    let Some(kind) = kind else {
+                        cache.discard_bundle(&shelved.bundle);
+                        continue;
+                    };
+                    source.get_or_insert(shelved.bundle);
+                    kind
+                }
+            };
             let size = (plain.len() - offset) as u32;
-            table.slots.push(Slot { id, kind, offset: offset as u64, size });
+            slots.push(Slot { id, kind, offset: offset as u64, size });
             plain.resize(plain.len().next_multiple_of(BLOCK_BYTES as usize), 0);
         }
-        plain.extend(table.trailer());
-        let written = duty.segment.create().and_then(|mut file| {
-            file.write_all(plain)?;
-            duty.segment.seal(&file)
-        });
-        duty.complete(table, written.map_err(|cause| contents.cache.disk_error(&cause))?);
+        let bundle = cache.shelve(contents.trunk, &arrived, scratch).or(source);
+        if slots.len() == count {
+            let disk_error = |cause| cache.disk_error(&cause);
+            let mut file = cache.nameless_file().map_err(disk_error)?;
+            file.write_all(plain).map_err(disk_error)?;
+            let stamp = file.metadata().map_err(disk_error)?.into();
+            duty.complete(Body { file, stamp, whole: None, slots, bundle });
+        }
         Ok(())
     })
 }
@@ -172,7 +235,10 @@ pub(crate) struct Answer {
 
 impl Answer {
     pub fn new(contents: &Contents, ids: Vec<ObjectId>) -> Self {
-        Answer { batches: contents.upstream.objects(ids), wire_bytes: 0 }
+        metrics::counter!("trunkline_cache_misses_total").increment(ids.len() as u64);
+        let batches =
+            if ids.is_empty() { stream::empty().boxed() } else { contents.upstream.objects(ids) };
+        Answer { batches, wire_bytes: 0 }
     }
 
     pub async fn next(&mut self) -> Result<Option<Vec<PackedObject>>> {

@@ -2,12 +2,11 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
 use std::sync::Arc;
 
 use crate::NodeCache;
 use crate::inventory::{Pin, Place};
-use crate::segment::{Segment, Slot, Stamp, Table};
+use crate::segment::{Body, Segment, Slot};
 
 /// The answer to [`Contents::hold`](crate::Contents::hold). Files are named by their index there.
 ///
@@ -32,7 +31,7 @@ pub struct Extent {
 impl Held {
     pub(crate) fn new(cache: NodeCache, pins: Vec<Pin>, places: Vec<Place<u32>>) -> Self {
         let is_unwritten =
-            |place: &&Place<u32>| pins[place.segment as usize].segment.table().is_none();
+            |place: &&Place<u32>| pins[place.segment as usize].segment.body().is_none();
         let missed = places.iter().filter(is_unwritten).count();
         Held { cache, pins, places, fetched_bytes: 0, missed }
     }
@@ -47,14 +46,14 @@ impl Held {
         self.missed
     }
 
-    /// The folder of the segments.
-    pub fn folder(&self) -> &Path {
-        &self.cache.0.folder
+    /// A new file beside the segments, which no path reaches either.
+    pub fn nameless_file(&self) -> io::Result<File> {
+        self.cache.nameless_file()
     }
 
-    /// The names of the files that hold the bytes. They are never written again.
-    pub fn segments(&self) -> impl ExactSizeIterator<Item = &Path> {
-        self.pins.iter().map(|pin| Path::new(pin.segment.path.file_name().unwrap_or_default()))
+    /// The files that hold the bytes. They must not be written.
+    pub fn segments(&self) -> impl ExactSizeIterator<Item = &File> {
+        self.pins.iter().map(|pin| &body(&pin.segment).file)
     }
 
     /// Where the file lies.
@@ -65,12 +64,12 @@ impl Held {
 
     /// Remembers the segments as they are, without holding them.
     pub fn witness(&self) -> Witness {
-        Witness(self.pinned().map(|segment| (segment.clone(), segment.verified_as())).collect())
+        Witness(self.pinned().cloned().collect())
     }
 
     /// For reading files out, on one thread.
     pub fn copier(&self) -> Copier<'_> {
-        Copier { held: self, open: None, buffer: Vec::new() }
+        Copier { held: self, buffer: Vec::new() }
     }
 
     /// For a checkout that has opened the segments and may live long. It goes on holding only those
@@ -78,7 +77,7 @@ impl Held {
     /// holds are then good only for dropping.
     pub fn split_off_sparsely_used(&mut self) -> Held {
         self.places = Vec::new();
-        let is_sparse = |pin: &mut Pin| pin.used_bytes < table(&pin.segment).data_bytes() / 2;
+        let is_sparse = |pin: &mut Pin| pin.used_bytes < body(&pin.segment).stamp.size / 2;
         Held::new(self.cache.clone(), self.pins.extract_if(.., is_sparse).collect(), Vec::new())
     }
 
@@ -89,9 +88,9 @@ impl Held {
     /// The one blob of a small file, or the chunks of a large one.
     pub(crate) fn slots(&self, index: usize) -> &[Slot] {
         let Place { segment, slot } = self.places[index];
-        match table(&self.pins[segment as usize].segment) {
-            Table { whole: Some(_), slots, .. } => slots,
-            Table { slots, .. } => std::slice::from_ref(&slots[slot as usize]),
+        match body(&self.pins[segment as usize].segment) {
+            Body { whole: Some(_), slots, .. } => slots,
+            Body { slots, .. } => std::slice::from_ref(&slots[slot as usize]),
         }
     }
 }
@@ -105,24 +104,23 @@ impl Drop for Held {
     }
 }
 
-fn table(segment: &Segment) -> &Table {
-    segment.table().expect("a hold is handed out only once its segments are written")
+fn body(segment: &Segment) -> &Body {
+    segment.body().expect("a hold is handed out only once its segments are written")
 }
 
 /// Some segments as they were when they were held.
-pub struct Witness(Vec<(Arc<Segment>, Option<Stamp>)>);
+pub struct Witness(Vec<Arc<Segment>>);
 
 impl Witness {
     /// Whether none of them has been evicted or touched since.
     pub fn is_intact(&self) -> bool {
-        self.0.iter().all(|(segment, stamp)| segment.is_as(*stamp))
+        self.0.iter().all(|segment| segment.is_kept() && segment.is_untouched())
     }
 }
 
-/// Reads held files. It keeps the last segment open, so it is fastest in the order of the hold.
+/// Reads held files.
 pub struct Copier<'a> {
     held: &'a Held,
-    open: Option<(u32, File)>,
     buffer: Vec<u8>,
 }
 
@@ -132,22 +130,17 @@ impl Copier<'_> {
     /// [`io::ErrorKind::InvalidData`] means that the cache's copy went bad since it was held. It
     /// has been dropped, so holding the file again fetches it again.
     pub fn copy(&mut self, index: usize, target: &mut impl Write) -> io::Result<()> {
-        let (held, pin) = (self.held, self.held.places[index].segment);
-        let segment = &held.pins[pin as usize].segment;
+        let held = self.held;
+        let segment = &held.pins[held.places[index].segment as usize].segment;
         let damaged = |cause: io::Error| {
             held.cache.discard_damaged(segment, &cause);
-            let message = format!("cannot read {}: {cause}", segment.path.display());
+            let message = format!("cannot read from {}: {cause}", held.cache.0.folder.display());
             io::Error::new(io::ErrorKind::InvalidData, message)
         };
-        let file = match self.open.take() {
-            Some((open, file)) if open == pin => file,
-            _ => File::open(&segment.path).map_err(damaged)?,
-        };
         for slot in held.slots(index) {
-            slot.read(&file, &mut self.buffer).map_err(damaged)?;
+            slot.read(&body(segment).file, &mut self.buffer).map_err(damaged)?;
             target.write_all(&self.buffer)?;
         }
-        self.open = Some((pin, file));
         Ok(())
     }
 }

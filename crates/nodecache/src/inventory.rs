@@ -5,18 +5,16 @@
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use trunkline_model::{ContentId, ObjectId, TrunkId};
 
-use crate::segment::{BLOCK_BYTES, Segment, Table};
+use crate::cache::PAGE_BYTES;
+use crate::segment::{BLOCK_BYTES, Segment};
 
 /// The unit of eviction, and small enough to be unpacked within a core's own cache.
 const SEGMENT_BYTES: u64 = 1 << 20;
-/// What a file takes on disk, however small it is.
-const PAGE_BYTES: u64 = 4096;
 /// A use counts half as much once this many times the capacity has been asked for since.
 const HALF_LIFE_CAPACITIES: f64 = 2.0;
 
@@ -89,8 +87,8 @@ impl Account {
 }
 
 pub(crate) struct Inventory {
-    folder: PathBuf,
     pub capacity_bytes: u64,
+    segments_max: usize,
     places: HashMap<(TrunkId, Key), Place<u64>>,
     accounts: HashMap<u64, Account>,
     coldest_first: BTreeSet<(u64, u64)>,
@@ -100,10 +98,10 @@ pub(crate) struct Inventory {
 }
 
 impl Inventory {
-    pub fn new(folder: PathBuf, capacity_bytes: u64) -> Self {
+    pub fn new(capacity_bytes: u64, segments_max: usize) -> Self {
         Inventory {
-            folder,
             capacity_bytes,
+            segments_max,
             places: HashMap::default(),
             accounts: HashMap::default(),
             coldest_first: BTreeSet::new(),
@@ -116,15 +114,6 @@ impl Inventory {
     /// What counts against the capacity.
     pub fn charged_bytes(&self) -> u64 {
         self.charged_bytes
-    }
-
-    /// Takes in a complete segment that was found on disk.
-    pub fn adopt(&mut self, segment: Segment, file_bytes: u64) {
-        let Some(trunk) = segment.table().map(|table| table.trunk) else { return };
-        let segment = Arc::new(segment);
-        self.next_number = self.next_number.max(segment.number + 1);
-        self.open_account(trunk, &segment);
-        self.complete(&segment, file_bytes);
     }
 
     /// Finds and pins each wanted key, given with its likely size, and plans segments for those
@@ -175,7 +164,7 @@ impl Inventory {
         let index = filling.filter(has_room).unwrap_or_else(|| {
             let number = self.next_number;
             self.next_number += 1;
-            let segment = Arc::new(Segment::planned(number, self.folder.join(number.to_string())));
+            let segment = Arc::new(Segment::planned(number));
             self.open_account(trunk, &segment);
             plans.push(Plan { segment, keys: Vec::new(), bytes: 0 });
             plans.len() - 1
@@ -195,29 +184,28 @@ impl Inventory {
     pub fn peek(&mut self, trunk: TrunkId, key: Key) -> Option<Place<Arc<Segment>>> {
         let place = *self.places.get(&(trunk, key))?;
         let segment = self.accounts[&place.segment].segment.clone();
-        let size = segment.table()?.slots[place.slot as usize].size;
+        let size = segment.body()?.slots[place.slot as usize].size;
         self.warm(place.segment, size.into());
         Some(Place { segment, slot: place.slot })
     }
 
-    /// Notes that a segment has been written, and enters all that its table lists.
-    pub fn complete(&mut self, segment: &Segment, file_bytes: u64) {
-        let Some(table @ Table { trunk, .. }) = segment.table() else { return };
-        if !self.accounts.contains_key(&segment.number) {
+    /// Notes that a segment has been written, and enters the chunks of a large file.
+    pub fn complete(&mut self, segment: &Segment) {
+        let (Some(body), Some(account)) = (segment.body(), self.accounts.get(&segment.number))
+        else {
             return;
-        }
-        let key_of = if table.whole.is_some() { Key::Chunk } else { Key::Object };
-        let slots = (0..).zip(&table.slots).map(|(slot, held)| (key_of(held.id), slot));
+        };
+        let chunks = if body.whole.is_some() { &body.slots[..] } else { &[] };
         let mut entered = Vec::new();
-        for (key, slot) in slots.chain(table.whole.map(|content| (Key::Whole(content), 0))) {
-            if let Entry::Vacant(vacant) = self.places.entry((*trunk, key)) {
+        for (slot, key) in (0..).zip(chunks.iter().map(|chunk| Key::Chunk(chunk.id))) {
+            if let Entry::Vacant(vacant) = self.places.entry((account.trunk, key)) {
                 vacant.insert(Place { segment: segment.number, slot });
                 entered.push(key);
             }
         }
         self.update(segment.number, |account| {
             account.keys.append(&mut entered);
-            account.bytes = file_bytes;
+            account.bytes = body.stamp.size;
         });
     }
 
@@ -229,7 +217,7 @@ impl Inventory {
         });
     }
 
-    /// Forgets a segment, pinned or not. The caller removes its file.
+    /// Forgets a segment, pinned or not. Its file goes with its last user.
     pub fn forget(&mut self, number: u64) -> Option<Arc<Segment>> {
         let account = self.accounts.remove(&number)?;
         self.coldest_first.remove(&(account.heat.to_bits(), number));
@@ -237,13 +225,15 @@ impl Inventory {
         for key in account.keys {
             self.places.remove(&(account.trunk, key));
         }
+        account.segment.forget();
         Some(account.segment)
     }
 
-    /// Forgets the coldest segments until the rest fit. The caller removes their files.
-    pub fn evict(&mut self) -> Vec<Arc<Segment>> {
+    /// Forgets the coldest segments until the rest fit beside `other_bytes`. Dropping them takes time.
+    pub fn evict(&mut self, other_bytes: u64) -> Vec<Arc<Segment>> {
         let mut evicted = Vec::new();
-        while self.charged_bytes > self.capacity_bytes
+        while (self.charged_bytes + other_bytes > self.capacity_bytes
+            || self.coldest_first.len() > self.segments_max)
             && let Some((_, number)) = self.coldest_first.pop_first()
         {
             evicted.extend(self.forget(number));

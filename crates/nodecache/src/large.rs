@@ -12,7 +12,7 @@ use trunkline_protocol::{Error, Result};
 
 use crate::Contents;
 use crate::fill::{Answer, Duty, arrived_damaged, left_out, reserve};
-use crate::segment::{BLOCK_BYTES, Slot, Table};
+use crate::segment::{BLOCK_BYTES, Body, Slot};
 
 const FILES_AT_ONCE: usize = 32;
 /// About 16 MiB.
@@ -40,24 +40,32 @@ async fn fill_one(
     let Some(Ok(ChunkList(chunks))) = chunks else {
         return Err(Error::invalid(format!("content {content} is not a list of chunks")));
     };
-    let mut table = Table { trunk: contents.trunk, whole: Some(content), slots: Vec::new() };
+    let mut slots = Vec::<Slot>::new();
     for Chunk { blob, size } in chunks {
-        let offset = table.data_bytes();
-        table.slots.push(Slot { id: blob, kind: ObjectKind::Blob, offset, size });
+        let offset = slots.last().map_or(0, Slot::end);
+        slots.push(Slot { id: blob, kind: ObjectKind::Blob, offset, size });
     }
+    let bytes = slots.last().map_or(0, Slot::end).next_multiple_of(BLOCK_BYTES);
     let disk_error = |cause| contents.cache.disk_error(&cause);
-    let file = Arc::new(duty.segment.create().map_err(disk_error)?);
-    let runs = table.slots.chunks(CHUNKS_IN_REQUEST);
-    let fills = runs.map(|slots| fill_run(contents, &file, slots).boxed());
+    let file = contents.cache.nameless_file().map_err(disk_error)?;
+    file.set_len(bytes).map_err(disk_error)?;
+    // One that fills the shelf would only push all else off it, and then its own first chunks.
+    let is_shelved = bytes < contents.cache.shelf_capacity_bytes();
+    let target = Arc::new(file.try_clone().map_err(disk_error)?);
+    let runs = slots.chunks(CHUNKS_IN_REQUEST);
+    let fills = runs.map(|slots| fill_run(contents, &target, slots, is_shelved).boxed());
     let wire_bytes = sum(fills.collect(), REQUESTS_AT_ONCE).await?;
-    let trailer_at = table.data_bytes().next_multiple_of(BLOCK_BYTES);
-    file.write_all_at(&table.trailer(), trailer_at).map_err(disk_error)?;
-    let file_bytes = duty.segment.seal(&file).map_err(disk_error)?;
-    duty.complete(table, file_bytes);
+    let stamp = file.metadata().map_err(disk_error)?.into();
+    duty.complete(Body { file, stamp, whole: Some(content), slots, bundle: None });
     Ok(wire_bytes)
 }
 
-async fn fill_run(contents: &Contents, file: &Arc<File>, slots: &[Slot]) -> Result<u64> {
+async fn fill_run(
+    contents: &Contents,
+    file: &Arc<File>,
+    slots: &[Slot],
+    is_shelved: bool,
+) -> Result<u64> {
     let _room = reserve(&contents.cache, slots.iter().map(|slot| u64::from(slot.size)).sum()).await;
     let mut places = HashMap::<ObjectId, Vec<Slot>>::default();
     for slot in slots {
@@ -87,8 +95,13 @@ async fn fill_run(contents: &Contents, file: &Arc<File>, slots: &[Slot]) -> Resu
         for object in batch {
             let Some(slots) = missing.remove(&object.id) else { continue };
             let (shared, target) = (contents.clone(), file.clone());
-            let write =
-                move || put(&shared, &target, &object.unpack().map_err(arrived_damaged)?, &slots);
+            let write = move || {
+                put(&shared, &target, &object.unpack().map_err(arrived_damaged)?, &slots)?;
+                if is_shelved {
+                    shared.cache.shelve(shared.trunk, &[object], &mut Vec::new());
+                }
+                Ok::<_, Error>(())
+            };
             contents.cache.compute(write).await?;
         }
     }

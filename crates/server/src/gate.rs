@@ -135,9 +135,10 @@ async fn read_body(
     loop {
         let due = began + Duration::from_secs_f64(bytes.len() as f64 / BODY_BYTES_PER_S_MIN);
         let piece = match timeout_at(due.min(Instant::now()) + BODY_GRACE, body.frame()).await {
-            Ok(None) => return Ok((bytes.into(), room)),
+            Ok(None) if bytes.len() >= declared.unwrap_or(0) => return Ok((bytes.into(), room)),
             Ok(Some(Ok(frame))) => frame.into_data().unwrap_or_default(),
-            Ok(Some(Err(_))) => return Err(Error::invalid("the body is truncated; send it again")),
+            // The link broke or the client gave up. Nothing is known to be wrong with the request.
+            Ok(_) => return Err(Error::unavailable("the body was cut off; send it again")),
             Err(_) => return Err(Error::unavailable("the body came too slowly; send it again")),
         };
         let length = bytes.len() + piece.len();

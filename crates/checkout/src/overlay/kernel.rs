@@ -37,21 +37,17 @@ pub(crate) fn is_allowed() -> bool {
     fsopen("erofs", FsOpenFlags::FSOPEN_CLOEXEC).is_ok()
 }
 
-/// Mounts an image nowhere. The kernel keeps it and its segments open, so none needs a name.
+/// Mounts an image nowhere, by way of an empty `file`. The kernel keeps it and its segments open, so none needs a name.
 pub(super) fn mount_image<'a>(
     image: &[u8],
-    segment_folder: &Path,
-    segment_names: impl Iterator<Item = &'a Path>,
+    mut file: File,
+    segments: impl Iterator<Item = &'a File>,
 ) -> io::Result<OwnedFd> {
     let context = fsopen("erofs", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
-    let mut file = File::from(rustix::fs::open(segment_folder, flags, Mode::RUSR)?);
     file.write_all(image)?;
     fsconfig_set_string(&context, "source", path_of(&file))?;
-    let folder = open_folder(segment_folder)?;
-    let short_folder = path_of(&folder);
-    for name in segment_names {
-        fsconfig_set_string(&context, "device", short_folder.join(name))?;
+    for segment in segments {
+        fsconfig_set_string(&context, "device", path_of(segment))?;
     }
     fsconfig_set_flag(&context, "ro")?;
     fsconfig_create(&context)?;

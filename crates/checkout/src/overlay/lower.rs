@@ -112,5 +112,5 @@ fn mount(items: &[Item], held: &Held) -> io::Result<Arc<OwnedFd>> {
     };
     let image = image::build(items, segments.len(), attributes)
         .ok_or_else(|| io::Error::other("its list of files names a path twice"))?;
-    kernel::mount_image(&image, held.folder(), segments).map(Arc::new)
+    kernel::mount_image(&image, held.nameless_file()?, segments).map(Arc::new)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -49,6 +50,13 @@ impl Machine {
         Machine { checkouts: Checkouts::default(), contents, region, roots: <_>::default(), folder }
     }
 
+    /// Loses all that a daemon has in memory.
+    pub fn restart(&mut self, capacity_bytes: u64) {
+        let cache = NodeCache::open(&self.path("cache"), capacity_bytes).unwrap();
+        self.contents = cache.contents(TRUNK, self.region.clone());
+        self.checkouts = Checkouts::default();
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
@@ -57,7 +65,10 @@ impl Machine {
     pub async fn methods(&self) -> Vec<Method> {
         let root = self.path("probe");
         match self.checkout(&root, &Tree::new(), Method::Overlay).await {
-            Err(Error::CannotMount { .. }) if !self.must_mount() => vec![Method::Plain],
+            Err(Error::CannotMount { cause, .. }) if !self.must_mount() => {
+                skip_overlays(&cause);
+                vec![Method::Plain]
+            }
             outcome => {
                 outcome.unwrap();
                 self.checkouts.release(root, false).await.unwrap();
@@ -106,6 +117,19 @@ impl Drop for Machine {
             let _ = rustix::mount::unmount(&*root, rustix::mount::UnmountFlags::DETACH);
         }
     }
+}
+
+/// Says what a test leaves out, and why. CI may leave out nothing.
+fn skip_overlays(cause: &std::io::Error) {
+    let test = std::thread::current().name().unwrap_or_default().to_owned();
+    let line = format!("SKIPPED overlays in {test}: they need root and Linux 6.15: {cause}\n");
+    assert!(std::env::var("CI").as_deref() != Ok("true"), "{line}");
+    // Not printed, which would be hidden when the test passes. `scripts/test` shows the file.
+    let mut list: Box<dyn Write> = match std::env::var_os("SKIPPED_TESTS_FILE") {
+        Some(path) => Box::new(fs::File::options().append(true).open(path).unwrap()),
+        None => Box::new(std::io::stderr()),
+    };
+    list.write_all(line.as_bytes()).unwrap();
 }
 
 /// All but the working copy's own state. An empty folder counts as a submodule link.

@@ -1,6 +1,7 @@
 //! Both methods against the real kernel. Where this user may not mount, overlays must be refused
-//! cleanly, and `Auto` must give a plain folder.
+//! cleanly, and `Auto` must give a plain folder. The tests then say what they skipped, and fail in CI.
 
+mod damage;
 mod fixture;
 mod sharing;
 

@@ -57,6 +57,8 @@ async fn each_of_a_run_of_similar_jobs_gets_exactly_its_tree() {
 #[tokio::test]
 async fn a_version_that_returns_looks_newer_and_a_damaged_image_is_not_shared() {
     let (machine, first) = (Machine::new(1 << 30), large_tree());
+    // Says so if this tests only plain folders.
+    machine.methods().await;
     let mut second = first.clone();
     second.insert(b"kept/7".into(), (Mode::File, b"edited".into()));
     for (job, tree) in [("one", &first), ("two", &second), ("three", &first)] {

@@ -20,9 +20,12 @@ pub struct Args {
 
 pub async fn run(context: &Context, args: Args) -> Result {
     let client = context.client()?;
-    // Also with `--from`, so that a cluster which cannot be reached at all is an error.
-    let head = client.head(Freshness::Known).await?;
-    let mut feed = client.with_deadline(Duration::MAX).feed(args.from.unwrap_or(head.next()));
+    let from = match args.from {
+        // Asked so that a cluster which cannot be reached at all is an error.
+        Some(from) => client.status().await.map(|_| from)?,
+        None => client.head(Freshness::Known).await?.next(),
+    };
+    let mut feed = client.with_deadline(Duration::MAX).feed(from);
     while let Some(event) = feed.try_next().await? {
         if let FeedEvent::Landed(landed) = event {
             context.ui.result(&summary_json(&landed.summary), summary_line(&landed.summary))?;

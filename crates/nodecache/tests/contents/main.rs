@@ -76,15 +76,22 @@ fn segments(folder: &TempDir) -> Vec<PathBuf> {
     fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
 }
 
+/// The files that this process has open in the folder, and that have no name there.
+fn nameless(folder: &TempDir) -> Vec<PathBuf> {
+    let open = fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+    let is_inside = |link: &PathBuf| link.read_link().is_ok_and(|to| to.starts_with(folder));
+    open.filter(is_inside).collect()
+}
+
 fn disk_bytes(folder: &TempDir) -> u64 {
-    segments(folder).iter().map(|path| path.metadata().unwrap().len()).sum()
+    let files = [segments(folder), nameless(folder)].concat();
+    files.iter().map(|path| path.metadata().unwrap().len()).sum()
 }
 
 /// Reads as the kernel would: straight from the extent, with no check.
 fn raw(held: &Held, index: usize, size: usize) -> Vec<u8> {
     let (extent, mut bytes) = (held.extent(index), vec![0; size]);
-    let segment =
-        fs::File::open(held.folder().join(held.segments().nth(extent.segment).unwrap())).unwrap();
+    let segment = held.segments().nth(extent.segment).unwrap();
     segment.read_exact_at(&mut bytes, extent.offset).unwrap();
     bytes
 }
@@ -188,6 +195,28 @@ async fn damage_is_never_served_with_or_without_a_restart() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_segment_that_root_damages_through_proc_is_made_again_without_a_fetch() {
+    let (folder, region, contents) = fixture(1 << 30);
+    let files = [region.add(&noise(0, 5000)), region.add(&noise(1, 2 << 20))];
+    contents.hold(&files).await.unwrap();
+    region.take_asked();
+    for by_extent in [true, false] {
+        for path in nameless(&folder) {
+            fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+        }
+        for (seed, file) in (0..).zip(&files) {
+            let size = file.size as usize;
+            let served = match by_extent {
+                true => raw(&contents.hold(&[*file]).await.unwrap(), 0, size),
+                false => contents.read(file, 0, size).await.unwrap().into(),
+            };
+            assert!(served == noise(seed, size));
+        }
+    }
+    assert_eq!(region.take_asked(), 0);
 }
 
 #[tokio::test]

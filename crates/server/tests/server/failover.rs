@@ -8,7 +8,7 @@ use trunkline_client::Source;
 use trunkline_model::{Change, Mode, ObjectId, ObjectKind, Seq, pack_content};
 use trunkline_protocol::{Asker, ErrorCode, FeedEvent, Freshness, PackedObject, Region, RequestId};
 
-use crate::rig::{Fault, HEAD, Node, client, draft, empty_land, start};
+use crate::rig::{Fault, HEAD, Node, client, draft, empty_land, start, token};
 
 const FAULTS: [Fault; 3] = [
     Fault::Refuse(ErrorCode::Unavailable),
@@ -56,6 +56,36 @@ async fn the_head_never_goes_back() {
     assert_eq!(client.head(Freshness::Known).await, Ok(HEAD));
     assert_eq!(client.preferring(&nodes[1].url).head(Freshness::Known).await, Ok(HEAD));
     client.only(&nodes[1].url).unwrap().head(Freshness::Known).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn the_head_never_goes_back_whatever_a_power_cut_leaves_of_its_file() {
+    let ([node], folder) = (start().await, tempfile::tempdir().unwrap());
+    let head = async |freshness| {
+        let mut config = trunkline_client::Config::new(&node.url, &token("ada"));
+        config.floor_folder = Some(folder.path().to_owned());
+        trunkline_client::Client::new(config).unwrap().head(freshness).await.unwrap()
+    };
+    let lag = |head, lag| {
+        let mut script = node.script.lock();
+        (script.head, script.lag) = (head, lag);
+    };
+    lag(Seq(3), 0);
+    assert_eq!(head(Freshness::Confirmed).await, Seq(3));
+    let file = std::fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+    let mut earlier = std::fs::read(&file).unwrap();
+    if let Some(at) = earlier.windows(36).position(|bytes| bytes == boot.trim().as_bytes()) {
+        earlier[at] ^= 1;
+    }
+    for left in [earlier, Vec::new(), vec![0; 52], vec![0xab; 52]] {
+        lag(HEAD, 40);
+        assert_eq!(head(Freshness::Confirmed).await, HEAD);
+        std::fs::write(&file, left).unwrap();
+        assert_eq!(head(Freshness::Known).await, HEAD);
+    }
+    lag(Seq(60), 10);
+    assert_eq!(head(Freshness::Known).await, HEAD, "the quorum is asked only once");
 }
 
 #[tokio::test]

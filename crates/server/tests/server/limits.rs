@@ -98,6 +98,15 @@ async fn slow_clients_are_ended_but_idle_ones_kept() {
 }
 
 #[tokio::test]
+async fn a_body_that_is_cut_off_gets_a_retryable_error() {
+    let [node] = start().await;
+    let mut socket = send(&node, land("ada").trim_end_matches('}')).await;
+    socket.shutdown().await.unwrap();
+    let answer = hear(socket).await;
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("was cut off"), "{answer}");
+}
+
+#[tokio::test]
 async fn a_land_that_hangs_gets_a_retryable_error() {
     let [node] = start().await;
     node.fail(Fault::Hang, 0);

@@ -41,6 +41,8 @@ pub struct Script {
     pub fault: Fault,
     pub good_items: usize,
     pub head: Seq,
+    /// How far the head that it knows is behind the one that a quorum confirms.
+    pub lag: u64,
     pub region: Vec<String>,
     pub objects: HashMap<ObjectId, PackedObject>,
     pub asked_for: Vec<ObjectId>,
@@ -152,8 +154,9 @@ impl Service for Node {
         Some(Arc::default())
     }
 
-    async fn head(&self, min: Seq, _: Freshness) -> Result<Seq> {
-        Some(self.script.lock().head)
+    async fn head(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
+        let Script { head, lag, .. } = *self.script.lock();
+        Some(if freshness == Freshness::Known { Seq(head.0 - lag) } else { head })
             .filter(|head| *head >= min)
             .ok_or(Error::unavailable("behind"))
     }
