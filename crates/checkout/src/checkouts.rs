@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trunkline_nodecache::{Contents, Held};
-use trunkline_workspace::{Origin, Touched};
+use trunkline_workspace::{Layout, Origin, Touched, Unsynced};
 
 use crate::chores::{Chores, blocking};
 use crate::error::At;
@@ -74,9 +74,17 @@ impl Checkouts {
             }
         }
         plain::write(&target, &files, contents).await?;
+        let this = self.clone();
         blocking(move || {
+            let (root, is_checkout) = (target.root(), origin.layout == Layout::Checkout);
+            if is_checkout {
+                trunkline_workspace::mark_unsynced(root).at(root)?;
+            }
             let files = files.iter().map(|(path, file)| (path, file));
-            trunkline_workspace::create(target.root(), origin, files).at(target.root())?;
+            let unsynced = trunkline_workspace::create(root, origin, files).at(root)?;
+            if is_checkout && method != Method::Volatile {
+                this.sync_soon(unsynced);
+            }
             target.keep().map(|()| Method::Plain)
         })
         .await
@@ -102,7 +110,7 @@ impl Checkouts {
                 this.chores.start_optional(move || overlay::preload(&root, &files));
             }
             if durability == Durability::Synced {
-                this.chores.start(move || unsynced.sync());
+                this.sync_soon(unsynced);
             }
             target.keep()
         })
@@ -172,6 +180,14 @@ impl Checkouts {
             let gone: Vec<_> = mounted.lock().extract_if(is_gone).collect();
             drop(gone);
             bases.prune();
+        });
+    }
+
+    fn sync_soon(&self, unsynced: Unsynced) {
+        self.chores.start(move || {
+            if let Err(cause) = unsynced.sync() {
+                tracing::warn!(%cause, "cannot sync a checkout's state");
+            }
         });
     }
 

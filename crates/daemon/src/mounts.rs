@@ -34,6 +34,10 @@ impl Mounts {
         };
         let returning = self.returning.lock().await;
         let root = block_in_place(|| real_path(folder));
+        // One that somebody has detached lives on while it is in use, beside the next.
+        if self.get(&root).is_ok() && !trunkline_mount::is_mounted(&root)? {
+            block_in_place(|| self.unmount(&root))?;
+        }
         let mount = match self.get(&root) {
             Ok(mount) => mount.set_source(source).await.map(|()| mount)?,
             Err(_) => {

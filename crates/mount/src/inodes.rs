@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -67,6 +67,11 @@ impl Inodes {
 
     pub fn child(&self, folder: INodeNo, name: &OsStr) -> Option<INodeNo> {
         self.table.get(&folder)?.children.get(name).copied()
+    }
+
+    /// The inode at a path, if the kernel knows it.
+    pub fn at(&self, path: &Path) -> Option<INodeNo> {
+        path.iter().try_fold(INodeNo::ROOT, |folder, name| self.child(folder, name))
     }
 
     /// Fails if it has been removed.

@@ -26,7 +26,7 @@ const BASE_FILE: &str = "base";
 
 /// A working copy that this process serves. It needs a runtime with several threads.
 pub struct Mount {
-    engine: Arc<Engine>,
+    pub(crate) engine: Arc<Engine>,
     notifier: Notifier,
     unmounter: Mutex<SessionUnmounter>,
     /// Held from the start of a move until the kernel has heard of it.
@@ -62,7 +62,7 @@ impl Mount {
         std::thread::Builder::new().name("mount".to_owned()).spawn(move || session.run())?;
         tokio::spawn(permit::keep_asking(Arc::downgrade(&engine)));
         let mount = Mount { engine, notifier, unmounter, moving: Default::default() };
-        block_in_place(|| mount.engine.bypass_again())?;
+        block_in_place(|| mount.bypass_again())?;
         Ok(mount)
     }
 
@@ -73,7 +73,10 @@ impl Mount {
 
     /// Unmounts. Programs that are still inside get errors, and the folder keeps all local work.
     pub fn stop(&self) -> io::Result<()> {
-        self.unmounter.lock().unmount()?;
+        let unmounted = self.unmounter.lock().unmount();
+        if unmounted.is_err() && is_mounted(&self.engine.root)? {
+            return unmounted;
+        }
         self.engine.tree.lock().is_stopped = true;
         Ok(())
     }
@@ -113,9 +116,11 @@ impl Mount {
     /// It must be run to its end, or the kernel may go on showing old files.
     pub async fn move_base(&self, seq: Seq, changes: &[FileChange]) -> Result<()> {
         let _moving = self.moving.lock().await;
-        if self.base() == seq {
+        // An earlier number comes from a command that has outlived an earlier mount.
+        if self.base() >= seq {
             return Ok(());
         }
+        block_in_place(|| self.end_bypass_where_files_come(changes))?;
         let source = self.engine.source.read().clone();
         let base = fetch_base(&self.engine.upper, &source, seq).await?;
         let moved =
@@ -126,22 +131,8 @@ impl Mount {
         Ok(())
     }
 
-    /// Lets a folder that the base lacks go around FUSE, or ends that. It needs root.
-    pub fn set_bypass(&self, folder: &RepoPath, is_on: bool) -> Result<()> {
-        let forget = || self.tell_kernel(&self.engine.forget_folder(folder));
-        let set = || match (self.engine.is_bypassed(folder), is_on) {
-            (false, true) => {
-                forget();
-                self.engine.set_bypass(folder, true)
-            }
-            (true, false) => self.engine.set_bypass(folder, false).map(|()| forget()),
-            _ => Ok(()),
-        };
-        block_in_place(set).map_err(Error::CannotBypass)
-    }
-
     /// The kernel waits for operations in the folders concerned, so no lock may be held here.
-    fn tell_kernel(&self, moved: &Moved) {
+    pub(crate) fn tell_kernel(&self, moved: &Moved) {
         let names =
             moved.names.iter().map(|(folder, name)| self.notifier.inval_entry(*folder, name));
         let folders = moved.folders.iter().map(|folder| self.notifier.inval_inode(*folder, 0, 0));

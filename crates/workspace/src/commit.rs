@@ -106,6 +106,8 @@ impl Workspace<'_> {
 
     /// Copies the edits' new contents into the state. A file may have changed again since it was
     /// looked at, so the edits that come back are the ones to believe.
+    ///
+    /// The files are synced too: one that a power cut emptied would look like the next edit.
     pub(crate) fn keep_contents(&self, edits: Vec<Edit>) -> Result<Vec<Edit>> {
         if edits.is_empty() {
             return Ok(edits);
@@ -115,6 +117,9 @@ impl Workspace<'_> {
         self.contents.prepare(&self.disk)?;
         let kept = parallel::map(&edits, 4, |edit| {
             self.host.progress("Committing", edits.len());
+            if syncing == Syncing::EachFile && edit.new.is_some() {
+                self.disk.sync_file(&edit.path)?;
+            }
             let is_new = |it: &FileEntry| it.mode != Mode::Gitlink && !known.contains(&it.content);
             let Some(file) = edit.new.filter(is_new) else {
                 return Ok(edit.clone());
@@ -123,7 +128,11 @@ impl Workspace<'_> {
             let file = self.contents.keep(&self.disk, bytes, file.mode, syncing);
             Ok(Edit { new: Some(file.at(self.disk.shown(&edit.path))?), ..edit.clone() })
         })?;
+        if syncing == Syncing::EachFile {
+            self.disk.sync_folders_above(edits.iter().map(|edit| &edit.path))?;
+        }
         self.contents.sync(&self.disk, syncing)?;
+        self.sync_checkout_if_cheap()?;
         Ok(kept)
     }
 

@@ -10,7 +10,7 @@ use trunkline_model::{
 use trunkline_protocol::PackedObject;
 
 use crate::disk::{Disk, Syncing};
-use crate::error::At;
+use crate::error::{At, shown};
 use crate::{Error, Host, Result, state};
 
 /// Reads contents. What has not landed is kept in the working copy, where no cache can evict it.
@@ -79,7 +79,7 @@ impl<'a> Contents<'a> {
     }
 
     pub(crate) fn object(&self, id: ObjectId) -> Result<Object> {
-        self.packed(id)?.verify().map_err(|_| Error::Damaged(self.path(id)))
+        self.packed(id)?.verify().map_err(|_| Error::Damaged(shown(&self.path(id))))
     }
 
     fn packed(&self, id: ObjectId) -> Result<PackedObject> {
@@ -134,11 +134,11 @@ impl<'a> Contents<'a> {
 
     fn open(&self, file: &FileEntry) -> Result<Content> {
         let id = file.content.into();
-        file.open(self.unpack(id)?).map_err(|_| Error::Damaged(self.path(id)))
+        file.open(self.unpack(id)?).map_err(|_| Error::Damaged(shown(&self.path(id))))
     }
 
     fn unpack(&self, id: ObjectId) -> Result<Unpacked> {
-        self.packed(id)?.unpack().map_err(|_| Error::Damaged(self.path(id)))
+        self.packed(id)?.unpack().map_err(|_| Error::Damaged(shown(&self.path(id))))
     }
 
     fn folder(&self) -> &PathBuf {

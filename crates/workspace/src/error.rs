@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use trunkline_model::{InvalidChanges, InvalidPath, RepoPath, Seq};
 
+use crate::disk::DESCRIPTORS;
+
 /// The result of an operation on a working copy.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -34,6 +36,9 @@ pub enum Error {
     /// Another command has held the working copy for a long time.
     #[error("another trunkline command is still at work in this working copy")]
     Busy,
+    /// The node cache that served the mount has ended since the command began.
+    #[error("the mount went away while this command was at work in it")]
+    MountLost,
     /// Merges that the user has yet to finish.
     #[error("these files have conflicts that are not resolved")]
     Unresolved(Vec<RepoPath>),
@@ -90,6 +95,16 @@ pub(crate) trait At<T> {
 
 impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
     fn at(self, path: impl AsRef<Path>) -> Result<T> {
-        self.map_err(|cause| Error::Io { path: path.as_ref().to_owned(), cause: cause.into() })
+        self.map_err(Into::into).map_err(|cause| match cause.kind() {
+            io::ErrorKind::NotConnected | io::ErrorKind::ConnectionAborted => Error::MountLost,
+            _ => Error::Io { path: shown(path.as_ref()), cause },
+        })
     }
+}
+
+/// A path as the user knows it, if it leads through one of this process's descriptors.
+pub(crate) fn shown(path: &Path) -> PathBuf {
+    let descriptor = path.ancestors().find(|it| it.parent() == Some(Path::new(DESCRIPTORS)));
+    let resolve = |link: &Path| Some(link.read_link().ok()?.join(path.strip_prefix(link).ok()?));
+    descriptor.and_then(resolve).unwrap_or_else(|| path.to_owned())
 }

@@ -18,6 +18,7 @@ use crate::{Error, Result, parallel, state};
 
 type Entries = HashMap<RepoPath, (Stat, FileEntry)>;
 
+const FILE: &str = "hashes";
 /// Hashing this much is quicker than rewriting the cache.
 const WORTH_KEEPING_BYTES: u64 = 256 << 10;
 /// What opening a file costs, in bytes that could be hashed meanwhile.
@@ -25,7 +26,7 @@ const OPENING_BYTES: u64 = 8 << 10;
 
 /// What each of the files holds; `None` if it has just been removed, as a build's files often are.
 pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<Option<FileEntry>>> {
-    let path = disk.state_folder().join("hashes");
+    let path = disk.state_folder().join(FILE);
     let known: Entries = state::read(&path).ok().flatten().unwrap_or_default();
     let recall = |(path, stat): &(RepoPath, Stat)| {
         known.get(path).filter(|(then, _)| then == stat).map(|(_, entry)| *entry)
@@ -46,6 +47,11 @@ pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<Op
         let _ = next.finish(&path, files, &entries);
     }
     Ok(entries)
+}
+
+/// For when files may have changed without their times.
+pub(crate) fn forget(disk: &Disk) {
+    let _ = fs::remove_file(disk.state_folder().join(FILE));
 }
 
 /// The next version of the cache. Its own ctime is the reading of the clock.

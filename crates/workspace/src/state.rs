@@ -13,7 +13,7 @@ use trunkline_model::{
 use trunkline_protocol::Draft;
 
 use crate::conflict::Conflict;
-use crate::error::At;
+use crate::error::{At, shown};
 use crate::files::Files;
 use crate::steps::Plan;
 use crate::{Error, Result};
@@ -77,6 +77,16 @@ pub enum Landing {
     Finished(Seq),
 }
 
+/// Files without which a new working copy would be of no use after a power cut.
+pub struct Unsynced(pub Vec<File>);
+
+impl Unsynced {
+    /// Makes them durable.
+    pub fn sync(self) -> io::Result<()> {
+        self.0.iter().try_for_each(File::sync_all)
+    }
+}
+
 /// Makes `root` a working copy whose base holds `files`, given in path order.
 ///
 /// This is on every CI job's clock: it makes one folder and two files, and syncs nothing.
@@ -84,7 +94,7 @@ pub fn create<'a>(
     root: &Path,
     origin: Origin,
     files: impl IntoIterator<Item = (&'a RepoPath, &'a FileEntry)>,
-) -> io::Result<()> {
+) -> io::Result<Unsynced> {
     let folder = root.join(STATE_FOLDER);
     fs::create_dir_all(&folder)?;
     let state = State {
@@ -97,8 +107,11 @@ pub fn create<'a>(
         adopted: BTreeSet::new(),
         meant_markers: Vec::new(),
     };
-    fs::write(folder.join(state.base_name()), encode(&Vec::from_iter(files)))?;
-    fs::write(folder.join("state"), encode(&state))
+    let write = |name: &str, bytes: Vec<u8>| {
+        File::create(folder.join(name)).and_then(|mut file| file.write_all(&bytes).map(|()| file))
+    };
+    let base = write(&state.base_name(), encode(&Vec::from_iter(files)))?;
+    Ok(Unsynced(vec![base, write("state", encode(&state))?]))
 }
 
 /// Makes the state that [`create`] wrote survive a power cut.
@@ -115,12 +128,12 @@ pub fn origin(root: &Path) -> Result<Origin> {
 impl State {
     pub(crate) fn load(folder: &Path) -> Result<Self> {
         let root = folder.parent().unwrap_or(folder);
-        read(&folder.join("state"))?.ok_or_else(|| Error::NotAWorkingCopy(root.to_owned()))
+        read(&folder.join("state"))?.ok_or_else(|| Error::NotAWorkingCopy(shown(root)))
     }
 
     pub(crate) fn load_base(&self, folder: &Path) -> Result<Files> {
         let path = folder.join(self.base_name());
-        read(&path)?.map(Files::from_sorted).ok_or(Error::Damaged(path))
+        read(&path)?.map(Files::from_sorted).ok_or_else(|| Error::Damaged(shown(&path)))
     }
 
     /// Replaces the state on disk, atomically and durably.
@@ -179,5 +192,5 @@ pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
         other => other.at(path)?,
     };
     let value = bytes.strip_prefix(MAGIC).and_then(|rest| postcard::from_bytes(rest).ok());
-    value.map(Some).ok_or_else(|| Error::Damaged(path.to_owned()))
+    value.map(Some).ok_or_else(|| Error::Damaged(shown(path)))
 }

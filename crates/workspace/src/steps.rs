@@ -5,13 +5,13 @@
 //! found to the result replaces it on disk before any file is written. So running a plan twice does
 //! no harm, and an edit made between the two runs is merged like any other.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 use trunkline_model::{FileChange, FileEntry, Mode, Name, RepoPath, Selection, Seq};
 
 use crate::conflict::Sign;
-use crate::disk::{OnDisk, Syncing};
+use crate::disk::{OnDisk, Syncing, folders_above};
 use crate::files::Files;
 use crate::merge::Merged;
 use crate::recut::Recut;
@@ -287,11 +287,6 @@ impl Workspace<'_> {
         if syncing == Syncing::AllAtOnce {
             return self.disk.sync_all();
         }
-        let folders = Vec::from_iter(folders_above(steps.iter().map(|step| &step.path)));
-        parallel::map(&folders, 8, |folder| self.disk.sync_folder(folder)).map(drop)
+        self.disk.sync_folders_above(steps.iter().map(|step| &step.path))
     }
-}
-
-fn folders_above<'a>(paths: impl Iterator<Item = &'a RepoPath>) -> BTreeSet<RepoPath> {
-    paths.flat_map(|path| std::iter::successors(path.parent(), RepoPath::parent)).collect()
 }

@@ -15,7 +15,9 @@ use crate::recut::Recut;
 use crate::scan::{Differences, Scan};
 use crate::sparse::OuterIgnores;
 use crate::state::State;
-use crate::{Contents, Edit, Error, Host, Landing, Layout, Origin, Result, STATE_FOLDER, Touched};
+use crate::{
+    Contents, Edit, Error, Host, Landing, Layout, Origin, Recovered, Result, STATE_FOLDER, Touched,
+};
 
 const LOCK_WAIT: Duration = Duration::from_secs(60);
 
@@ -26,6 +28,7 @@ pub struct Workspace<'a> {
     pub(crate) contents: Contents<'a>,
     pub(crate) state: State,
     lock: File,
+    recovered: Recovered,
 }
 
 /// What has not been committed.
@@ -91,10 +94,19 @@ impl<'a> Workspace<'a> {
         let disk = Disk::open(root)?;
         let lock = lock(&disk.state_folder())?;
         let state = State::load(&disk.state_folder())?;
-        let contents = Contents::of(host, &disk);
-        let mut workspace = Workspace { host, disk, contents, state, lock };
+        if state.origin.layout == Layout::Mount && !disk.is_served() {
+            return Err(Error::MountLost);
+        }
+        let (contents, recovered) = (Contents::of(host, &disk), Recovered::default());
+        let mut workspace = Workspace { host, disk, contents, state, lock, recovered };
         workspace.carry_out_plan()?;
+        workspace.recovered = workspace.recover_from_power_cut()?;
         Ok(workspace)
+    }
+
+    /// What opening it has done about a power cut.
+    pub fn recovered(&self) -> &Recovered {
+        &self.recovered
     }
 
     /// What it is a copy of.

@@ -21,14 +21,14 @@ mod lower;
 mod preload;
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use trunkline_model::{FileEntry, RepoPath};
 use trunkline_nodecache::Held;
-use trunkline_workspace::{Origin, STATE_FOLDER};
+use trunkline_workspace::{Origin, Unsynced};
 
 pub(crate) use self::kernel::{Durability, is_allowed, is_overlay as is_mounted};
 pub(crate) use self::lower::Bases;
@@ -138,27 +138,13 @@ impl Layers {
         std::os::unix::fs::chown(&upper, Some(hidden.uid()), Some(hidden.gid()))?;
         fs::set_permissions(&upper, hidden.permissions())?;
         fs::write(self.root.join("README"), README)?;
-        let record = postcard::to_stdvec(origin).expect("an origin serialises into memory");
-        fs::write(self.folder.join("origin"), record)?;
+        let mut record = File::create(self.folder.join("origin"))?;
+        record
+            .write_all(&postcard::to_stdvec(origin).expect("an origin serialises into memory"))?;
         let files = files.iter().map(|(path, file)| (path, file));
-        trunkline_workspace::create(&upper, origin.clone(), files)?;
-
-        let mut unsynced = vec![File::open(self.folder.join("origin"))?];
-        for entry in fs::read_dir(upper.join(STATE_FOLDER))? {
-            unsynced.push(File::open(entry?.path())?);
-        }
-        Ok(Unsynced(unsynced))
-    }
-}
-
-/// The files without which a checkout could not be resumed.
-pub(crate) struct Unsynced(Vec<File>);
-
-impl Unsynced {
-    pub fn sync(self) {
-        if let Err(cause) = self.0.iter().try_for_each(File::sync_all) {
-            tracing::warn!(%cause, "cannot sync a checkout's state");
-        }
+        let mut unsynced = trunkline_workspace::create(&upper, origin.clone(), files)?;
+        unsynced.0.insert(0, record);
+        Ok(unsynced)
     }
 }
 

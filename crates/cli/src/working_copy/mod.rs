@@ -10,10 +10,11 @@ use std::path::{Component, Path, PathBuf};
 use trunkline_checkout::Layers;
 use trunkline_daemon::Failure;
 use trunkline_model::{RepoPath, Selection};
-use trunkline_workspace::{Landing, Layout, Workspace};
+use trunkline_workspace::{Landing, Layout, Recovered, Workspace};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
+use crate::render::count;
 
 pub use host::NodeHost;
 pub use report::{commit_json, commit_line, conflicts, path_text, paths_json, print_patch};
@@ -69,7 +70,20 @@ impl<'a> WorkingCopy<'a> {
 
     /// Holds it against other commands.
     pub fn open(&self) -> Result<Workspace<'_>> {
-        Ok(Workspace::open(&self.root, &self.host)?)
+        let workspace = Workspace::open(&self.root, &self.host)?;
+        let Recovered { repaired, doubtful } = workspace.recovered();
+        if !repaired.is_empty() {
+            let files = count(repaired.len(), "file");
+            self.context.ui.note(format_args!("Repaired {files} that a power cut had damaged."));
+        }
+        if !doubtful.is_empty() {
+            self.context.ui.note(format_args!(
+                "The machine went down before this checkout was synced, which may be why {} \
+                 changed. `trunkline revert` restores one, and `trunkline resolve` keeps the change.",
+                count(doubtful.len(), "file")
+            ));
+        }
+        Ok(workspace)
     }
 
     /// Opens it, and finds out what became of a land that was cut short.

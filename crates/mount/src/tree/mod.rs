@@ -6,7 +6,7 @@ mod list;
 mod names;
 mod rebase;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
@@ -47,6 +47,8 @@ pub(crate) struct Tree {
     pub hidden: Hidden,
     pub inodes: Inodes,
     pub unsynced: Unsynced,
+    /// The folders that go around FUSE. The base is hidden beneath each.
+    pub bypassed: HashSet<INodeNo>,
     /// Set once the folder may belong to another mount.
     pub is_stopped: bool,
     /// The kernel reports no `open`, so files are opened on demand and kept open for a while.
@@ -73,6 +75,7 @@ impl Tree {
             base,
             inodes: Inodes::new(),
             unsynced: Unsynced::default(),
+            bypassed: HashSet::new(),
             is_stopped: false,
             open_files: HashMap::new(),
         })

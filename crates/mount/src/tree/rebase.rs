@@ -92,8 +92,9 @@ impl Tree {
                 folder = child;
             }
         }
+        let bypassed = self.hide_bypassed()?;
         let mut revealed = BTreeSet::new();
-        for path in self.hidden.paths() {
+        for path in self.hidden.paths().filter(|it| !bypassed.iter().any(|to| it.covers(to))) {
             if new.view.find(supplies, path).map_err(|lack| missing.extend(lack.0)) == Ok(None) {
                 revealed.insert(path.clone());
             }
@@ -157,9 +158,7 @@ impl Tree {
         let path = upper_path(change.path.as_bytes());
         let Some((file, stat)) = change.file.zip(self.upper.stat(path)?) else { return Ok(None) };
         fs::unlinkat(&self.upper, path, AtFlags::empty())?;
-        if let Some(number) =
-            path.iter().try_fold(INodeNo::ROOT, |it, name| self.inodes.child(it, name))
-        {
+        if let Some(number) = self.inodes.at(path) {
             self.open_files.remove(&number);
             self.inodes.unshare(number);
             let inode = self.inodes.get_mut(number)?;

@@ -1,20 +1,22 @@
 //! Changing the working files. A file is made under `.trunkline/tmp` and renamed into place, so no
 //! reader sees half of one, and nothing is written through a link.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{File, OpenOptions};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{OpenOptionsExt, symlink};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rustix::fs::{self, AtFlags};
+use rustix::fs::{self, AtFlags, OFlags};
 use rustix::io::Errno;
-use trunkline_model::{FileEntry, Mode, RepoPath};
+use trunkline_model::{FileEntry, Mode, Name, RepoPath};
 
-use super::{Disk, OnDisk};
+use super::{Disk, Folder, OnDisk};
 use crate::error::At;
-use crate::{Contents, Layout, Result};
+use crate::{Contents, Layout, Result, STATE_FOLDER, parallel};
 
 /// How a batch of new files becomes durable.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -75,9 +77,12 @@ impl Disk {
     }
 
     /// Moves a staged file to `path`, whose folder exists.
-    pub(crate) fn put(&self, staged: &std::path::Path, path: &RepoPath) -> Result<()> {
+    pub(crate) fn put(&self, staged: &Path, path: &RepoPath) -> Result<()> {
         let (folder, name) = self.place(path)?.ok_or(Errno::NOENT).at(self.shown(path))?;
-        fs::renameat(fs::CWD, staged, &folder.fd, name.as_bytes()).at(self.shown(path))
+        match fs::renameat(fs::CWD, staged, &folder.fd, name.as_bytes()) {
+            Err(Errno::XDEV) => folder.copy_in(staged, &name).at(self.shown(path)),
+            other => other.at(self.shown(path)),
+        }
     }
 
     /// Makes one folder, in a folder that exists.
@@ -125,12 +130,54 @@ impl Disk {
         fs::renameat(&folder.fd, name.as_bytes(), &folder.fd, to.as_bytes()).at(self.shown(path))
     }
 
-    pub(crate) fn sync_folder(&self, path: &RepoPath) -> Result<()> {
-        let Some(folder) = self.folder(path)? else { return Ok(()) };
-        folder.reopen().and_then(fs::fsync).at(self.shown(path))
+    pub(crate) fn sync_file(&self, path: &RepoPath) -> Result<()> {
+        let Some((folder, name)) = self.place(path)? else { return Ok(()) };
+        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        match fs::openat(&folder.fd, name.as_bytes(), flags, fs::Mode::empty()) {
+            // A symlink is durable with its folder.
+            Err(Errno::NOENT | Errno::LOOP) => Ok(()),
+            other => other.and_then(fs::fsync).at(self.shown(path)),
+        }
+    }
+
+    pub(crate) fn sync_folders_above<'a>(
+        &self,
+        paths: impl Iterator<Item = &'a RepoPath>,
+    ) -> Result<()> {
+        let sync = |path: &RepoPath| {
+            let Some(folder) = self.folder(path)? else { return Ok(()) };
+            folder.reopen().and_then(fs::fsync).at(self.shown(path))
+        };
+        parallel::map(&Vec::from_iter(folders_above(paths)), 8, sync).map(drop)
     }
 
     pub(crate) fn sync_all(&self) -> Result<()> {
-        fs::syncfs(File::open(&self.path).at(&self.path)?).at(&self.path)
+        fs::syncfs(File::open(self.state_folder()).at(&self.path)?).at(&self.path)
     }
+}
+
+impl Folder<'_> {
+    /// For a folder that is on another mount. The copy is made under the one name that never
+    /// counts as a change, so a killed command leaves nothing that could land.
+    fn copy_in(&self, staged: &Path, name: &Name) -> std::io::Result<()> {
+        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+        let _turn = ONE_AT_A_TIME.lock();
+        let _ = fs::unlinkat(&self.fd, STATE_FOLDER, AtFlags::empty());
+        if let Ok(target) = staged.read_link() {
+            fs::symlinkat(target, &self.fd, STATE_FOLDER)?;
+        } else {
+            let mut source = File::open(staged)?;
+            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+            let mode = fs::Mode::from_raw_mode(fs::fstat(&source)?.st_mode);
+            let mut copy = File::from(fs::openat(&self.fd, STATE_FOLDER, flags, mode)?);
+            std::io::copy(&mut source, &mut copy)?;
+            copy.sync_all()?;
+        }
+        fs::renameat(&self.fd, STATE_FOLDER, &self.fd, name.as_bytes())?;
+        std::fs::remove_file(staged)
+    }
+}
+
+pub(crate) fn folders_above<'a>(paths: impl Iterator<Item = &'a RepoPath>) -> BTreeSet<RepoPath> {
+    paths.flat_map(|path| std::iter::successors(path.parent(), RepoPath::parent)).collect()
 }

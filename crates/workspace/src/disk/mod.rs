@@ -2,13 +2,17 @@
 //!
 //! Every path is opened one element at a time from the root. So a symlink in the working copy,
 //! whether the user made it or the trunk did, cannot lead a read or a write out of the folder.
+//!
+//! The root is opened once, and the state and its lock are reached through it too. A lock on a
+//! mount dies with the mount, and so then does all access of the command that held it: it cannot
+//! write into the next mount at that place, where another command may be at work.
 
 mod change;
 
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{Cursor, Read};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -20,7 +24,7 @@ use trunkline_model::{FileEntry, Mode, Name, RepoPath, identify_content};
 use crate::Result;
 use crate::error::At;
 
-pub(crate) use change::Syncing;
+pub(crate) use change::{Syncing, folders_above};
 
 /// What is at a path on disk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,6 +57,8 @@ pub(crate) struct Folder<'a> {
     fd: OwnedFd,
 }
 
+pub(crate) const DESCRIPTORS: &str = "/proc/self/fd";
+const FUSE_MAGIC: fs::FsWord = 0x6573_5546;
 const FOLDER: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 
 impl Disk {
@@ -64,7 +70,12 @@ impl Disk {
     }
 
     pub(crate) fn state_folder(&self) -> PathBuf {
-        self.path.join(crate::STATE_FOLDER)
+        format!("{DESCRIPTORS}/{}/{}", self.root.as_raw_fd(), crate::STATE_FOLDER).into()
+    }
+
+    /// Whether a FUSE server is behind it, and still answers.
+    pub(crate) fn is_served(&self) -> bool {
+        fs::fstatfs(&self.root).is_ok_and(|system| system.f_type == FUSE_MAGIC)
     }
 
     /// For messages only: opening it might follow symlinks.

@@ -229,3 +229,58 @@ fn release_killed_anywhere_is_finished_by_the_next() {
         assert!(kills >= 4, "only {kills} points were found");
     }
 }
+
+/// Stops `land` after one of its calls, replaces the mount beneath it, works in the new one, and
+/// lets it go on.
+#[test]
+fn a_command_that_outlives_its_mount_changes_nothing_in_the_next() {
+    if !(needs::programs(&["strace"]) && needs::fuse()) {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("ours", "0"), ("theirs", "0"), ("later", "0")]);
+    Kind::Mount.make(&cluster, "work");
+    let was_stopped = |call: &str, count: u32| {
+        let text = format!("{call} {count}");
+        cluster.write("work/ours", &text);
+        let stopper = killer(call, count).replace("KILL", "STOP").replace("/dev/null", "../trace");
+        let script = format!(
+            "cd work; exec {stopper} sh -c 'echo $$ > ../pid; exec trunkline land -m Ours'"
+        );
+        cluster.write("trace", "");
+        let mut land = cluster.command("sh").args(["-c", &script]).spawn().unwrap();
+        let is_stopped = || cluster.read("trace").contains("stopped by SIGSTOP");
+        wait_until("it stops or ends", || is_stopped() || land.try_wait().unwrap().is_some());
+        if !is_stopped() {
+            return false;
+        }
+        let mut go_on = || {
+            wait_until("it ends", || {
+                let _ = cluster.shell("kill -CONT $(cat pid)");
+                land.try_wait().unwrap().is_some()
+            });
+        };
+        // Without the lock it has not begun, or has finished.
+        if File::open(cluster.path("work/.trunkline")).unwrap().try_lock().is_ok() {
+            go_on();
+            return true;
+        }
+        kill_daemon(&cluster);
+        cluster.land("Theirs", &[("theirs", &text)]);
+        cluster.shell("trunkline mount work; cd work; trunkline pull").ok();
+        cluster.write("work/later", &text);
+        cluster.run_in("work", "commit -m Later").ok();
+        let before = cluster.run_in("work", "status --json").json();
+
+        go_on();
+        assert_eq!(cluster.run_in("work", "status --json").json(), before, "{text}");
+        assert_eq!(cluster.run("mount work --json").json()["seq"], before["base"], "{text}");
+        cluster.run_in("work", "land").ok();
+        for file in ["ours", "theirs", "later"] {
+            assert_eq!(cluster.run(&format!("cat {file}")).ok(), text);
+        }
+        true
+    };
+    let stops = |call| (1..).take_while(|count| was_stopped(call, *count)).count();
+    assert!(stops("fsync") + stops("sendto") >= 8);
+}

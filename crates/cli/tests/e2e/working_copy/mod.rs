@@ -5,6 +5,7 @@ mod interrupted;
 mod merging;
 mod mount;
 mod nothing_lost;
+mod power;
 mod programs;
 mod random;
 mod tutorial;

@@ -295,3 +295,54 @@ fn a_new_mount_starts_over_if_its_daemon_is_killed() {
     assert!(mount.wait().unwrap().success());
     assert_eq!(cluster.read("work/a"), "one\n");
 }
+
+#[test]
+fn a_bypassed_folder_shows_the_tracked_files_that_come_into_it() {
+    let files = "mkdir src; echo 1 > src/main.c; printf 'out/\\nbin/\\n' > .gitignore";
+    let Some(cluster) = needs::root().then(|| cold_mount(files)).flatten() else { return };
+    cluster.shell("cd work; trunkline bypass src/out; trunkline bypass bin").ok();
+    cluster.shell("cd work; echo built | tee bin/a > src/out/a; mv src lib").ok();
+    cluster
+        .land("Tracked", &[("lib/out/keep", "1\n"), ("lib/out/sub/gone", "1\n"), ("bin", "1\n")]);
+    assert_snapshot!(transcript(&cluster, "work", r"
+        trunkline pull; grep -r . bin* lib/out | sort; rm -r bin~local
+        echo 2 > lib/out/keep; trunkline revert lib/out/keep; cat lib/out/keep
+        echo 3 > lib/out/keep; rm -r lib/out/sub; trunkline land -m Edited; trunkline cat lib/out/keep
+        trunkline daemon stop; cd ..; trunkline mount work; cd work; grep -r . lib/out | sort; trunkline status
+    "), @"
+    $ trunkline pull; grep -r . bin* lib/out | sort; rm -r bin~local
+    Error: moved to trunk 2, but these files did not merge
+      bin~local
+    Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
+    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH`
+    bin:1
+    bin~local/a:built
+    lib/out/a:built
+    lib/out/keep:1
+    lib/out/sub/gone:1
+    $ echo 2 > lib/out/keep; trunkline revert lib/out/keep; cat lib/out/keep
+    Reverted 1 file.
+    1
+    $ echo 3 > lib/out/keep; rm -r lib/out/sub; trunkline land -m Edited; trunkline cat lib/out/keep
+    Landed as 3.
+    3
+    $ trunkline daemon stop; cd ..; trunkline mount work; cd work; grep -r . lib/out | sort; trunkline status
+    Stopped the node cache.
+    Mounted trunk 3 at work.
+    lib/out/a:built
+    lib/out/keep:3
+    Based on trunk 3.
+    Nothing to commit.
+    ");
+}
+
+#[test]
+fn a_mount_that_was_detached_while_in_use_is_replaced() {
+    let Some(cluster) = needs::root().then(|| cold_mount("echo 1 > a")).flatten() else { return };
+    let old = File::options().append(true).open(cluster.path("work/a")).unwrap();
+    cluster.shell("umount -l work; trunkline mount work; echo 2 >> work/a").ok();
+    assert!(old.write_at(b"3", 0).is_err(), "only one mount may change the folder");
+    drop(old);
+    cluster.run_in("work", "land -m Two").ok();
+    assert_eq!(cluster.run("cat a").ok(), "1\n2\n");
+}

@@ -1,0 +1,104 @@
+//! Power cuts. The working copy and the node cache are on an ext4 file system of their own, which
+//! is shut down without writing anything more.
+
+use insta::assert_snapshot;
+
+use super::{ELSEWHERE, Kind, elsewhere, masked};
+use crate::harness::{Cluster, needs};
+
+/// For a mount namespace. `reboot` drops all that has not been synced, checks that it has, and
+/// changes the boot id. `come_back` is what a user then runs.
+const MACHINE: &str = r#"
+export TRUNKLINE_CACHE_DIR=$top/disk/cache LC_ALL=C
+trap 'trunkline daemon stop > /dev/null' EXIT
+truncate -s 256M image; mkfs.ext4 -q image; mkdir disk; mount -o loop image disk
+reboot() {
+    cd "$top"
+    pid=$(trunkline daemon status --json | perl -ne 'print $1 if /"pid":\s*(\d+)/')
+    echo unsynced > disk/canary
+    mountpoint -q disk || exit
+    # EXT4_IOC_SHUTDOWN, with EXT4_GOING_FLAGS_NOLOGFLUSH.
+    perl -e 'open D, "<", "disk"; ioctl D, 0x8004587d, $flags = pack "I", 2 or die'
+    kill -KILL $pid
+    umount -l disk
+    cp image next; mv next image; mount -o loop image disk
+    test ! -s disk/canary
+    cat /proc/sys/kernel/random/uuid > boot
+    mountpoint -q /proc/sys/kernel/random/boot_id || mount --bind boot /proc/sys/kernel/random/boot_id
+}
+come_back() {
+    if [ -d disk/work/.trunkline/mount ]; then trunkline mount disk/work; else trunkline checkout --resume disk/work; fi
+    cd disk/work
+} > /dev/null
+"#;
+
+/// What `script` prints in a new working copy, and then the files at the head.
+fn with_power_cuts(kind: Kind, script: &str) -> Option<String> {
+    (needs::root() && needs::programs(&["mkfs.ext4", "perl", "unshare"])).then(|| {
+        let cluster = Cluster::small();
+        elsewhere(&cluster, "mkdir d e; for f in a b c p d/1 d/2 e/1; do echo old > $f; done");
+        let make = kind.command();
+        let script =
+            format!("{ELSEWHERE}{MACHINE}{make} disk/work > /dev/null; cd disk/work\n{script}");
+        let shown =
+            cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-ec", &script]));
+        let shown = shown.ok();
+        Kind::Plain.make(&cluster, "landed");
+        masked(&(shown + &cluster.shell("cd landed; grep -r '' * | sort | xargs").ok()))
+    })
+}
+
+#[test]
+fn synced_edits_survive_and_nothing_else_lands() {
+    let script = "echo synced >> a; echo new > d/new; sync a d/new d
+        reboot; come_back; trunkline land -m After";
+    for shown in Kind::all().into_iter().filter_map(|kind| with_power_cuts(kind, script)) {
+        let files = "a:old a:synced b:old c:old d/1:old d/2:old d/new:new e/1:old p:old";
+        assert_eq!(shown, format!("Landed as 2.\n{files}\n"));
+    }
+}
+
+/// The committed files are not synced by whoever wrote them, and must not come back as edits.
+#[test]
+fn commits_and_pulls_survive_with_their_files() {
+    let script = "elsewhere 'echo pulled | tee p > d/pulled; rm d/2'; trunkline pull > /dev/null
+        echo committed >> b; echo added > d/added; rm c; mv e moved; trunkline commit -m One > /dev/null
+        reboot; come_back; trunkline status; trunkline land -m After; reboot; come_back; trunkline status";
+    for shown in Kind::all().into_iter().filter_map(|kind| with_power_cuts(kind, script)) {
+        insta::allow_duplicates! { assert_snapshot!(shown, @"
+        Based on trunk 2.
+        Local commits, oldest first:
+          <id> One (5 files)
+        Nothing to commit.
+        Landed as 3.
+        Based on trunk 3.
+        Nothing to commit.
+        a:old b:committed b:old d/1:old d/added:added d/pulled:pulled moved/1:old p:pulled
+        ") }
+    }
+}
+
+#[test]
+fn what_may_be_either_damage_or_an_edit_lands_only_when_the_user_says_so() {
+    let script = "chmod +x a; : > b; rm c; mv e moved; sync b .
+        reboot; come_back; trunkline land -m After 2>&1 || echo exit $?
+        rm -r moved; trunkline revert a e; trunkline resolve b c; trunkline land -m After";
+    let Some(shown) = with_power_cuts(Kind::Plain, script) else { return };
+    assert_snapshot!(shown, @"
+    Repaired 3 files that a power cut had damaged.
+    The machine went down before this checkout was synced, which may be why 5 files changed. `trunkline revert` restores one, and `trunkline resolve` keeps the change.
+    Error: these files have conflicts that are not resolved
+      a
+      b
+      c
+      e/1
+      moved/1
+    Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
+    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH`
+    exit 3
+    Reverted 2 files.
+    Resolved 2 conflicts.
+    Landed as 2.
+    a:old d/1:old d/2:old e/1:old p:old
+    ");
+}
