@@ -55,4 +55,4 @@ found nothing. The two random tests passed their first three runs; 60 more seeds
 | 16, 54 | A mount kept an empty folder when the user and the trunk had each deleted some of its files | Such folders are removed after the base moves |
 | 11 | `mount` just after `kill -9` exited 75: the dying daemon's socket still took a connection | The command connects again, since all its requests can be repeated |
 
-Those seeds and 15 new ones pass now. No test cuts the power. That commits and synced edits survive it rests on the order of the `fsync` calls.
+Those seeds and 15 new ones pass now.

@@ -1,0 +1,38 @@
+# A working copy's lock, and what a power cut does to it
+
+## A lock that dies with its mount
+
+Review paused `land`, killed the daemon, mounted again and committed. The `flock` was on the dead mount's inode, so it
+held nobody back, and `land` then wrote its old state by path into the new mount.
+
+| Option | |
+|---|---|
+| Lock the folder beneath the mount | Only the daemon can open it, so its descriptor must be passed on. A paused command would also block every other. Not tried |
+| Compare a counter before each save | Leaves a gap between the check and the rename. Not tried |
+| **Reach everything through the root's descriptor** | Chosen. The lock and the access die together |
+
+One way in does not lead through the folder: the request to move the mount. The daemon now ignores a move backward. The test
+stops `land` after each `fsync` and `sendto` in turn. Reading the code for this showed that a mount detached with `umount -l`
+went on serving beside a `mount` that claimed success; it is now stopped and replaced.
+
+## `bypass` hid tracked files
+
+Ending the bypass when a tracked file comes looked simplest. But a shell that stands in the build folder keeps the detached
+mount, and would change files behind the kernel's cache. Instead the base is hidden there, so `pull` writes the file as in a checkout.
+
+## The first power cut
+
+Until now, surviving one rested on reading the order of the `fsync` calls. The test shuts down ext4 on a loop device without
+flushing its log. Commits and synced edits were all there, but **`land -m` then emptied five files on the trunk**:
+
+- A plain checkout's files came back empty, as expected.
+- So did files that had been *committed*, which nobody had expected. The commit's copy was synced and the working file was
+  not, so it looked like a further edit. `commit` now syncs the files and their folders, in every kind of working copy.
+
+| For the checkout's own files | |
+|---|---|
+| Sync them, before or after returning | Makes every CI job write files that it would have removed first. Not measured |
+| After a reboot, restore all that is empty or missing | Would undo a deletion that the user had synced |
+| **Note the boot id; after a reboot restore what is surely damage, and ask about the rest** | Chosen. A job pays one `symlink`, and two `fsync` calls that it does not wait for |
+
+A file is surely damaged if its ctime is no later than the checkout and it is cut at a sector's edge or has a sector of zeros.
