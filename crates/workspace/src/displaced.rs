@@ -12,13 +12,13 @@ use std::path::PathBuf;
 use trunkline_model::{ChangeId, FileEntry, Mode, RepoPath};
 
 use crate::disk::Syncing;
-use crate::error::At;
+use crate::error::{At, shown};
 use crate::{Result, Workspace, state};
 
 impl Workspace<'_> {
     /// The folder of the copies that were made in moving to the present base, if any were.
     pub fn displaced(&self) -> Option<PathBuf> {
-        Some(self.displaced_folder()).filter(|folder| folder.exists())
+        Some(self.displaced_folder()).filter(|folder| folder.exists()).map(|it| shown(&it))
     }
 
     /// The copy is durable when this returns. A symlink's holds its target.
