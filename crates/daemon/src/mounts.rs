@@ -93,7 +93,8 @@ impl Mounts {
             serving.remove(root);
         }
         let unknown = || {
-            Failure::local(format!("{} is not mounted", root.display()), "run the command again")
+            let message = format!("{} is no longer mounted; run the command again", root.display());
+            trunkline_protocol::Error::unavailable(message).into()
         };
         serving.get(root).cloned().ok_or_else(unknown)
     }

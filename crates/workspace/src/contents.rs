@@ -41,7 +41,12 @@ impl<'a> Contents<'a> {
 
     /// Fetches in one go those of the files that are not local.
     pub fn prefetch(&self, files: impl IntoIterator<Item = FileEntry>) -> Result<()> {
-        let wanted: Vec<_> = files.into_iter().filter(|file| !self.is_local(file)).collect();
+        let mut wanted = Vec::new();
+        for file in files {
+            if !self.try_is_local(&file)? {
+                wanted.push(file);
+            }
+        }
         if wanted.is_empty() { Ok(()) } else { self.host.prefetch(&wanted) }
     }
 
@@ -51,7 +56,7 @@ impl<'a> Contents<'a> {
         file: &FileEntry,
         sink: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<()> {
-        if !self.is_local(file) {
+        if !self.try_is_local(file)? {
             let length = 8 * BLOB_BYTES_MAX;
             let mut offsets = (0..file.size).step_by(length);
             return offsets.try_for_each(|offset| sink(&self.host.read(file, offset, length)?));
@@ -67,7 +72,7 @@ impl<'a> Contents<'a> {
     /// The local objects that make up a file; none if its content has landed before.
     pub(crate) fn objects_of(&self, file: &FileEntry) -> Result<Vec<ObjectId>> {
         let mut ids = Vec::new();
-        if self.is_local(file) {
+        if self.try_is_local(file)? {
             if file.is_chunked()
                 && let Content::Chunked(list) = self.open(file)?
             {
@@ -129,7 +134,13 @@ impl<'a> Contents<'a> {
     }
 
     pub(crate) fn is_local(&self, file: &FileEntry) -> bool {
-        self.folder.is_some() && self.path(file.content.into()).exists()
+        self.try_is_local(file).unwrap_or(false)
+    }
+
+    /// A mount that has died must not pass for one that lacks the content.
+    fn try_is_local(&self, file: &FileEntry) -> Result<bool> {
+        let Some(folder) = &self.folder else { return Ok(false) };
+        self.path(file.content.into()).try_exists().at(folder)
     }
 
     fn open(&self, file: &FileEntry) -> Result<Content> {

@@ -76,6 +76,16 @@ pub enum Error {
     NotSelected(RepoPath),
 }
 
+impl Error {
+    /// A failure to use `path`.
+    pub fn io(path: &Path, cause: io::Error) -> Self {
+        match cause.kind() {
+            io::ErrorKind::NotConnected | io::ErrorKind::ConnectionAborted => Error::MountLost,
+            _ => Error::Io { path: shown(path), cause },
+        }
+    }
+}
+
 impl From<InvalidPath> for Error {
     fn from(cause: InvalidPath) -> Self {
         Error::Trunk(cause.into())
@@ -95,10 +105,7 @@ pub(crate) trait At<T> {
 
 impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
     fn at(self, path: impl AsRef<Path>) -> Result<T> {
-        self.map_err(Into::into).map_err(|cause| match cause.kind() {
-            io::ErrorKind::NotConnected | io::ErrorKind::ConnectionAborted => Error::MountLost,
-            _ => Error::Io { path: shown(path.as_ref()), cause },
-        })
+        self.map_err(|cause| Error::io(path.as_ref(), cause.into()))
     }
 }
 

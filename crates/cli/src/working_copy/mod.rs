@@ -10,7 +10,7 @@ use std::path::{Component, Path, PathBuf};
 use trunkline_checkout::Layers;
 use trunkline_daemon::Failure;
 use trunkline_model::{RepoPath, Selection};
-use trunkline_workspace::{Landing, Layout, Recovered, Workspace};
+use trunkline_workspace::{Error as WorkspaceError, Landing, Layout, Recovered, Workspace};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
@@ -34,7 +34,11 @@ impl<'a> WorkingCopy<'a> {
         if let Some(root) = trunkline_mount::dead_mount_above(&here) {
             return WorkingCopy::at(context, root);
         }
-        let root = trunkline_workspace::find_root(&here)?;
+        let root = match trunkline_workspace::find_root(&here) {
+            Ok(root) => root,
+            // It may have died just now.
+            Err(error) => trunkline_mount::dead_mount_above(&here).ok_or(error)?,
+        };
         if trunkline_checkout::is_dormant(root) {
             return Err(Failure::from(trunkline_checkout::Error::Dormant(root.to_owned())).into());
         }
@@ -47,7 +51,7 @@ impl<'a> WorkingCopy<'a> {
         if was_dead {
             NodeHost::new(context).mount(root, None)?;
         }
-        let root = root.canonicalize()?;
+        let root = root.canonicalize().map_err(|cause| WorkspaceError::io(root, cause))?;
         let origin = trunkline_workspace::origin(&root)?;
         let layers = if origin.layout == Layout::Checkout {
             Layers::find(&root).map_err(Failure::from)?

@@ -94,7 +94,10 @@ impl From<Error> for CommandError {
             }
             Error::Damaged(_) => "your files are intact: copy your edits to a new working copy",
             Error::Busy => "wait for it, and try again",
-            Error::MountLost => "run the command again, which also finishes what it had begun",
+            Error::MountLost => {
+                return CommandError::from(trunkline_protocol::Error::unavailable(message))
+                    .hint("run the command again, which also finishes what it had begun");
+            }
             Error::NoCommit => "`trunkline commit -m MESSAGE` makes one of your edits",
             Error::OnlyEmptyCommits => {
                 "add to the newest with `trunkline commit --amend`, or `trunkline drop` it"

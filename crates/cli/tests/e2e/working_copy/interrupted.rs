@@ -259,6 +259,7 @@ fn a_command_that_outlives_its_mount_changes_nothing_in_the_next() {
                 let _ = cluster.shell("kill -CONT $(cat pid)");
                 land.try_wait().unwrap().is_some()
             });
+            assert!([0, 75].contains(&land.wait().unwrap().code().unwrap()), "{text}");
         };
         // Without the lock it has not begun, or has finished.
         if File::open(cluster.path("work/.trunkline")).unwrap().try_lock().is_ok() {
