@@ -41,7 +41,7 @@ pub struct Staging {
     seen: HashSet<ObjectId>,
     riding: Batch,
     next_upload: Batch,
-    /// Held back until their chunks are stored, so that a stored list always has its chunks.
+    /// Held back until the uploads of their chunks have ended.
     chunk_lists: Vec<Object>,
     uploads: JoinSet<Result<()>>,
 }
@@ -192,19 +192,16 @@ fn pack(
     mode: Mode,
     chunks: &mpsc::Sender<Result<Packed>>,
 ) -> Result<Packed> {
-    let mut last = None;
-    // An object is known to be a chunk once another follows it.
-    let emit = |object| match last.replace(object) {
-        Some(chunk) => (chunks.blocking_send(Ok(Packed::Chunk(chunk))))
-            .map_err(|_| io::Error::other("the land was given up")),
-        None => Ok(()),
+    let emit = |chunk| {
+        let sent = chunks.blocking_send(Ok(Packed::Chunk(chunk)));
+        sent.map_err(|_| io::Error::other("the land was given up"))
     };
-    let entry = match source {
+    let (entry, named) = match source {
         Source::Bytes(bytes) => pack_content_from(&bytes[..], mode, emit)
             .map_err(|cause| Error::invalid(format!("cannot pack a file: {cause}"))),
         Source::File(path) => File::open(path)
             .and_then(|file| pack_content_from(file, mode, emit))
             .map_err(|cause| Error::invalid(format!("cannot read {}: {cause}", path.display()))),
     }?;
-    Ok(Packed::File(at, entry, last.expect("every file has an object")))
+    Ok(Packed::File(at, entry, named))
 }

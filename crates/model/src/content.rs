@@ -80,24 +80,29 @@ impl FileEntry {
 /// Packs bytes that are in memory. The object that the entry names comes last.
 pub fn pack_content(bytes: &[u8], mode: Mode) -> (FileEntry, Vec<Object>) {
     let mut objects = Vec::new();
-    let entry = pack_content_from(bytes, mode, |object| {
-        objects.push(object);
+    let packed = pack_content_from(bytes, mode, |chunk| {
+        objects.push(chunk);
         Ok(())
     });
-    (entry.expect("memory is readable, and smaller than the largest file"), objects)
+    let (entry, named) = packed.expect("memory is readable, and smaller than the largest file");
+    objects.push(named);
+    (entry, objects)
 }
 
-/// Packs a file of any size, holding a chunk at a time. The object that the entry names comes last.
+/// Packs a file of any size, and gives its entry and the object that this names. A large file's
+/// chunks go to `on_chunk` as they are made, so that few are held at a time.
 pub fn pack_content_from(
     reader: impl Read,
     mode: Mode,
-    mut emit: impl FnMut(Object) -> io::Result<()>,
-) -> io::Result<FileEntry> {
-    split(reader, mode, |kind, plain| {
-        let object = Object::pack(kind, plain);
-        let id = object.id();
-        emit(object).map(|()| id)
-    })
+    mut on_chunk: impl FnMut(Object) -> io::Result<()>,
+) -> io::Result<(FileEntry, Object)> {
+    let mut last = None;
+    let entry = split(reader, mode, |kind, plain| {
+        // An object is known to be a chunk once another follows it.
+        last.take().map_or(Ok(()), &mut on_chunk)?;
+        Ok(last.insert(Object::pack(kind, plain)).id())
+    })?;
+    Ok((entry, last.expect("every file has an object")))
 }
 
 /// The entry that [`pack_content_from`] would give, without the cost of compressing.

@@ -106,7 +106,7 @@ impl<'a> Contents<'a> {
         mode: Mode,
         syncing: Syncing,
     ) -> io::Result<FileEntry> {
-        pack_content_from(bytes, mode, |object: Object| {
+        let write = |object: Object| {
             // Written even if it is there, since a power cut may have left that one empty.
             let temporary = disk.temporary();
             let mut file = File::create_new(&temporary)?;
@@ -115,7 +115,9 @@ impl<'a> Contents<'a> {
                 file.sync_data()?;
             }
             fs::rename(temporary, self.path(object.id()))
-        })
+        };
+        let (entry, named) = pack_content_from(bytes, mode, write)?;
+        write(named).map(|()| entry)
     }
 
     pub(crate) fn sync(&self, disk: &Disk, syncing: Syncing) -> Result<()> {

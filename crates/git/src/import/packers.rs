@@ -55,13 +55,9 @@ impl Packers {
 }
 
 fn pack_blob(reader: &mut ObjectReader, id: GitId, chunks: &Sender) -> io::Result<Packed> {
-    let mut last = None;
-    let emit = |object| match last.replace(object) {
-        Some(chunk) => chunks
-            .blocking_send(Ok(Packed::Chunk(chunk)))
-            .map_err(|_| io::ErrorKind::BrokenPipe.into()),
-        None => Ok(()),
+    let emit = |chunk| {
+        chunks.blocking_send(Ok(Packed::Chunk(chunk))).map_err(|_| io::ErrorKind::BrokenPipe.into())
     };
-    let entry = reader.read(&id, |blob| pack_content_from(blob, Mode::File, emit))?;
-    Ok(Packed::File(id, entry, last.expect("every file has an object")))
+    let (entry, named) = reader.read(&id, |blob| pack_content_from(blob, Mode::File, emit))?;
+    Ok(Packed::File(id, entry, named))
 }
