@@ -1,14 +1,14 @@
 //! The short TOML file that says which nodes a cluster has.
 
 use std::collections::HashSet;
-use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trunkline_store as store;
+
+use super::read_toml;
 
 /// A whole cluster. `deploy/cluster.toml` is an example.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -198,44 +198,4 @@ impl Description {
     pub fn client_url(&self) -> String {
         self.regions().into_iter().next().unwrap_or_else(|| self.replica_urls()).join(",")
     }
-}
-
-/// Errors name the file, and show the line that is wrong.
-pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
-    read().with_context(|| format!("cannot use {}", path.display()))
-}
-
-/// The store of a cluster that names none: a folder in the cluster's own.
-pub fn local_store() -> store::Config {
-    store::Config::Folder("blobs".into())
-}
-
-/// Any TOML file with a `[store]` table.
-#[derive(Serialize, Deserialize)]
-pub(super) struct StoreFile {
-    pub store: store::Config,
-}
-
-/// The `[store]` table of a file, with absolute paths.
-pub fn read_store(path: &Path) -> Result<store::Config> {
-    let StoreFile { mut store } = read_toml(path)?;
-    anchor_store(&mut store, path).map(|()| store)
-}
-
-/// Makes the paths of a store that the file `named_in` describes absolute, and checks a bucket's
-/// settings, which takes no request.
-pub fn anchor_store(store: &mut store::Config, named_in: &Path) -> Result<()> {
-    let path = match store {
-        store::Config::Folder(folder) => Some(folder),
-        store::Config::S3(s3) => s3.secret_key_file.as_mut(),
-    };
-    if let Some(path) = path {
-        *path = std::path::absolute(named_in.with_file_name(&path))?;
-    }
-    if let store::Config::S3(_) = store {
-        store::BlobStore::open(store)
-            .with_context(|| format!("cannot use {}", named_in.display()))?;
-    }
-    Ok(())
 }

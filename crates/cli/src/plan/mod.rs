@@ -11,24 +11,24 @@
 //! `init` stops there, and the node folders are copied to their machines. `up` runs them in place.
 
 mod description;
+mod files;
 mod founding;
 mod keys;
 mod nodes;
 mod restored;
+mod store_file;
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-pub use description::{
-    Cache, DEFAULT_PORT, Description, Host, Replica, anchor_store, local_store, read_store,
-    read_toml,
-};
+pub use description::{Cache, DEFAULT_PORT, Description, Host, Replica};
+pub use files::{read_toml, replace_file, unless_gone};
 pub use founding::{found, is_unfounded, ticket};
 use keys::Keys;
 pub use nodes::{NodeFolder, NodeRole};
 pub use restored::Restored;
+pub use store_file::{anchor_store, local_store, read_store};
 use trunkline_client::Client;
 
 use crate::settings::SettingsFile;
@@ -117,24 +117,4 @@ impl Plan {
     pub fn ca(&self) -> Option<PathBuf> {
         self.description.tls.then(|| self.dir.join("keys/ca.pem"))
     }
-}
-
-/// Puts a file in place whole and durably, for its owner alone: most of these hold secrets.
-pub fn replace_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
-    let write = || {
-        let folder = path.parent().unwrap_or(path);
-        fs::create_dir_all(folder)?;
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(content.as_ref())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(folder)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// The outcome of removing or moving something that may be gone already.
-pub fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
-    outcome
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

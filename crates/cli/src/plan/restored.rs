@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use tempfile::NamedTempFile;
 use trunkline_store as store;
 
-use super::description::StoreFile;
+use super::store_file::StoreFile;
 use super::{read_toml, replace_file};
 
 /// A history, and the blob store that holds its contents. The first appears last.
