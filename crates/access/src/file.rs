@@ -21,7 +21,7 @@ impl KeyError {
 }
 
 /// Durably makes a file that only its owner can read. It never replaces one.
-pub fn write_secret(path: &Path, text: &str) -> Result<(), KeyError> {
+pub(crate) fn write_secret(path: &Path, text: &str) -> Result<(), KeyError> {
     write_new(path, text, 0o600)
 }
 

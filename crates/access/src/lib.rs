@@ -18,7 +18,7 @@ mod tls;
 mod token;
 
 pub use authority::{Authority, NodeKind};
-pub use file::{KeyError, write_secret};
+pub use file::KeyError;
 pub use key::{PublicKey, SigningKey};
 pub use seal::Seal;
 pub use tls::{TlsFiles, client_tls, replica_server_name};

@@ -1,24 +1,24 @@
 //! The `trunkline` binary, which plays every role and does all the printing.
 //!
 //! Each file in `commands` holds one command's flags, help text and handler. A handler gets a
-//! [`Context`]: the settings, the terminal, and an async runtime that starts only when it is first
+//! `Context`: the settings, the terminal, and an async runtime that starts only when it is first
 //! used, because `trunkline checkout` runs 1.5 million times a day and needs none.
 
 mod backup;
 mod commands;
-pub mod context;
+mod context;
 mod daemon;
-pub mod error;
+mod error;
 mod flags;
 mod git;
 mod local;
 mod plan;
 mod render;
 mod rollout;
-pub mod settings;
+mod settings;
 mod signals;
 mod survey;
-pub mod ui;
+mod ui;
 mod working_copy;
 
 use std::process::ExitCode;

@@ -45,7 +45,7 @@ pub fn time(time: Timestamp) -> String {
 /// A land on one line.
 pub fn summary_line(summary: &Summary) -> impl Display {
     let Summary { seq, header, .. } = summary;
-    let name = header.author.split(" <").next().unwrap_or_default();
+    let name = header.author_name();
     let subject = harmless(header.message.lines().next().unwrap_or_default());
     let (seq, when) = (style(seq).yellow().bold(), style(time(header.time)).cyan());
     format!("{seq}  {when}  {}  {subject}", style(harmless(name)).green())

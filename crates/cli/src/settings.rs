@@ -31,7 +31,7 @@ pub struct SettingsFlags {
 /// The configuration file: `$TRUNKLINE_CONFIG`, or `~/.config/trunkline/config.toml`.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct SettingsFile {
+pub struct SettingsFile {
     pub url: Option<String>,
     pub token: Option<String>,
     pub cache_dir: Option<PathBuf>,
@@ -98,8 +98,7 @@ impl Settings {
 
     /// The nodes to ask; at least one.
     pub fn urls(&self) -> Result<Vec<String>> {
-        let listed = self.url.as_deref().unwrap_or_default().split(',').map(str::trim);
-        let urls: Vec<_> = listed.filter(|url| !url.is_empty()).map(str::to_owned).collect();
+        let urls = trunkline_client::Config::new(self.url.as_deref().unwrap_or_default(), "").urls;
         if urls.is_empty() {
             return Err(CommandError::usage("no cluster is named")
                 .hint("set TRUNKLINE_URL, or start a cluster here with `trunkline up --detach`"));

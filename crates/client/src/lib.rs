@@ -36,6 +36,7 @@ mod connection;
 mod feed;
 mod files;
 mod floor;
+mod metrics;
 mod node;
 mod objects;
 mod request;
@@ -44,4 +45,5 @@ mod staging;
 
 pub use client::{Client, Config};
 pub use floor::HeadFloor;
+pub use metrics::metric_value;
 pub use staging::{Source, Staging};

@@ -26,6 +26,11 @@ pub struct Header {
 }
 
 impl Header {
+    /// The author without the address that Git adds.
+    pub fn author_name(&self) -> &str {
+        self.author.split_once(" <").map_or(&self.author, |(name, _)| name)
+    }
+
     /// The id that the changeset takes on top of `parent`. The files enter by their digest, so a
     /// rebase costs the same however many there are.
     pub fn id_on(&self, parent: ChangesetId, changes: ChangesDigest) -> ChangesetId {

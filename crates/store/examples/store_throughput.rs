@@ -25,7 +25,7 @@ fn random_object(bytes: usize) -> Object {
 async fn main() -> anyhow::Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [file, count, rest @ ..] = &arguments[..] else {
-        anyhow::bail!("usage: throughput STORE.toml COUNT [BYTES]");
+        anyhow::bail!("usage: store_throughput STORE.toml COUNT [BYTES]");
     };
     let (count, bytes): (usize, _) =
         (count.parse()?, rest.first().map_or(Ok(3000), |it| it.parse())?);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
-use trunkline_client::{Client, Config};
+use trunkline_client::{Client, Config, metric_value};
 use trunkline_protocol::{Result, Status};
 use trunkline_server::{Pass, metrics_text};
 
@@ -46,11 +46,7 @@ pub(crate) struct Reading {
 
 impl Reading {
     fn new(status: Status, metrics: &str) -> Self {
-        let value = |name: &str| {
-            let mut values =
-                metrics.lines().filter_map(|it| it.strip_prefix(name)?.strip_prefix(' '));
-            values.next().and_then(|value| value.parse().ok()).unwrap_or(0.0)
-        };
+        let value = |name| metric_value(metrics, name).unwrap_or(0.0);
         let bucket = |line: &str| {
             let rest = line.strip_prefix("trunkline_land_seconds_bucket{le=\"")?;
             let (bound_s, count) = rest.split_once("\"} ")?;

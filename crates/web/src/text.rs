@@ -45,11 +45,6 @@ pub(crate) fn lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> + Clone {
     bytes.split_inclusive(|byte| *byte == b'\n')
 }
 
-/// An author without the address that Git adds.
-pub(crate) fn person(author: &str) -> String {
-    subject(author.split_once(" <").map_or(author, |(name, _)| name))
-}
-
 /// The first line of a message, or of a name.
 pub(crate) fn subject(message: &str) -> String {
     line(lines(message.as_bytes()).next().unwrap_or_default())

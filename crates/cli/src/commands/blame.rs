@@ -45,9 +45,7 @@ pub async fn run(context: &Context, Args { path, at }: Args) -> Result {
         );
     }
 
-    let name = |land: &Summary| {
-        harmless(land.header.author.split(" <").next().unwrap_or_default()).into_owned()
-    };
+    let name = |land: &Summary| harmless(land.header.author_name()).into_owned();
     let name_width = lands.iter().map(|land| name(land).chars().count()).max().unwrap_or(0);
     let seq_width = lands.first().map_or(0, |newest| newest.seq.to_string().len());
     let label = |land: &Summary| {

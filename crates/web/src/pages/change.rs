@@ -182,7 +182,7 @@ fn heading(Summary { seq, header, change_count, .. }: &Summary, head: Seq) -> Ma
             pre.message { (shown.trim_matches('\n')) @if body.next().is_some() { "\n…" } }
         }
         p.facts {
-            b title=(text::subject(&header.author)) { (text::person(&header.author)) }
+            b title=(text::subject(&header.author)) { (text::subject(header.author_name())) }
             @if header.landed_by != header.author { span { "landed by " (text::subject(&header.landed_by)) } }
             span { (day) " " (time) " UTC" }
             span { (text::count(*change_count, "file")) }

@@ -106,7 +106,7 @@ fn writer(blame: &Blame, index: usize, first_on_page: usize) -> Option<Markup> {
         a href=(link("change", seq, b"")) title=(text::day_and_time(land.time).0) {
             span.seq { (seq) }
             span.subject { (text::subject(&land.message)) }
-            span.author { (text::person(&land.author)) }
+            span.author { (text::subject(land.author_name())) }
         }
     })
 }

@@ -119,7 +119,7 @@ fn list(place: &Place, lands: &[Summary], seen: Seq) -> Markup {
                     li.fresh[*seq > seen] {
                         (layout::number(*seq))
                         a.subject href=(link("change", *seq, b"")) { (text::subject(&header.message)) }
-                        span.author { (text::person(&header.author)) }
+                        span.author { (text::subject(header.author_name())) }
                         span.faint.files { (text::count(*change_count, "file")) }
                         time.faint { (text::day_and_time(header.time).1) }
                         a.browse href=(place.when(*seq).link("tree")) { "Browse" }

@@ -5,7 +5,7 @@ use futures::future::join_all;
 use indicatif::HumanBytes;
 use serde::Serialize;
 use serde_json::json;
-use trunkline_client::Client;
+use trunkline_client::{Client, metric_value};
 use trunkline_model::Seq;
 use trunkline_protocol::{AdminReply, AdminRequest, NodeRole, Seat};
 
@@ -80,10 +80,7 @@ async fn describe(client: &Client, Surveyed { url, status, .. }: Surveyed) -> Ro
         Err(error) => return Row { url, problem: Some(error.message), ..Row::default() },
     };
     let metrics = client.metrics(&url).await.unwrap_or_default();
-    let metric = |name: &str| {
-        let values = metrics.lines().filter_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
-        values.filter_map(|value| value.parse::<f64>().ok()).next()
-    };
+    let metric = |name| metric_value(&metrics, name);
     let hits = metric("trunkline_cache_hits_total").unwrap_or(0.0);
     let asked = hits + metric("trunkline_cache_misses_total").unwrap_or(0.0);
     Row {
