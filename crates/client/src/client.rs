@@ -133,7 +133,7 @@ impl Client {
         })
     }
 
-    /// The trunk that its numbers belong to: the token's, unless [`Self::expecting`] said otherwise.
+    /// The trunk that its numbers belong to: that of the token with which it was made.
     pub fn trunk(&self) -> TrunkId {
         self.trunk
     }
@@ -141,12 +141,6 @@ impl Client {
     /// The highest number that it has seen.
     pub fn floor(&self) -> &HeadFloor {
         &self.shared.floor
-    }
-
-    /// A client whose calls fail as `wrong_trunk` unless the cluster serves this trunk.
-    #[must_use]
-    pub fn expecting(&self, trunk: TrunkId) -> Self {
-        Client { trunk, ..self.clone() }
     }
 
     /// A client that starts new attempts for this long, rather than 8 s, or 3 s for calls that need

@@ -3,10 +3,10 @@
 use futures::{FutureExt, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use trunkline_access::{Authority, NodeKind};
+use trunkline_access::{Authority, NodeKind, SigningKey};
 use trunkline_client::Client;
 use trunkline_model::{Seq, TrunkId};
-use trunkline_protocol::{ErrorCode, Freshness};
+use trunkline_protocol::{ErrorCode, Freshness, Grant, Role};
 use trunkline_server::{Config, Server, StartError};
 
 use crate::rig::{Fault, HEAD, KEY, Node, client, empty_land, start, token};
@@ -69,7 +69,10 @@ async fn tls_serves_only_clients_that_trust_the_cluster() {
 #[tokio::test]
 async fn another_trunk_or_wire_version_is_refused() {
     let nodes = start::<1>().await;
-    let refusal = client(&nodes).expecting(TrunkId([9; 16])).status().await.unwrap_err();
+    let grant = Grant { name: "ada".into(), role: Role::Read, paths: Vec::new() };
+    let foreign = SigningKey::generate(TrunkId([9; 16])).sign(&grant, 1, 3600);
+    let of_another = Client::new(trunkline_client::Config::new(&nodes[0].url, &foreign)).unwrap();
+    let refusal = of_another.with_token(&token("ada")).unwrap().status().await.unwrap_err();
     assert_eq!(refusal.code, ErrorCode::WrongTrunk);
     let request = head("POST /bulk/status", "ada", "trunkline-wire: 0\r\n");
     let answer = hear(send(&nodes[0], &request).await).await;
