@@ -54,10 +54,7 @@ impl Rollout {
                 return Ok(Rollout { plan: old, steps });
             }
         };
-        // The cluster has been founded, so no folder that is copied from now on may found another.
-        old.nodes()
-            .iter()
-            .try_for_each(|node| unless_gone(fs::remove_file(plan::ticket(&node.config()))))?;
+        plan::withdraw_tickets(&old)?;
         let configs = |plan: &Plan| -> HashMap<_, _> {
             plan.nodes().into_iter().map(|n| (n.name.clone(), fs::read(n.config()).ok())).collect()
         };

@@ -54,6 +54,7 @@ pub async fn start(plan: &Plan, ui: &Ui) -> Result<Vec<Child>> {
             if !unready.is_empty() {
                 progress.suspend(|| ui.note(format!("Not ready yet: {unready}.")));
             }
+            plan::withdraw_tickets(plan)?;
             return Ok(children.into_iter().flatten().collect());
         }
         if began.elapsed() > QUORUM_WAIT {

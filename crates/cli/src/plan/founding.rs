@@ -5,13 +5,13 @@
 //! ticket is worth nothing afterwards, because the blob store remembers who has founded.
 
 use std::fs::{self, File};
-use std::io::BufReader;
+use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use trunkline_backup::{empty_history, read_history};
 
-use super::{NodeRole, Plan, Restored, anchor_store, read_toml, replace_file};
+use super::{NodeRole, Plan, Restored, anchor_store, read_toml, replace_file, unless_gone};
 
 /// Where the ticket of the replica with this configuration file is.
 pub fn ticket(config_file: &Path) -> PathBuf {
@@ -31,6 +31,11 @@ pub(super) fn issue_tickets(plan: &Plan) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// For a cluster that has been founded: no folder that is copied or emptied later may found another.
+pub fn withdraw_tickets(plan: &Plan) -> io::Result<()> {
+    plan.nodes().iter().try_for_each(|node| unless_gone(fs::remove_file(ticket(&node.config()))))
 }
 
 /// Whether the replica holds a ticket and no data.
@@ -74,7 +79,7 @@ pub async fn found(config_file: &Path) -> Result<()> {
     Ok(File::open(folder)?.sync_all()?)
 }
 
-fn folder_above(path: &Path) -> std::io::Result<&Path> {
+fn folder_above(path: &Path) -> io::Result<&Path> {
     let folder = path.parent().unwrap_or(path);
     fs::create_dir_all(folder).map(|()| folder)
 }

@@ -8,7 +8,7 @@ use trunkline_access::{Authority, NodeKind, SigningKey, TlsFiles};
 use trunkline_model::TrunkId;
 use trunkline_protocol::{Grant, Role};
 
-use super::{Host, replace_file};
+use super::{Host, replace_file, unless_gone};
 
 pub const SIGNING_KEY: &str = "signing.key";
 
@@ -73,6 +73,10 @@ impl Keys {
         host: &Host,
     ) -> Result<Option<TlsFiles>> {
         let Some(authority) = &self.authority else { return Ok(None) };
+        // Issuing replaces nothing, and a run that was killed may have left these.
+        for extension in ["pem", "key"] {
+            unless_gone(fs::remove_file(self.folder.join(name).with_extension(extension)))?;
+        }
         let issued = authority.issue(name, kind, std::slice::from_ref(&host.0))?;
         let files = TlsFiles {
             ca: copy_into(node, &issued.ca, "ca.pem")?,

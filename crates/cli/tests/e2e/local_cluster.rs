@@ -155,6 +155,21 @@ fn up_never_founds_a_second_trunk_on_empty_disks() {
     assert_eq!(cluster.run("head").code(), 75);
 }
 
+/// With a ticket that stayed, a later `up` would try to found a replica whose disk was lost.
+#[test]
+fn a_cluster_whose_making_seemed_unfinished_is_finished_and_keeps_no_founders_ticket() {
+    let flags = "--replicas 1 --caches 0 --tls";
+    let cluster = Cluster::with(flags);
+    cluster.land("First", &[("a", "one")]);
+    cluster.shell("trunkline down --dir cluster; rm cluster/cluster.toml").ok();
+    // As if a run had been killed while it issued this certificate.
+    cluster.write("cluster/keys/replica-1.key", "");
+
+    let cluster = cluster.start_again(flags);
+    assert_eq!(cluster.run("cat a").ok(), "one");
+    assert!(!cluster.path("cluster/replica-1/node.founder").exists());
+}
+
 #[test]
 fn simultaneous_runs_of_up_make_one_cluster() {
     let sandbox = Sandbox::new();
