@@ -10,7 +10,7 @@ first a guess from reading, then a test that failed, and then fixed.
 | **A backup on Garage could lose its index**, and with that be no backup. Objects had been moved to multipart uploads [because a put that is cut off destroys the old version](garage-lost-objects.md), but the index, the one thing that is rewritten on purpose, kept its own plain put | Only an index of 3 KiB or more is at risk, and the tests' backups had a few segments. The test that cuts off 320 rewrites failed on its first run | All writes share one function |
 | **`cluster replace-replica` set aside the last copy of the data** if the administrator's token had expired: any node that refused the token counted as ready, even an empty one | Every test had a good token | Readiness comes from `/healthz`, which takes no token |
 | A cache that took the name of a former replica **kept its signing key**, and one that lost `reads_store` kept the store's key | Folders were only ever added to | Writing a cache's folder removes both |
-| If `cluster.toml` was deleted, the next `up` issued founders' tickets to replicas that had data, and left them there. A replica that lost its disk later would have been founded again, not rebuilt | Only a founding used a ticket up | `up` withdraws all tickets once the cluster serves |
+| If `cluster.toml` was deleted, the next `up` issued founders' tickets to replicas that had data, and left them there. A later `up` would then try to found a replica that had lost its disk, instead of letting it copy from the others | Only a founding used a ticket up | `up` withdraws all tickets once the cluster serves |
 | A run that was killed while it issued a certificate left a file that stopped every later `init` | No test kills `init` | The leftover is removed |
 | With every replica down, **no alert paged**: the rule compared a series that was gone | The rule's test had no such case | `absent(...)` |
 | The web view's history of a folder ended wherever files were moved into it, and went on with the folder that they came from | `trunkline log` knew the rule, and the page had been written without it | The same rule |
@@ -22,8 +22,10 @@ Two of them had the same cause: a rule that was learnt in one place and lived in
 Written twice, and now once: telling a large file's chunks from its list (client and importer), reading a metric (web view and
 `cluster status`), an author's short name, and a list of URLs. `Client::expecting` had no user but a test. No dependency is unused.
 
+The benchmark took a damaged `workload.json` for none, and so would have run with no limit on the node caches. That is an error now.
+
 **Left as it is.** The benchmark's copies of the modes, the path rules and a metrics parser are on purpose: it must share no mistake with
-the product. Its `Manifest::beside` takes a damaged `workload.json` for none. `scripts/bench-machine` and `benchmarks/job_cost.py` both
+the product. `scripts/bench-machine` and `benchmarks/job_cost.py` both
 measure a warm job. The importer and the client each have their own pool of packing threads, since one
 reads through `git` processes and the other from files.
 

@@ -29,7 +29,7 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let records = self.records.iter().map(|file| Record::read(file));
         let (records, trace) = (records.collect::<Result<Vec<_>>>()?, Trace::read(&self.trace)?);
-        let (start, manifest) = (Start::from_git(&self.repo)?, Manifest::beside(&self.trace));
+        let (start, manifest) = (Start::from_git(&self.repo)?, Manifest::beside(&self.trace)?);
         self.report.publish(Report::new(&trace, &records, start, manifest)?)
     }
 }

@@ -47,7 +47,7 @@ pub async fn replay_and_check(
     warm_up_ms: u64,
     limits: Limits,
 ) -> Result<Report> {
-    let (trace, manifest) = (Arc::new(Trace::read(trace_file)?), Manifest::beside(trace_file));
+    let (trace, manifest) = (Arc::new(Trace::read(trace_file)?), Manifest::beside(trace_file)?);
     let plan = Plan::whole(Start::commits_in(repo)?, warm_up_ms, limits.or_from(manifest.as_ref()));
     progress(format!("replaying for {} s", trace.end_ms().div_ceil(1_000)));
     let record = replay(cluster, Arc::clone(&trace), plan).await?;

@@ -46,7 +46,7 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let (trace, manifest) = (Trace::read(&self.trace)?, Manifest::beside(&self.trace));
+        let (trace, manifest) = (Trace::read(&self.trace)?, Manifest::beside(&self.trace)?);
         let start_at_us = (self.start_at * 1e6) as u64;
         let late_s = now_us() as f64 / 1e6 - self.start_at;
         ensure!(late_s < 60.0, "--start-at was {late_s:.0} s ago; give a time in the future");

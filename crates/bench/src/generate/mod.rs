@@ -39,9 +39,13 @@ pub struct Manifest {
 impl Manifest {
     const FILE_NAME: &str = "workload.json";
 
-    /// The manifest beside a trace, if it has one.
-    pub fn beside(trace: &Path) -> Option<Self> {
-        serde_json::from_slice(&std::fs::read(trace.with_file_name(Self::FILE_NAME)).ok()?).ok()
+    /// The manifest beside a trace, if it has one. Passing over a damaged one would lift the node
+    /// caches' limit, and so flatter the run.
+    pub fn beside(trace: &Path) -> Result<Option<Self>> {
+        let file = trace.with_file_name(Self::FILE_NAME);
+        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&file)?)?);
+        let manifest = file.exists().then(read).transpose();
+        manifest.with_context(|| format!("reading {}; generate it again", file.display()))
     }
 }
 

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use clap::ValueEnum;
 use trunkline_bench::content::{Content, INCOMPRESSIBLE_BYTES};
-use trunkline_bench::generate::{Generated, Name, Options, Workload, write_repo};
+use trunkline_bench::generate::{Generated, Manifest, Name, Options, Workload, write_repo};
 use trunkline_bench::trace::Trace;
 
 fn generate(name: Name, options: Options, seed: u64) -> Generated {
@@ -151,6 +151,17 @@ fn every_workload_survives_its_file_and_follows_its_seed() {
         assert!(generate(name, small(), 5).trace == trace, "{name}");
         assert!(generate(name, small(), 6).trace != trace, "{name}");
     }
+}
+
+#[test]
+fn a_trace_may_lack_a_manifest_but_not_have_a_damaged_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let beside = || Manifest::beside(&dir.path().join("trace.jsonl"));
+    assert!(beside().unwrap().is_none());
+    generate(Name::Smoke, Options::default(), 8).write_trace(dir.path()).unwrap();
+    assert_eq!(beside().unwrap().unwrap().seed, 8);
+    std::fs::write(dir.path().join("workload.json"), "{").unwrap();
+    assert!(beside().is_err());
 }
 
 #[test]
