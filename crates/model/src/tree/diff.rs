@@ -4,7 +4,7 @@
 
 use std::cmp::Ordering;
 
-use super::walk::deeper;
+use super::walk::{Trail, deeper};
 use super::{Entry, Item, Shard, TreeNode, Walk};
 use crate::path::{compare, covers};
 use crate::{FileEntry, RepoPath, Selection, TreeId};
@@ -26,10 +26,11 @@ pub(crate) fn diff(
 ) -> Vec<Difference> {
     let mut differ =
         Differ { walk, after: after.as_bytes(), limit, path: Vec::new(), found: Vec::new() };
+    let mut trails = [old, new].map(Trail::new);
     for selected in selection.paths() {
         selected.as_bytes().clone_into(&mut differ.path);
         if old != new && !differ.is_done() && !differ.is_behind_cursor() {
-            let (old, new) = (differ.walk.find(old, selected), differ.walk.find(new, selected));
+            let [old, new] = trails.each_mut().map(|trail| trail.find(differ.walk, selected));
             differ.items(old, new);
         }
     }

@@ -122,7 +122,7 @@ impl<'a> Walk<'a> {
 
     /// What `path` stands for beneath `root`.
     pub(crate) fn find(&mut self, root: Option<TreeId>, path: &RepoPath) -> Option<Item> {
-        path.elements().try_fold(Item::Folder(root?), |item, name| self.child(item.folder()?, name))
+        Trail::new(root).find(self, path)
     }
 
     /// Adds a folder's entries that sort after `after` to `found`, until it holds `limit`.
@@ -148,6 +148,31 @@ impl<'a> Walk<'a> {
                 }
             }
         }
+    }
+}
+
+/// The way down to the last path that was sought in a tree. Sorted paths share most of theirs.
+pub(crate) struct Trail<'p> {
+    root: Option<TreeId>,
+    steps: Vec<(&'p [u8], Item)>,
+}
+
+impl<'p> Trail<'p> {
+    pub(crate) fn new(root: Option<TreeId>) -> Self {
+        Trail { root, steps: Vec::new() }
+    }
+
+    /// What `path` stands for.
+    pub(crate) fn find(&mut self, walk: &mut Walk<'_>, path: &'p RepoPath) -> Option<Item> {
+        let mut item = Item::Folder(self.root?);
+        for (depth, name) in path.elements().enumerate() {
+            if self.steps.get(depth).is_none_or(|(known, _)| *known != name) {
+                self.steps.truncate(depth);
+                self.steps.push((name, walk.child(item.folder()?, name)?));
+            }
+            item = self.steps[depth].1;
+        }
+        Some(item)
     }
 }
 
