@@ -4,21 +4,25 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trunkline_model::{Change, ChangesetId, RepoPath, Seq};
+use trunkline_replica::parts::State;
+use trunkline_trunk::{find_change, unstored_object};
 
 use crate::clients::{Land, Record, Verdict};
-use crate::disk::Disk;
-use crate::machine::ledger;
+use crate::requests::{Revisit, change_id};
+use crate::store::Store;
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Violation {
     /// An acknowledged land is not at its number.
     LostLand(String),
+    /// A landed file's bytes cannot be had.
+    LostContent(String),
     /// A change id has two numbers.
     LandedTwice(String),
     /// A land was accepted over a conflict or with other files, or was wrongly refused.
     WrongVerdict(String),
-    /// A replica showed a changeset that is not the trunk's at that number.
+    /// A replica showed a changeset or a file that is not the trunk's at that number.
     WrongRead(String),
     /// An answer was older than one that had been given before its request was sent.
     WentBack(String),
@@ -37,9 +41,9 @@ pub(crate) struct Landed {
 }
 
 /// The changesets from number 1 on. A gap is a panic.
-pub(crate) fn read_trunk(disk: &Disk) -> Vec<Landed> {
-    let head = ledger(disk).head.0;
-    let tables = &disk.contents().cached.state.tables;
+pub(crate) fn read_trunk(state: &State) -> Vec<Landed> {
+    let Ok(tables) = state.tables() else { return Vec::new() };
+    let (head, tables) = (state.ledger().head.0, &*tables);
     let read = |seq| {
         let record = trunkline_trunk::Record::read(tables, Seq(seq)).ok()??;
         let changes = record.pages(tables).collect::<Result<Vec<_>, _>>().ok()?.concat();
@@ -47,6 +51,28 @@ pub(crate) fn read_trunk(disk: &Disk) -> Vec<Landed> {
         Some(Landed { id: record.summary.id, land, changes })
     };
     (1..=head).map(|seq| read(seq).unwrap_or_else(|| panic!("number {seq} is a gap"))).collect()
+}
+
+/// At every moment, each content of each land that a replica has is with it or in the blob store.
+pub(crate) fn check_contents(
+    record: &Record,
+    state: &State,
+    store: &Store,
+) -> Result<(), Violation> {
+    let Ok(tables) = state.tables() else { return Ok(()) };
+    for (index, land) in record.lands.iter().enumerate() {
+        for id in land.new_contents.iter().chain(&land.old_contents).map(|object| object.id()) {
+            if !store.holds(id)
+                && let Ok(Some(seq)) = find_change(&*tables, &change_id(index))
+                && let Ok(None) = unstored_object(&*tables, id)
+            {
+                return Err(Violation::LostContent(format!(
+                    "{id} of {seq} is dropped, and not stored"
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// What can be checked on a replica that may be behind.
@@ -98,7 +124,17 @@ pub(crate) fn check(record: &Record, trunk: &[Landed]) -> Result<(), Violation> 
             return Err(Violation::WentBack(format!("{read:?} after {}", known.before(read.sent))));
         }
     }
-    Ok(())
+    record.revisits.iter().try_for_each(|revisit| check_revisit(revisit, trunk))
+}
+
+fn check_revisit(revisit: &Revisit, trunk: &[Landed]) -> Result<(), Violation> {
+    let changes = trunk.iter().take(revisit.seq as usize).flat_map(|landed| &landed.changes);
+    let file = changes.rev().find(|change| change.path == revisit.path).and_then(|last| last.file);
+    match revisit.found {
+        Ok(found) if found == (Some(Seq(revisit.seq)), file) => Ok(()),
+        Ok(_) => Err(Violation::WrongRead(format!("{revisit:?}, but the trunk has {file:?}"))),
+        Err(_) => Err(Violation::LostContent(format!("{revisit:?}"))),
+    }
 }
 
 fn check_land(

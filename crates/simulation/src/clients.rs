@@ -7,19 +7,15 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use tokio::sync::oneshot::Receiver;
 use tokio::sync::oneshot::error::TryRecvError;
-use trunkline_consensus::{Consensus, Role};
-use trunkline_model::{
-    Change, ChangeId, Changes, ChangesetId, ContentId, FileEntry, Header, Mode, RepoPath, Seq,
-    Timestamp,
-};
-use trunkline_protocol::ErrorCode;
-use trunkline_trunk::{Commands, Outcome, Proposal, Signer, decode_reply};
+use trunkline_model::{Change, Changes, ChangesetId, Mode, Object, RepoPath, pack_content};
 
-use crate::disk::Disk;
-use crate::host::Host;
-use crate::machine::ledger;
+use crate::host::{ENTRY_BYTES, Host};
+use crate::requests::{self, Answer, Delivery, Fact, Revisit};
 
-const CLIENT_COUNT: usize = 8;
+/// They land, and read the head.
+const WRITER_COUNT: usize = 8;
+/// The others read files.
+const CLIENT_COUNT: usize = WRITER_COUNT + 2;
 /// Few enough for lands to conflict often.
 const FILE_COUNT: usize = 40;
 const THINK_TIME_MAX: Duration = Duration::from_millis(150);
@@ -27,6 +23,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(30);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 /// The share of answers that never reach their client, who then retries.
 const LOST_ANSWERS: f64 = 0.03;
+/// The share of lands that go through the log in pieces.
+const LONG_LANDS: f64 = 0.1;
+/// Clients turn to the latest lands, whose contents are on their way to the blob store.
+const RECENT_COUNT: usize = 40;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Verdict {
@@ -41,6 +41,10 @@ pub(crate) enum Verdict {
 pub(crate) struct Land {
     pub base: u64,
     pub changes: Changes,
+    pub message_bytes: usize,
+    pub new_contents: Vec<Object>,
+    /// Of acknowledged lands.
+    pub old_contents: Vec<Object>,
     pub first_sent: Duration,
     pub verdict: Option<(Duration, Verdict)>,
 }
@@ -60,6 +64,7 @@ pub(crate) struct Read {
 pub(crate) struct Record {
     pub lands: Vec<Land>,
     pub reads: Vec<Read>,
+    pub revisits: Vec<Revisit>,
 }
 
 impl Record {
@@ -70,14 +75,6 @@ impl Record {
         times.sort();
         times
     }
-}
-
-/// `None` stands for a retryable error.
-type Answer = Option<Fact>;
-
-enum Fact {
-    Verdict(Verdict),
-    Head { seq: u64, id: ChangesetId, is_current: bool },
 }
 
 #[derive(Default)]
@@ -93,6 +90,8 @@ struct Client {
 pub(crate) struct Clients {
     clients: [Client; CLIENT_COUNT],
     pub record: Record,
+    /// Each one's place in the record, and its number.
+    acknowledged: Vec<(usize, u64)>,
     pub targets: Vec<usize>,
     pub is_winding_down: bool,
     pub slowest_answer: Duration,
@@ -106,7 +105,9 @@ impl Clients {
     /// What was sent stays in the record, since it may be in the trunk; what was seen does not.
     pub fn forget(&mut self) {
         self.clients = Default::default();
+        self.acknowledged.clear();
         self.record.reads.clear();
+        self.record.revisits.clear();
         self.record.lands.iter_mut().for_each(|land| land.verdict = None);
     }
 
@@ -123,31 +124,60 @@ impl Clients {
     }
 
     fn send(&mut self, number: usize, now: Duration, host: &Host, random: &mut StdRng) {
-        let client = &mut self.clients[number];
-        if client.unsettled.is_none() && self.is_winding_down {
+        let Client { seen, mut unsettled, .. } = self.clients[number];
+        if unsettled.is_none() && self.is_winding_down {
             return;
         }
-        if client.unsettled.is_none() && random.random_bool(0.6) {
-            client.unsettled = Some(self.record.lands.len());
-            let changes = random_changes(random);
-            self.record.lands.push(Land {
-                base: client.seen,
-                changes,
-                first_sent: now,
-                verdict: None,
-            });
+        if unsettled.is_none() && number < WRITER_COUNT && random.random_bool(0.6) {
+            unsettled = Some(self.record.lands.len());
+            self.record.lands.push(self.draft(seen, now, random));
         }
-        let answer = match client.unsettled {
-            Some(index) => {
-                // Some go through the log in pieces.
-                let entry_bytes = if random.random_bool(0.1) { 100 } else { usize::MAX };
-                let commands =
-                    proposal(index, &self.record.lands[index]).cut(Vec::new(), entry_bytes);
-                host.call(|consensus| land(consensus, commands))
-            }
-            None => host.call(|consensus| read_head(consensus, host.disk.clone(), random.random())),
+        let answer = if let Some(index) = unsettled {
+            let delivery = match random.random_range(0..10) {
+                0 => Delivery::Uploaded,
+                1..5 => Delivery::NewOnly,
+                _ => Delivery::Riding,
+            };
+            let request = requests::request(index, &self.record.lands[index], delivery);
+            host.spawn(|process| requests::land(process.replica.clone(), request, delivery))
+        } else if let Some((index, seq)) = self.recent(random).filter(|_| number >= WRITER_COUNT) {
+            let own = self.record.lands[index].changes[0].path.clone();
+            let path = if random.random() { own } else { path(random.random_range(0..FILE_COUNT)) };
+            host.spawn(|process| requests::revisit(process.replica.clone(), index, seq, path))
+        } else {
+            host.spawn(|process| requests::read_head(process.replica.clone(), random.random()))
         };
-        client.request = Some((now, answer));
+        let client = &mut self.clients[number];
+        (client.unsettled, client.request) = (unsettled, Some((now, answer)));
+    }
+
+    fn recent(&self, random: &mut StdRng) -> Option<(usize, u64)> {
+        let first = self.acknowledged.len().saturating_sub(RECENT_COUNT);
+        self.acknowledged[first..].choose(random).copied()
+    }
+
+    fn draft(&self, base: u64, now: Duration, random: &mut StdRng) -> Land {
+        let (mut changes, mut new_contents, mut old_contents) =
+            (Vec::new(), Vec::new(), Vec::new());
+        let count = random.random_range(1..=3);
+        for file in rand::seq::index::sample(random, FILE_COUNT, count) {
+            let earlier = self.recent(random).filter(|_| random.random_bool(0.15));
+            let old = earlier.and_then(|(index, _)| self.record.lands[index].new_contents.first());
+            let bytes =
+                old.map_or(random.random::<[u8; 16]>().to_vec(), |old| old.unpack().plain.into());
+            let (entry, objects) = pack_content(&bytes, Mode::File);
+            if old.is_some() { &mut old_contents } else { &mut new_contents }.extend(objects);
+            changes.push(Change::write(path(file), entry));
+        }
+        Land {
+            base,
+            changes: Changes::new(changes).expect("the files are distinct"),
+            message_bytes: if random.random_bool(LONG_LANDS) { 2 * ENTRY_BYTES } else { 0 },
+            new_contents,
+            old_contents,
+            first_sent: now,
+            verdict: None,
+        }
     }
 
     fn poll(&mut self, number: usize, now: Duration, random: &mut StdRng) {
@@ -167,59 +197,19 @@ impl Clients {
                 client.seen = client.seen.max(seq);
                 self.record.reads.push(Read { sent, answered: now, seq, id, is_current });
             }
+            Some(Fact::Revisit(revisit)) => self.record.revisits.push(revisit),
             Some(Fact::Verdict(verdict)) => {
+                let index = client.unsettled.take().expect("only a land gets a verdict");
                 if let Verdict::Landed(seq) = verdict {
                     client.seen = client.seen.max(seq);
+                    self.acknowledged.push((index, seq));
                 }
-                let index = client.unsettled.take().expect("only a land gets a verdict");
                 self.record.lands[index].verdict = Some((now, verdict));
             }
         }
     }
 }
 
-fn random_changes(random: &mut StdRng) -> Changes {
-    let count = random.random_range(1..=3);
-    let files = rand::seq::index::sample(random, FILE_COUNT, count).into_iter();
-    let changes = files.map(|file| {
-        let path = RepoPath::new(format!("folder{}/file{file}", file % 4)).expect("it is a path");
-        let content = ContentId(random.random());
-        Change::write(path, FileEntry { content, size: 1, mode: Mode::File })
-    });
-    Changes::new(changes.collect()).expect("the files are distinct")
-}
-
-fn proposal(index: usize, land: &Land) -> Proposal {
-    let header = Header {
-        change_id: ChangeId::new(index.to_string()).expect("a number is a change id"),
-        author: "ada".into(),
-        landed_by: "ada".into(),
-        time: Timestamp(0),
-        message: String::new(),
-    };
-    let signer = Signer { name: "ada".into(), serial: 1 };
-    Proposal::new(signer, Seq(land.base), [(header, &land.changes)]).expect("it is well formed")
-}
-
-async fn land(consensus: Consensus, commands: Commands) -> Answer {
-    for command in commands.ahead {
-        consensus.propose(command.encode()).await.ok()?;
-    }
-    let reply = consensus.propose(commands.verdict).await.ok()?;
-    Some(Fact::Verdict(match decode_reply(&reply).expect("replies decode") {
-        Ok(Outcome::Landed(seq)) => Verdict::Landed(seq.0),
-        Err(error) if error.is_retryable() => return None,
-        Err(error) if error.code == ErrorCode::Conflict => Verdict::Conflict(error.paths),
-        other => Verdict::Refused(format!("{other:?}")),
-    }))
-}
-
-async fn read_head(consensus: Consensus, disk: Disk, is_current: bool) -> Answer {
-    if is_current {
-        consensus.read_barrier().await.ok()?;
-    } else if consensus.status().borrow().role == Role::Rebuilding {
-        return None;
-    }
-    let ledger = ledger(&disk);
-    Some(Fact::Head { seq: ledger.head.0, id: ledger.head_id, is_current })
+fn path(file: usize) -> RepoPath {
+    RepoPath::new(format!("folder{}/file{file}", file % 4)).expect("it is a path")
 }

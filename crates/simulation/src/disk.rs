@@ -10,7 +10,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use trunkline_consensus::{LogStore, LogWrite, StoredLog};
-use trunkline_trunk::Memory;
+
+use crate::databases::FolderFiles;
 
 #[derive(Clone, Default)]
 pub(crate) struct LogFiles {
@@ -45,17 +46,12 @@ impl LogFiles {
     }
 }
 
-#[derive(Clone, Default)]
-pub(crate) struct StateFiles {
-    pub tables: Memory,
-    pub meta: Option<Bytes>,
-}
-
 /// All that is on one disk. The default is an empty one.
 #[derive(Clone, Default)]
 pub struct Image {
     pub(crate) log: LogFiles,
-    pub(crate) state: StateFiles,
+    pub(crate) state: FolderFiles,
+    pub(crate) derived: FolderFiles,
 }
 
 #[derive(Default)]
@@ -65,7 +61,11 @@ pub(crate) struct Contents {
     /// What a power cut leaves.
     pub durable: Image,
     pub sync_time: Duration,
+    /// How long work may wait for a thread.
+    pub thread_delay_max: Duration,
     pub is_full: bool,
+    /// How many of the snapshots that it took carried contents.
+    pub backlogs_installed: u64,
     /// A planted bug: log writes return without an fsync.
     pub skips_fsync: bool,
 }

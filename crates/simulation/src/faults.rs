@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::host::Host;
-use crate::{Image, Violation, World};
+use crate::{Image, StoreHealth, Violation, World};
 
 const FAULTS_END: Duration = Duration::from_secs(15);
 const SPARE: &str = "spare";
@@ -30,15 +30,19 @@ pub(crate) enum Fault {
     Rollback,
     Wipe,
     DamagedLog,
+    DamagedState,
     /// Lands reach a bare majority; one of it is rolled back; the rest of it is cut off.
     RollbackOfWitness,
     HandOver,
     /// One more member is added, or removed again.
     MembershipChange,
+    Store(StoreHealth),
+    BusyThreads,
+    DeletedDerivedData,
 }
 
 impl Fault {
-    const ALL: [Self; 18] = [
+    const ALL: [Self; 19] = [
         Self::Kill,
         Self::PowerLoss,
         Self::PowerLossOfAll,
@@ -54,9 +58,19 @@ impl Fault {
         Self::Rollback,
         Self::Wipe,
         Self::DamagedLog,
+        Self::DamagedState,
         Self::RollbackOfWitness,
         Self::HandOver,
         Self::MembershipChange,
+    ];
+
+    /// These stop no replica, so they come on top of the others.
+    const ON_TOP: [Self; 5] = [
+        Self::Store(StoreHealth::Down),
+        Self::Store(StoreHealth::Flaky),
+        Self::Store(StoreHealth::Silent),
+        Self::BusyThreads,
+        Self::DeletedDerivedData,
     ];
 }
 
@@ -71,10 +85,14 @@ pub(crate) fn inject(world: &mut World) -> Result<BTreeMap<Fault, u64>, Violatio
     let mut copies: Vec<Vec<Image>> =
         hosts.iter().map(|host| vec![world.copy_disk(*host)]).collect();
     let spare = kinds.contains(&Fault::MembershipChange).then(|| world.add_host(SPARE).0);
+    let on_top_count = world.random.random_range(0..=3);
+    let on_top: Vec<Fault> =
+        Fault::ON_TOP.choose_multiple(&mut world.random, on_top_count).copied().collect();
     let mut counts = BTreeMap::new();
     while world.now() < FAULTS_END {
         let gap_ms = world.random.random_range(0..gap_ms_max);
         world.run_for_ms(gap_ms);
+        world.check_contents()?;
         for &host in &hosts {
             if world.random.random_bool(0.2) && !world.hosts[host].has_forgotten {
                 world.hosts[host].disk.write_back();
@@ -87,6 +105,16 @@ pub(crate) fn inject(world: &mut World) -> Result<BTreeMap<Fault, u64>, Violatio
         if world.random.random_bool(0.4) {
             tracing::info!("calm");
             world.calm();
+        }
+        if world.random.random_bool(0.15) {
+            world.set_store(StoreHealth::Up);
+        } else if let Some(&fault) = on_top.choose(&mut world.random)
+            && world.random.random_bool(0.25)
+        {
+            let host = world.random.random_range(0..hosts.len());
+            strike(world, fault, host, &copies[host]);
+            tracing::info!(?fault, host);
+            *counts.entry(fault).or_default() += 1;
         }
         if world.random.random_bool(0.3) {
             continue;
@@ -180,10 +208,14 @@ fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> boo
             drop(world.hosts[host].call(|replica| async move { replica.hand_over().await }))
         }
         Fault::MembershipChange => change_membership(world, host, coin),
+        Fault::Store(health) => world.set_store(health),
+        Fault::BusyThreads => world.delay_threads(host, time_ms / 10),
+        Fault::DeletedDerivedData => world.delete_derived(host),
         _ if !may_forget => return false,
         Fault::Rollback => world.replace_disk(host, copy.clone()),
         Fault::Wipe => world.replace_disk(host, Image::default()),
         Fault::DamagedLog => world.damage_log(host, coin),
+        Fault::DamagedState => world.damage_state(host),
         Fault::RollbackOfWitness => {
             let Some(leader) = world.leader().filter(|leader| *leader != host) else {
                 return false;

@@ -1,26 +1,25 @@
 //! What can be done to a host, its disk and its links.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::Rng;
-use trunkline_trunk::{Ledger, Table};
 
-use crate::machine::ledger;
 use crate::network::{Port, Quality};
-use crate::{Image, World};
+use crate::{Image, StoreHealth, World};
 
 impl World {
     /// Starts a host's process, unless it runs.
     pub fn start(&mut self, host: usize) {
         if self.hosts[host].process.is_none() {
             let port = Port::listen(host, self.network.clone());
-            self.hosts[host].start(port, self.random.random(), self.options.forget_change_ids);
+            self.hosts[host].start(port, &self.store, self.random.random(), self.options.bug);
         }
     }
 
     /// `kill -9`: connections close, and unsynced writes stay.
     pub fn kill(&mut self, host: usize) {
-        self.hosts[host].process = None;
+        self.hosts[host].kill();
     }
 
     /// Connections go silent, and unsynced writes are lost.
@@ -49,16 +48,33 @@ impl World {
         self.replace_disk(host, image);
     }
 
-    /// Changes the digest of a running replica's state, as a wrongly applied command would.
+    /// Kills the process and garbles the files of its state.
+    pub fn damage_state(&mut self, host: usize) {
+        let mut image = self.hosts[host].disk.contents().cached.clone();
+        image.state.damage();
+        self.replace_disk(host, image);
+    }
+
+    /// Has a running replica apply a command that is not in the log.
     pub fn corrupt_state(&mut self, host: usize) {
-        let disk = &self.hosts[host].disk;
-        let right = ledger(disk);
-        let encode = |ledger: &Ledger| postcard::to_stdvec(ledger).expect("a ledger encodes");
-        for ((table, _), value) in &mut disk.contents().cached.state.tables.0 {
-            if *table == Table::Singles && *value == encode(&right) {
-                *value = encode(&Ledger { digest: [0xee; 32], ..right }).into();
-            }
+        if let Some(process) = &self.hosts[host].process {
+            process.strays.store(true, Ordering::Relaxed);
         }
+    }
+
+    /// Deletes the host's derived data, even while its process runs.
+    pub fn delete_derived(&mut self, host: usize) {
+        self.hosts[host].disk.contents().cached.derived = Default::default();
+    }
+
+    /// Sets how the blob store treats requests.
+    pub fn set_store(&mut self, health: StoreHealth) {
+        *self.store.health.lock() = health;
+    }
+
+    /// Sets how long the host's work may wait for a thread.
+    pub fn delay_threads(&mut self, host: usize, delay_ms_max: u64) {
+        self.hosts[host].disk.contents().thread_delay_max = Duration::from_millis(delay_ms_max);
     }
 
     /// Makes the host's writes fail, or work again.
@@ -116,7 +132,7 @@ impl World {
         (0..self.hosts.len()).filter(|host| !excluded.contains(host)).collect()
     }
 
-    /// Ends every fault but that hosts are down.
+    /// Ends every fault but that hosts are down, and the blob store's.
     pub(crate) fn calm(&mut self) {
         self.heal();
         self.network.lock().quality.clear();
@@ -124,6 +140,7 @@ impl World {
             self.restore_disk_speed(host);
             self.set_disk_full(host, false);
             self.set_paused(host, false);
+            self.delay_threads(host, 0);
         }
     }
 }

@@ -1,5 +1,5 @@
-//! Deterministic simulation of the replicas: the real log and the real land rule, on a simulated
-//! network, clock and disk.
+//! Deterministic simulation of the replicas: the real ones, from a request down to the log and the
+//! blob store's client, on a simulated network, clock, disk and blob store.
 //!
 //! Each replica has a tokio runtime of its own with a paused clock, and a [`World`] steps them all
 //! on one thread. So a replica can be killed or frozen between any two of its waits, and the seed
@@ -13,23 +13,27 @@
 //! RUST_LOG=trunkline=info cargo run -p trunkline-simulation -- --first 1234 --seeds 1
 //! ```
 //!
-//! Not simulated: the storage engines' files, TLS, HTTP, derived trees and the caches.
+//! Not simulated: the storage engines' files, TLS, HTTP and the caches.
 
 #[cfg(not(tokio_unstable))]
 compile_error!("seeding tokio needs `--cfg tokio_unstable`; RUSTFLAGS hides .cargo/config.toml's");
 
 mod check;
 mod clients;
+mod databases;
 mod disk;
 mod faults;
 mod host;
 mod levers;
 mod machine;
 mod network;
+mod requests;
+mod store;
 mod sweep;
 mod world;
 
 pub use check::Violation;
 pub use disk::Image;
+pub use store::StoreHealth;
 pub use sweep::{Summary, run, sweep};
-pub use world::{LOG_TIME, Options, World};
+pub use world::{Bug, LOG_TIME, Options, World};

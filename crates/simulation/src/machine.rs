@@ -1,104 +1,104 @@
-//! The real land rule, with its tables on the simulated disk.
+//! The replica's real state, as slow as the simulated disk is.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_consensus::{Chunks, Digest, Machine, Snapshot, StagedState};
-use trunkline_trunk::{Ledger, Memory, Table, Tables, encode_reply};
+use trunkline_replica::parts::State;
+use trunkline_trunk::{Command, Signer};
 
-use crate::disk::{Disk, StateFiles};
+use crate::Bug;
+use crate::disk::Disk;
 
-const CHUNKS_PER_SNAPSHOT: usize = 6;
+/// These states are small, and a transfer must still be able to break off halfway.
+const PARTS_PER_CHUNK: usize = 6;
 
-pub(crate) struct Trunk {
+pub(crate) struct SlowState {
+    pub state: State,
     pub disk: Disk,
-    /// A planted bug.
-    pub forgets_change_ids: bool,
+    pub bug: Option<Bug>,
+    /// The next batch gets a command that is not in the log.
+    pub strays: Arc<AtomicBool>,
 }
 
-struct WithoutChangeIds<'a>(&'a Memory);
-
-impl Tables for WithoutChangeIds<'_> {
-    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
-        if table == Table::ChangeIds { Ok(None) } else { self.0.get(table, key) }
+fn mark_everything(command: &mut Bytes) {
+    if let Ok(Command::StoredThrough(_)) = postcard::from_bytes(command) {
+        *command = Command::StoredThrough(u64::MAX).encode();
     }
-}
-
-pub(crate) fn ledger(disk: &Disk) -> Ledger {
-    Ledger::read(&disk.contents().cached.state.tables).expect("the ledger decodes")
 }
 
 #[async_trait]
-impl Machine for Trunk {
+impl Machine for SlowState {
     async fn meta(&self) -> io::Result<Option<Bytes>> {
-        Ok(self.disk.contents().cached.state.meta.clone())
+        self.state.meta().await
     }
 
-    async fn apply(&self, commands: Vec<Bytes>, meta: Bytes) -> io::Result<Vec<Bytes>> {
-        tokio::task::yield_now().await;
-        let state = &mut self.disk.writable()?.cached.state;
-        let applied = if self.forgets_change_ids {
-            trunkline_trunk::apply(&WithoutChangeIds(&state.tables), &commands)?
-        } else {
-            trunkline_trunk::apply(&state.tables, &commands)?
-        };
-        state.tables.write(&applied.writes);
-        state.meta = Some(meta);
-        Ok(applied.replies.iter().map(encode_reply).collect())
+    async fn apply(&self, mut commands: Vec<Bytes>, meta: Bytes) -> io::Result<Vec<Bytes>> {
+        let count = commands.len();
+        if self.strays.swap(false, Ordering::Relaxed) {
+            commands.push(Command::TakeSerial(Signer { name: "stray".into(), serial: 1 }).encode());
+        }
+        if self.bug == Some(Bug::ContentsDroppedEarly) {
+            commands.iter_mut().for_each(mark_everything);
+        }
+        let mut replies = self.state.apply(commands, meta).await?;
+        replies.truncate(count);
+        if self.bug == Some(Bug::NoChangeIdCheck) {
+            // The database hides change ids, so none may stay in memory.
+            self.state.sync().await?;
+        }
+        Ok(replies)
     }
 
     async fn sync(&self) -> io::Result<()> {
         self.disk.half_a_sync().await;
-        let mut disk = self.disk.writable()?;
-        disk.durable.state = disk.cached.state.clone();
-        Ok(())
+        self.state.sync().await
     }
 
     fn digest(&self) -> Digest {
-        ledger(&self.disk).digest
+        self.state.digest()
     }
 
     async fn snapshot(&self) -> io::Result<Snapshot> {
-        let StateFiles { tables, meta } = &self.disk.contents().cached.state;
-        let whole = postcard::to_stdvec(tables).map_err(io::Error::other)?;
-        let chunks: Vec<Bytes> = whole
-            .chunks(whole.len().div_ceil(CHUNKS_PER_SNAPSHOT))
-            .map(Bytes::copy_from_slice)
-            .collect();
+        let Snapshot { meta, chunks } = self.state.snapshot().await?;
+        let cut = |chunk: Bytes| {
+            let parts = chunk.chunks(chunk.len().div_ceil(PARTS_PER_CHUNK).max(1));
+            stream::iter(parts.map(|part| Ok(chunk.slice_ref(part))).collect::<Vec<_>>())
+        };
         let disk = self.disk.clone();
-        let chunks = stream::iter(chunks).then(move |chunk| {
+        let chunks = chunks.map_ok(cut).try_flatten().then(move |part| {
             let disk = disk.clone();
             async move {
                 disk.half_a_sync().await;
-                Ok(chunk)
+                part
             }
         });
-        Ok(Snapshot { meta: meta.clone().unwrap_or_default(), chunks: chunks.boxed() })
+        Ok(Snapshot { meta, chunks: chunks.boxed() })
     }
 
     async fn stage(&self, chunks: Chunks) -> io::Result<Box<dyn StagedState>> {
-        let whole = chunks.try_collect::<Vec<Bytes>>().await?.concat();
-        let tables = postcard::from_bytes(&whole).map_err(io::Error::other)?;
-        Ok(Box::new(Staged { disk: self.disk.clone(), tables }))
+        let staged = self.state.stage(chunks).await?;
+        Ok(Box::new(Staged { staged, state: self.state.clone(), disk: self.disk.clone() }))
     }
 }
 
 struct Staged {
+    staged: Box<dyn StagedState>,
+    state: State,
     disk: Disk,
-    tables: Memory,
 }
 
 #[async_trait]
 impl StagedState for Staged {
     async fn install(self: Box<Self>, meta: Bytes) -> io::Result<()> {
         self.disk.half_a_sync().await;
-        {
-            let mut disk = self.disk.writable()?;
-            disk.cached.state = StateFiles { tables: self.tables, meta: Some(meta) };
-            disk.durable.state = disk.cached.state.clone();
-        }
+        self.staged.install(meta).await?;
+        self.disk.contents().backlogs_installed +=
+            u64::from(self.state.ledger().backlog.objects > 0);
         self.disk.half_a_sync().await;
         Ok(())
     }

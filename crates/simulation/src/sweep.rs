@@ -24,6 +24,8 @@ pub struct Summary {
     simulated: Duration,
     lands: u64,
     reads: u64,
+    files_read: u64,
+    backlogs_installed: u64,
     faults: BTreeMap<Fault, u64>,
 }
 
@@ -42,6 +44,12 @@ pub fn run(seed: u64, options: Options) -> Summary {
             simulated: world.now(),
             lands: record.lands.len() as u64,
             reads: record.reads.len() as u64,
+            files_read: world.files_read() as u64,
+            backlogs_installed: world
+                .hosts
+                .iter()
+                .map(|host| host.disk.contents().backlogs_installed)
+                .sum(),
             faults: faults.unwrap_or_default(),
         }
     });
@@ -77,6 +85,8 @@ impl Summary {
         self.simulated += other.simulated;
         self.lands += other.lands;
         self.reads += other.reads;
+        self.files_read += other.files_read;
+        self.backlogs_installed += other.backlogs_installed;
         for (fault, count) in other.faults {
             *self.faults.entry(fault).or_default() += count;
         }
@@ -88,7 +98,8 @@ impl fmt::Display for Summary {
         writeln!(f, "seeds        {}", self.runs)?;
         writeln!(f, "simulated    {} s", self.simulated.as_secs())?;
         writeln!(f, "lands        {} sent, {} accepted", self.lands, self.acknowledged)?;
-        writeln!(f, "reads        {}", self.reads)?;
+        writeln!(f, "reads        {} of the head, {} of files", self.reads, self.files_read)?;
+        writeln!(f, "snapshots    {} that carried contents", self.backlogs_installed)?;
         writeln!(f, "faults       {}", self.faults.values().sum::<u64>())?;
         for (fault, count) in &self.faults {
             writeln!(f, "  {count:>9}  {fault:?}")?;

@@ -9,13 +9,16 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::oneshot::error::TryRecvError;
 use trunkline_consensus::{Config, Consensus, Member, MemberStatus, Role, Status};
+use trunkline_replica::Limits;
+use trunkline_replica::parts::State;
+use trunkline_trunk::Ledger;
 
 use crate::check::{self, Violation};
 use crate::clients::Clients;
 use crate::disk::Disk;
 use crate::host::Host;
-use crate::machine::ledger;
 use crate::network::Network;
+use crate::store::{Store, StoreHealth};
 
 const TICK: Duration = Duration::from_millis(2);
 /// How long anything that must happen may take, once nothing stands in its way.
@@ -26,6 +29,19 @@ thread_local! {
     pub static LOG_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
+/// A mistake that the simulation must catch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Bug {
+    /// The log acknowledges without an fsync.
+    AckBeforeFsync,
+    /// The land rule finds no change id.
+    NoChangeIdCheck,
+    /// A mark drops all contents, also those that came after the ones that were stored.
+    ContentsDroppedEarly,
+    /// A replica that catches up by snapshot does not get the contents that are not stored yet.
+    SnapshotWithoutContents,
+}
+
 /// What to simulate.
 #[derive(Clone, Copy)]
 pub struct Options {
@@ -33,16 +49,14 @@ pub struct Options {
     pub replicas: usize,
     /// The last word on each replica's configuration.
     pub configure: fn(&mut Config),
-    /// A planted bug: the log acknowledges without an fsync.
-    pub skip_fsync: bool,
-    /// A planted bug: the land rule finds no change id.
-    pub forget_change_ids: bool,
+    /// The bug to plant.
+    pub bug: Option<Bug>,
 }
 
 impl Options {
     /// No bug is planted.
     pub fn new(replicas: usize) -> Self {
-        Self { replicas, configure: |_| {}, skip_fsync: false, forget_change_ids: false }
+        Self { replicas, configure: |_| {}, bug: None }
     }
 }
 
@@ -50,6 +64,7 @@ impl Options {
 pub struct World {
     pub(crate) hosts: Vec<Host>,
     pub(crate) network: Arc<Mutex<Network>>,
+    pub(crate) store: Arc<Store>,
     pub(crate) clients: Clients,
     pub(crate) random: StdRng,
     pub(crate) options: Options,
@@ -62,6 +77,7 @@ impl World {
         let mut world = Self {
             hosts: Vec::new(),
             network: Arc::default(),
+            store: Store::new(seed),
             clients: Clients::default(),
             random: StdRng::seed_from_u64(seed),
             options,
@@ -87,8 +103,19 @@ impl World {
         config.log_cache_bytes = self.random.random_range(0..20_000);
         (self.options.configure)(&mut config);
         let disk = Disk::default();
-        disk.contents().skips_fsync = self.options.skip_fsync;
-        self.hosts.push(Host { config, disk, process: None, has_forgotten: false });
+        disk.contents().skips_fsync = self.options.bug == Some(Bug::AckBeforeFsync);
+        // With the blob store down, the smaller backlog fills in a few seconds.
+        let backlog_bytes_max = if self.random.random_bool(0.2) { 4000 } else { u64::MAX };
+        let limits = Limits { backlog_bytes_max, ..Limits::default() };
+        let last_ledger = Ledger::default();
+        self.hosts.push(Host {
+            config,
+            limits,
+            disk,
+            process: None,
+            last_ledger,
+            has_forgotten: false,
+        });
         self.restore_disk_speed(number);
         (number, me)
     }
@@ -176,9 +203,29 @@ impl World {
         leaders.max_by_key(|(_, status)| status.term).map(|(host, _)| host)
     }
 
-    /// The newest number on a host's disk.
+    /// The newest number that a host has, or had when its process ended.
     pub fn head(&self, host: usize) -> u64 {
-        ledger(&self.hosts[host].disk).head.0
+        self.hosts[host].ledger().head.0
+    }
+
+    /// How many contents the host holds that no mark covers yet.
+    pub fn backlog(&self, host: usize) -> u64 {
+        self.hosts[host].ledger().backlog.objects
+    }
+
+    /// How often a file of an acknowledged land has been read back.
+    pub fn files_read(&self) -> usize {
+        self.clients.record.revisits.len()
+    }
+
+    fn running_states(&self) -> Vec<State> {
+        self.hosts.iter().filter_map(|host| Some(host.process.as_ref()?.state.clone())).collect()
+    }
+
+    /// Checks that no running replica has dropped a content that the blob store lacks.
+    pub fn check_contents(&self) -> Result<(), Violation> {
+        let check = |state| check::check_contents(&self.clients.record, state, &self.store);
+        self.running_states().iter().try_for_each(check)
     }
 
     /// How many entries a host's log holds.
@@ -212,8 +259,8 @@ impl World {
         self.wind_down_and_check().or_else(|violation| {
             // A cluster may be stuck because its history has split, which is the graver news.
             if let Violation::Stuck(_) = violation {
-                for host in self.hosts.iter().filter(|host| host.process.is_some()) {
-                    check::check_prefix(&self.clients.record, &check::read_trunk(&host.disk))?;
+                for state in self.running_states() {
+                    check::check_prefix(&self.clients.record, &check::read_trunk(&state))?;
                 }
             }
             Err(violation)
@@ -222,21 +269,26 @@ impl World {
 
     fn wind_down_and_check(&mut self) -> Result<(), Violation> {
         self.calm();
+        self.set_store(StoreHealth::Up);
         self.direct_clients_to(&[]);
         self.settle()?;
         self.clients.is_winding_down = true;
         self.run_until("every land has a verdict", |world| world.clients.are_idle())?;
-        let running: Vec<Disk> =
-            self.hosts.iter().filter(|h| h.process.is_some()).map(|h| h.disk.clone()).collect();
-        let are_level =
-            |_: &Self| running.iter().all(|disk| ledger(disk).head == ledger(&running[0]).head);
-        self.run_until("the replicas are level", are_level)?;
+        let running = self.running_states();
+        let all = |condition: fn(Ledger, Ledger) -> bool| {
+            let running = &running;
+            move |_: &Self| {
+                running.iter().all(|state| condition(state.ledger(), running[0].ledger()))
+            }
+        };
+        self.run_until("the replicas are level", all(|own, first| own.head == first.head))?;
         self.run_for_ms(200);
-        for disk in &running {
-            check::check(&self.clients.record, &check::read_trunk(disk))?;
+        for state in &running {
+            check::check(&self.clients.record, &check::read_trunk(state))?;
         }
-        self.run_until("the states are equal", |_| {
-            running.iter().all(|disk| ledger(disk) == ledger(&running[0]))
-        })
+        // With no backlog left, every content must be in the blob store.
+        self.run_until("the contents are stored", all(|own, _| own.backlog.objects == 0))?;
+        self.check_contents()?;
+        self.run_until("the states are equal", all(|own, first| own == first))
     }
 }

@@ -1,6 +1,6 @@
 //! Random faults: the promises hold, a seed replays, and planted bugs are caught.
 
-use trunkline_simulation::{Options, Violation, run, sweep};
+use trunkline_simulation::{Bug, Options, Violation, run, sweep};
 
 use crate::without_guard;
 
@@ -23,7 +23,7 @@ fn is_caught(options: Options, as_expected: fn(&Violation) -> bool) -> bool {
 
 #[test]
 fn an_acknowledgement_before_fsync_is_caught() {
-    let options = Options { skip_fsync: true, ..Options::new(3) };
+    let options = Options { bug: Some(Bug::AckBeforeFsync), ..Options::new(3) };
     assert!(is_caught(options, |violation| matches!(violation, Violation::LostLand(_))));
 }
 
@@ -35,7 +35,19 @@ fn a_missing_rollback_guard_is_caught() {
 /// A second sending of a land then conflicts with the first, so its writer is told a falsehood.
 #[test]
 fn a_missing_change_id_check_is_caught() {
-    let options = Options { forget_change_ids: true, ..Options::new(3) };
+    let options = Options { bug: Some(Bug::NoChangeIdCheck), ..Options::new(3) };
     let is_refused_and_landed = |violation: &_| matches!(violation, Violation::WrongVerdict(why) if why.contains("and landed"));
     assert!(is_caught(options, is_refused_and_landed));
+}
+
+#[test]
+fn dropping_contents_before_they_are_stored_is_caught() {
+    let options = Options { bug: Some(Bug::ContentsDroppedEarly), ..Options::new(3) };
+    assert!(is_caught(options, |violation| matches!(violation, Violation::LostContent(_))));
+}
+
+#[test]
+fn a_snapshot_without_its_contents_is_caught() {
+    let options = Options { bug: Some(Bug::SnapshotWithoutContents), ..Options::new(3) };
+    assert!(is_caught(options, |violation| matches!(violation, Violation::LostContent(_))));
 }
