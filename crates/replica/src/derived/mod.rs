@@ -9,6 +9,7 @@ mod shelf;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use metrics::counter;
@@ -16,7 +17,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use trunkline_model::{Seq, TreeId, TreeNode};
+use trunkline_model::{ChangesetId, Seq, TreeId, TreeNode};
 use trunkline_trunk::Record;
 
 pub(crate) use shelf::{Milestone, Shelf};
@@ -52,6 +53,8 @@ pub struct Derived {
     folder: Arc<dyn Folder>,
     tip: watch::Sender<Tip>,
     nodes: Arc<NodeCache>,
+    /// The generation of the state that the shelf was last found to belong to.
+    vetted_for: Arc<AtomicU64>,
 }
 
 impl Derived {
@@ -68,7 +71,23 @@ impl Derived {
             resume(newest + 1)
         })?;
         let nodes = Cache::with_weighter((cache_bytes / 2048) as usize, cache_bytes, NodeWeight);
-        Ok(Derived { folder, tip: watch::Sender::new(tip), nodes: nodes.into() })
+        let vetted_for = AtomicU64::new(u64::MAX).into();
+        Ok(Derived { folder, tip: watch::Sender::new(tip), nodes: nodes.into(), vetted_for })
+    }
+
+    /// Call it before any use, with a state that has caught up. That has every land which was ever
+    /// derived here, unless an operator gave some up, and then the shelf must go. It reads one row
+    /// for each generation of the state.
+    pub(crate) fn vet(&self, state: &State) -> io::Result<()> {
+        if self.vetted_for.load(Ordering::Acquire) != state.generation() {
+            let (generation, Tip { shelf, milestone }) = (state.generation(), self.tip());
+            let record = Record::read(&*state.live()?, milestone.checkpoint.seq)?;
+            if record.map_or(ChangesetId::ROOT, |record| record.summary.id) != milestone.changeset {
+                shelf.spoil(damaged("it was derived from lands that were given up"));
+            }
+            self.vetted_for.store(generation, Ordering::Release);
+        }
+        Ok(())
     }
 
     pub(crate) fn tip(&self) -> Tip {
@@ -123,6 +142,7 @@ impl Derived {
         if shelf.is_spoiled() {
             return self.replace(&shelf);
         }
+        let generation = state.generation();
         let Ok(live) = state.live() else { return Ok(()) };
         // After a crash the state may be behind the shelf for a while, and lack this record.
         let record = Record::read(&*live, last.checkpoint.seq)?;
@@ -133,6 +153,9 @@ impl Derived {
         if last.is_outgrown_at(ledger.head, ledger.change_total) {
             let milestone = checkpoint::derive_next(&live, &shelf, &self.nodes, last)?;
             self.tip.send_replace(Tip { shelf, milestone });
+            if state.generation() != generation {
+                self.vetted_for.store(u64::MAX, Ordering::Release);
+            }
         }
         Ok(())
     }

@@ -78,11 +78,20 @@ impl Shelf {
     }
 
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.check()?;
         self.checked(self.database.get(TABLE, key))
     }
 
-    fn scan(&self, first: &[u8], last: &[u8]) -> Rows {
-        self.database.scan(TABLE, (Included(first), Included(last)))
+    fn scan(&self, first: &[u8], last: &[u8]) -> io::Result<Rows> {
+        self.check()?;
+        Ok(self.database.scan(TABLE, (Included(first), Included(last))))
+    }
+
+    fn check(&self) -> io::Result<()> {
+        match self.is_spoiled() {
+            true => Err(io::Error::other("its derived data is being recomputed")),
+            false => Ok(()),
+        }
     }
 
     /// Has everything derived anew.
@@ -93,7 +102,7 @@ impl Shelf {
         cause
     }
 
-    pub(super) fn is_spoiled(&self) -> bool {
+    pub(crate) fn is_spoiled(&self) -> bool {
         self.is_spoiled.load(Ordering::Relaxed)
     }
 
@@ -123,7 +132,7 @@ impl Shelf {
 
     /// The newest checkpoint at or before `seq`.
     pub(crate) fn milestone_through(&self, seq: Seq) -> io::Result<Milestone> {
-        match self.scan(&milestone_key(Seq::ZERO), &milestone_key(seq)).next_back() {
+        match self.scan(&milestone_key(Seq::ZERO), &milestone_key(seq))?.next_back() {
             Some(row) => self.decode(&self.checked(row)?.1),
             None => Ok(Milestone::START),
         }
@@ -132,7 +141,7 @@ impl Shelf {
     /// The newest `limit` lands at or before `from` that touched `path` or anything beneath it.
     pub(crate) fn history(&self, path: &RepoPath, from: Seq, limit: usize) -> io::Result<Vec<Seq>> {
         let [first, last] = [Seq::ZERO, from].map(|seq| history_key(path.as_bytes(), seq));
-        let (mut rows, mut found) = (self.scan(&first, &last).rev(), Vec::new());
+        let (mut rows, mut found) = (self.scan(&first, &last)?.rev(), Vec::new());
         while found.len() < limit
             && let Some(row) = rows.next()
         {

@@ -9,7 +9,7 @@ use trunkline_model::Seq;
 use trunkline_protocol::{FeedEvent, Landed, Result, Stream};
 
 use super::{Replica, disk_error};
-use crate::derived::Tip;
+use crate::derived::{Milestone, Tip};
 use crate::state::{Live, Progress};
 
 const BATCH_BYTES: u64 = 1 << 20;
@@ -78,9 +78,13 @@ impl Cursor {
             self.next = Seq(self.next.0 + lands.len() as u64);
             events.extend(lands.into_iter().map(FeedEvent::Landed));
         }
-        let checkpoint = self.tips.borrow_and_update().milestone.checkpoint;
+        let Tip { shelf, milestone: Milestone { checkpoint, .. } } =
+            self.tips.borrow_and_update().clone();
         let is_due = |sent| sent < checkpoint.seq && checkpoint.seq < self.next;
-        if checkpoint.seq <= ledger.head && self.checkpoint_sent.is_none_or(is_due) {
+        if !shelf.is_spoiled()
+            && checkpoint.seq <= ledger.head
+            && self.checkpoint_sent.is_none_or(is_due)
+        {
             self.checkpoint_sent = Some(checkpoint.seq);
             events.push(FeedEvent::Checkpoint(checkpoint));
         }

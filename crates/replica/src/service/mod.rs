@@ -139,7 +139,8 @@ impl Replica {
         let status = self.log.status();
         let status = status.borrow();
         if status.role.is_ready() {
-            return Ok(());
+            drop(status);
+            return self.derived.vet(&self.state).map_err(disk_error);
         }
         let awaited = status.waiting_for.as_deref().unwrap_or("its peers");
         Err(Error::unavailable(format!("{} is waiting for {awaited}; try another node", self.name)))

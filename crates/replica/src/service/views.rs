@@ -40,7 +40,7 @@ pub(super) async fn view(replica: &Replica, at: Seq) -> Result<Arc<View>> {
     if at == Seq::ZERO {
         return Ok(Arc::default());
     }
-    let key = (replica.state.progress().generation, replica.derived.tip().shelf.generation(), at);
+    let key = (replica.state.generation(), replica.derived.tip().shelf.generation(), at);
     let build = async {
         let record = replica.compute(move |_, live| live.record(at).map_err(disk_error)).await?;
         // An empty land costs a read too.

@@ -99,6 +99,10 @@ impl State {
         self.0.progress.borrow().ledger
     }
 
+    pub(crate) fn generation(&self) -> u64 {
+        self.0.progress.borrow().generation
+    }
+
     pub(crate) fn progress(&self) -> Progress {
         self.0.progress.borrow().clone()
     }

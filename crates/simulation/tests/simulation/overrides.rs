@@ -67,3 +67,25 @@ fn a_replica_that_returns_with_lands_that_were_given_up_is_rebuilt() -> Outcome 
     world.settle()?;
     world.finish()
 }
+
+/// It has checkpoints at 256 and 512 of a history that now ends before the first.
+#[test]
+fn trees_that_were_derived_from_lands_that_were_given_up_are_not_served() -> Outcome {
+    let (mut world, [leader, witness, behind]) = cluster()?;
+    let before = world.copy_disk(witness);
+    world.cut(&[behind], &[leader, witness]);
+    world.direct_clients_to(&[leader]);
+    world.run_until("two checkpoints are derived", |world| world.head(leader) > 530)?;
+    world.kill(leader);
+    world.replace_disk(witness, before);
+    world.start(witness);
+    world.heal();
+    world.direct_clients_to(&[witness, behind]);
+    world.forget_clients();
+    needs_the_override(&mut world, behind);
+    world.start(leader);
+    world.settle()?;
+    world.direct_clients_to(&[leader]);
+    world.run_until("the first checkpoint is passed again", |world| world.head(leader) > 300)?;
+    world.finish()
+}
