@@ -74,3 +74,24 @@ violation (`reports/faults-machines-repeat.txt`). No node panicked, though cache
 To stop counting folders that a failed job never made, it came to excuse every failed release whose folder was gone. A second
 reader saw that this also hid a folder that vanished, and a release that removed it and then failed for good. Now it excuses
 only a job that had failed, or "try again". The runs on separate machines used the looser form.
+
+## A second look: working copies, held checkouts, backups, a second region
+
+The promises were [listed afresh](../docs/faults.md#each-promise-and-its-check), again without the product's code. The
+suite had never edited a file, and spared node caches while a job ran. The new clients and faults are behind flags and in a
+third run, so that the first two keep their workloads and schedules.
+
+A developer's record holds what they did (commits, synced edits) beside all that the folder and `status` show. The checker
+alone decides which commits should still be local, from the audited trunk. So a killed `land` needs no guess.
+
+The first three runs, of 40 s each, found:
+
+- **Wrong bytes in an overlay** whose cache files were damaged while it was live, a known fault. The check at first missed it
+  in 57 tries, seemingly as the files were in the kernel's memory already. Once holders dropped those pages, 5 reads were wrong
+  in one run. Overlays now point into files that have no name.
+- **Exit code 1, "is not mounted"**, when the node cache was killed under `pull` or `commit` in a mount; once it was "there is
+  no object". No work was lost. Such a command now exits 75.
+
+Three of the new checks asked for more than is promised, and were corrected before their first use in CI. A resolved file shows as
+modified until `land` takes it. An old token gets `wrong_trunk` from a command, but 401 over plain HTTP. And a `land` whose node
+cache dies after the acknowledgement may exit 0 on its old base, if `status` then says that it is unsettled.

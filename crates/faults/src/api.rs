@@ -24,6 +24,9 @@ pub struct Access {
     /// The URLs of one region's caches
     #[arg(long, value_delimiter = ',', required = true)]
     pub caches: Vec<String>,
+    /// The URLs of a second region's caches, which fill from the first
+    #[arg(long, value_delimiter = ',')]
+    pub far_caches: Vec<String>,
     /// A token that may land
     #[arg(long, env = "TRUNKLINE_TOKEN", hide_env_values = true)]
     pub token: String,
@@ -38,7 +41,12 @@ pub struct Access {
 impl Access {
     /// Every node's URL.
     pub fn urls(&self) -> Vec<String> {
-        [self.replicas.clone(), self.caches.clone()].concat()
+        [self.replicas.clone(), self.caches.clone(), self.far_caches.clone()].concat()
+    }
+
+    /// The same cluster, for commands that ask these nodes. With none, they ask the first region.
+    pub fn through(&self, urls: &[String]) -> Self {
+        Self { caches: if urls.is_empty() { &self.caches } else { urls }.to_vec(), ..self.clone() }
     }
 
     /// A client with HTTP/1.1 connections of its own.

@@ -20,7 +20,7 @@ pub fn digest_lines(lines: impl IntoIterator<Item = impl AsRef<str>>) -> Digest 
 }
 
 /// The kind of a file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Mode {
     /// An ordinary file.
@@ -43,7 +43,7 @@ impl Mode {
 }
 
 /// One version of a file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Content {
     /// Decides the bytes.
     pub seed: u32,

@@ -1,6 +1,6 @@
 //! Attacks Trunkline's promises from the outside, on real processes.
 //!
-//! - [`load`] lands, reads, watches and checks out, and writes down a [`record`] of all that it sends
+//! - [`load`] lands, reads, watches, checks out, works in working copies and backs up, and writes down a [`record`] of all that it sends
 //!   and gets back. It judges nothing.
 //! - [`check`] replays the records on a plain model of the trunk, and names each broken promise.
 //! - [`suite`] does both while it breaks a [`rig`], which is a cluster on this machine. On separate

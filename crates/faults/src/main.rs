@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use trunkline_faults::api::Access;
 use trunkline_faults::check::check;
-use trunkline_faults::load::{Load, Shape, Shared, audit};
-use trunkline_faults::rig::{Build, Plan, Rig, has_fuse, network};
+use trunkline_faults::load::{Load, Shape, Shared, audit, restore};
+use trunkline_faults::rig::{Build, Plan, Rig, disk, has_fuse, network};
 use trunkline_faults::suite::Fault;
 use trunkline_faults::{failover, overload, record, suite};
 
@@ -59,6 +61,16 @@ enum Command {
     },
     /// After every load has ended and all is repaired, read the whole trunk back into a record
     Audit(Recording),
+    /// Restore the backup of a `load --backups` on this machine, and read that back into a record
+    Restore {
+        #[command(flatten)]
+        client: Recording,
+        /// How many replicas the new cluster has
+        #[arg(long, default_value_t = 3)]
+        new_replicas: usize,
+    },
+    /// Flip bits in every file below a folder, and cut some short
+    Damage { folder: PathBuf },
     /// Judge all the records of one trunk, the audit's among them
     Check {
         #[arg(required = true)]
@@ -125,6 +137,15 @@ async fn run(command: Command) -> Result<bool> {
             let shared = Shared::new(client.access, &client.record)?;
             audit(&shared, &client.work_dir).await?;
             shared.recorder.finish().map(|()| true)
+        }
+        Command::Restore { client, new_replicas } => {
+            restore(&client.access, &client.work_dir, &client.record, new_replicas)
+                .await
+                .map(|()| true)
+        }
+        Command::Damage { folder } => {
+            disk::damage(&folder, &mut StdRng::from_os_rng())?;
+            Ok(true)
         }
         Command::Check { records } => {
             let records =

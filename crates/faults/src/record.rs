@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::change::{Digest, Land, Mode};
+use crate::change::{Change, Content, Digest, Land, Mode};
 
 /// One exchange with the cluster, or one fault.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +44,8 @@ pub enum Phase {
     NoMajority,
     /// All is repaired, and the client has been patient.
     Healed,
+    /// The node asked is of a cluster made from a backup, and the client has been patient.
+    Restored,
 }
 
 /// A request and its answer.
@@ -66,8 +68,50 @@ pub enum Call {
     Watch { from: u64, answer: Answer<(Vec<(u64, u64)>, Digest)> },
     /// A checkout or a mount, and all that was then read below `folder`.
     Checkout { at: Option<u64>, folder: String, answer: Answer<(u64, Vec<SeenFile>)> },
+    /// One `trunkline land`: the local commits, oldest first, each with the working copy's base.
+    Stack { lands: Vec<Land>, answer: Answer<u64> },
+    /// Another command, and the number that it gave, if that must cover all earlier answers.
+    Command { verb: String, answer: Answer<Option<u64>> },
+    /// `trunkline status` and all files of a working copy, beside what its owner did there.
+    View { work: Box<Work>, answer: Answer<Box<Shown>> },
+    /// A `pull` over a file that both sides changed, and that file's text afterwards.
+    Merge { ours: Content, theirs: Content, answer: Answer<String> },
+    /// A restore of a backup that had reached `backed_up`: the new head, and what an old token got.
+    Restore { backed_up: u64, answer: Answer<u64>, old_token: Answer<u64> },
     /// Something was broken, and then repaired. `stuck` says what did not recover.
     Fault { name: String, stuck: Option<String> },
+}
+
+/// What the owner of a working copy knows of it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Work {
+    /// The folders that are read.
+    pub folders: Vec<String>,
+    /// The highest base that it has had.
+    pub base: u64,
+    /// The highest number that `land` has given.
+    pub landed: u64,
+    /// The commits that were made, oldest first, whether or not they have landed since.
+    pub commits: Vec<Land>,
+    /// What was written and synced after the newest of them.
+    pub edits: Vec<Change>,
+    /// A file whose conflict was resolved. It may show as modified until `land` puts it in its commit.
+    pub resolved: Option<String>,
+}
+
+/// What a working copy shows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Shown {
+    /// Its base.
+    pub base: u64,
+    /// Whether it says that `land` must be run again.
+    pub is_unsettled: bool,
+    /// The change ids of its stack, oldest first.
+    pub commits: Vec<String>,
+    /// Each changed path, and `added`, `modified` or `deleted`.
+    pub changes: Vec<(String, String)>,
+    /// Its files.
+    pub files: Vec<SeenFile>,
 }
 
 /// A file in a working copy.

@@ -18,6 +18,11 @@ pub fn judge(event: &Event) -> Judgement {
         }
         Call::Watch { answer, .. } => (answer.as_ref().err(), &[][..], false),
         Call::Checkout { answer, .. } => (answer.as_ref().err(), &[][..], false),
+        Call::Stack { answer, .. } => (answer.as_ref().err(), &["conflict"][..], true),
+        Call::Command { answer, .. } => (answer.as_ref().err(), &[][..], true),
+        Call::View { answer, .. } => (answer.as_ref().err(), &[][..], false),
+        Call::Merge { answer, .. } => (answer.as_ref().err(), &[][..], true),
+        Call::Restore { answer, .. } => (answer.as_ref().err(), &[][..], false),
         Call::Fault { stuck, .. } => {
             return require(stuck.is_none(), Promise::Available, || "it did not recover".into());
         }
@@ -36,7 +41,7 @@ pub fn judge(event: &Event) -> Judgement {
                 "without a majority, a retryable error is due within 5 s".into()
             })
         }
-        Phase::NoMajority | Phase::Healed => {
+        Phase::NoMajority | Phase::Healed | Phase::Restored => {
             require(!is_open, Promise::Available, || "an answer is due".into())
         }
     }

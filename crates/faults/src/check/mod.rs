@@ -7,14 +7,16 @@
 mod failures;
 mod history;
 mod lands;
+mod local_work;
 mod model;
 mod reads;
+mod stacks;
 mod timeline;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::record::{Answer, Call, Event};
+use crate::record::{Answer, Call, Event, Phase};
 use timeline::Timeline;
 
 /// How many violations of one promise are kept, with their evidence.
@@ -41,6 +43,12 @@ pub enum Promise {
     Retryable,
     /// Known numbers stay readable without a majority, and all recovers with no operator.
     Available,
+    /// A stack lands whole and in order, or not at all.
+    Stacks,
+    /// A working copy is its base, its commits and its edits, and loses none of them.
+    LocalWork,
+    /// A restored cluster has all that was backed up, and is a new trunk.
+    Restore,
 }
 
 /// The outcome of a check.
@@ -79,9 +87,15 @@ impl Findings {
             Call::Tree { answer, .. } => ("tree", outcome(answer)),
             Call::Watch { answer, .. } => ("watch", outcome(answer)),
             Call::Checkout { answer, .. } => (event.node.as_str(), outcome(answer)),
+            Call::Stack { answer, .. } => ("stack", outcome(answer)),
+            Call::Command { verb, answer } => (verb.as_str(), outcome(answer)),
+            Call::View { answer, .. } => ("working copy", outcome(answer)),
+            Call::Merge { answer, .. } => ("merge", outcome(answer)),
+            Call::Restore { answer, .. } => ("restore", outcome(answer)),
             Call::Fault { name, .. } => return *self.faults.entry(name.clone()).or_default() += 1,
         };
-        *self.calls.entry(format!("{kind}: {outcome}")).or_default() += 1;
+        let place = if event.phase == Phase::Restored { "restored " } else { "" };
+        *self.calls.entry(format!("{place}{kind}: {outcome}")).or_default() += 1;
     }
 }
 
@@ -119,6 +133,11 @@ pub fn check(records: &[Vec<Event>]) -> Findings {
             let heads = timeline.heads_during(event);
             let answer = match &event.call {
                 Call::Land { land, answer } => lands::judge(&trunk, &timeline, heads, land, answer),
+                Call::Stack { lands, answer } => stacks::judge(&trunk, heads, lands, answer),
+                Call::View { work, answer } => local_work::judge_view(&trunk, heads, work, answer),
+                Call::Merge { ours, theirs, answer: Ok(text) } => {
+                    local_work::judge_merge(*ours, *theirs, text)
+                }
                 call => reads::judge(&trunk, heads, call),
             };
             for (promise, why) in

@@ -1,8 +1,9 @@
 //! The trunk as plainly as it can be kept: every version of every path.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 
-use crate::change::{Content, Land};
+use crate::change::{Content, Digest, Land, digest};
 
 /// What the land rule says.
 #[derive(Debug, PartialEq, Eq)]
@@ -20,6 +21,7 @@ pub struct Trunk {
     numbers: HashMap<String, u64>,
     versions: BTreeMap<String, Vec<(u64, Option<Content>)>>,
     touched_below: HashMap<String, Vec<u64>>,
+    digests: RefCell<HashMap<Content, Digest>>,
 }
 
 fn folders_above(path: &str) -> impl Iterator<Item = &str> {
@@ -53,6 +55,11 @@ impl Trunk {
 
     pub fn number_of(&self, id: &str) -> Option<u64> {
         self.numbers.get(id).copied()
+    }
+
+    /// Remembered, since a large file is seen many times.
+    pub fn digest(&self, content: Content) -> Digest {
+        *self.digests.borrow_mut().entry(content).or_insert_with(|| digest(content.text()))
     }
 
     pub fn file(&self, seq: u64, path: &str) -> Option<Content> {

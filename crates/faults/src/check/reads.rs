@@ -6,8 +6,8 @@ use std::fmt::Debug;
 use super::model::Trunk;
 use super::timeline::Heads;
 use super::{Judgement, Promise, require};
-use crate::change::{Digest, digest, digest_lines, listed};
-use crate::record::{Answer, Call, SeenFile};
+use crate::change::{Content, Digest, digest_lines, listed};
+use crate::record::{Answer, Call, Failure, SeenFile};
 
 pub fn judge(trunk: &Trunk, heads: Heads, call: &Call) -> Judgement {
     let exists = |seq: u64| require(seq <= heads.high, Promise::Numbers, || format!("{heads:?}"));
@@ -31,7 +31,7 @@ pub fn judge(trunk: &Trunk, heads: Heads, call: &Call) -> Judgement {
             compare(Promise::Numbers, *seq, heads, answer, expected)
         }
         Call::File { seq, path, answer } => {
-            let expected = || trunk.file(*seq, path).map(|content| digest(content.text()));
+            let expected = || trunk.file(*seq, path).map(|content| trunk.digest(content));
             compare(Promise::SameBytes, *seq, heads, answer, expected)
         }
         Call::Tree { seq, path, answer } => {
@@ -42,7 +42,18 @@ pub fn judge(trunk: &Trunk, heads: Heads, call: &Call) -> Judgement {
             let is_as_asked = at.map_or(*seq >= heads.low, |at| at == *seq);
             require(is_as_asked, Promise::Head, || format!("{heads:?}"))?;
             exists(*seq)?;
-            judge_files(trunk, *seq, folder, files)
+            judge_files(Promise::SameBytes, trunk, trunk.files_below(*seq, folder), files)
+        }
+        Call::Command { answer: Ok(Some(seq)), .. } => {
+            require(*seq >= heads.low, Promise::Head, || format!("{heads:?}"))?;
+            exists(*seq)
+        }
+        Call::Restore { backed_up, answer, old_token } => {
+            let is_whole =
+                answer.as_ref().is_ok_and(|seq| (*backed_up..=trunk.head()).contains(seq));
+            require(is_whole, Promise::Restore, || "that is not what was backed up".into())?;
+            let is_new = old_token.as_ref().err().and_then(Failure::code) == Some("wrong_trunk");
+            require(is_new, Promise::Restore, || "an old token must get wrong_trunk".into())
         }
         _ => Ok(()),
     }
@@ -90,11 +101,15 @@ fn judge_watch(trunk: &Trunk, from: u64, ranges: &[(u64, u64)], ids: Digest) -> 
     require(digest_lines(expected) == ids, Promise::Watch, || "the trunk has other lands".into())
 }
 
-fn judge_files(trunk: &Trunk, seq: u64, folder: &str, files: &[SeenFile]) -> Judgement {
-    let expected = trunk.files_below(seq, folder);
+pub fn judge_files<'a>(
+    promise: Promise,
+    trunk: &Trunk,
+    expected: impl Iterator<Item = (&'a str, Content)>,
+    files: &[SeenFile],
+) -> Judgement {
     let expected: Vec<SeenFile> =
-        expected.map(|(path, file)| (path.to_owned(), file.mode, digest(file.text()))).collect();
-    require(expected == files, Promise::SameBytes, || {
+        expected.map(|(path, file)| (path.to_owned(), file.mode, trunk.digest(file))).collect();
+    require(expected == files, promise, || {
         let missing: Vec<_> =
             expected.iter().filter(|file| !files.contains(file)).take(3).collect();
         let wrong: Vec<_> = files.iter().filter(|file| !expected.contains(file)).take(3).collect();

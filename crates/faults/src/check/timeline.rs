@@ -24,6 +24,9 @@ pub struct Timeline<'a> {
 fn number_told(call: &Call) -> Option<u64> {
     match call {
         Call::Land { answer: Ok(seq), .. }
+        | Call::Stack { answer: Ok(seq), .. }
+        | Call::Command { answer: Ok(Some(seq)), .. }
+        | Call::Restore { answer: Ok(seq), .. }
         | Call::Head { answer: Ok(seq), .. }
         | Call::Change { answer: Ok(seq), .. }
         | Call::Changeset { seq, answer: Ok(_) }
@@ -41,7 +44,12 @@ impl<'a> Timeline<'a> {
             // A number beyond the trunk is reported once, where it was told.
             let number = number_told(&event.call).filter(|seq| *seq <= trunk.head());
             told.extend(number.map(|seq| (event.answered_us(), seq)));
-            if let Call::Land { land, .. } = &event.call {
+            let lands = match &event.call {
+                Call::Land { land, .. } => std::slice::from_ref(land),
+                Call::Stack { lands, .. } => lands,
+                _ => &[],
+            };
+            for land in lands {
                 let first = first_sent_us.entry(land.id.as_str()).or_insert(event.sent_us);
                 *first = event.sent_us.min(*first);
             }

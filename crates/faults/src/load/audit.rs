@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 
 use super::client::PATIENCE;
-use super::jobs::Machine;
+use super::machine::Machine;
 use super::{Client, Shared, paths, watcher};
 use crate::record::Phase;
 
@@ -18,7 +18,11 @@ const READS_IN_FLIGHT: usize = 128;
 /// Reads every changeset and every content that it wrote, from the nodes in turn. Each node then
 /// gives its whole watch stream and its listings, and each kind of working copy the head's files.
 pub async fn audit(shared: &Arc<Shared>, work_dir: &Path) -> Result<()> {
-    let client = Client::new(shared)?.during(Phase::Healed);
+    read_back(Client::new(shared)?.during(Phase::Healed), work_dir).await
+}
+
+pub(super) async fn read_back(client: Client, work_dir: &Path) -> Result<()> {
+    let shared = &client.shared.clone();
     let urls = &shared.access.urls();
     // A land whose client gave up may still be on its way. No node holds one for more than 5 s.
     let mut head = None;

@@ -81,7 +81,7 @@ impl Client {
         let _ = self.record(url, || self.api.tree(url, seq, path), call).await;
     }
 
-    fn note(&self, answer: Answer<u64>) -> Answer<u64> {
+    pub(super) fn note(&self, answer: Answer<u64>) -> Answer<u64> {
         answer.inspect(|seq| _ = self.shared.newest.fetch_max(*seq, Ordering::Relaxed))
     }
 
@@ -97,7 +97,8 @@ impl Client {
             let sent_us = recorder.now_us();
             let answer = attempt().await;
             let is_open = answer.as_ref().is_err_and(Failure::is_open);
-            if !(is_open && self.phase == Phase::Healed && began.elapsed() < PATIENCE) {
+            let is_patient = matches!(self.phase, Phase::Healed | Phase::Restored);
+            if !(is_open && is_patient && began.elapsed() < PATIENCE) {
                 recorder.add(node, sent_us, self.phase, call(answer.clone()));
                 return answer;
             }

@@ -1,8 +1,13 @@
 //! Clients that keep a cluster busy, and write down all that they send and get back.
 
 mod audit;
+mod backups;
 mod client;
+mod developer;
+mod files;
+mod held;
 mod jobs;
+mod machine;
 mod paths;
 mod reader;
 mod watcher;
@@ -21,7 +26,9 @@ use tokio_util::sync::CancellationToken;
 use crate::api::Access;
 use crate::record::Recorder;
 pub use audit::audit;
+pub use backups::restore;
 pub use client::Client;
+use machine::Machine;
 
 /// How much load there is.
 #[derive(Clone, Debug, clap::Args)]
@@ -41,6 +48,15 @@ pub struct Shape {
     /// How many node caches run checkouts and mounts, and suffer faults of their own
     #[arg(long, default_value_t = 1)]
     pub machines: u64,
+    /// How many working copies edit, commit, pull and land, each with a node cache that fails
+    #[arg(long, default_value_t = 0)]
+    pub developers: u64,
+    /// How many node caches fail while their jobs' checkouts are in use
+    #[arg(long, default_value_t = 0)]
+    pub holders: u64,
+    /// Make backups all the time, and kill some
+    #[arg(long)]
+    pub backups: bool,
 }
 
 /// What the clients of one record share.
@@ -83,8 +99,27 @@ impl Load {
             tasks.spawn(watcher::run(Client::new(shared)?, random(), stop.clone()));
         }
         for index in 0..shape.machines {
-            let machine = jobs::Machine::new(shared, &work_dir.join(format!("machine-{index}")))?;
-            tasks.spawn(machine.run(random(), stop.clone()));
+            let machine = Machine::new(shared, &work_dir.join(format!("machine-{index}")))?;
+            tasks.spawn(jobs::run(machine, random(), stop.clone()));
+        }
+        let machine = |kind, index| {
+            let machine = Machine::new(shared, &work_dir.join(format!("{kind}-{index}")))?;
+            anyhow::Ok(if index % 2 == 1 { machine.in_far_region() } else { machine })
+        };
+        for index in 0..shape.developers {
+            let (machine, name) = (machine("developer", index)?, format!("{}-{index}", shape.seed));
+            tasks.spawn(developer::run(machine, name, random(), stop.clone()));
+        }
+        for index in 0..shape.holders {
+            tasks.spawn(held::run(machine("holder", index)?, random(), stop.clone()));
+        }
+        if shape.backups {
+            tasks.spawn(backups::run(
+                Client::new(shared)?,
+                work_dir.to_owned(),
+                random(),
+                stop.clone(),
+            ));
         }
         Ok(Self { tasks, stop })
     }

@@ -2,6 +2,7 @@
 //!
 //! As root, each node has a network address of its own. Otherwise all share loopback.
 
+mod command;
 pub mod disk;
 pub mod network;
 mod node;
@@ -15,9 +16,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use serde_json::Value;
-use tokio::process::Command;
 
 use crate::api::{Access, Api};
+pub(crate) use command::run;
+pub use command::{Exit, trunkline, trunkline_in};
 use network::{Host, Network};
 pub use node::{Node, Role};
 
@@ -36,6 +38,9 @@ pub struct Plan {
     /// Keep contents in three Garage nodes, started by this script (scripts/garage)
     #[arg(long, value_name = "SCRIPT")]
     pub garage: Option<PathBuf>,
+    /// Add two caches in a second region
+    #[arg(long)]
+    pub far_region: bool,
     /// A new folder for the nodes' data and logs, and the record [default: a temporary one]
     #[arg(long)]
     pub dir: Option<PathBuf>,
@@ -53,7 +58,7 @@ pub enum Build {
 
 /// The cluster. Dropping it kills its nodes.
 pub struct Rig {
-    /// Replicas, one more that is not a member, two caches, and Garage's nodes if there are any.
+    /// Replicas, one more that is not a member, two caches a region, and Garage's nodes if there are any.
     pub nodes: Vec<Node>,
     /// How clients reach it.
     pub access: Access,
@@ -103,6 +108,7 @@ impl Rig {
         let access = Access {
             replicas: urls(Role::Replica).collect(),
             caches: urls(Role::Cache).collect(),
+            far_caches: urls(Role::FarCache).collect(),
             token: client["token"].as_str().context("client.toml has no token")?.to_owned(),
             ca: admin.join("keys/ca.pem"),
             trunkline: program.clone(),
@@ -174,7 +180,9 @@ impl Rig {
     /// Waits for every replica and cache. Gives a number that all of them know.
     pub async fn wait_until_whole(&mut self) -> Result<u64> {
         let mut known = u64::MAX;
-        for index in [self.members(Role::Replica), self.members(Role::Cache)].concat() {
+        for index in
+            [Role::Replica, Role::Cache, Role::FarCache].map(|role| self.members(role)).concat()
+        {
             known = known.min(self.wait_for(index).await?);
         }
         Ok(known)
@@ -188,7 +196,13 @@ impl Rig {
 
 fn lay_out(plan: &Plan, program: &Path, dir: &Path, is_confined: bool) -> Result<Vec<Node>> {
     let stores = if plan.garage.is_some() { 3 } else { 0 };
-    let counts = [(Role::Replica, plan.replicas + 1), (Role::Cache, 2), (Role::Store, stores)];
+    let far_caches = if plan.far_region { 2 } else { 0 };
+    let counts = [
+        (Role::Replica, plan.replicas + 1),
+        (Role::Cache, 2),
+        (Role::Store, stores),
+        (Role::FarCache, far_caches),
+    ];
     let seats = counts.into_iter().flat_map(|(role, count)| (1..=count).map(move |n| (role, n)));
     // Below the ports that the kernel hands to outgoing connections.
     let mut ports = (rand::random_range(10_000..30_000)..32_000)
@@ -207,7 +221,8 @@ fn lay_out(plan: &Plan, program: &Path, dir: &Path, is_confined: bool) -> Result
             garage.join(format!("node-{n}"))
         } else {
             let home = dir.join(format!("admin/{kind}-{n}"));
-            command.extend([program.display().to_string(), "serve".into(), kind.clone()]);
+            let served = if role == Role::Replica { "replica" } else { "cache" };
+            command.extend([program.display().to_string(), "serve".into(), served.into()]);
             command.push(format!("--config={}/node.toml", home.display()));
             home
         };
@@ -236,9 +251,12 @@ fn describe(nodes: &[Node], dir: &Path, build: Build) -> Result<String> {
         match role {
             Role::Replica => writeln!(text, "[[replicas]]\n{place}\npeer_port = {peer_port}")?,
             Role::Cache => writeln!(text, "[[caches]]\n{place}\nregion = 'one'")?,
+            Role::FarCache => {
+                writeln!(text, "[[caches]]\n{place}\nregion = 'two'\nreads_store = false")?
+            }
             Role::Store => {}
         }
-        if (*role, build) == (Role::Cache, Build::Cramped) {
+        if matches!(role, Role::Cache | Role::FarCache) && build == Build::Cramped {
             text += "memory_bytes = 16_777_216\ndisk_bytes = 500_000_000\n";
         }
     }
@@ -247,33 +265,6 @@ fn describe(nodes: &[Node], dir: &Path, build: Build) -> Result<String> {
     }
     let garage = fs::read_to_string(dir.join("garage/store.toml"));
     Ok(text + garage.as_deref().unwrap_or("[store]\nfolder = 'blobs'\n"))
-}
-
-/// How `trunkline` ended when it failed, and what it printed.
-#[derive(Debug, thiserror::Error)]
-#[error("trunkline: {0}: {1}")]
-pub struct Exit(pub std::process::ExitStatus, pub String);
-
-/// Runs `trunkline --json` against a cluster's caches, with the node cache in `cache_dir`.
-pub async fn trunkline(access: &Access, cache_dir: &Path, arguments: &[&str]) -> Result<Value> {
-    let mut command = Command::new(&access.trunkline);
-    command.arg("--json").args(arguments).kill_on_drop(true);
-    command.env("TRUNKLINE_URL", access.caches.join(",")).env("TRUNKLINE_TOKEN", &access.token);
-    command.env("TRUNKLINE_CA", &access.ca).env("TRUNKLINE_CACHE_DIR", cache_dir);
-    let output = tokio::time::timeout(RECOVERY_TIMEOUT, command.output()).await;
-    let output = output.with_context(|| format!("trunkline {} hung", arguments[0]))??;
-    let text = String::from_utf8_lossy(&output.stdout);
-    if !output.status.success() {
-        return Err(Exit(output.status, text.trim().to_owned()).into());
-    }
-    Ok(serde_json::from_str(&text)?)
-}
-
-pub(crate) async fn run(command: &[&str]) -> Result<()> {
-    let output = Command::new(command[0]).args(&command[1..]).output().await;
-    let output = output.with_context(|| format!("running {}", command[0]))?;
-    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
 }
 
 /// Whether this process is root's.

@@ -16,6 +16,8 @@ pub enum Role {
     Replica,
     /// A regional cache.
     Cache,
+    /// A cache of a second region, which fills from the first and cannot read the blob store.
+    FarCache,
     /// A Garage node.
     Store,
 }

@@ -16,7 +16,7 @@ impl Attack<'_> {
         nodes.iter().map(|index| self.rig.nodes[*index].host).collect()
     }
 
-    async fn cut(&mut self, side: &[usize], other_side: &[usize]) -> Result<()> {
+    pub(super) async fn cut(&mut self, side: &[usize], other_side: &[usize]) -> Result<()> {
         let (side, other_side) = (self.hosts(side), self.hosts(other_side));
         self.network().cut(&side, &other_side).await
     }

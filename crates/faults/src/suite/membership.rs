@@ -1,18 +1,38 @@
 //! Changes of the cluster's nodes, by the steps of `docs/operations.md`. Each ends where it began.
 
+use std::time::Duration;
+
 use anyhow::Result;
+use rand::Rng;
+use rustix::process::Signal;
 
 use super::Attack;
-use crate::rig::Role;
+use crate::rig::{Exit, Role};
+
+/// How often a command that says "try again" is run.
+const ATTEMPTS_MAX: u32 = 10;
 
 impl Attack<'_> {
     pub(super) async fn change_replicas(&mut self) -> Result<()> {
         let spare = self.rig.members(Role::Replica).len();
-        let moved = self.ranks().await?[rand::Rng::random_range(&mut self.random, 0..2)];
+        let moved = self.ranks().await?[self.random.random_range(0..2)];
         self.add(spare).await?;
         self.remove(moved).await?;
         self.add(moved).await?;
         self.remove(spare).await?;
+        self.restart_caches().await
+    }
+
+    pub(super) async fn change_replicas_and_kill(&mut self) -> Result<()> {
+        let spare = self.rig.members(Role::Replica).len();
+        self.kills_during_changes = true;
+        let outcome = async {
+            self.add(spare).await?;
+            self.remove(spare).await
+        };
+        let outcome = outcome.await;
+        self.kills_during_changes = false;
+        outcome?;
         self.restart_caches().await
     }
 
@@ -32,7 +52,8 @@ impl Attack<'_> {
             Role::Replica => ("add-replica", format!("--peer-port={}", node.ports[1])),
             _ => ("add-cache", "--region=one".into()),
         };
-        self.cluster(&[verb, &node.name, &host, &port, &more]).await?;
+        let name = node.name.clone();
+        self.cluster(&[verb, &name, &host, &port, &more]).await?;
         self.rig.nodes[index].is_member = true;
         self.rig.start_members().await?;
         self.rig.wait_until_whole().await.map(drop)
@@ -41,7 +62,7 @@ impl Attack<'_> {
     async fn remove(&mut self, index: usize) -> Result<()> {
         let node = &self.rig.nodes[index];
         let verb = if node.role == Role::Replica { "remove-replica" } else { "drain-cache" };
-        self.cluster(&[verb, &node.name]).await?;
+        self.cluster(&[verb, &node.name.clone()]).await?;
         self.rig.nodes[index].is_member = false;
         // A node that has left may go on running for a while, and must do no harm.
         self.linger().await;
@@ -49,14 +70,32 @@ impl Attack<'_> {
     }
 
     async fn restart_caches(&mut self) -> Result<()> {
-        for cache in self.rig.members(Role::Cache) {
+        for cache in [Role::Cache, Role::FarCache].map(|role| self.rig.members(role)).concat() {
             self.restart(cache).await?;
         }
         Ok(())
     }
 
-    async fn cluster(&self, arguments: &[&str]) -> Result<()> {
+    async fn cluster(&mut self, arguments: &[&str]) -> Result<()> {
         let dir = format!("--dir={}/admin", self.rig.dir.display());
-        self.rig.admin(&[&["cluster"], arguments, &[&dir]].concat()).await.map(drop)
+        let arguments = [&["cluster"], arguments, &[&dir]].concat();
+        if !self.kills_during_changes {
+            return self.rig.admin(&arguments).await.map(drop);
+        }
+        let leader = self.leader().await?;
+        let delay = Duration::from_millis(self.random.random_range(0..150));
+        let (mut outcome, ()) = tokio::join!(self.rig.admin(&arguments), async {
+            tokio::time::sleep(delay).await;
+            self.rig.nodes[leader].signal(Signal::KILL);
+        });
+        self.kill(&[leader]);
+        self.rig.start_members().await?;
+        for _ in 1..ATTEMPTS_MAX {
+            if outcome.as_ref().is_err_and(Exit::says_try_again) {
+                self.linger().await;
+                outcome = self.rig.admin(&arguments).await;
+            }
+        }
+        outcome.map(drop)
     }
 }

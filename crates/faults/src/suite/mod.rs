@@ -9,6 +9,7 @@ mod links;
 mod membership;
 mod probes;
 mod processes;
+mod regions;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
 
 use crate::check::{Findings, check};
-use crate::load::{Client, Load, Shape, Shared, audit};
+use crate::load::{Client, Load, Shape, Shared, audit, restore};
 use crate::record::{self, Call, Phase};
 use crate::rig::{Rig, Role};
 
@@ -85,6 +86,14 @@ pub enum Fault {
     KillStore,
     /// A Garage node is cut off while a minority of replicas is wiped.
     LoseStoreAndReplicas,
+    /// A replica is added and another removed, and each time the leader is killed meanwhile.
+    ChangeReplicasAndKill,
+    /// Both caches of the first region are killed; the second must go on.
+    KillNearRegion,
+    /// The second region is cut off from the first, and then from the replicas too.
+    CutFarRegion,
+    /// The second region's caches are damaged, or return empty.
+    ResetFarRegion,
 }
 
 impl Fault {
@@ -93,10 +102,17 @@ impl Fault {
         use Fault::*;
         let has_garage = !rig.members(Role::Store).is_empty();
         match self {
+            // The first of these needs no second region, but is left to runs with one, so that the
+            // seeds of other runs keep their schedules.
+            ChangeReplicasAndKill | KillNearRegion | CutFarRegion | ResetFarRegion
+                if rig.members(Role::FarCache).is_empty() =>
+            {
+                Some("--far-region")
+            }
             KillStore | LoseStoreAndReplicas => (!has_garage).then_some("--garage"),
             DamageStore => has_garage.then_some("a folder store"),
             FullDisk | UnplugLeader | SplitReplicas | SplitAll | CutSomeLinks | CutOneWay
-            | CutCache | SlowLinks | ForgetfulMajority | Storm => {
+            | CutCache | SlowLinks | ForgetfulMajority | Storm | CutFarRegion => {
                 rig.network.is_none().then_some("root")
             }
             _ => None,
@@ -121,7 +137,13 @@ pub async fn run(
         schedule.extend(faults);
         schedule[round * faults.len()..].shuffle(&mut random);
     }
-    let mut attack = Attack { rig, client: Client::new(&shared)?, random, full_disks: Vec::new() };
+    let mut attack = Attack {
+        rig,
+        client: Client::new(&shared)?,
+        random,
+        full_disks: Vec::new(),
+        kills_during_changes: false,
+    };
     for fault in schedule {
         let sent_us = shared.recorder.now_us();
         progress(&format!(
@@ -144,7 +166,13 @@ pub async fn run(
         audit(&shared, &work_dir).await?;
     }
     shared.recorder.finish()?;
-    Ok(check(&[record::read(&record)?]))
+    let mut records = vec![record::read(&record)?];
+    if shape.backups {
+        let record = attack.rig.dir.join("restored.zst");
+        restore(&attack.rig.access, &work_dir, &record, attack.rig.access.replicas.len()).await?;
+        records.push(record::read(&record)?);
+    }
+    Ok(check(&records))
 }
 
 struct Attack<'a> {
@@ -152,6 +180,7 @@ struct Attack<'a> {
     client: Client,
     random: StdRng,
     full_disks: Vec<usize>,
+    kills_during_changes: bool,
 }
 
 impl Attack<'_> {
@@ -187,6 +216,10 @@ impl Attack<'_> {
             Fault::ForgetfulMajority => self.forgetful_majority().await?,
             Fault::Storm => self.storm().await?,
             Fault::LoseStoreAndReplicas => self.lose_store_and_replicas().await?,
+            Fault::ChangeReplicasAndKill => self.change_replicas_and_kill().await?,
+            Fault::KillNearRegion => self.kill_near_region().await?,
+            Fault::CutFarRegion => self.cut_far_region().await?,
+            Fault::ResetFarRegion => self.reset_far_region().await?,
         }
         self.linger().await;
         Ok(())
@@ -242,7 +275,8 @@ impl Attack<'_> {
     }
 
     fn any_nodes(&mut self, count: usize) -> Vec<usize> {
-        let all = [Role::Replica, Role::Cache, Role::Store].map(|role| self.rig.members(role));
+        let all = [Role::Replica, Role::Cache, Role::Store, Role::FarCache]
+            .map(|role| self.rig.members(role));
         all.concat().choose_multiple(&mut self.random, count).copied().collect()
     }
 

@@ -5,6 +5,7 @@ use futures::future::join_all;
 
 use super::Attack;
 use crate::change::Land;
+use crate::load::Client;
 use crate::record::Phase;
 use crate::rig::Role;
 
@@ -25,15 +26,31 @@ impl Attack<'_> {
         let probes = nodes.iter().map(|index| self.rig.nodes[*index].url()).map(|url| async move {
             let land = empty_land();
             let _ = tokio::join!(client.land(&url, &land), client.head(&url, 0, true));
-            let Some(known) = known else { return };
-            let _ = client.head(&url, known, false).await;
-            client.tree(&url, known, "hot").await;
-            for seq in (1..=known).rev().take(10).chain([known.div_ceil(2)]) {
-                for path in client.changeset(&url, seq).await {
-                    client.file(&url, seq, &path).await;
-                }
+            if let Some(known) = known {
+                read_some(client, &url, known).await;
             }
         });
         join_all(probes).await;
+    }
+
+    /// These nodes must land, and read both new and old numbers.
+    pub(super) async fn expect_service(&mut self, nodes: &[usize]) {
+        let client = &self.client.during(Phase::Healed);
+        let probes = nodes.iter().map(|index| self.rig.nodes[*index].url()).map(|url| async move {
+            if let Ok(seq) = client.land(&url, &empty_land()).await {
+                read_some(client, &url, seq).await;
+            }
+        });
+        join_all(probes).await;
+    }
+}
+
+async fn read_some(client: &Client, url: &str, known: u64) {
+    let _ = client.head(url, known, false).await;
+    client.tree(url, known, "hot").await;
+    for seq in (1..=known).rev().take(10).chain([known.div_ceil(2)]) {
+        for path in client.changeset(url, seq).await {
+            client.file(url, seq, &path).await;
+        }
     }
 }

@@ -1,0 +1,175 @@
+//! One client machine: a node cache, and the commands that make and remove working copies.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tokio::time::sleep;
+
+use super::{Client, Shared, files};
+use crate::api::Access;
+use crate::record::{Answer, Call, Failure, Phase, Refusal, SeenFile};
+use crate::rig::{Exit, has_fuse, is_root, trunkline, trunkline_in};
+
+const IO_ERRORS: [Errno; 3] = [Errno::IO, Errno::NOTCONN, Errno::CONNABORTED];
+
+pub struct Machine {
+    pub client: Client,
+    access: Access,
+    folder: PathBuf,
+    /// The ways to get a working copy that this machine allows.
+    pub methods: Vec<&'static str>,
+}
+
+impl Machine {
+    pub fn new(shared: &Arc<Shared>, folder: &Path) -> Result<Self> {
+        fs::create_dir_all(folder).with_context(|| format!("creating {}", folder.display()))?;
+        let methods = [("plain", true), ("overlay", is_root()), ("mount", has_fuse())];
+        let methods =
+            methods.into_iter().filter(|method| method.1).map(|method| method.0).collect();
+        Ok(Self {
+            client: Client::new(shared)?,
+            access: shared.access.clone(),
+            folder: folder.canonicalize()?,
+            methods,
+        })
+    }
+
+    /// The same machine, served by the second region if there is one.
+    pub fn in_far_region(self) -> Self {
+        Self { access: self.access.through(&self.access.far_caches), ..self }
+    }
+
+    pub fn cache(&self) -> PathBuf {
+        self.folder.join("cache")
+    }
+
+    pub fn new_root(&self) -> PathBuf {
+        self.folder.join(format!("job-{:x}", rand::random::<u64>()))
+    }
+
+    pub fn note_fault(&self, name: &str, sent_us: u64) {
+        let call = Call::Fault { name: format!("node cache: {name}"), stuck: None };
+        self.client.shared.recorder.add("node cache", sent_us, Phase::Faulty, call);
+    }
+
+    pub async fn stop(&self) {
+        let _ = self.command(&["daemon", "stop"]).await;
+    }
+
+    /// Makes a working copy, reads all of it, and releases it.
+    pub async fn job(&self, method: &str, at: Option<u64>, folder: &str) {
+        let call = |answer| Call::Checkout { at, folder: folder.to_owned(), answer };
+        let _ = self.client.record(method, || self.attempt(method, at, folder), call).await;
+    }
+
+    async fn attempt(
+        &self,
+        method: &str,
+        at: Option<u64>,
+        folder: &str,
+    ) -> Answer<(u64, Vec<SeenFile>)> {
+        let (root, folders) = (self.new_root(), [folder.to_owned()]);
+        let made = self.make(&root, method, at, &folders).await;
+        let was_made = made.is_ok();
+        let read = async { Ok((made?, files::read(&root, &folders, method == "mount").await?)) };
+        let read = read.await;
+        self.release(&root, was_made).await;
+        read.map_err(failure)
+    }
+
+    /// Makes a working copy, and gives its number.
+    pub async fn make(
+        &self,
+        root: &Path,
+        method: &str,
+        at: Option<u64>,
+        folders: &[String],
+    ) -> Result<u64> {
+        let (place, at) = (root.to_string_lossy(), at.map(|seq| format!("--at={seq}")));
+        let mut arguments = vec!["mount", &place];
+        if method != "mount" {
+            arguments = vec!["checkout", &place, "--method", method];
+            arguments.extend(folders.iter().map(String::as_str));
+        }
+        arguments.extend(at.as_deref());
+        number(self.command(&arguments).await?)
+    }
+
+    pub async fn release(&self, root: &Path, was_made: bool) {
+        let recorder = &self.client.shared.recorder;
+        let sent_us = recorder.now_us();
+        if let Err(error) = self.remove(&root.to_string_lossy(), was_made).await {
+            let call = Call::Fault { name: "release".into(), stuck: Some(format!("{error:#}")) };
+            recorder.add("node cache", sent_us, Phase::Faulty, call);
+        }
+    }
+
+    /// A job meets at most one fault of its node cache, so a second attempt must remove what is left.
+    async fn remove(&self, place: &str, was_made: bool) -> Result<()> {
+        // A dead mount gives an error here, and is not gone.
+        let is_gone = || matches!(Path::new(place).try_exists(), Ok(false));
+        anyhow::ensure!(!(was_made && is_gone()), "the folder vanished before it was released");
+        let release = ["release", "--force", place];
+        match self.command(&release).await {
+            Ok(_) => Ok(()),
+            Err(_) if !is_gone() => self.command(&release).await.map(drop),
+            // A failed job may have left nothing, and a killed node cache may have removed it all.
+            Err(error) if !was_made || Exit::says_try_again(&error) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub async fn command(&self, arguments: &[&str]) -> Result<Value> {
+        trunkline(&self.access, &self.cache(), arguments).await
+    }
+
+    pub async fn daemon(&self) -> Option<Pid> {
+        let status = self.command(&["daemon", "status"]).await.ok()?;
+        Pid::from_raw(status["pid"].as_i64()? as i32)
+    }
+
+    pub async fn signal(&self, signals: &[Signal]) -> Option<()> {
+        let pid = self.daemon().await?;
+        for signal in signals {
+            kill_process(pid, *signal).ok()?;
+            sleep(Duration::from_millis(500)).await;
+        }
+        Some(())
+    }
+
+    pub async fn command_in(&self, root: &Path, arguments: &[&str]) -> Result<Value> {
+        trunkline_in(root, &self.access, &self.cache(), arguments).await
+    }
+}
+
+/// The number in a command's answer.
+pub fn number(answer: Value) -> Result<u64> {
+    answer["seq"].as_u64().context("it gave no number")
+}
+
+/// Faults may make a command say "try again", or a mount give I/O errors, and nothing else.
+pub fn failure(error: anyhow::Error) -> Failure {
+    let message = format!("{error:#}");
+    let errno = error.downcast_ref().and_then(Errno::from_io_error);
+    if Exit::says_try_again(&error) || errno.is_some_and(|errno| IO_ERRORS.contains(&errno)) {
+        return Failure::Lost(message);
+    }
+    Failure::Refused(Box::new(Refusal { error: "failed".into(), message, ..Refusal::default() }))
+}
+
+/// The same for a command inside a working copy, which passes on the I/O errors of a mount.
+pub fn failure_inside(error: anyhow::Error, is_mount: bool) -> Failure {
+    let message = format!("{error:#}");
+    let is_named =
+        |errno: &Errno| message.contains(&format!("(os error {})", errno.raw_os_error()));
+    if is_mount && IO_ERRORS.iter().any(is_named) {
+        return Failure::Lost(message);
+    }
+    failure(error)
+}
