@@ -11,7 +11,7 @@ use trunkline_workspace::{Layout, Origin, Touched, Unsynced};
 
 use crate::chores::{Chores, blocking};
 use crate::error::At;
-use crate::overlay::{self, Bases, Durability, Layers};
+use crate::overlay::{self, Bases, Durability, Job, Layers, Piece};
 use crate::{Error, Listing, Result, Target, plain, remove, target};
 
 /// Fewer files are written in a few milliseconds, which does not make up for being a mount.
@@ -98,12 +98,13 @@ impl Checkouts {
         contents: &Contents,
         durability: Durability,
     ) -> Result<()> {
-        let held = hold(files, contents).await?;
+        let (pieces, held) = hold(origin, files, contents).await?;
         let (this, target, origin, files) =
             (self.clone(), target.clone(), origin.clone(), files.clone());
         blocking(move || {
             let root = target.root().to_owned();
-            let unsynced = overlay::create(&root, &origin, &this.bases, &files, &held, durability)?;
+            let job = Job { files: &files, pieces: &pieces, held: &held };
+            let unsynced = overlay::create(&root, &origin, &this.bases, job, durability)?;
             let was_cold = held.missed() * PRELOAD_IF_ONE_MISSED_IN > files.len();
             this.remember(&root, held);
             if was_cold {
@@ -120,9 +121,10 @@ impl Checkouts {
     /// Mounts a dormant checkout again, with all its local work. `files` are those of
     /// [`Layers::origin`].
     pub async fn resume(&self, layers: Layers, files: Listing, contents: &Contents) -> Result<()> {
-        let (this, held) = (self.clone(), hold(&files, contents).await?);
+        let (this, (pieces, held)) =
+            (self.clone(), hold(&layers.origin()?, &files, contents).await?);
         blocking(move || {
-            layers.mount_again(&this.bases, &files, &held)?;
+            layers.mount_again(&this.bases, Job { files: &files, pieces: &pieces, held: &held })?;
             this.remember(layers.root(), held);
             Ok(())
         })
@@ -198,7 +200,9 @@ impl Checkouts {
     }
 }
 
-async fn hold(files: &Listing, contents: &Contents) -> Result<Held> {
+async fn hold(origin: &Origin, files: &Listing, contents: &Contents) -> Result<(Vec<Piece>, Held)> {
+    let pieces = overlay::cut(&origin.selection, files);
+    let starts: Vec<_> = pieces.iter().skip(1).map(|piece| piece.files.start).collect();
     let entries: Vec<_> = files.iter().map(|(_, file)| *file).collect();
-    Ok(contents.hold(&entries).await?)
+    Ok((pieces, contents.hold_in_groups(&entries, &starts).await?))
 }

@@ -36,12 +36,18 @@ impl Contents {
     /// Brings these files onto the disk, each in one piece, and keeps them there while the answer
     /// lives. All that is missing is asked for at once.
     pub async fn hold(&self, files: &[FileEntry]) -> Result<Held> {
+        self.hold_in_groups(files, &[]).await
+    }
+
+    /// Like [`Self::hold`], for files that later jobs may want in groups, which start at these
+    /// rising indices. What is fetched for one shares no segment with another, so each is evicted alone.
+    pub async fn hold_in_groups(&self, files: &[FileEntry], starts: &[usize]) -> Result<Held> {
         let key_of = |file: &FileEntry| match file.is_chunked() {
             true => Key::Whole(file.content),
             false => Key::Object(file.content.into()),
         };
         let wanted: Vec<_> = files.iter().map(|file| (key_of(file), file.size)).collect();
-        let held = self.hold_keys(&wanted).await?;
+        let held = self.hold_keys(&wanted, starts).await?;
         let fits = |(index, file): &(usize, &FileEntry)| {
             let slots = held.slots(*index);
             slots.iter().all(|slot| slot.kind == ObjectKind::Blob)
@@ -66,7 +72,7 @@ impl Contents {
             if wanted.is_empty() {
                 return Ok(found.into_iter().flatten().collect());
             }
-            let _held = self.hold_keys(&wanted).await?;
+            let _held = self.hold_keys(&wanted, &[]).await?;
             for (id, object) in ids.iter().zip(&mut found).filter(|(_, object)| object.is_none()) {
                 *object = self.read_back(*id);
             }
@@ -131,11 +137,11 @@ impl Contents {
         object
     }
 
-    async fn hold_keys(&self, wanted: &[(Key, u64)]) -> Result<Held> {
+    async fn hold_keys(&self, wanted: &[(Key, u64)], starts: &[usize]) -> Result<Held> {
         // Kept until the next try has its own pins, so that what did arrive is not evicted.
         let mut last_try: Option<Held> = None;
         for tries in 0..TRIES_MAX {
-            let claim = self.cache.0.inventory.lock().claim(self.trunk, wanted.iter().copied());
+            let claim = self.cache.0.inventory.lock().claim(self.trunk, wanted, starts);
             let mut held = Held::new(self.cache.clone(), claim.pins, claim.places);
             held.fetched_bytes = last_try.take().map_or(0, |last| last.fetched_bytes);
             let planned: usize = claim.plans.iter().map(|plan| plan.keys.len()).sum();

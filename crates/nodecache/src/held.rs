@@ -62,9 +62,14 @@ impl Held {
         Extent { segment: self.places[index].segment as usize, offset }
     }
 
-    /// Remembers the segments as they are, without holding them.
-    pub fn witness(&self) -> Witness {
-        Witness(self.pinned().cloned().collect())
+    /// The size of one of [`Self::segments`].
+    pub fn segment_bytes(&self, segment: usize) -> u64 {
+        body(&self.pins[segment].segment).stamp.size
+    }
+
+    /// Remembers some of [`Self::segments`] as they are, without holding them.
+    pub fn witness(&self, segments: impl Iterator<Item = usize>) -> Witness {
+        Witness(segments.map(|segment| self.pins[segment].segment.clone()).collect())
     }
 
     /// For reading files out, on one thread.

@@ -15,6 +15,8 @@ use crate::segment::{BLOCK_BYTES, Segment};
 
 /// The unit of eviction, and small enough to be unpacked within a core's own cache.
 const SEGMENT_BYTES: u64 = 1 << 20;
+/// Fewer of a group's objects, as after some lands, are not worth a file of their own.
+const GROUP_KEYS_MIN: usize = 32;
 /// A use counts half as much once this many times the capacity has been asked for since.
 const HALF_LIFE_CAPACITIES: f64 = 2.0;
 
@@ -117,12 +119,17 @@ impl Inventory {
     }
 
     /// Finds and pins each wanted key, given with its likely size, and plans segments for those
-    /// that are missing. They are laid out in the order given, so neighbours leave together.
-    pub fn claim(&mut self, trunk: TrunkId, wanted: impl Iterator<Item = (Key, u64)>) -> Claim {
+    /// that are missing. They are laid out in the order given, so neighbours leave together, and
+    /// a new segment begins at each of `starts`.
+    pub fn claim(&mut self, trunk: TrunkId, wanted: &[(Key, u64)], starts: &[usize]) -> Claim {
         let mut claim = Claim::default();
         let mut pin_of = HashMap::default();
-        let mut filling = None;
-        for (key, size) in wanted {
+        let (mut filling, mut known) = (None, self.places.len());
+        let mut starts = starts.iter().peekable();
+        for (index, &(key, size)) in wanted.iter().enumerate() {
+            if starts.next_if_eq(&&index).is_some() && self.places.len() >= known + GROUP_KEYS_MIN {
+                (filling, known) = (None, self.places.len());
+            }
             let bytes = size.next_multiple_of(BLOCK_BYTES);
             let place = match self.places.get(&(trunk, key)) {
                 Some(place) => *place,

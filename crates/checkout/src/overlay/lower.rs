@@ -1,116 +1,149 @@
-//! The lower layers of an overlay. A job that resembles a recent one shares that job's image, and
-//! with it the inodes and pages that the kernel has loaded; only its differences get an image of
-//! their own. Loading and freeing those is half of what a warm job would cost.
+//! The lower layers of an overlay: a shared base for each piece of the job, and on top of those an
+//! image of its own, with all that they lack or have wrong.
 
-use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
 
-use parking_lot::Mutex;
 use rustix::process::{getegid, geteuid};
-use trunkline_nodecache::{Held, Witness};
+use trunkline_nodecache::{Extent, Held};
 
-use super::difference::{Step, difference};
+use super::bases::{Base, Bases};
+use super::difference::Step;
 use super::image::{self, Attributes, Item};
 use super::kernel;
+use super::pieces::Piece;
 use crate::Listing;
 
-const BASES_MAX: usize = 4;
-/// A base keeps its listing in memory.
-const BASE_FILES_MAX: usize = 250_000;
-const UNUSED_MAX: Duration = Duration::from_secs(600);
+/// A base lasts only while all its segments do, so it leaves out files that lie in others' segments.
+const SEGMENT_USED_ONE_IN: u64 = 4;
 
-/// The image of a whole job, kept mounted for later ones.
-struct Base {
-    mount: Arc<OwnedFd>,
-    files: Listing,
-    /// Files that a later job had in another version. Should this one return, it must look newer
-    /// than what was built from that, so it is not served from here with its old time.
-    superseded: Vec<bool>,
-    /// The image is good while its segments are as they were, and keeps no evicted one on the disk.
-    segments: Witness,
-    used: Instant,
+/// A job's files, and where their bytes are.
+#[derive(Clone, Copy)]
+pub(crate) struct Job<'a> {
+    pub files: &'a Listing,
+    pub pieces: &'a [Piece],
+    pub held: &'a Held,
 }
 
-/// Recent jobs' images, the last used first.
-#[derive(Clone, Default)]
-pub(crate) struct Bases(Arc<Mutex<VecDeque<Base>>>);
+/// How one piece is made.
+struct Recipe {
+    base: Option<Arc<Base>>,
+    /// For a base that this job must mount: its files, by their index in the job.
+    new: Option<Vec<usize>>,
+    steps: Vec<Step>,
+}
 
-impl Bases {
-    /// Mounts, the topmost first, that together show exactly `files`, which are held.
-    pub fn lower_layers(&self, files: &Listing, held: &Held) -> io::Result<Vec<Arc<OwnedFd>>> {
-        let show = |index: usize| {
-            let (path, file) = &files[index];
-            Item { path: path.as_bytes(), file: Some((file.mode, file.size, held.extent(index))) }
-        };
-        if let Some((base, old, steps)) = self.closest(files) {
-            let item = |step| match step {
-                Step::Show(index) => show(index),
-                Step::Hide { index, bytes } => {
-                    Item { path: &old[index].0.as_bytes()[..bytes], file: None }
+impl Job<'_> {
+    /// Mounts, the topmost first, that together show exactly the job's files.
+    pub fn lower_layers(&self, bases: &Bases) -> io::Result<Vec<Arc<OwnedFd>>> {
+        let recipes = self.recipes(bases);
+        self.mount_new_bases(&recipes)?;
+        let (mut own, mut done) = (Vec::new(), 0);
+        for (Piece { files, .. }, Recipe { base, steps, .. }) in self.pieces.iter().zip(&recipes) {
+            own.extend((done..files.start).map(|index| self.item(index)));
+            own.extend(steps.iter().map(|step| match (*step, base) {
+                (Step::Show(index), _) => self.item(files.start + index),
+                (Step::Hide { index, bytes }, Some(base)) => {
+                    Item { path: &base.files[index].0.as_bytes()[..bytes], file: None }
                 }
-            };
-            let items: Vec<_> = steps.into_iter().map(item).collect();
-            return Ok(vec![mount(&items, held)?, base]);
+                (Step::Hide { .. }, None) => unreachable!("only a base has something to hide"),
+            }));
+            done = files.end;
         }
-        let segments = held.witness();
-        let mount = mount(&Vec::from_iter((0..files.len()).map(show)), held)?;
-        if files.len() <= BASE_FILES_MAX {
-            let (mount, files, superseded) =
-                (mount.clone(), files.clone(), vec![false; files.len()]);
-            self.0.lock().push_front(Base {
-                mount,
-                files,
-                superseded,
-                segments,
-                used: Instant::now(),
+        own.extend((done..self.files.len()).map(|index| self.item(index)));
+
+        let shared = recipes.iter().filter_map(|recipe| recipe.base.as_ref()).map(|base| {
+            let refused = || io::Error::other("another checkout could not mount a shared image");
+            base.mount.wait().clone().ok_or_else(refused)
+        });
+        let has_own = !own.is_empty() || recipes.iter().all(|recipe| recipe.base.is_none());
+        has_own.then(|| self.mount(own)).into_iter().chain(shared).collect()
+    }
+
+    /// New bases are entered before they are mounted, so that jobs which start together share them.
+    fn recipes(&self, bases: &Bases) -> Vec<Recipe> {
+        let mut shelf = bases.0.lock();
+        shelf.note_versions(self.files);
+        let mut recipe = |piece: &Piece| {
+            let found = shelf.closest(&piece.folder, &self.files[piece.files.clone()]);
+            if let Some((base, steps)) = found {
+                return Recipe { base: Some(base), new: None, steps };
+            }
+            let recipe = self.start_base(piece);
+            recipe.base.iter().for_each(|base| shelf.add(base.clone()));
+            recipe
+        };
+        self.pieces.iter().map(&mut recipe).collect()
+    }
+
+    fn start_base(&self, Piece { folder, files }: &Piece) -> Recipe {
+        let segment_of = |index: usize| self.held.extent(index).segment;
+        let mut used_bytes = vec![0; self.held.segments().len()];
+        for index in files.clone() {
+            let size = self.files[index].1.size;
+            used_bytes[segment_of(index)] +=
+                size.next_multiple_of(trunkline_nodecache::BLOCK_BYTES);
+        }
+        let is_own = |segment: usize| {
+            used_bytes[segment] > 0
+                && used_bytes[segment] >= self.held.segment_bytes(segment) / SEGMENT_USED_ONE_IN
+        };
+        let (within, left_out): (Vec<_>, Vec<_>) =
+            files.clone().partition(|index| is_own(segment_of(*index)));
+        let show = |index| Step::Show(index - files.start);
+        if left_out.len() >= within.len() {
+            return Recipe { base: None, new: None, steps: files.clone().map(show).collect() };
+        }
+        let base = Base {
+            folder: folder.clone(),
+            files: within.iter().map(|index| self.files[*index].clone()).collect(),
+            mount: OnceLock::new(),
+            segments: self.held.witness((0..used_bytes.len()).filter(|segment| is_own(*segment))),
+        };
+        let steps = left_out.into_iter().map(show).collect();
+        Recipe { base: Some(Arc::new(base)), new: Some(within), steps }
+    }
+
+    /// Settles every one, also after a failure, since other jobs may be waiting.
+    fn mount_new_bases(&self, recipes: &[Recipe]) -> io::Result<()> {
+        let mut outcome = Ok(());
+        for recipe in recipes {
+            let Recipe { base: Some(base), new: Some(files), .. } = recipe else { continue };
+            let mount = self.mount(files.iter().map(|index| self.item(*index)).collect());
+            let mount = mount.map_err(|cause| outcome = Err(cause)).ok();
+            base.mount.set(mount).expect("only this job mounts it");
+        }
+        outcome
+    }
+
+    fn item(&self, index: usize) -> Item<'_> {
+        let (path, file) = &self.files[index];
+        Item { path: path.as_bytes(), file: Some((file.mode, file.size, self.held.extent(index))) }
+    }
+
+    /// The image opens only the segments that its own items lie in.
+    fn mount(&self, mut items: Vec<Item>) -> io::Result<Arc<OwnedFd>> {
+        let all: Vec<_> = self.held.segments().collect();
+        let (mut device_of, mut devices) = (vec![None; all.len()], Vec::new());
+        for (.., Extent { segment, .. }) in items.iter_mut().filter_map(|item| item.file.as_mut()) {
+            *segment = *device_of[*segment].get_or_insert_with(|| {
+                devices.push(all[*segment]);
+                devices.len() - 1
             });
         }
-        Ok(vec![mount])
-    }
-
-    /// Unmounts the bases that are stale or too many, which takes a while.
-    pub fn prune(&self) {
-        let mut bases = self.0.lock();
-        let is_good = |base: &Base| base.used.elapsed() < UNUSED_MAX && base.segments.is_intact();
-        let (good, mut stale): (VecDeque<_>, _) = bases.drain(..).partition(is_good);
-        *bases = good;
-        let kept = bases.len().min(BASES_MAX);
-        stale.extend(bases.drain(kept..));
-        drop(bases);
-    }
-
-    /// The base that takes the fewest steps, if that is at most half of making a new image.
-    fn closest(&self, files: &Listing) -> Option<(Arc<OwnedFd>, Listing, Vec<Step>)> {
-        let mut bases = self.0.lock();
-        let compare = |(at, base): (usize, &mut Base)| {
-            let steps = difference(&base.files, &mut base.superseded, files)?;
-            (steps.len() <= files.len() / 2).then_some((at, steps))
+        if devices.len() > image::SEGMENTS_MAX {
+            return Err(io::Error::other("its files lie in too many segments of the cache"));
+        }
+        let attributes = Attributes {
+            uid: geteuid().as_raw(),
+            gid: getegid().as_raw(),
+            modified: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            uuid: rand::random(),
         };
-        let mut close: Vec<_> = bases.iter_mut().enumerate().filter_map(compare).collect();
-        close.sort_by_key(|(_, steps)| steps.len());
-        let (at, steps) = close.into_iter().find(|(at, _)| bases[*at].segments.is_intact())?;
-        let base = bases.remove(at)?;
-        let found = (base.mount.clone(), base.files.clone(), steps);
-        bases.push_front(Base { used: Instant::now(), ..base });
-        Some(found)
+        let image = image::build(&items, devices.len(), attributes)
+            .ok_or_else(|| io::Error::other("its list of files names a path twice"))?;
+        kernel::mount_image(&image, self.held.nameless_file()?, devices.into_iter()).map(Arc::new)
     }
-}
-
-fn mount(items: &[Item], held: &Held) -> io::Result<Arc<OwnedFd>> {
-    let segments = held.segments();
-    if segments.len() > image::SEGMENTS_MAX {
-        return Err(io::Error::other("its files lie in too many segments of the cache"));
-    }
-    let attributes = Attributes {
-        uid: geteuid().as_raw(),
-        gid: getegid().as_raw(),
-        modified: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
-        uuid: rand::random(),
-    };
-    let image = image::build(items, segments.len(), attributes)
-        .ok_or_else(|| io::Error::other("its list of files names a path twice"))?;
-    kernel::mount_image(&image, held.nameless_file()?, segments).map(Arc::new)
 }

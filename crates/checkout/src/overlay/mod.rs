@@ -14,10 +14,12 @@
 //! daemon nor the cache folder is needed to keep it. A reboot leaves the checkout *dormant*; making
 //! the image again from `origin` brings it back.
 
+mod bases;
 mod difference;
 mod image;
 mod kernel;
 mod lower;
+mod pieces;
 mod preload;
 
 use std::fs::{self, File};
@@ -27,14 +29,15 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use trunkline_model::{FileEntry, RepoPath};
-use trunkline_nodecache::Held;
 use trunkline_workspace::{Origin, Unsynced};
 
+pub(crate) use self::bases::Bases;
 pub(crate) use self::kernel::{Durability, is_allowed, is_overlay as is_mounted};
-pub(crate) use self::lower::Bases;
+pub(crate) use self::lower::Job;
+pub(crate) use self::pieces::{Piece, cut};
 pub(crate) use self::preload::preload;
 use crate::error::At;
-use crate::{Error, Listing, Result};
+use crate::{Error, Result};
 
 const LAYERS: &str = ".trunkline/layers";
 const README: &str = "\
@@ -101,24 +104,17 @@ impl Layers {
         Ok(origin.map_err(|_| trunkline_workspace::Error::Damaged(path))?)
     }
 
-    /// Mounts a dormant checkout, whose `files` are held.
-    pub(crate) fn mount_again(&self, bases: &Bases, files: &Listing, held: &Held) -> Result<()> {
+    /// Mounts a dormant checkout.
+    pub(crate) fn mount_again(&self, bases: &Bases, job: Job) -> Result<()> {
         // It holds only scraps, and the mark with which a volatile overlay bars the next.
         let work = self.folder.join("work");
         fs::remove_dir_all(&work).and_then(|()| fs::create_dir(&work)).at(&work)?;
-        self.mount(bases, files, held, Durability::Synced)
+        self.mount(bases, job, Durability::Synced)
     }
 
-    fn mount(
-        &self,
-        bases: &Bases,
-        files: &Listing,
-        held: &Held,
-        durability: Durability,
-    ) -> Result<()> {
+    fn mount(&self, bases: &Bases, job: Job, durability: Durability) -> Result<()> {
         let (upper, work) = (self.upper(), self.folder.join("work"));
-        bases
-            .lower_layers(files, held)
+        job.lower_layers(bases)
             .and_then(|lower| kernel::mount_overlay(&lower, &upper, &work, &self.root, durability))
             .map_err(|cause| Error::CannotMount { root: self.root.clone(), cause })
     }
@@ -153,13 +149,12 @@ pub(crate) fn create(
     root: &Path,
     origin: &Origin,
     bases: &Bases,
-    files: &Listing,
-    held: &Held,
+    job: Job,
     durability: Durability,
 ) -> Result<Unsynced> {
     let layers = Layers::of_unmounted(root.to_owned());
-    let unsynced = layers.write(origin, files).at(root)?;
-    if let Err(error) = layers.mount(bases, files, held, durability) {
+    let unsynced = layers.write(origin, job.files).at(root)?;
+    if let Err(error) = layers.mount(bases, job, durability) {
         fs::remove_dir_all(&layers.folder).at(root)?;
         fs::remove_file(root.join("README")).at(root)?;
         return Err(error);

@@ -99,8 +99,18 @@ impl Machine {
     }
 
     pub async fn checkout(&self, root: &Path, tree: &Tree, method: Method) -> Result<Method> {
+        self.checkout_some(root, tree, Selection::everything(), method).await
+    }
+
+    /// The tree must hold only what is selected.
+    pub async fn checkout_some(
+        &self,
+        root: &Path,
+        tree: &Tree,
+        selection: Selection,
+        method: Method,
+    ) -> Result<Method> {
         self.roots.lock().push(root.to_owned());
-        let selection = Selection::everything();
         let origin = Origin { trunk: TRUNK, base: Seq(1), selection, layout: Layout::Checkout };
         let (target, files) = (Target::claim(root)?, self.list(tree));
         self.checkouts.fill(target, origin, files, &self.contents, method).await

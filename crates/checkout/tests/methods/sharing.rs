@@ -1,12 +1,13 @@
 //! Jobs that resemble each other share an image, and none may see a trace of another.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::SystemTime;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use trunkline_checkout::Method;
-use trunkline_model::Mode;
+use trunkline_model::{Mode, RepoPath, Selection};
 
 use crate::fixture::{Machine, Tree, read_tree};
 
@@ -52,6 +53,61 @@ async fn each_of_a_run_of_similar_jobs_gets_exactly_its_tree() {
         machine.checkouts.release(root, false).await.unwrap();
     }
     assert!(shared > 50, "only {shared} jobs shared an image");
+}
+
+const FOLDERS: [&str; 5] = ["a/lib", "a/lib.x", "a/z", "b", "c/d/e"];
+
+fn beneath<'a>(
+    folder: &str,
+    tree: &'a Tree,
+) -> impl Iterator<Item = (Vec<u8>, (Mode, Vec<u8>))> + 'a {
+    let prefix = format!("{folder}/").into_bytes();
+    tree.iter().map(move |(path, file)| ([&prefix[..], path].concat(), file.clone()))
+}
+
+/// Jobs name a few changing folders, the folder above some, and single files of others. They start
+/// in pairs, so that one finds bases which the other has not mounted yet.
+#[tokio::test(flavor = "multi_thread")]
+async fn jobs_that_have_some_folders_in_common_share_those() {
+    let machine = Machine::new(1 << 30);
+    if machine.methods().await == [Method::Plain] {
+        return;
+    }
+    let mut random = StdRng::seed_from_u64(2);
+    let own = |folder: &str| {
+        let file = |n| (format!("kept/{n}").into(), (Mode::File, format!("{folder} {n}").into()));
+        Tree::from_iter((0..100).map(file))
+    };
+    let mut folders = FOLDERS.map(own);
+    let (mut times, mut visits) = (BTreeSet::new(), 0);
+    for round in 0..60 {
+        for tree in &mut folders {
+            (0..random.random_range(0..3)).for_each(|_| mutate(tree, &mut random));
+        }
+        let all = FOLDERS.iter().zip(&folders).flat_map(|(folder, tree)| beneath(folder, tree));
+        let all = Tree::from_iter(all);
+        let jobs = ["one", "two"].map(|name| {
+            let choices = FOLDERS.iter().chain(&["a", "a/z/kept/3", "b/a", "c/d/e/kept/9"]);
+            let chosen = choices.filter(|_| random.random_bool(0.4));
+            let selection: Selection = chosen.map(|path| path.parse().unwrap()).collect();
+            let mut tree = all.clone();
+            tree.retain(|path, _| selection.covers(&RepoPath::new(path).unwrap()));
+            (machine.path(name), tree, selection)
+        });
+        let starts = jobs.iter().map(|(root, tree, selection)| {
+            machine.checkout_some(root, tree, selection.clone(), Method::Overlay)
+        });
+        futures::future::try_join_all(starts).await.unwrap();
+        for (root, tree, _) in jobs {
+            assert!(tree.is_empty() || read_tree(&root) == tree, "round {round}");
+            if let Ok(file) = root.join("b/kept/0").metadata() {
+                times.insert(file.modified().unwrap());
+                visits += 1;
+            }
+            machine.checkouts.release(root, false).await.unwrap();
+        }
+    }
+    assert!(times.len() < visits / 2, "{visits} jobs saw {} images of one folder", times.len());
 }
 
 #[tokio::test]
