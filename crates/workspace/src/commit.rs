@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use trunkline_model::{Change, ChangeId, Changes, FileEntry, Mode, Selection};
+use trunkline_model::{Change, ChangeId, Changes, FileEntry, Mode, Selection, net_changes};
 use trunkline_protocol::Draft;
 
 use crate::conflict::Sign;
@@ -29,22 +29,27 @@ impl Workspace<'_> {
     pub fn amend(&mut self, message: Option<&str>, selection: &Selection) -> Result<&Draft> {
         self.settle()?;
         self.take_resolutions()?;
-        let newest = self.state.stack.last().ok_or(Error::NoCommit)?;
-        let mut outcomes: BTreeMap<_, _> =
-            newest.changes.iter().map(|change| (change.path.clone(), change.file)).collect();
+        let newest = self.state.stack.len().checked_sub(1).ok_or(Error::NoCommit)?;
         let edits = self.take_edits(self.committable_edits(selection)?)?;
         self.end_adoption(&edits);
-        outcomes.extend(edits.into_iter().map(|edit| (edit.path, edit.new)));
-
-        let mut commit = self.state.stack.pop().expect("it was there a moment ago");
-        let parent = self.tip(&outcomes.keys().cloned().collect())?;
-        let outcomes =
-            outcomes.into_iter().map(|(path, file)| trunkline_model::FileChange { path, file });
-        commit.changes = self.changes_of(parent.edits_by(outcomes))?;
-        commit.message = message.map_or(commit.message, str::to_owned);
-        self.state.stack.push(commit);
+        self.fold_into(newest, &edits)?;
+        if let Some(message) = message {
+            self.state.stack[newest].message = message.to_owned();
+        }
         self.save()?;
-        Ok(self.state.stack.last().expect("it has just been pushed"))
+        Ok(&self.state.stack[newest])
+    }
+
+    /// Makes the edits part of the commit at `index`. No later commit may touch their paths.
+    pub(crate) fn fold_into(&mut self, index: usize, edits: &[Edit]) -> Result<()> {
+        let (below, own) = (&self.state.stack[..index], &self.state.stack[index].changes);
+        let outcomes = net_changes(own.iter()).into_iter().chain(edits.iter().map(Edit::outcome));
+        let outcomes: BTreeMap<_, _> = outcomes.map(|it| (it.path.clone(), it)).collect();
+        let parent = self.base(&outcomes.keys().cloned().collect())?;
+        let parent = parent.with(net_changes(below.iter().flat_map(|it| it.changes.iter())));
+        self.state.stack[index].changes =
+            self.changes_of(parent.edits_by(outcomes.into_values()))?;
+        Ok(())
     }
 
     /// Takes the newest commit off the stack. Its changes stay in the files, as edits.
@@ -137,7 +142,7 @@ impl Workspace<'_> {
     }
 
     fn changes_of(&self, edits: Vec<Edit>) -> Result<Changes> {
-        let mut sources = renames::find(&edits, &self.contents);
+        let mut sources = renames::find(&edits, &self.contents, &|_, it| self.contents.read(it));
         let change = |edit: Edit| Change {
             copied_from: sources.remove(&edit.path),
             path: edit.path,

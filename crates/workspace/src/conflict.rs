@@ -1,9 +1,9 @@
 //! Merges that the user must finish, and how it is known that they have.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use trunkline_model::{Change, ChangeId, Changes, FileEntry, RepoPath, Selection};
+use trunkline_model::{ChangeId, FileEntry, RepoPath, Selection};
 
 use crate::merge::can_be_text;
 use crate::recut::Recut;
@@ -120,15 +120,18 @@ impl Workspace<'_> {
         let waiting: Selection = waiting.map(|it| it.path.clone()).collect();
         let (tip, resolutions) = (self.tip(&waiting)?, self.take_edits(self.edits(&waiting)?)?);
         let conflicts = std::mem::take(&mut self.state.conflicts);
+        let mut by_commit: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for edit in resolutions {
             let id =
                 conflicts.iter().find(|it| it.path == edit.path).and_then(|it| it.commit.as_ref());
-            let commit = self.state.stack.iter_mut().find(|commit| Some(&commit.change_id) == id);
+            let index = self.state.stack.iter().position(|commit| Some(&commit.change_id) == id);
             // A resolution that swaps a file and a folder stays an edit, for a commit of its own.
-            if let Some(commit) = commit.filter(|_| !tip.obstructs(&edit.path)) {
-                let resolution = Change { path: edit.path, file: edit.new, copied_from: None };
-                commit.changes = Changes::new([&commit.changes[..], &[resolution]].concat())?;
+            if let Some(index) = index.filter(|_| !tip.obstructs(&edit.path)) {
+                by_commit.entry(index).or_default().push(edit);
             }
+        }
+        for (index, edits) in by_commit {
+            self.fold_into(index, &edits)?;
         }
         self.save()?;
         Ok(true)

@@ -1,7 +1,7 @@
 //! What a working copy needs from outside its folder.
 
 use bytes::Bytes;
-use trunkline_model::{ChangeId, FileChange, FileEntry, Object, Selection, Seq};
+use trunkline_model::{Change, ChangeId, FileChange, FileEntry, Object, RepoPath, Selection, Seq};
 use trunkline_protocol::{Freshness, LandRequest, PackedObject};
 
 use crate::{Result, Touched};
@@ -26,6 +26,12 @@ pub trait Host: Sync {
     /// Every file that differs between `since` and the later `at`, as it is at `at`, in path order;
     /// and perhaps some that were changed and changed back.
     fn touched_since(&self, at: Seq, since: Seq) -> Result<Vec<FileChange>>;
+
+    /// The first land after `since`, and up to `at`, that left no file at `path`, where there was one.
+    fn first_deletion(&self, path: &RepoPath, at: Seq, since: Seq) -> Result<Option<Seq>>;
+
+    /// All changes of one land, in path order.
+    fn changes(&self, seq: Seq) -> Result<Vec<Change>>;
 
     /// Brings these contents to this machine in one go, to be read next.
     fn prefetch(&self, files: &[FileEntry]) -> Result<()>;

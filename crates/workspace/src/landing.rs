@@ -61,7 +61,7 @@ impl Workspace<'_> {
         self.state.landing = Landing::Unanswered;
         self.save()?;
         let seq = self.send(riding)?;
-        let caught_up = self.move_base(seq).and_then(|_| self.unresolved());
+        let caught_up = self.move_base(seq).map(|pulled| pulled.unresolved);
         Ok(Landed { seq, commit_count, caught_up })
     }
 

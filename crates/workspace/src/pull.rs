@@ -6,17 +6,20 @@ use trunkline_model::{FileChange, RepoPath, Seq};
 use trunkline_protocol::Freshness;
 
 use crate::files::Files;
+use crate::follow::Route;
 use crate::sparse::OuterIgnores;
 use crate::steps::{MountMove, Plan};
-use crate::{Edit, Landing, Result, Workspace};
+use crate::{Edit, Landing, Rename, Result, Workspace};
 
 /// The outcome of a pull.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct Pulled {
     /// The new base.
     pub seq: Seq,
     /// How many of the working copy's files the trunk had changed.
     pub file_count: usize,
+    /// Files that one side had renamed and the other had changed.
+    pub followed: Vec<Rename>,
     /// Files that did not merge.
     pub unresolved: Vec<RepoPath>,
 }
@@ -27,70 +30,90 @@ impl Workspace<'_> {
         self.settle()?;
         self.take_resolutions()?;
         let seq = self.host.head(self.state.origin.base, Freshness::Confirmed)?;
-        let file_count = if seq > self.state.origin.base { self.move_base(seq)? } else { 0 };
-        Ok(Pulled { seq, file_count, unresolved: self.unresolved()? })
+        if seq > self.state.origin.base {
+            self.move_base(seq)
+        } else {
+            Ok(Pulled { seq, ..Pulled::default() })
+        }
     }
 
-    /// Gives the number of files that the trunk has changed between the old base and the new.
-    pub(crate) fn move_base(&mut self, to: Seq) -> Result<usize> {
+    pub(crate) fn move_base(&mut self, to: Seq) -> Result<Pulled> {
         let from = self.state.origin.base;
-        let Some(base) = self.listed_base()? else { return self.move_mount_base(from, to) };
-        let incoming = base.edits_by(self.selected_changes(to)?);
-        let file_count = incoming.len();
-        self.state.origin.base = to;
-        self.take_in(base, incoming)?;
-        Ok(file_count)
+        let (file_count, followed) = match self.listed_base()? {
+            Some(base) => {
+                let incoming = base.edits_by(self.selected_changes(to)?);
+                self.state.origin.base = to;
+                (incoming.len(), self.take_in(base, incoming, from)?)
+            }
+            None => self.move_mount_base(from, to)?,
+        };
+        Ok(Pulled { seq: to, file_count, followed, unresolved: self.unresolved()? })
     }
 
     /// Only the changes that meet local work become steps. The mount makes the others itself.
-    fn move_mount_base(&mut self, from: Seq, to: Seq) -> Result<usize> {
+    fn move_mount_base(&mut self, from: Seq, to: Seq) -> Result<(usize, Vec<Rename>)> {
         let changes = self.host.touched_since(to, from)?;
         let (file_count, local) =
             (changes.len(), self.state.with_stack_paths(&self.touched_in_mount()?));
         let near: Vec<_> = changes.iter().filter(|it| local.overlaps(&it.path)).cloned().collect();
         let incoming = self.base(&near.iter().map(|it| it.path.clone()).collect())?.edits_by(near);
         self.state.origin.base = to;
-        let steps = self.steps_for(incoming)?;
+        let routes = self.routes_for(incoming, from)?;
+        let followed = routes.iter().filter_map(Route::rename).collect();
+        let steps = self.rebase(routes)?;
         self.state.plan = Some(Plan { steps, mount_move: Some(MountMove { from, changes }) });
         self.save()?;
-        self.finish_taking_in().map(|()| file_count)
+        self.finish_taking_in().map(|()| (file_count, followed))
     }
 
-    /// Changes a checkout's `base` by `incoming`, and saves that with the origin as the caller has
-    /// set it.
-    pub(crate) fn take_in(&mut self, base: Files, incoming: Vec<Edit>) -> Result<()> {
-        let changes: Vec<_> = incoming.iter().map(Edit::outcome).collect();
-        let steps = self.steps_for(incoming)?;
+    /// Changes a checkout's `base`, which was at the number `from`, by `incoming`, and saves that
+    /// with the origin as the caller has set it.
+    pub(crate) fn take_in(
+        &mut self,
+        base: Files,
+        incoming: Vec<Edit>,
+        from: Seq,
+    ) -> Result<Vec<Rename>> {
+        let mut changes: Vec<_> = incoming.iter().map(Edit::outcome).collect();
+        let routes = self.routes_for(incoming, from)?;
+        let followed = routes.iter().filter_map(Route::rename).collect();
+        // Our work may have followed its file out of the checkout's paths.
+        let moved = routes.iter().filter(|route| route.is_moved).map(|route| route.edit.outcome());
+        let moved: Vec<_> = moved.collect();
+        self.add_to_selection(&moved.iter().map(|change| change.path.clone()).collect());
+        changes.extend(moved);
+
+        let steps = self.rebase(routes)?;
         self.state.plan = (!steps.is_empty()).then_some(Plan { steps, mount_move: None });
         if changes.is_empty() {
             self.save()?;
         } else {
             self.state.save_with_base(&self.disk.state_folder(), &base.with(changes))?;
         }
-        self.finish_taking_in()
+        self.finish_taking_in().map(|()| followed)
     }
 
-    /// Brings the stack, in memory, onto a base that has changed by `incoming`, and gives the steps
-    /// for the files.
-    fn steps_for(&mut self, incoming: Vec<Edit>) -> Result<Vec<Edit>> {
-        let (steps, landing) = match self.state.landing {
-            Landing::Acknowledged(seq) => {
-                (self.steps_past_landed_stack(incoming)?, Landing::Finished(seq))
-            }
-            _ => (incoming, Landing::Idle),
-        };
-        // Fetched while a failure still leaves everything as it was.
-        self.contents
-            .prefetch(steps.iter().filter(|it| it.old != it.new).filter_map(|it| it.new))?;
-        match landing {
-            Landing::Idle => self.rebase_stack(&steps)?,
-            _ => {
-                self.state.stack.clear();
-                self.state.meant_markers.clear();
-            }
+    fn routes_for(&self, mut incoming: Vec<Edit>, from: Seq) -> Result<Vec<Route>> {
+        if let Landing::Acknowledged(_) = self.state.landing {
+            incoming = self.steps_past_landed_stack(incoming)?;
         }
-        self.state.landing = landing;
-        Ok(steps)
+        // Fetched while a failure still leaves everything as it was.
+        let changed = incoming.iter().filter(|edit| edit.old != edit.new);
+        self.contents.prefetch(changed.filter_map(|edit| edit.new))?;
+        self.route(incoming, from)
+    }
+
+    /// Brings the stack, in memory, onto the new base, and gives the steps for the files.
+    fn rebase(&mut self, routes: Vec<Route>) -> Result<Vec<Edit>> {
+        if let Landing::Acknowledged(seq) = self.state.landing {
+            self.state.stack.clear();
+            self.state.meant_markers.clear();
+            self.state.landing = Landing::Finished(seq);
+        } else {
+            self.rebase_stack(&routes)?;
+            self.state.landing = Landing::Idle;
+        }
+        self.steps_along(routes)
     }
 
     fn finish_taking_in(&mut self) -> Result<()> {

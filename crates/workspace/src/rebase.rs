@@ -2,21 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{Change, Changes, FileEntry, RepoPath};
+use trunkline_model::{Change, Changes, RepoPath};
 
 use crate::conflict::{Conflict, Sign};
 use crate::files::Files;
+use crate::follow::Route;
 use crate::merge::Merged;
-use crate::{Edit, Result, Workspace};
+use crate::{Result, Workspace};
 
 type Commit = BTreeMap<RepoPath, Change>;
 
 impl Workspace<'_> {
-    /// Merges `incoming` into every commit's version of each file. Changes the state in memory only.
+    /// Merges the trunk's changes into every commit's version of each file. Changes the state in memory only.
     ///
     /// No commit ever holds markers. One whose version does not merge gives up that file for now,
     /// and gets it back from the working file once the user has resolved that.
-    pub(crate) fn rebase_stack(&mut self, incoming: &[Edit]) -> Result<()> {
+    pub(crate) fn rebase_stack(&mut self, routes: &[Route]) -> Result<()> {
         if self.state.stack.is_empty() {
             return Ok(());
         }
@@ -26,7 +27,15 @@ impl Workspace<'_> {
             self.state.stack.iter().map(|it| by_path(&it.changes)).collect();
         self.contents.prepare(&self.disk)?;
 
-        let written = Files::of_manifest(incoming.iter().map(Edit::outcome).collect());
+        for Route { edit, working, .. } in routes.iter().filter(|route| route.is_moved) {
+            for commit in &mut commits {
+                let moved =
+                    commit.remove(working).map(|it| Change { path: edit.path.clone(), ..it });
+                commit.extend(moved.map(|change| (edit.path.clone(), change)));
+            }
+        }
+        let staying = routes.iter().filter(|route| route.renames.is_empty());
+        let written = Files::of_manifest(staying.map(|route| route.edit.outcome()).collect());
         let in_the_way: BTreeSet<_> = commits
             .iter()
             .flat_map(Commit::values)
@@ -36,11 +45,11 @@ impl Workspace<'_> {
         for path in in_the_way {
             self.make_way(&mut commits, path)?;
         }
-        for edit in incoming {
-            self.rebase_file(&mut commits, edit)?;
+        for route in routes {
+            self.rebase_file(&mut commits, route)?;
         }
         for (draft, commit) in self.state.stack.iter_mut().zip(commits) {
-            draft.changes = Changes::new(commit.into_values().collect())?;
+            draft.changes = Changes::new(without_stale_notes(&commit))?;
         }
         Ok(())
     }
@@ -51,7 +60,7 @@ impl Workspace<'_> {
         let mut at_tip = None;
         for (index, commit) in commits.iter_mut().enumerate() {
             let Some(change) = commit.remove(&path) else { continue };
-            self.give_up(index, &path, change.file)?;
+            self.give_up(index, &change, &path)?;
             at_tip = change.file;
         }
         if at_tip.is_some() && self.disk.file(&path)?.is_none() {
@@ -61,36 +70,52 @@ impl Workspace<'_> {
     }
 
     /// There is a conflict if the version of the last commit that touches the file does not merge.
-    fn rebase_file(&mut self, commits: &mut [Commit], edit: &Edit) -> Result<()> {
-        let (mut before, mut waiting) = (edit.new, None);
+    fn rebase_file(&mut self, commits: &mut [Commit], route: &Route) -> Result<()> {
+        let Route { edit, renames, working, .. } = route;
+        let (mut path, mut before, mut waiting) = (&edit.path, edit.new, None);
         for (index, commit) in commits.iter_mut().enumerate() {
-            let Some(change) = commit.remove(&edit.path) else { continue };
-            let Merged::Clean(file) = self.merge(edit, change.file)? else {
-                self.give_up(index, &edit.path, change.file)?;
-                waiting = Some(self.state.stack[index].change_id.clone());
-                continue;
+            let new_name = renames.iter().find(|(at, _)| *at == index).map(|(_, name)| name);
+            path = new_name.unwrap_or(path);
+            let Some(change) = commit.remove(path) else { continue };
+            let file;
+            (file, waiting) = match self.merge(edit, change.file)? {
+                Merged::Clean(file) => (file, None),
+                _ => {
+                    self.give_up(index, &change, working)?;
+                    (before, Some(self.state.stack[index].change_id.clone()))
+                }
             };
-            waiting = None;
-            if file != before {
-                let copied_from = change.copied_from.filter(|_| file.is_some());
-                commit.insert(edit.path.clone(), Change { file, copied_from, ..change });
+            if file != before || new_name.is_some() {
+                let is_added = file.is_some() && (before.is_none() || new_name.is_some());
+                let copied_from = change.copied_from.filter(|_| is_added);
+                commit.insert(path.clone(), Change { file, copied_from, ..change });
                 before = file;
             }
         }
         if waiting.is_some() {
-            let (path, sign) = (edit.path.clone(), Sign::Unchanged(edit.new));
+            let (path, sign) = (path.clone(), Sign::Unchanged(edit.new));
             self.state.conflicts.push(Conflict { path, commit: waiting, sign });
         }
         Ok(())
     }
 
     /// Sees to it that a version which leaves a commit is not lost.
-    fn give_up(&mut self, index: usize, path: &RepoPath, file: Option<FileEntry>) -> Result<()> {
-        let Some(file) = file else { return Ok(()) };
-        self.state.adopted.insert(path.clone());
-        if self.disk.file(path)? != Some(file) {
-            self.copy_displaced(&self.state.stack[index].change_id, path, file)?;
+    fn give_up(&mut self, index: usize, change: &Change, working: &RepoPath) -> Result<()> {
+        let Some(file) = change.file else { return Ok(()) };
+        self.state.adopted.insert(change.path.clone());
+        if self.disk.file(working)? != Some(file) {
+            self.copy_displaced(&self.state.stack[index].change_id, &change.path, file)?;
         }
         Ok(())
     }
+}
+
+/// A commit that no longer deletes a file no longer renames it.
+fn without_stale_notes(commit: &Commit) -> Vec<Change> {
+    let is_deleted = |path: &RepoPath| commit.get(path).is_some_and(|it| it.file.is_none());
+    let checked = |change: &Change| Change {
+        copied_from: change.copied_from.clone().filter(is_deleted),
+        ..change.clone()
+    };
+    commit.values().map(checked).collect()
 }

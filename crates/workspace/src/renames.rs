@@ -5,15 +5,33 @@ use std::hash::{DefaultHasher, Hasher};
 
 use trunkline_model::{BLOB_BYTES_MAX, FileEntry, RepoPath};
 
-use crate::{Contents, Edit, Result};
+use crate::{Contents, Edit, Result, Workspace};
 
 /// With more added or deleted files than this left unmatched, only equal contents count.
 const COMPARED_FILES_MAX: usize = 200;
 
 type Side<'a> = Vec<(&'a RepoPath, FileEntry)>;
 
+/// Gives the bytes of an edit's new side.
+type ReadNew<'a> = dyn Fn(&RepoPath, &FileEntry) -> Result<Vec<u8>> + 'a;
+
+/// A file's old path, and its new one.
+pub type Rename = (RepoPath, RepoPath);
+
+impl Workspace<'_> {
+    /// The renames among uncommitted edits, as a commit of them would record them.
+    pub fn renames(&self, edits: &[Edit]) -> Vec<Rename> {
+        let read = |path: &RepoPath, file: &FileEntry| self.disk.read(path, file.mode);
+        find(edits, &self.contents, &read).into_iter().map(|(to, from)| (from, to)).collect()
+    }
+}
+
 /// For each file that was renamed, its old path.
-pub(crate) fn find(edits: &[Edit], contents: &Contents<'_>) -> HashMap<RepoPath, RepoPath> {
+pub(crate) fn find(
+    edits: &[Edit],
+    contents: &Contents<'_>,
+    read_new: &ReadNew<'_>,
+) -> HashMap<RepoPath, RepoPath> {
     let (mut deleted, mut added) = (Side::new(), Side::new());
     for edit in edits {
         match (edit.old, edit.new) {
@@ -36,7 +54,7 @@ pub(crate) fn find(edits: &[Edit], contents: &Contents<'_>) -> HashMap<RepoPath,
     }
     if [&deleted, &added].iter().all(|side| (1..=COMPARED_FILES_MAX).contains(&side.len())) {
         // A rename is only a note, so a commit does not fail for want of the old contents.
-        sources.extend(match_similar(&deleted, &added, contents).unwrap_or_default());
+        sources.extend(match_similar(&deleted, &added, contents, read_new).unwrap_or_default());
     }
     sources
 }
@@ -68,12 +86,14 @@ fn match_similar(
     deleted: &Side<'_>,
     added: &Side<'_>,
     contents: &Contents<'_>,
+    read_new: &ReadNew<'_>,
 ) -> Result<HashMap<RepoPath, RepoPath>> {
     contents.prefetch(deleted.iter().map(|(_, file)| *file))?;
-    let lines_of = |side: &Side<'_>| -> Result<Vec<_>> {
-        side.iter().map(|(_, file)| Ok(line_hashes(&contents.read(file)?))).collect()
+    let lines_of = |side: &Side<'_>, read: &ReadNew<'_>| -> Result<Vec<_>> {
+        side.iter().map(|(path, file)| Ok(line_hashes(&read(path, file)?))).collect()
     };
-    let (old_lines, new_lines) = (lines_of(deleted)?, lines_of(added)?);
+    let old_lines = lines_of(deleted, &|_, file| contents.read(file))?;
+    let new_lines = lines_of(added, read_new)?;
     let mut pairs = Vec::new();
     for (old, (from, _)) in old_lines.iter().zip(deleted) {
         for (new, (to, _)) in new_lines.iter().zip(added) {

@@ -45,7 +45,7 @@ impl Workspace<'_> {
             files.map(|(path, file)| Edit { path: path.clone(), old: Some(*file), new: None });
         let outgoing = outgoing.collect();
         self.reselect(kept.into());
-        self.take_in(base, outgoing)
+        self.take_in(base, outgoing, self.state.origin.base).map(drop)
     }
 
     /// The trunk may have a file where one was added outside the selection. Landing must not
@@ -64,8 +64,15 @@ impl Workspace<'_> {
         }
         let base = self.base(&new)?;
         let incoming = base.edits_by(self.host.manifest(*at, Seq::ZERO, &new)?);
-        self.reselect([old.paths(), new.paths()].concat().into());
-        self.take_in(base, incoming)
+        self.add_to_selection(&new);
+        self.take_in(base, incoming, self.state.origin.base).map(drop)
+    }
+
+    pub(crate) fn add_to_selection(&mut self, paths: &Selection) {
+        let old = &self.state.origin.selection;
+        if !paths.paths().iter().all(|path| old.covers(path)) {
+            self.reselect([old.paths(), paths.paths()].concat().into());
+        }
     }
 
     fn prepare_to_reselect(&mut self) -> Result<()> {

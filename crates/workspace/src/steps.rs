@@ -76,8 +76,20 @@ impl Workspace<'_> {
     ) -> Result<Vec<Edit>> {
         self.host.move_mount(self.state.origin.base, changes.clone())?;
         let touched = self.touched_in_mount()?;
-        changes
-            .retain(|change| steps.binary_search_by(|step| step.path.cmp(&change.path)).is_err());
+        let mut shown = Vec::new();
+        changes.retain(|change| {
+            let step = steps.binary_search_by(|step| step.path.cmp(&change.path));
+            shown.extend(
+                step.ok().filter(|_| !touched.overlaps(&change.path)).map(|at| (at, change.file)),
+            );
+            step.is_err()
+        });
+        // Where the mount now shows the new base, a step is left only if it is to write more than that.
+        let beyond_base = shown
+            .into_iter()
+            .filter(|(at, file)| steps[*at].new != *file && steps[*at].old.is_none());
+        let beyond_base: Vec<_> =
+            beyond_base.map(|(at, old)| Edit { old, ..steps[at].clone() }).collect();
         // A file that was edited just before the move has no step yet, and must not be passed over.
         let late: Vec<_> =
             changes.extract_if(.., |change| touched.overlaps(&change.path)).collect();
@@ -86,7 +98,6 @@ impl Workspace<'_> {
             steps.extend(
                 Files::of_manifest(self.host.manifest(from, Seq::ZERO, &paths)?).edits_by(late),
             );
-            steps.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         }
         // The trunk may have deleted the last file of a folder in which we had deleted the others.
         let with_step =
@@ -97,6 +108,8 @@ impl Workspace<'_> {
             self.disk.remove_empty_folder(folder)?;
         }
         steps.retain(|step| touched.overlaps(&step.path));
+        steps.extend(beyond_base.into_iter().filter(|step| step.new.is_some()));
+        steps.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         Ok(steps)
     }
 
@@ -123,7 +136,7 @@ impl Workspace<'_> {
                 let new = if written.obstructs(&step.path) {
                     ours
                 } else {
-                    self.merge_into_file(step, ours)?
+                    self.merge_or_note_conflict(step, self.keep_working_file(&step.path, ours)?)?
                 };
                 (step.old, step.new) = (ours, new);
             }
@@ -162,18 +175,23 @@ impl Workspace<'_> {
         Ok((seen, file))
     }
 
-    /// What the file should hold, given that it holds `ours`.
-    fn merge_into_file(
+    /// Keeps the content of the working file, which held `found` a moment ago.
+    pub(crate) fn keep_working_file(
+        &self,
+        path: &RepoPath,
+        found: Option<FileEntry>,
+    ) -> Result<Option<FileEntry>> {
+        let edit = found.map(|file| Edit { path: path.clone(), old: None, new: Some(file) });
+        Ok(self.keep_contents(Vec::from_iter(edit))?.first().and_then(|kept| kept.new))
+    }
+
+    /// What the step's file should hold, given that our version is `ours`, whose content is kept.
+    pub(crate) fn merge_or_note_conflict(
         &mut self,
         step: &Edit,
         ours: Option<FileEntry>,
     ) -> Result<Option<FileEntry>> {
-        let mut kept = ours;
-        if ours.is_some() {
-            let edit = Edit { path: step.path.clone(), old: None, new: ours };
-            kept = self.keep_contents(vec![edit])?[0].new;
-        }
-        let (file, sign) = match self.merge(step, kept)? {
+        let (file, sign) = match self.merge(step, ours)? {
             Merged::Clean(file) => return Ok(file),
             Merged::Markers(file) => (Some(file), Sign::Markers),
             Merged::Impossible => (ours, Sign::Unchanged(ours)),

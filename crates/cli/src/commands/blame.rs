@@ -1,28 +1,28 @@
 use std::collections::HashMap;
+use std::path::PathBuf;
 
 use console::style;
 use futures::TryStreamExt;
 use serde_json::{Value, json};
-use trunkline_model::RepoPath;
 use trunkline_protocol::{Blame, BlameRequest, Summary};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
-use crate::flags::{At, repo_path};
+use crate::flags::At;
 use crate::render::{self, harmless, named, summary_json};
+use crate::working_copy::locate;
 
 /// Show which land wrote each line of a file, across renames
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file, from the root of the repository
-    #[arg(value_parser = repo_path())]
-    path: RepoPath,
+    /// The file, from the current folder in a working copy, and else from the root
+    path: PathBuf,
     #[command(flatten)]
     at: At,
 }
 
 pub async fn run(context: &Context, Args { path, at }: Args) -> Result {
-    let (ui, client) = (&context.ui, context.client()?);
+    let (ui, path, client) = (&context.ui, locate(&path)?, context.client()?);
     let request = BlameRequest { at: at.resolve(&client).await?, path: path.clone() };
     let Blame { file, lines, lands } = client.blame(request).await?;
     let text = client.read_file(file).try_collect::<Vec<_>>().await?.concat();

@@ -4,7 +4,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
-use crate::working_copy::WorkingCopy;
+use crate::working_copy::{WorkingCopy, select};
 
 /// Let an ignored build folder in a mount run at the speed of the disk
 ///
@@ -22,7 +22,7 @@ pub struct Args {
 
 pub fn run(context: &Context, Args { folder, undo }: Args) -> Result {
     let copy = WorkingCopy::here(context)?;
-    let (workspace, selection) = (copy.open()?, copy.select(std::slice::from_ref(&folder))?);
+    let (workspace, selection) = (copy.open()?, select(std::slice::from_ref(&folder))?);
     let (path, shown) = (&selection.paths()[0], folder.display());
     if workspace.origin().layout != trunkline_workspace::Layout::Mount {
         return Err(CommandError::failed(

@@ -1,12 +1,14 @@
+use std::path::PathBuf;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
 use serde_json::json;
-use trunkline_model::RepoPath;
 use trunkline_protocol::Error;
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
-use crate::flags::{At, repo_path};
+use crate::flags::At;
+use crate::working_copy::locate;
 
 /// JSON is built in memory; plain output is streamed, and has no limit.
 const JSON_BYTES_MAX: u64 = 64 << 20;
@@ -16,15 +18,14 @@ const JSON_BYTES_MAX: u64 = 64 << 20;
 /// A symlink's bytes are its target. With `--json` they are in `text`, or `base64` if not UTF-8.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file, from the root of the repository
-    #[arg(value_parser = repo_path())]
-    path: RepoPath,
+    /// The file, from the current folder in a working copy, and else from the root
+    path: PathBuf,
     #[command(flatten)]
     at: At,
 }
 
 pub async fn run(context: &Context, Args { path, at }: Args) -> Result {
-    let client = context.client()?;
+    let (path, client) = (locate(&path)?, context.client()?);
     let seq = at.resolve(&client).await?;
     let file = client.find_file(seq, &path).await?.ok_or_else(|| {
         CommandError::from(Error::not_found(format!("there is no file {path:?} at {seq}")))

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::working_copy::{WorkingCopy, commit_json, commit_line};
+use crate::working_copy::{WorkingCopy, commit_json, commit_line, select};
 
 /// Add your changes to the local stack of commits
 ///
@@ -22,7 +22,7 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let copy = WorkingCopy::here(context)?;
-    let (mut workspace, selection) = (copy.open_settled()?, copy.select(&args.paths)?);
+    let (mut workspace, selection) = (copy.open_settled()?, select(&args.paths)?);
     let (verb, commit) = match args.message.as_deref() {
         Some(message) if !args.amend => ("Committed", workspace.commit(message, &selection)?),
         message => ("Amended", workspace.amend(message, &selection)?),

@@ -1,4 +1,3 @@
-use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
 use serde_json::json;
@@ -9,7 +8,7 @@ use trunkline_workspace::{Contents, Edit, Host, TEXT_BYTES_MAX, edits_between, p
 use super::status::edit_json;
 use crate::context::Context;
 use crate::error::Result;
-use crate::working_copy::{NodeHost, WorkingCopy, print_patch};
+use crate::working_copy::{NodeHost, WorkingCopy, print_patch, select};
 
 /// Contents are fetched for this many files at a time, as the output is read.
 const BATCH_FILES: usize = 128;
@@ -17,7 +16,7 @@ const BATCH_FILES: usize = 128;
 /// Show changes line by line: those not yet committed, or those between two trunk numbers
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only these files and folders: from the current folder, or with --from, from the root
+    /// Only these files and folders, from the current folder
     #[arg(value_name = "PATH")]
     paths: Vec<PathBuf>,
     /// Include the local commits, and so show all that differs from the trunk
@@ -35,17 +34,10 @@ pub fn run(context: &Context, args: Args) -> Result {
     if let Some(from) = args.from {
         let host = NodeHost::new(context);
         let to = args.to.map_or_else(|| host.head(Seq::ZERO, Freshness::Confirmed), Ok)?;
-        let paths =
-            args.paths.iter().map(|path| RepoPath::file_or_folder(path.as_os_str().as_bytes()));
-        let selection = if args.paths.is_empty() {
-            Selection::everything()
-        } else {
-            paths.collect::<Result<_, _>>()?
-        };
-        return print_landed(context, &host, from, to, &selection);
+        return print_landed(context, &host, from, to, &select(&args.paths)?);
     }
     let copy = WorkingCopy::here(context)?;
-    let (workspace, selection) = (copy.open()?, copy.select(&args.paths)?);
+    let (workspace, selection) = (copy.open()?, select(&args.paths)?);
     let edits = if args.stack {
         workspace.edits_since_base(&selection)?
     } else {

@@ -1,3 +1,5 @@
+use std::path::PathBuf;
+
 use serde_json::json;
 use trunkline_client::Client;
 use trunkline_model::{RepoPath, Seq, resolve};
@@ -5,8 +7,9 @@ use trunkline_protocol::{LogRequest, Revision, Summary};
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::flags::{At, repo_path};
+use crate::flags::At;
 use crate::render::{summary_json, summary_line};
+use crate::working_copy::locate;
 
 const PAGE_LANDS: usize = 1000;
 
@@ -15,9 +18,8 @@ const PAGE_LANDS: usize = 1000;
 /// The history of a file or folder goes on under its old name where it was renamed.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only those that touched this file or folder, from the root of the repository
-    #[arg(value_parser = repo_path())]
-    path: Option<RepoPath>,
+    /// Only those that touched this file or folder, from the current folder in a working copy, and else from the root
+    path: Option<PathBuf>,
     /// At most this many
     #[arg(short = 'n', long, value_name = "COUNT")]
     limit: Option<usize>,
@@ -26,7 +28,8 @@ pub struct Args {
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
-    let (client, mut path) = (context.client()?, args.path.unwrap_or_default());
+    let (client, mut path) =
+        (context.client()?, args.path.as_deref().map(locate).transpose()?.unwrap_or_default());
     let mut from = args.at.resolve(&client).await?;
     let (mut left, mut lands) = (args.limit.unwrap_or(usize::MAX), Vec::new());
     context.ui.page();

@@ -1,21 +1,23 @@
+use std::path::PathBuf;
+
 use console::style;
 use serde_json::{Value, json};
-use trunkline_model::{Found, Mode, Name, RepoPath, resolve};
+use trunkline_model::{Found, Mode, Name, resolve};
 use trunkline_protocol::Error;
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::flags::{At, repo_path};
+use crate::flags::At;
 use crate::render::{harmless, named};
+use crate::working_copy::locate;
 
 const PAGE_ENTRIES: usize = 10_000;
 
 /// List a folder of the trunk
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder, from the root of the repository [default: the root]
-    #[arg(value_parser = repo_path())]
-    path: Option<RepoPath>,
+    /// The folder, from the current folder in a working copy, and else from the root [default: .]
+    path: Option<PathBuf>,
     /// Also show sizes
     #[arg(short, long)]
     long: bool,
@@ -24,7 +26,7 @@ pub struct Args {
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
-    let (client, folder) = (context.client()?, args.path.unwrap_or_default());
+    let (client, folder) = (context.client()?, locate(&args.path.unwrap_or_default())?);
     let seq = args.at.resolve(&client).await?;
     let view = client.view(seq).await?;
     context.ui.page();

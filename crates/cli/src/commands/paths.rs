@@ -1,14 +1,15 @@
+use std::path::PathBuf;
+
 use serde_json::json;
 use trunkline_model::RepoPath;
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::flags::repo_path;
-use crate::working_copy::{WorkingCopy, conflicts, path_text, paths_json};
+use crate::working_copy::{WorkingCopy, conflicts, path_text, paths_json, select};
 
 /// List, widen or narrow the files and folders that a checkout holds
 ///
-/// Paths are from the root of the repository.
+/// They are listed from the root of the repository.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -25,9 +26,9 @@ enum Change {
 
 #[derive(clap::Args)]
 struct Paths {
-    /// Files and folders
-    #[arg(value_name = "PATH", required = true, value_parser = repo_path())]
-    paths: Vec<RepoPath>,
+    /// Files and folders, from the current folder
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
@@ -35,7 +36,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     let mut workspace = if args.change.is_some() { copy.open_settled()? } else { copy.open()? };
     match args.change {
         Some(Change::Add(Paths { paths })) => {
-            let unresolved = workspace.widen(&paths.into())?;
+            let unresolved = workspace.widen(&select(&paths)?)?;
             if !unresolved.is_empty() {
                 return Err(conflicts(
                     "the trunk has other files of the same names as these",
@@ -43,7 +44,7 @@ pub fn run(context: &Context, args: Args) -> Result {
                 ));
             }
         }
-        Some(Change::Remove(Paths { paths })) => workspace.narrow(&paths.into())?,
+        Some(Change::Remove(Paths { paths })) => workspace.narrow(&select(&paths)?)?,
         None => {}
     }
     let paths = workspace.origin().selection.paths();

@@ -7,7 +7,7 @@ use trunkline_workspace::Host;
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::count;
-use crate::working_copy::WorkingCopy;
+use crate::working_copy::{WorkingCopy, select};
 
 const BATCH_FILES: usize = 4096;
 
@@ -23,7 +23,7 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let copy = WorkingCopy::here(context)?;
-    let files: Vec<FileEntry> = copy.open()?.base_files(&copy.select(&args.paths)?)?;
+    let files: Vec<FileEntry> = copy.open()?.base_files(&select(&args.paths)?)?;
     let bar = context.ui.progress("Fetching", Some(files.len() as u64));
     for batch in files.chunks(BATCH_FILES) {
         copy.host.prefetch(batch)?;

@@ -4,7 +4,7 @@ use trunkline_workspace::Pulled;
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::count;
-use crate::working_copy::{WorkingCopy, conflicts};
+use crate::working_copy::{WorkingCopy, conflicts, path_text};
 
 /// Move the working copy to the head, keeping your commits and changes
 ///
@@ -16,7 +16,10 @@ pub struct Args {}
 pub fn run(context: &Context, _args: Args) -> Result {
     let copy = WorkingCopy::here(context)?;
     let mut workspace = copy.open_settled()?;
-    let Pulled { seq, file_count, unresolved } = workspace.pull()?;
+    let Pulled { seq, file_count, followed, unresolved } = workspace.pull()?;
+    for (from, to) in &followed {
+        context.ui.note(format_args!("Followed {} to {}.", path_text(from), path_text(to)));
+    }
     copy.note_displaced(&workspace);
     if !unresolved.is_empty() {
         return Err(conflicts(

@@ -9,8 +9,8 @@ use indicatif::ProgressBar;
 use trunkline_checkout::Layers;
 use trunkline_client::Client;
 use trunkline_daemon::{Connection, Failure, Reply, Request, Work, Worked};
-use trunkline_model::{ChangeId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId};
-use trunkline_protocol::{ErrorCode, Freshness, LandRequest, PackedObject};
+use trunkline_model::{Change, ChangeId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId};
+use trunkline_protocol::{ErrorCode, Freshness, LandRequest, LogRequest, PackedObject};
 use trunkline_workspace::{Error, Host, Layout, Origin, Piece, Result, Touched};
 
 use crate::context::Context;
@@ -19,6 +19,7 @@ use crate::error::CommandError;
 
 /// Less work than this is over before a bar could be read.
 const PROGRESS_ITEMS_MIN: usize = 50;
+const HISTORY_PAGE_LANDS: u64 = 100;
 
 /// Connects to nothing until it is asked for something, so local work needs no settings.
 pub struct NodeHost<'a> {
@@ -139,6 +140,24 @@ impl Host for NodeHost<'_> {
 
     fn touched_since(&self, at: Seq, since: Seq) -> Result<Vec<FileChange>> {
         ask!(self, Work::TouchedSince { at, since } => Worked::Files(files) => files)
+    }
+
+    fn first_deletion(&self, path: &RepoPath, at: Seq, since: Seq) -> Result<Option<Seq>> {
+        let (mut from, mut first) = (at, None);
+        while from > since {
+            let limit = (from.0 - since.0).min(HISTORY_PAGE_LANDS) as u32;
+            let request = LogRequest { from, path: path.clone(), limit };
+            let page = self.context.block_on(self.client()?.revisions(request))?;
+            let Some(oldest) = page.last() else { break };
+            from = Seq(oldest.summary.seq.0 - 1);
+            let deletion = page.iter().rfind(|it| it.summary.seq > since && it.file.is_none());
+            first = deletion.map(|it| it.summary.seq).or(first);
+        }
+        Ok(first)
+    }
+
+    fn changes(&self, seq: Seq) -> Result<Vec<Change>> {
+        Ok(self.context.block_on(self.client()?.changes(seq))?)
     }
 
     fn prefetch(&self, files: &[FileEntry]) -> Result<()> {

@@ -1,15 +1,15 @@
 //! The working copy that a command runs in.
 
 mod host;
+mod paths;
 mod report;
 
-use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use trunkline_checkout::Layers;
 use trunkline_daemon::Failure;
-use trunkline_model::{RepoPath, Selection};
+use trunkline_model::RepoPath;
 use trunkline_workspace::{Error as WorkspaceError, Landing, Layout, Recovered, Workspace};
 
 use crate::context::Context;
@@ -17,6 +17,7 @@ use crate::error::{CommandError, Result};
 use crate::render::count;
 
 pub use host::NodeHost;
+pub use paths::{locate, select};
 pub use report::{commit_json, commit_line, conflicts, path_text, paths_json, print_patch};
 
 /// A working copy whose files can be reached: a mount that had gone has been brought back.
@@ -30,7 +31,7 @@ pub struct WorkingCopy<'a> {
 impl<'a> WorkingCopy<'a> {
     /// The one that holds the current folder.
     pub fn here(context: &'a Context) -> Result<Self> {
-        let here = current_folder()?;
+        let here = paths::current_folder()?;
         if let Some(root) = trunkline_mount::dead_mount_above(&here) {
             return WorkingCopy::at(context, root);
         }
@@ -115,36 +116,8 @@ impl<'a> WorkingCopy<'a> {
         }
     }
 
-    /// Files and folders named from the current folder; everything if there are none.
-    pub fn select(&self, paths: &[PathBuf]) -> Result<Selection> {
-        if paths.is_empty() {
-            return Ok(Selection::everything());
-        }
-        let here = current_folder()?;
-        paths.iter().map(|path| self.repo_path(&here.join(path))).collect()
-    }
-
     /// Where a path of the repository is on this machine.
     pub fn on_disk(&self, path: &RepoPath) -> PathBuf {
         self.root.join(std::ffi::OsStr::from_bytes(path.as_bytes()))
     }
-
-    /// By the names alone, since the file may be deleted, or a symlink.
-    fn repo_path(&self, absolute: &Path) -> Result<RepoPath> {
-        let mut plain = PathBuf::new();
-        for component in absolute.components() {
-            match component {
-                Component::ParentDir => drop(plain.pop()),
-                other => plain.push(other),
-            }
-        }
-        let outside =
-            |_| CommandError::usage(format!("{} is outside the working copy", plain.display()));
-        Ok(RepoPath::new(plain.strip_prefix(&self.root).map_err(outside)?.as_os_str().as_bytes())?)
-    }
-}
-
-/// The kernel cannot name a folder in a mount that has been replaced, but the shell still can.
-fn current_folder() -> io::Result<PathBuf> {
-    std::env::current_dir().or_else(|cause| std::env::var_os("PWD").map(PathBuf::from).ok_or(cause))
 }

@@ -3,7 +3,7 @@
 use insta::assert_snapshot;
 use serde_json::json;
 
-use super::{elsewhere, transcript};
+use super::{elsewhere, in_every_kind, transcript};
 use crate::harness::{Cluster, needs};
 
 #[test]
@@ -129,4 +129,43 @@ fn git_applies_a_diff() {
     let script = "trunkline checkout old --at 1; trunkline checkout new --at 2; cd old
         trunkline diff --from 1 --to 2 | git apply; test -x d; diff -r --no-dereference -x .trunkline . ../new";
     cluster.shell(script).ok();
+}
+
+#[test]
+fn paths_start_at_the_current_folder_in_a_working_copy_and_else_at_the_root() {
+    let first = "mkdir -p src/in; echo top > f; echo inner > src/f; echo deep > src/in/g";
+    assert_snapshot!(in_every_kind(first, r"
+        elsewhere 'echo again >> f' Top; ln -s work ../link; cd src
+        trunkline log f; trunkline log ../f -n 1; trunkline log . ; trunkline log -n 1
+        trunkline blame f; trunkline cat :/f; trunkline cat $top/link/src/in/g
+        trunkline ls; trunkline ls :/; trunkline diff --from 1 .
+        trunkline cat ../../f
+        cd ../..; trunkline cat ./src/f; trunkline ls src/; trunkline cat ../f
+    "), @r#"
+    $ elsewhere 'echo again >> f' Top; ln -s work ../link; cd src
+    $ trunkline log f; trunkline log ../f -n 1; trunkline log . ; trunkline log -n 1
+    1  <date>  admin  Elsewhere
+    2  <date>  admin  Top
+    1  <date>  admin  Elsewhere
+    2  <date>  admin  Top
+    $ trunkline blame f; trunkline cat :/f; trunkline cat $top/link/src/in/g
+    1 <date> admin 1: inner
+    top
+    again
+    deep
+    $ trunkline ls; trunkline ls :/; trunkline diff --from 1 .
+    f
+    in/
+    f
+    src/
+    $ trunkline cat ../../f
+    Error: $ROOT/f is outside the working copy
+    [exit 2]
+    $ cd ../..; trunkline cat ./src/f; trunkline ls src/; trunkline cat ../f
+    inner
+    f
+    in/
+    Error: "../f" is not a valid path: it may not contain `.` or `..`
+    [exit 2]
+    "#);
 }

@@ -8,6 +8,7 @@ mod nothing_lost;
 mod power;
 mod programs;
 mod random;
+mod renames;
 mod tutorial;
 mod workflow;
 

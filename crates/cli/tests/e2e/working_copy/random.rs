@@ -219,19 +219,29 @@ fn any_work_can_be_pulled_over_and_landed() {
 
         let (plain, theirs) = (cluster.path("Plain"), snapshot(&cluster.path("theirs")));
         let before = snapshot(&plain);
+        let mut said = String::new();
         for name in &names {
             let pull = cluster.run_in(name, "pull");
             assert!([0, 3].contains(&pull.code()), "{pull}");
             assert_same(&cluster.path(name), &plain);
+            said = pull.to_string();
         }
         let after = snapshot(&plain);
         for (path, held) in before.iter().filter(|(path, held)| base.get(*path) != Some(held)) {
-            let is_merged =
-                theirs.get(path).is_some_and(|it| it.0 != "folder") || base.contains_key(path);
+            let is_renamed_here = |(from, old): (&PathBuf, _)| {
+                let followed = format!("Followed {} to {}.", from.display(), path.display());
+                said.contains(&followed) && theirs.get(from).is_some_and(|new| new != old)
+            };
+            let is_merged = theirs.get(path).is_some_and(|it| it.0 != "folder")
+                || base.contains_key(path)
+                || base.iter().any(is_renamed_here);
             let is_kept = |(now, it): (&PathBuf, &(&str, Vec<u8>))| {
                 it == held && (now == path || now.to_str().unwrap().contains("~local"))
             };
-            assert!(is_merged || after.iter().any(is_kept), "round {round}: {path:?} is lost");
+            assert!(
+                is_merged || after.iter().any(is_kept),
+                "round {round}: {path:?} is lost\n{said}"
+            );
         }
 
         let lander = &names[round % names.len()];

@@ -1,0 +1,78 @@
+//! Files and folders as they are named on the command line.
+//!
+//! In a working copy a path starts at the current folder, as in Git, unless `:/` says that it
+//! starts at the root. Outside one it always starts at the root.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+
+use trunkline_model::{RepoPath, Selection};
+
+use crate::error::{CommandError, Result};
+
+/// The selected paths; everything if there are none.
+pub fn select(paths: &[PathBuf]) -> Result<Selection> {
+    if paths.is_empty() {
+        return Ok(Selection::everything());
+    }
+    let place = Place::here();
+    paths.iter().map(|path| place.locate(path)).collect()
+}
+
+/// The path in the repository.
+pub fn locate(path: &Path) -> Result<RepoPath> {
+    Place::here().locate(path)
+}
+
+/// The kernel cannot name a folder in a mount that has been replaced, but the shell still can.
+pub(super) fn current_folder() -> io::Result<PathBuf> {
+    std::env::current_dir().or_else(|cause| std::env::var_os("PWD").map(PathBuf::from).ok_or(cause))
+}
+
+/// The current folder and the root of its working copy, if it is in one.
+struct Place(Option<(PathBuf, PathBuf)>);
+
+impl Place {
+    fn here() -> Self {
+        Place(current_folder().ok().and_then(|here| {
+            let live = || trunkline_workspace::find_root(&here).ok();
+            let root = trunkline_mount::dead_mount_above(&here).or_else(live)?.to_owned();
+            Some((here, root))
+        }))
+    }
+
+    fn locate(&self, path: &Path) -> Result<RepoPath> {
+        let inside = match (path.as_os_str().as_bytes().strip_prefix(b":/"), &self.0) {
+            (Some(from_root), _) => plain(Path::new(OsStr::from_bytes(from_root))),
+            (_, Some((here, root))) => {
+                let absolute = plain(&here.join(path));
+                // An absolute path may reach the root through a symlink.
+                let is_root = |folder: &&Path| folder.canonicalize().is_ok_and(|it| it == *root);
+                let top = match absolute.starts_with(root) {
+                    true => Some(root.as_path()),
+                    false => absolute.ancestors().filter(is_root).last(),
+                };
+                let inside = top.and_then(|top| absolute.strip_prefix(top).ok());
+                let outside = || format!("{} is outside the working copy", absolute.display());
+                inside.ok_or_else(|| CommandError::usage(outside()))?.to_owned()
+            }
+            (_, None) => plain(path),
+        };
+        Ok(RepoPath::new(inside.as_os_str().as_bytes())?)
+    }
+}
+
+/// Without `.` and `..`, by the names alone, since the file may be deleted, or a symlink.
+fn plain(path: &Path) -> PathBuf {
+    let mut plain = PathBuf::new();
+    for component in path.components() {
+        match component {
+            Component::CurDir => {}
+            Component::ParentDir if plain.file_name().is_some() => drop(plain.pop()),
+            other => plain.push(other),
+        }
+    }
+    plain
+}

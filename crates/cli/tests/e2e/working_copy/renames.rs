@@ -1,0 +1,127 @@
+//! Merges of files that one side, or both, have renamed.
+
+use insta::assert_snapshot;
+
+use super::{elsewhere, in_every_kind, transcript};
+use crate::harness::Cluster;
+
+const FILES: &str = "mkdir old; seq 9 > old/a; seq 11 19 > old/b; seq 21 29 > c";
+
+#[test]
+fn our_edits_follow_the_trunks_renames() {
+    assert_snapshot!(in_every_kind(FILES, r"
+        sed -i s/1/one/ old/a; sed -i s/25/ours/ c; trunkline commit -m Ours; sed -i s/3/three/ old/a old/b
+        elsewhere 'mv old between; mv c d'; elsewhere 'mv between new; sed -i s/9/nine/ new/a; sed -i s/25/theirs/ d'
+        trunkline pull 2>&1 | grep -v Hint
+        find * -type f | sort | while read file; do echo $file: $(cat $file); done
+        sed -i '/^[<=>]/d' d; trunkline land; trunkline cat new/a | xargs; trunkline status
+    "), @"
+    $ sed -i s/1/one/ old/a; sed -i s/25/ours/ c; trunkline commit -m Ours; sed -i s/3/three/ old/a old/b
+    Committed <id> Ours (2 files).
+    $ elsewhere 'mv old between; mv c d'; elsewhere 'mv between new; sed -i s/9/nine/ new/a; sed -i s/25/theirs/ d'
+    $ trunkline pull 2>&1 | grep -v Hint
+    Followed c to d.
+    Followed old/a to new/a.
+    Followed old/b to new/b.
+    Error: moved to trunk 3, but these files did not merge
+      d
+    [exit 3]
+    $ find * -type f | sort | while read file; do echo $file: $(cat $file); done
+    d: 21 22 23 24 <<<<<<< ours ours ======= theirs >>>>>>> theirs 26 27 28 29
+    new/a: one 2 three 4 5 6 7 8 nine
+    new/b: 11 12 1three 14 15 16 17 18 19
+    $ sed -i '/^[<=>]/d' d; trunkline land; trunkline cat new/a | xargs; trunkline status
+    Landed as 4.
+    one 2 3 4 5 6 7 8 nine
+    Based on trunk 4.
+    Not committed:
+      modified new/a
+      modified new/b
+    ");
+}
+
+#[test]
+fn the_trunks_edits_follow_our_renames() {
+    assert_snapshot!(in_every_kind(FILES, r"
+        mv old between; mv c d; sed -i s/25/ours/ d; trunkline commit -m First
+        mv between/a e; sed -i s/1/one/ e; echo new > c; trunkline commit -m Second; mv between/b f
+        elsewhere 'sed -i s/9/nine/ old/*; sed -i s/25/theirs/ c'
+        trunkline pull 2>&1 | grep -v Hint
+        find * -type f | sort | while read file; do echo $file: $(cat $file); done
+        sed -i '/^[<=>]/d' d; trunkline land -m Third; trunkline cat between/a --at 3 | xargs
+        trunkline show 3 | grep from; trunkline log e
+    "), @"
+    $ mv old between; mv c d; sed -i s/25/ours/ d; trunkline commit -m First
+    Committed <id> First (6 files).
+    $ mv between/a e; sed -i s/1/one/ e; echo new > c; trunkline commit -m Second; mv between/b f
+    Committed <id> Second (3 files).
+    $ elsewhere 'sed -i s/9/nine/ old/*; sed -i s/25/theirs/ c'
+    $ trunkline pull 2>&1 | grep -v Hint
+    Followed c to d.
+    Followed old/a to e.
+    Followed old/b to f.
+    Error: moved to trunk 2, but these files did not merge
+      d
+    [exit 3]
+    $ find * -type f | sort | while read file; do echo $file: $(cat $file); done
+    c: new
+    d: 21 22 23 24 <<<<<<< ours ours ======= theirs >>>>>>> theirs 26 27 28 29
+    e: one 2 3 4 5 6 7 8 nine
+    f: 11 12 13 14 15 16 17 18 1nine
+    $ sed -i '/^[<=>]/d' d; trunkline land -m Third; trunkline cat between/a --at 3 | xargs
+    Landed 3 commits as 3 to 5.
+    1 2 3 4 5 6 7 8 nine
+    $ trunkline show 3 | grep from; trunkline log e
+    written between/a (from old/a)
+    written between/b (from old/b)
+    written d (from c)
+    4  <date>  admin  Second
+    3  <date>  admin  First
+    2  <date>  admin  Elsewhere
+    1  <date>  admin  Elsewhere
+    ");
+}
+
+#[test]
+fn both_rename_a_file() {
+    assert_snapshot!(in_every_kind(FILES, r"
+        mv old/a same; sed -i s/1/one/ same; mv c ours; trunkline commit -m Ours
+        elsewhere 'mv old/a same; sed -i s/9/nine/ same; mv c theirs'
+        trunkline pull 2>&1 | grep -v Hint
+        xargs < same; ls
+    "), @"
+    $ mv old/a same; sed -i s/1/one/ same; mv c ours; trunkline commit -m Ours
+    Committed <id> Ours (4 files).
+    $ elsewhere 'mv old/a same; sed -i s/9/nine/ same; mv c theirs'
+    $ trunkline pull 2>&1 | grep -v Hint
+    At trunk 2; 4 files changed.
+    $ xargs < same; ls
+    one 2 3 4 5 6 7 8 nine
+    old
+    ours
+    same
+    theirs
+    ");
+}
+
+#[test]
+fn an_edit_follows_its_file_out_of_a_checkouts_paths() {
+    let cluster = Cluster::small();
+    elsewhere(&cluster, FILES);
+    cluster.run("checkout work old").ok();
+    assert_snapshot!(transcript(&cluster, "work", r"
+        sed -i s/1/one/ old/a; elsewhere 'mv old new'
+        trunkline pull; trunkline paths; trunkline status; find * -type f
+    "), @"
+    $ sed -i s/1/one/ old/a; elsewhere 'mv old new'
+    $ trunkline pull; trunkline paths; trunkline status; find * -type f
+    Followed old/a to new/a.
+    At trunk 2; 2 files changed.
+    new/a
+    old
+    Based on trunk 2.
+    Not committed:
+      modified new/a
+    new/a
+    ");
+}
