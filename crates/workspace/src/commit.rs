@@ -42,22 +42,37 @@ impl Workspace<'_> {
 
     /// Makes the edits part of the commit at `index`. No later commit may touch their paths.
     pub(crate) fn fold_into(&mut self, index: usize, edits: &[Edit]) -> Result<()> {
+        self.state.stack[index].changes = self.changes_of(self.commit_with(index, edits)?)?;
+        Ok(())
+    }
+
+    /// What the local commit at `index` does to the tree below it.
+    pub fn edits_of(&self, index: usize) -> Result<Vec<Edit>> {
+        self.commit_with(index, &[])
+    }
+
+    fn commit_with(&self, index: usize, edits: &[Edit]) -> Result<Vec<Edit>> {
         let (below, own) = (&self.state.stack[..index], &self.state.stack[index].changes);
         let outcomes = net_changes(own.iter()).into_iter().chain(edits.iter().map(Edit::outcome));
         let outcomes: BTreeMap<_, _> = outcomes.map(|it| (it.path.clone(), it)).collect();
         let parent = self.base(&outcomes.keys().cloned().collect())?;
         let parent = parent.with(net_changes(below.iter().flat_map(|it| it.changes.iter())));
-        self.state.stack[index].changes =
-            self.changes_of(parent.edits_by(outcomes.into_values()))?;
-        Ok(())
+        Ok(parent.edits_by(outcomes.into_values()))
     }
 
     /// Takes the newest commit off the stack. Its changes stay in the files, as edits.
     pub fn drop_commit(&mut self) -> Result<Draft> {
         self.settle()?;
         let commit = self.state.stack.pop().ok_or(Error::NoCommit)?;
-        let written = commit.changes.iter().filter(|change| change.file.is_some());
-        self.adopt_ignored(written.map(|change| &change.path))?;
+        let written = commit.changes.iter().filter_map(|it| Some((&it.path, it.file?)));
+        let written = Vec::from_iter(written.filter(|(_, file)| file.mode != Mode::Gitlink));
+        self.adopt_ignored(written.iter().map(|(path, _)| *path))?;
+        self.contents.prepare(&self.disk)?;
+        for (path, file) in written {
+            if self.disk.file(path)? != Some(file) {
+                self.copy_displaced(&commit.change_id, path, file)?;
+            }
+        }
         self.save()?;
         Ok(commit)
     }

@@ -8,7 +8,7 @@ use trunkline_model::{ChangeId, FileEntry, RepoPath, Selection};
 use crate::merge::can_be_text;
 use crate::recut::Recut;
 use crate::state::State;
-use crate::{Error, Result, Workspace, markers};
+use crate::{Edit, Error, Result, Workspace, markers};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Conflict {
@@ -31,7 +31,24 @@ pub(crate) enum Sign {
     Resolved,
 }
 
+/// Why a file needs the user.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Trouble {
+    /// It holds markers.
+    Markers,
+    /// The user must choose a version.
+    NotMerged,
+    /// It was in the way of the trunk's files, under its old name.
+    MovedAside,
+}
+
 impl State {
+    /// The place in the stack of the commit that the resolution of `path` belongs in.
+    pub(crate) fn commit_waiting_for(&self, path: &RepoPath) -> Option<usize> {
+        let id = self.conflicts.iter().find(|it| it.path == *path)?.commit.as_ref()?;
+        self.stack.iter().position(|commit| commit.change_id == *id)
+    }
+
     pub(crate) fn conflict_at(&mut self, path: &RepoPath) -> Option<&mut Conflict> {
         self.conflicts.iter_mut().find(|conflict| conflict.path == *path)
     }
@@ -73,19 +90,29 @@ impl Workspace<'_> {
     }
 
     pub(crate) fn unresolved(&self) -> Result<Vec<RepoPath>> {
-        let mut paths = BTreeSet::new();
+        Ok(self.troubles()?.into_keys().collect())
+    }
+
+    pub(crate) fn troubles(&self) -> Result<BTreeMap<RepoPath, Trouble>> {
+        let mut troubles = BTreeMap::new();
         for conflict in &self.state.conflicts {
             if self.is_open(conflict)? {
-                paths.insert(conflict.path.clone());
+                let trouble = match conflict.sign {
+                    Sign::Markers => Trouble::Markers,
+                    Sign::Exists => Trouble::MovedAside,
+                    _ => Trouble::NotMerged,
+                };
+                troubles.insert(conflict.path.clone(), trouble);
             }
         }
         // The markers may have been moved or copied to another file.
         if self.state.conflicts.iter().any(|it| it.sign == Sign::Markers) {
             let edits = self.edits(&Selection::everything())?;
-            paths
-                .extend(self.adding_markers(&edits, |path, file| self.disk.read(path, file.mode))?);
+            let marked =
+                self.adding_markers(&edits, |path, file| self.disk.read(path, file.mode))?;
+            troubles.extend(marked.into_iter().map(|path| (path, Trouble::Markers)));
         }
-        Ok(paths.into_iter().collect())
+        Ok(troubles)
     }
 
     fn is_open(&self, Conflict { path, sign, .. }: &Conflict) -> Result<bool> {
@@ -117,23 +144,28 @@ impl Workspace<'_> {
             return Err(Error::Unresolved(open));
         }
         let waiting = self.state.conflicts.iter().filter(|it| it.commit.is_some());
-        let waiting: Selection = waiting.map(|it| it.path.clone()).collect();
-        let (tip, resolutions) = (self.tip(&waiting)?, self.take_edits(self.edits(&waiting)?)?);
-        let conflicts = std::mem::take(&mut self.state.conflicts);
+        let edits = self.edits(&waiting.map(|it| it.path.clone()).collect())?;
         let mut by_commit: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for edit in resolutions {
-            let id =
-                conflicts.iter().find(|it| it.path == edit.path).and_then(|it| it.commit.as_ref());
-            let index = self.state.stack.iter().position(|commit| Some(&commit.change_id) == id);
-            // A resolution that swaps a file and a folder stays an edit, for a commit of its own.
-            if let Some(index) = index.filter(|_| !tip.obstructs(&edit.path)) {
-                by_commit.entry(index).or_default().push(edit);
-            }
+        for edit in self.take_edits(self.resolutions_among(&edits)?)? {
+            by_commit.entry(self.state.commit_waiting_for(&edit.path)).or_default().push(edit);
         }
         for (index, edits) in by_commit {
-            self.fold_into(index, &edits)?;
+            self.fold_into(index.expect("it is a resolution"), &edits)?;
         }
+        self.state.conflicts.clear();
         self.save()?;
         Ok(true)
+    }
+
+    /// The edits that a commit waits for. One that swaps a file and a folder stays an edit, for a
+    /// commit of its own.
+    pub(crate) fn resolutions_among(&self, edits: &[Edit]) -> Result<Vec<Edit>> {
+        let awaited = edits.iter().filter(|it| self.state.commit_waiting_for(&it.path).is_some());
+        let mut awaited = Vec::from_iter(awaited.cloned());
+        if !awaited.is_empty() {
+            let tip = self.tip(&awaited.iter().map(|edit| edit.path.clone()).collect())?;
+            awaited.retain(|edit| !tip.obstructs(&edit.path));
+        }
+        Ok(awaited)
     }
 }

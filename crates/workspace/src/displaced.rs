@@ -1,11 +1,12 @@
 //! Copies of the versions that local commits have had to give up.
 //!
-//! A commit whose version of a file does not merge gets it back through the working file. But that
-//! may have moved on, so the version is first written to `.trunkline/displaced/BASE/COMMIT/PATH`.
+//! A version that does not merge, or whose commit is dropped after the working file has moved on, is
+//! first written to `.trunkline/displaced/BASE/COMMIT/PATH`.
 //! These are plain files for the user, and nothing but `release` removes them.
 
 use std::ffi::OsStr;
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
@@ -16,14 +17,19 @@ use crate::error::{At, shown};
 use crate::{Result, Workspace, state};
 
 impl Workspace<'_> {
-    /// The folder of the copies that were made in moving to the present base, if any were.
+    /// The folder of the copies that were made at the present base, or in moving to it, if any were.
     pub fn displaced(&self) -> Option<PathBuf> {
         Some(self.displaced_folder()).filter(|folder| folder.exists()).map(|it| shown(&it))
     }
 
+    /// The folder of the copies that this command has made, if it has made any.
+    pub fn just_displaced(&self) -> Option<PathBuf> {
+        self.just_displaced.as_deref().map(shown)
+    }
+
     /// The copy is durable when this returns. A symlink's holds its target.
     pub(crate) fn copy_displaced(
-        &self,
+        &mut self,
         commit: &ChangeId,
         path: &RepoPath,
         file: FileEntry,
@@ -31,9 +37,20 @@ impl Workspace<'_> {
         let file = FileEntry { mode: Mode::File, ..file };
         let staged = self.disk.stage(&file, &self.contents, Syncing::EachFile)?;
         let commit: String = commit.as_str().chars().take(8).collect();
-        let copy = self.displaced_folder().join(commit).join(OsStr::from_bytes(path.as_bytes()));
+        let place = |attempt: usize| {
+            let commit = if attempt == 1 { commit.clone() } else { format!("{commit}-{attempt}") };
+            self.displaced_folder().join(commit).join(OsStr::from_bytes(path.as_bytes()))
+        };
+        // The commit may have given up another version, or a file above it, at this base before.
+        let is_taken = |copy: &PathBuf| {
+            copy.symlink_metadata()
+                .map_or_else(|it| it.kind() == ErrorKind::NotADirectory, |_| true)
+        };
+        let copy =
+            (1..).map(place).find(|it| !is_taken(it)).expect("a folder holds finitely many names");
         let folder = copy.parent().expect("it has just been joined to one");
         fs::create_dir_all(folder).and_then(|()| fs::rename(staged, &copy)).at(&copy)?;
+        self.just_displaced = Some(self.displaced_folder());
         let top = self.disk.state_folder();
         folder.ancestors().take_while(|above| above.starts_with(&top)).try_for_each(state::sync)
     }

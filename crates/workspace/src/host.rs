@@ -27,6 +27,9 @@ pub trait Host: Sync {
     /// and perhaps some that were changed and changed back.
     fn touched_since(&self, at: Seq, since: Seq) -> Result<Vec<FileChange>>;
 
+    /// Whether `path` is a file at this number. A manifest would list all of a folder there.
+    fn is_file(&self, at: Seq, path: &RepoPath) -> Result<bool>;
+
     /// The first land after `since`, and up to `at`, that left no file at `path`, where there was one.
     fn first_deletion(&self, path: &RepoPath, at: Seq, since: Seq) -> Result<Option<Seq>>;
 

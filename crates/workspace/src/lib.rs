@@ -39,7 +39,7 @@ mod touched;
 mod undo;
 mod workspace;
 
-pub use conflict::Markers;
+pub use conflict::{Markers, Trouble};
 pub use contents::Contents;
 pub use error::{Error, Result};
 pub use files::{Edit, edits_between};
@@ -48,7 +48,7 @@ pub use landing::Landed;
 pub use patch::{TEXT_BYTES_MAX, patch};
 pub use power_cut::{Recovered, mark_unsynced};
 pub use pull::Pulled;
-pub use renames::Rename;
+pub use renames::{Rename, exact_renames};
 pub use state::{Landing, Layout, Origin, STATE_FOLDER, Unsynced, create, make_durable, origin};
 pub use touched::Touched;
 pub use workspace::{Status, Workspace, find_root, has_unlanded_work};

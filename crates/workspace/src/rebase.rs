@@ -60,7 +60,7 @@ impl Workspace<'_> {
         let mut at_tip = None;
         for (index, commit) in commits.iter_mut().enumerate() {
             let Some(change) = commit.remove(&path) else { continue };
-            self.give_up(index, &change, &path)?;
+            self.give_up(index, &change)?;
             at_tip = change.file;
         }
         if at_tip.is_some() && self.disk.file(&path)?.is_none() {
@@ -71,7 +71,7 @@ impl Workspace<'_> {
 
     /// There is a conflict if the version of the last commit that touches the file does not merge.
     fn rebase_file(&mut self, commits: &mut [Commit], route: &Route) -> Result<()> {
-        let Route { edit, renames, working, .. } = route;
+        let Route { edit, renames, .. } = route;
         let (mut path, mut before, mut waiting) = (&edit.path, edit.new, None);
         for (index, commit) in commits.iter_mut().enumerate() {
             let new_name = renames.iter().find(|(at, _)| *at == index).map(|(_, name)| name);
@@ -81,7 +81,7 @@ impl Workspace<'_> {
             (file, waiting) = match self.merge(edit, change.file)? {
                 Merged::Clean(file) => (file, None),
                 _ => {
-                    self.give_up(index, &change, working)?;
+                    self.give_up(index, &change)?;
                     (before, Some(self.state.stack[index].change_id.clone()))
                 }
             };
@@ -99,14 +99,12 @@ impl Workspace<'_> {
         Ok(())
     }
 
-    /// Sees to it that a version which leaves a commit is not lost.
-    fn give_up(&mut self, index: usize, change: &Change, working: &RepoPath) -> Result<()> {
+    /// The working file is no safe place for a version that leaves a commit: it may have moved on,
+    /// and `revert` takes it for uncommitted.
+    fn give_up(&mut self, index: usize, change: &Change) -> Result<()> {
         let Some(file) = change.file else { return Ok(()) };
         self.state.adopted.insert(change.path.clone());
-        if self.disk.file(working)? != Some(file) {
-            self.copy_displaced(&self.state.stack[index].change_id, &change.path, file)?;
-        }
-        Ok(())
+        self.copy_displaced(&self.state.stack[index].change_id.clone(), &change.path, file)
     }
 }
 

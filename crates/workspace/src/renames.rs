@@ -20,7 +20,7 @@ pub type Rename = (RepoPath, RepoPath);
 
 impl Workspace<'_> {
     /// The renames among uncommitted edits, as a commit of them would record them.
-    pub fn renames(&self, edits: &[Edit]) -> Vec<Rename> {
+    pub(crate) fn renames(&self, edits: &[Edit]) -> Vec<Rename> {
         let read = |path: &RepoPath, file: &FileEntry| self.disk.read(path, file.mode);
         find(edits, &self.contents, &read).into_iter().map(|(to, from)| (from, to)).collect()
     }
@@ -32,6 +32,24 @@ pub(crate) fn find(
     contents: &Contents<'_>,
     read_new: &ReadNew<'_>,
 ) -> HashMap<RepoPath, RepoPath> {
+    let (mut sources, mut deleted, mut added) = match_equal(edits);
+    for side in [&mut deleted, &mut added] {
+        side.retain(|(_, file)| (1..=BLOB_BYTES_MAX as u64).contains(&file.size));
+    }
+    if [&deleted, &added].iter().all(|side| (1..=COMPARED_FILES_MAX).contains(&side.len())) {
+        // A rename is only a note, so a commit does not fail for want of the old contents.
+        sources.extend(match_similar(&deleted, &added, contents, read_new).unwrap_or_default());
+    }
+    sources
+}
+
+/// The renames that change nothing else. Finding them reads no content, and so needs no network.
+pub fn exact_renames(edits: &[Edit]) -> Vec<Rename> {
+    match_equal(edits).0.into_iter().map(|(to, from)| (from, to)).collect()
+}
+
+/// Also gives the deleted and the added files that are left.
+fn match_equal(edits: &[Edit]) -> (HashMap<RepoPath, RepoPath>, Side<'_>, Side<'_>) {
     let (mut deleted, mut added) = (Side::new(), Side::new());
     for edit in edits {
         match (edit.old, edit.new) {
@@ -48,15 +66,7 @@ pub(crate) fn find(
     match_by(&mut deleted, &mut added, &mut sources, |_, file| {
         (file.size > 0).then_some(file.content)
     });
-
-    for side in [&mut deleted, &mut added] {
-        side.retain(|(_, file)| (1..=BLOB_BYTES_MAX as u64).contains(&file.size));
-    }
-    if [&deleted, &added].iter().all(|side| (1..=COMPARED_FILES_MAX).contains(&side.len())) {
-        // A rename is only a note, so a commit does not fail for want of the old contents.
-        sources.extend(match_similar(&deleted, &added, contents, read_new).unwrap_or_default());
-    }
-    sources
+    (sources, deleted, added)
 }
 
 /// Pairs files with equal keys, and takes them out of both sides.

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use trunkline_model::{RepoPath, Selection, Seq};
 
-use crate::disk::Disk;
+use crate::disk::{Disk, folders_above};
 use crate::ignores::rules_path;
 use crate::merge::can_be_text;
 use crate::{Contents, Edit, Error, Host, Layout, Origin, Result, Workspace, state};
@@ -48,11 +48,22 @@ impl Workspace<'_> {
         self.take_in(base, outgoing, self.state.origin.base).map(drop)
     }
 
-    /// The trunk may have a file where one was added outside the selection. Landing must not
-    /// overwrite it unseen, so such paths join the selection first, and are merged.
+    /// The trunk may have a file where one was added outside the selection, or in the place of a
+    /// folder above it. Landing must not overwrite it unseen, so such paths join the selection
+    /// first, and are merged.
     pub(crate) fn select_committed_paths(&mut self) -> Result<()> {
         let changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
-        self.select(&changes.map(|change| change.path.clone()).collect())?;
+        let mut paths = Vec::from_iter(changes.map(|change| change.path.clone()));
+        let Origin { base: at, selection, .. } = &self.state.origin;
+        let mut unseen = folders_above(paths.iter());
+        unseen.retain(|folder| !folder.is_root() && !selection.covers(folder));
+        if !unseen.is_empty() {
+            let base = self.base(selection)?;
+            for folder in unseen.into_iter().filter(|folder| !base.has_folder(folder)) {
+                paths.extend(self.host.is_file(*at, &folder)?.then_some(folder));
+            }
+        }
+        self.select(&paths.into())?;
         self.take_resolutions().map(drop)
     }
 

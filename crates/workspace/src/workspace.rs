@@ -1,12 +1,14 @@
 //! An open working copy, and what differs in it.
 
+use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use trunkline_model::{FileEntry, RepoPath, Selection};
 use trunkline_protocol::Draft;
 
+use crate::conflict::Trouble;
 use crate::disk::Disk;
 use crate::error::At;
 use crate::files::Files;
@@ -29,6 +31,8 @@ pub struct Workspace<'a> {
     pub(crate) state: State,
     lock: File,
     recovered: Recovered,
+    /// Where this command has put versions that left a commit.
+    pub(crate) just_displaced: Option<PathBuf>,
 }
 
 /// What has not been committed.
@@ -37,7 +41,9 @@ pub struct Status {
     /// How the files differ from the tip, in path order.
     pub edits: Vec<Edit>,
     /// Files whose merge the user has yet to finish.
-    pub unresolved: Vec<RepoPath>,
+    pub unresolved: BTreeMap<RepoPath, Trouble>,
+    /// Those edits that finish a merge, and go into the commit that it was for.
+    pub resolutions: Vec<RepoPath>,
     /// Submodule links whose folders hold something, which can neither be committed nor land.
     pub filled_links: Vec<RepoPath>,
 }
@@ -98,7 +104,8 @@ impl<'a> Workspace<'a> {
             return Err(Error::MountLost);
         }
         let (contents, recovered) = (Contents::of(host, &disk), Recovered::default());
-        let mut workspace = Workspace { host, disk, contents, state, lock, recovered };
+        let mut workspace =
+            Workspace { host, disk, contents, state, lock, recovered, just_displaced: None };
         workspace.carry_out_plan()?;
         workspace.recovered = workspace.recover_from_power_cut()?;
         Ok(workspace)
@@ -124,10 +131,13 @@ impl<'a> Workspace<'a> {
         self.state.landing
     }
 
-    /// What has not been committed.
-    pub fn status(&self) -> Result<Status> {
-        let Differences { edits, filled_links } = self.differences(&Selection::everything())?;
-        Ok(Status { edits, unresolved: self.unresolved()?, filled_links })
+    /// What has not been committed among the selected files, and all conflicts.
+    pub fn status(&self, selection: &Selection) -> Result<Status> {
+        let Differences { edits, filled_links } = self.differences(selection)?;
+        let (unresolved, awaited) = (self.troubles()?, self.resolutions_among(&edits)?);
+        let awaited = awaited.into_iter().map(|edit| edit.path);
+        let resolutions = awaited.filter(|path| !unresolved.contains_key(path)).collect();
+        Ok(Status { edits, unresolved, resolutions, filled_links })
     }
 
     /// Whether there are local commits or changed files.
@@ -155,7 +165,7 @@ impl<'a> Workspace<'a> {
 
     /// How the selected files differ from the base: the stack and the edits together.
     pub fn edits_since_base(&self, selection: &Selection) -> Result<Vec<Edit>> {
-        let mut changes = std::collections::BTreeMap::new();
+        let mut changes = BTreeMap::new();
         let uncommitted = self.edits(selection)?;
         let committed =
             self.state.stack_changes().into_iter().filter(|it| selection.covers(&it.path));

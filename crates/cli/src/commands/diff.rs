@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
-use serde_json::json;
-use trunkline_model::{FileEntry, RepoPath, Selection, Seq};
+use serde_json::{Value, json};
+use trunkline_model::{FileEntry, RepoPath, Seq};
 use trunkline_protocol::Freshness;
 use trunkline_workspace::{Contents, Edit, Host, TEXT_BYTES_MAX, edits_between, patch};
 
@@ -31,33 +31,34 @@ pub struct Args {
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
-    if let Some(from) = args.from {
+    let selection = select(&args.paths)?;
+    let changes = if let Some(from) = args.from {
         let host = NodeHost::new(context);
         let to = args.to.map_or_else(|| host.head(Seq::ZERO, Freshness::Confirmed), Ok)?;
-        return print_landed(context, &host, from, to, &select(&args.paths)?);
-    }
-    let copy = WorkingCopy::here(context)?;
-    let (workspace, selection) = (copy.open()?, select(&args.paths)?);
-    let edits = if args.stack {
-        workspace.edits_since_base(&selection)?
+        let edits = edits_between(&host, from, to, &selection)?;
+        print_stored(context, &edits, &Contents::landed(&host))?
     } else {
-        workspace.edits(&selection)?
+        let copy = WorkingCopy::here(context)?;
+        let workspace = copy.open()?;
+        let edits = if args.stack {
+            workspace.edits_since_base(&selection)?
+        } else {
+            workspace.edits(&selection)?
+        };
+        workspace.unlock()?;
+        let read_new = |path: &RepoPath, file: &FileEntry| workspace.read_working_file(path, file);
+        print(context, &edits, workspace.contents(), |edit| [edit.old, None], read_new)?
     };
-    workspace.unlock()?;
-    let read_new = |path: &RepoPath, file: &FileEntry| workspace.read_working_file(path, file);
-    print(context, &edits, workspace.contents(), |edit| [edit.old, None], read_new)
+    if context.ui.is_json() { context.ui.json(&json!({"changes": changes})) } else { Ok(()) }
 }
 
-/// Prints how two trunk numbers differ.
-pub fn print_landed(
+/// Prints edits whose both sides are among `contents`; or with `--json`, gives them.
+pub fn print_stored(
     context: &Context,
-    host: &dyn Host,
-    from: Seq,
-    to: Seq,
-    selection: &Selection,
-) -> Result {
-    let (edits, contents) = (edits_between(host, from, to, selection)?, Contents::landed(host));
-    print(context, &edits, &contents, |edit| [edit.old, edit.new], |_, file| contents.read(file))
+    edits: &[Edit],
+    contents: &Contents<'_>,
+) -> Result<Vec<Value>> {
+    print(context, edits, contents, |edit| [edit.old, edit.new], |_, file| contents.read(file))
 }
 
 fn print(
@@ -66,7 +67,7 @@ fn print(
     contents: &Contents<'_>,
     stored_sides: impl Fn(&Edit) -> [Option<FileEntry>; 2],
     read_new: impl Fn(&RepoPath, &FileEntry) -> trunkline_workspace::Result<Vec<u8>>,
-) -> Result {
+) -> Result<Vec<Value>> {
     let (ui, mut changes) = (&context.ui, Vec::new());
     ui.page();
     for batch in edits.chunks(BATCH_FILES) {
@@ -84,5 +85,5 @@ fn print(
         }
         ui.flush()?;
     }
-    if ui.is_json() { ui.json(&json!({"changes": changes})) } else { Ok(()) }
+    Ok(changes)
 }

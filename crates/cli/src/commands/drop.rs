@@ -9,7 +9,10 @@ use crate::working_copy::{WorkingCopy, commit_json, commit_line};
 pub struct Args {}
 
 pub fn run(context: &Context, _args: Args) -> Result {
-    let commit = WorkingCopy::here(context)?.open_settled()?.drop_commit()?;
-    let text = format!("Dropped {}. Its changes are still in the files.", commit_line(&commit));
+    let copy = WorkingCopy::here(context)?;
+    let mut workspace = copy.open_settled()?;
+    let commit = workspace.drop_commit()?;
+    copy.note_displaced(workspace.just_displaced());
+    let text = format!("Dropped {}. The files are as they were.", commit_line(&commit));
     context.ui.result(&commit_json(&commit), text)
 }

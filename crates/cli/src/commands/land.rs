@@ -22,6 +22,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     let (ui, copy) = (&context.ui, WorkingCopy::here(context)?);
     let mut workspace = copy.open()?;
     let landed = workspace.land(args.message.as_deref()).map_err(CommandError::from);
+    copy.note_displaced(workspace.just_displaced());
     let Landed { seq, commit_count, caught_up } =
         landed.map_err(|error| match workspace.landing() {
             Landing::Unanswered => error

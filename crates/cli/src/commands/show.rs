@@ -2,62 +2,113 @@ use console::style;
 use serde_json::{Value, json};
 use trunkline_model::{Change, RepoPath, Selection, Seq};
 use trunkline_protocol::{Error, LogRequest, Summary};
+use trunkline_workspace::{Contents, Edit, edits_between};
 
-use super::diff::print_landed;
+use super::diff::print_stored;
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{CommandError, Result};
 use crate::render::{self, harmless, named, summary_json};
 use crate::ui::Ui;
-use crate::working_copy::NodeHost;
+use crate::working_copy::{NodeHost, WorkingCopy, commit_json};
 
-/// Show one land: who, when, why and which files
+/// A shorter run of digits is a trunk number, even if a local commit's id starts with it.
+const ID_DIGITS_MIN: usize = 8;
+
+/// Show one land or local commit: who, when, why and which files
 #[derive(clap::Args)]
 pub struct Args {
-    /// Its trunk number
+    /// A trunk number, or the start of a local commit's id [default: the newest local commit, or
+    /// else the base]
     #[arg(value_name = "N")]
-    seq: Seq,
-    /// Also show its changes line by line, unless the output is JSON
+    which: Option<String>,
+    /// Also show its changes line by line; in JSON, as `patches`
     #[arg(short, long)]
     patch: bool,
 }
 
-pub fn run(context: &Context, Args { seq, patch }: Args) -> Result {
-    context.block_on(describe(context, seq))?;
-    if !patch || context.ui.is_json() {
-        return Ok(());
-    }
-    context.ui.line("")?;
-    print_landed(context, &NodeHost::new(context), Seq(seq.0 - 1), seq, &Selection::everything())
+pub fn run(context: &Context, Args { which, patch }: Args) -> Result {
+    let seq = which.as_ref().and_then(|text| text.parse::<Seq>().ok());
+    let may_be_local = seq.is_none() || which.as_ref().is_some_and(|it| it.len() >= ID_DIGITS_MIN);
+    let copy = match (may_be_local.then(|| WorkingCopy::here(context)), seq) {
+        (None | Some(Err(_)), Some(seq)) => return show_land(context, seq, patch),
+        (Some(Ok(copy)), _) => copy,
+        _ => return Err(CommandError::usage("outside a working copy, give a land's number")),
+    };
+    let workspace = copy.open()?;
+    let stack = workspace.stack();
+    let start = which.as_deref().unwrap_or_default();
+    let Some(index) = stack.iter().rposition(|it| it.change_id.as_str().starts_with(start)) else {
+        workspace.unlock()?;
+        let seq = seq.or(which.is_none().then_some(workspace.origin().base)).ok_or_else(|| {
+            CommandError::usage(format!("{start:?} is neither a number nor a local commit"))
+                .hint("`trunkline log` lists the lands, and `trunkline status` the local commits")
+        });
+        return show_land(context, seq?, patch);
+    };
+    let (commit, edits) = (&stack[index], patch.then(|| workspace.edits_of(index)).transpose()?);
+    workspace.unlock()?;
+    let header = [style(format!("Local commit {}", commit.change_id.as_str())).magenta().bold()];
+    describe(&context.ui, &header.map(|line| line.to_string()), &commit.message, &commit.changes)?;
+    finish(context, commit_json(commit), &commit.changes, edits, workspace.contents())
 }
 
-async fn describe(context: &Context, seq: Seq) -> Result {
+fn show_land(context: &Context, seq: Seq, patch: bool) -> Result {
     let client = context.client()?;
-    let found = client.log(LogRequest { from: seq, path: RepoPath::root(), limit: 1 }).await?;
+    let request = LogRequest { from: seq, path: RepoPath::root(), limit: 1 };
+    let found = context.block_on(client.log(request))?;
     let summary =
         found.first().ok_or_else(|| Error::not_found("0 is the empty tree, not a land"))?;
-    let changes = client.changes(seq).await?;
-    if context.ui.is_json() {
-        let mut body = summary_json(summary);
-        body["changes"] = changes.iter().map(change_json).collect();
-        return context.ui.json(&body);
-    }
-    context.ui.page();
-    print_header(&context.ui, summary)?;
-    changes.iter().try_for_each(|change| context.ui.line(change_line(change)))
+    let changes = context.block_on(client.changes(seq))?;
+    describe(&context.ui, &header_lines(summary), &summary.header.message, &changes)?;
+    let host = NodeHost::new(context);
+    let edits = patch.then(|| edits_between(&host, Seq(seq.0 - 1), seq, &Selection::everything()));
+    finish(context, summary_json(summary), &changes, edits.transpose()?, &Contents::landed(&host))
 }
 
-fn print_header(ui: &Ui, Summary { seq, header, .. }: &Summary) -> Result {
-    ui.line(style(format_args!("Land {seq}")).yellow().bold())?;
-    ui.line(format_args!("Change id: {}", harmless(header.change_id.as_str())))?;
-    ui.line(format_args!("Author:    {}", harmless(&header.author)))?;
+fn header_lines(Summary { seq, header, .. }: &Summary) -> Vec<String> {
+    let mut lines = vec![
+        style(format_args!("Land {seq}")).yellow().bold().to_string(),
+        format!("Change id: {}", harmless(header.change_id.as_str())),
+        format!("Author:    {}", harmless(&header.author)),
+    ];
     if header.landed_by != header.author {
-        ui.line(format_args!("Landed by: {}", harmless(&header.landed_by)))?;
+        lines.push(format!("Landed by: {}", harmless(&header.landed_by)));
     }
-    ui.line(format_args!("Date:      {} UTC\n", render::time(header.time)))?;
-    for line in header.message.lines() {
+    lines.push(format!("Date:      {} UTC", render::time(header.time)));
+    lines
+}
+
+/// Prints all but the patches, unless the output is JSON.
+fn describe(ui: &Ui, header: &[String], message: &str, changes: &[Change]) -> Result {
+    if ui.is_json() {
+        return Ok(());
+    }
+    ui.page();
+    ui.line(format_args!("{}\n", header.join("\n")))?;
+    for line in message.lines() {
         ui.line(format!("    {}", harmless(line)).trim_end())?;
     }
-    ui.line("")
+    ui.line("")?;
+    changes.iter().try_for_each(|change| ui.line(change_line(change)))
+}
+
+/// Prints the patches of `edits`, or else all of it as JSON.
+fn finish(
+    context: &Context,
+    mut body: Value,
+    changes: &[Change],
+    edits: Option<Vec<Edit>>,
+    contents: &Contents<'_>,
+) -> Result {
+    let ui = &context.ui;
+    if let Some(edits) = edits {
+        if !ui.is_json() {
+            ui.line("")?;
+        }
+        body["patches"] = print_stored(context, &edits, contents)?.into();
+    }
+    body["changes"] = changes.iter().map(change_json).collect();
+    if ui.is_json() { ui.json(&body) } else { Ok(()) }
 }
 
 fn change_line(change: &Change) -> String {

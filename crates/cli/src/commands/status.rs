@@ -1,25 +1,35 @@
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
+
 use console::{Color, style};
 use serde_json::{Value, json};
-use trunkline_workspace::{Edit, Landing, Status};
+use trunkline_model::RepoPath;
+use trunkline_workspace::{Edit, Landing, Status, Trouble, exact_renames};
 
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::named;
-use crate::working_copy::{WorkingCopy, commit_json, commit_line, path_text, paths_json};
+use crate::ui::Ui;
+use crate::working_copy::{WorkingCopy, commit_json, commit_line, paths_json, select};
 
 /// Show the local commits, and the files that have changed since the newest
 ///
 /// Files are compared by content and mode. New files count without being added, unless a
-/// `.gitignore` names them.
+/// `.gitignore` names them. Paths are shown from the current folder, but in JSON from the root.
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// Only changes to these files and folders, from the current folder
+    #[arg(value_name = "PATH")]
+    paths: Vec<PathBuf>,
+}
 
-pub fn run(context: &Context, _args: Args) -> Result {
+pub fn run(context: &Context, args: Args) -> Result {
     let (ui, copy) = (&context.ui, WorkingCopy::here(context)?);
     let workspace = copy.open()?;
-    let Status { edits, unresolved, filled_links } = workspace.status()?;
+    let Status { edits, unresolved, resolutions, filled_links } =
+        workspace.status(&select(&args.paths)?)?;
     let base = workspace.origin().base;
-    copy.note_displaced(&workspace);
+    copy.note_displaced(workspace.displaced());
     workspace.unlock()?;
     let is_cut_short =
         matches!(workspace.landing(), Landing::Unanswered | Landing::Acknowledged(_));
@@ -28,25 +38,26 @@ pub fn run(context: &Context, _args: Args) -> Result {
             "base": base,
             "changes": edits.iter().map(edit_json).collect::<Value>(),
             "commits": workspace.stack().iter().map(commit_json).collect::<Value>(),
-            "conflicts": paths_json(&unresolved),
+            "conflicts": paths_json(&Vec::from_iter(unresolved.into_keys())),
+            "resolved": paths_json(&resolutions),
             "land_unsettled": is_cut_short,
         }));
     }
+    let shown = copy.path_writer()?;
+    let is_plain =
+        |it: &Edit| !unresolved.contains_key(&it.path) && !resolutions.contains(&it.path);
+    let edits = Vec::from_iter(edits.into_iter().filter(is_plain));
+    let trouble_line = |(path, trouble): (_, &Trouble)| {
+        format!("{}: {}", style(shown(path)).red(), advice(*trouble))
+    };
     ui.page();
     ui.line(format_args!("Based on trunk {}.", style(base).yellow().bold()))?;
-    section(context, "Local commits, oldest first:", workspace.stack().iter().map(commit_line))?;
-    let line = |edit: &Edit| {
-        let (kind, colour) = kind(edit);
-        style(format!("{kind:9}{}", path_text(&edit.path))).fg(colour).to_string()
-    };
-    section(context, "Not committed:", edits.iter().map(line))?;
-    section(
-        context,
-        "Conflicts to resolve:",
-        unresolved.iter().map(|it| style(path_text(it)).red().to_string()),
-    )?;
+    section(ui, "Local commits, oldest first:", workspace.stack().iter().map(commit_line))?;
+    section(ui, "Resolved, and to go back into their commits:", resolutions.iter().map(&shown))?;
+    section(ui, "Not committed:", edit_lines(&edits, &shown))?;
+    section(ui, "Conflicts to resolve:", unresolved.iter().map(trouble_line))?;
     let title = "Submodule folders with files of yours, which cannot land:";
-    section(context, title, filled_links.iter().map(path_text))?;
+    section(ui, title, filled_links.iter().map(&shown))?;
     if is_cut_short {
         ui.line("A land of these commits was cut short. `trunkline land` finishes it.")?;
     } else if edits.is_empty() && unresolved.is_empty() {
@@ -55,15 +66,36 @@ pub fn run(context: &Context, _args: Args) -> Result {
     Ok(())
 }
 
-fn section(
-    context: &Context,
-    title: &str,
-    mut lines: impl ExactSizeIterator<Item = String>,
-) -> Result {
-    if lines.len() > 0 {
-        context.ui.line(title)?;
+fn section(ui: &Ui, title: &str, lines: impl IntoIterator<Item = String>) -> Result {
+    let mut lines = lines.into_iter().peekable();
+    if lines.peek().is_some() {
+        ui.line(title)?;
     }
-    lines.try_for_each(|line| context.ui.line(format_args!("  {line}")))
+    lines.try_for_each(|line| ui.line(format_args!("  {line}")))
+}
+
+fn edit_lines(edits: &[Edit], shown: impl Fn(&RepoPath) -> String) -> Vec<String> {
+    let renames = exact_renames(edits);
+    let moved_away: HashSet<_> = renames.iter().map(|(from, _)| from).collect();
+    let sources: HashMap<_, _> = renames.iter().map(|(from, to)| (to, from)).collect();
+    let line = |edit: &Edit| {
+        let ((kind, colour), text) = match sources.get(&edit.path) {
+            Some(from) => {
+                (("renamed", Color::Cyan), format!("{} -> {}", shown(from), shown(&edit.path)))
+            }
+            None => (kind(edit), shown(&edit.path)),
+        };
+        style(format!("{kind:9}{text}")).fg(colour).to_string()
+    };
+    edits.iter().filter(|edit| !moved_away.contains(&edit.path)).map(line).collect()
+}
+
+fn advice(trouble: Trouble) -> &'static str {
+    match trouble {
+        Trouble::Markers => "edit it until the markers are gone",
+        Trouble::NotMerged => "change it, `revert` it, or `resolve` it as it is",
+        Trouble::MovedAside => "it was in the trunk's way; move it, remove it or `resolve` it",
+    }
 }
 
 fn kind(edit: &Edit) -> (&'static str, Color) {

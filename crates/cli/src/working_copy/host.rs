@@ -142,6 +142,10 @@ impl Host for NodeHost<'_> {
         ask!(self, Work::TouchedSince { at, since } => Worked::Files(files) => files)
     }
 
+    fn is_file(&self, at: Seq, path: &RepoPath) -> Result<bool> {
+        Ok(self.context.block_on(self.client()?.find_file(at, path))?.is_some())
+    }
+
     fn first_deletion(&self, path: &RepoPath, at: Seq, since: Seq) -> Result<Option<Seq>> {
         let (mut from, mut first) = (at, None);
         while from > since {

@@ -14,7 +14,7 @@ use trunkline_workspace::{Error as WorkspaceError, Landing, Layout, Recovered, W
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
-use crate::render::count;
+use crate::render::{count, harmless};
 
 pub use host::NodeHost;
 pub use paths::{locate, select};
@@ -107,13 +107,23 @@ impl<'a> WorkingCopy<'a> {
     }
 
     /// Says where the versions are that commits have had to give up, if there are any.
-    pub fn note_displaced(&self, workspace: &Workspace<'_>) {
-        if let Some(folder) = workspace.displaced() {
-            let folder = folder.strip_prefix(&self.root).unwrap_or(&folder).display();
-            self.context.ui.note(format_args!(
-                "Committed versions that did not merge, and differ from the files, are kept in {folder}."
-            ));
+    pub fn note_displaced(&self, folder: Option<PathBuf>) {
+        if let Some(folder) = folder {
+            let folder = paths::from_here(&folder, &paths::current_folder().unwrap_or_default());
+            let folder = folder.display();
+            self.context
+                .ui
+                .note(format_args!("Versions that have left your commits are kept in {folder}."));
         }
+    }
+
+    /// Writes paths as they would be typed in the current folder, and safe to show on a terminal.
+    pub fn path_writer(&self) -> Result<impl Fn(&RepoPath) -> String> {
+        let here = paths::current_folder()?;
+        Ok(move |path: &RepoPath| {
+            let path = paths::from_here(&self.on_disk(path), &here);
+            harmless(&path.to_string_lossy()).into_owned()
+        })
     }
 
     /// Where a path of the repository is on this machine.

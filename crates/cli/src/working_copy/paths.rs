@@ -26,6 +26,16 @@ pub fn locate(path: &Path) -> Result<RepoPath> {
     Place::here().locate(path)
 }
 
+/// The way to an absolute path from the folder `here`.
+pub(super) fn from_here(path: &Path, here: &Path) -> PathBuf {
+    let climb = |(levels, above): (usize, &Path)| {
+        let rest = path.strip_prefix(above).ok()?;
+        Some(std::iter::repeat_n(Component::ParentDir, levels).chain(rest.components()).collect())
+    };
+    let way: PathBuf = here.ancestors().enumerate().find_map(climb).unwrap_or_else(|| path.into());
+    if way.as_os_str().is_empty() { ".".into() } else { way }
+}
+
 /// The kernel cannot name a folder in a mount that has been replaced, but the shell still can.
 pub(super) fn current_folder() -> io::Result<PathBuf> {
     std::env::current_dir().or_else(|cause| std::env::var_os("PWD").map(PathBuf::from).ok_or(cause))

@@ -88,12 +88,10 @@ fn usage_errors_exit_2_also_as_json() {
     let sandbox = Sandbox::new();
     assert_snapshot!(sandbox.run("cat ../up"), @r#"
     [stderr]
-    error: invalid value '../up' for '<PATH>': "../up" is not a valid path: it may not contain `.` or `..`
-
-    For more information, try '--help'.
+    Error: "../up" is not a valid path: it may not contain `.` or `..`
     [exit 2]
     "#);
-    assert_snapshot!(sandbox.run("show x --json"), @r#"
+    assert_snapshot!(sandbox.run("backout x --json"), @r#"
     {"error":"invalid","hints":["see `trunkline --help`"],"message":"invalid value 'x' for '<N>': invalid digit found in string","retryable":false}
     [exit 2]
     "#);

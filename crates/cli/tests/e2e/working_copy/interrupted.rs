@@ -13,11 +13,11 @@ use super::{Kind, elsewhere, kill_daemon};
 use crate::harness::{Cluster, needs, wait_until};
 
 /// Every lasting effect of a command is one of these calls, or comes just before one.
-const CALLS: [&str; 7] =
+pub(super) const CALLS: [&str; 7] =
     ["fsync", "fdatasync", "rename", "renameat", "unlinkat", "mkdirat", "sendto"];
 
 /// A command prefix that kills a process just before it makes `call` for the `count`th time.
-fn killer(call: &str, count: u32) -> String {
+pub(super) fn killer(call: &str, count: u32) -> String {
     format!("strace -f -qq -o /dev/null -e trace={call} -e inject={call}:signal=KILL:when={count}")
 }
 

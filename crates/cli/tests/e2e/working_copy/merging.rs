@@ -66,6 +66,7 @@ fn markers_stop_everything_until_they_are_gone() {
     {"error":"conflict","message":"lands after the base touched the same paths; pull, then land again","paths":["list"],"retryable":false,"touched_by":[2]}
     [exit 3]
     $ trunkline pull
+    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge
       list
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
@@ -112,6 +113,7 @@ fn deletions_and_binary_files_conflict_too() {
     Committed <id> Ours (5 files).
     $ elsewhere 'rm list; echo theirs > lib/other; printf theirs\\0 > binary; echo theirs > both; echo same > same'
     $ trunkline pull 2>&1 | grep -v Hint
+    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge
       binary
       both
@@ -140,14 +142,14 @@ fn deletions_and_binary_files_conflict_too() {
     ours
     $ rm list; trunkline revert lib/other; echo merged > both; trunkline status
     Reverted 1 file.
+    Versions that have left your commits are kept in .trunkline/displaced/2.
     Based on trunk 2.
     Local commits, oldest first:
       <id> Ours (empty)
-    Not committed:
-      modified binary
-      modified both
+    Resolved, and to go back into their commits:
+      both
     Conflicts to resolve:
-      binary
+      binary: change it, `revert` it, or `resolve` it as it is
     $ trunkline resolve binary; trunkline land; trunkline show 3
     Resolved 1 conflict.
     Landed as 3.
@@ -177,6 +179,7 @@ fn local_work_in_the_way_is_moved_aside() {
     Committed <id> Ours (2 files).
     $ elsewhere 'mkdir thing; echo in > thing/in; rm -r lib list; echo flat > lib; mkdir list; echo 1 > list/1'
     $ trunkline pull 2>&1 | grep -v Hint
+    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge
       lib~local
       list~local

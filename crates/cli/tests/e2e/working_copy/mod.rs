@@ -3,6 +3,7 @@
 mod history;
 mod interrupted;
 mod merging;
+mod model;
 mod mount;
 mod nothing_lost;
 mod power;

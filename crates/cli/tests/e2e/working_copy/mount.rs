@@ -106,8 +106,7 @@ fn local_work_outlives_the_daemon_and_the_cache() {
     Not committed:
       modified a
       deleted  b
-      deleted  d/c
-      added    moved/c
+      renamed  d/c -> moved/c
     $ trunkline daemon stop; cd ../work; trunkline land -m Three
     Stopped the node cache.
     Mounted $ROOT/work again. A shell that is in it must `cd "$PWD"`.

@@ -28,19 +28,19 @@ fn a_committed_version_that_the_file_no_longer_holds_is_kept() {
     Committed <id> Ours (2 files).
     $ elsewhere 'sed -i s/5/theirs/ list; mkdir n; echo x > n/x'
     $ trunkline pull 2>&1 | grep -v Hint
-    Committed versions that did not merge, and differ from the files, are kept in .trunkline/displaced/2.
+    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge
       list
       n
     [exit 3]
     $ trunkline status
-    Committed versions that did not merge, and differ from the files, are kept in .trunkline/displaced/2.
+    Versions that have left your commits are kept in .trunkline/displaced/2.
     Based on trunk 2.
     Local commits, oldest first:
       <id> Ours (empty)
     Conflicts to resolve:
-      list
-      n
+      list: change it, `revert` it, or `resolve` it as it is
+      n: change it, `revert` it, or `resolve` it as it is
     $ grep -rI 'precious\|dear' . | sort
     ./.trunkline/displaced/2/<id>/list:precious
     ./.trunkline/displaced/2/<id>/n:dear
@@ -66,7 +66,7 @@ fn the_version_of_an_earlier_commit_is_kept_too() {
     Committed <id> Second (1 file).
     $ elsewhere 'sed -i s/5/theirs/ list'
     $ trunkline pull
-    Committed versions that did not merge, and differ from the files, are kept in .trunkline/displaced/2.
+    Versions that have left your commits are kept in .trunkline/displaced/2.
     At trunk 2; 1 file changed.
     $ grep -rI first .
     ./.trunkline/displaced/2/<id>/list:first
@@ -91,14 +91,14 @@ fn markers_do_not_land_under_any_name() {
     $ elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
     [exit 3]
     $ mv list moved; trunkline status
+    Versions that have left your commits are kept in .trunkline/displaced/2.
     Based on trunk 2.
     Local commits, oldest first:
       <id> Ours (empty)
-    Not committed:
-      deleted  list
-      added    moved
+    Resolved, and to go back into their commits:
+      list
     Conflicts to resolve:
-      moved
+      moved: edit it until the markers are gone
     $ trunkline land -m Moved 2>&1 | grep -v Hint
     Error: these files have conflicts that are not resolved
       moved
@@ -134,7 +134,7 @@ fn a_backout_restores_a_file_that_is_now_ignored() {
     At trunk 3; 3 files changed.
     $ trunkline backout 2; touch out/junk; trunkline drop; trunkline status
     Committed <id> Back out 2: Elsewhere (2 files).
-    Dropped <id> Back out 2: Elsewhere (2 files). Its changes are still in the files.
+    Dropped <id> Back out 2: Elsewhere (2 files). The files are as they were.
     Based on trunk 3.
     Not committed:
       modified list
@@ -158,11 +158,13 @@ fn our_version_of_a_file_that_was_deleted_and_ignored_lands() {
     $ elsewhere 'rm list other; (echo list; echo other) > .gitignore'; trunkline pull > /dev/null 2>&1
     [exit 3]
     $ sed -i '/^[<=>]/d' list other; trunkline status
+    Versions that have left your commits are kept in .trunkline/displaced/2.
     Based on trunk 2.
     Local commits, oldest first:
       <id> Ours (empty)
+    Resolved, and to go back into their commits:
+      list
     Not committed:
-      added    list
       added    other
     $ trunkline land -m Edited; trunkline cat list; trunkline cat other
     Landed 2 commits as 3 to 4.
@@ -192,6 +194,7 @@ fn an_emptied_commit_takes_an_amend_and_never_lands_empty() {
     Amended <id> Top (1 file).
     $ rm top; trunkline commit --amend; trunkline status
     Amended <id> Top (empty).
+    Versions that have left your commits are kept in .trunkline/displaced/2.
     Based on trunk 2.
     Local commits, oldest first:
       <id> Below (1 file)
@@ -210,6 +213,48 @@ fn an_emptied_commit_takes_an_amend_and_never_lands_empty() {
     [exit 1]
     $ cd ..; trunkline release work
     Released work.
+    ");
+}
+
+#[test]
+fn a_file_added_beneath_one_that_the_checkout_does_not_hold_is_moved_aside() {
+    let cluster = Cluster::small();
+    elsewhere(&cluster, FILES);
+    cluster.run("checkout work list").ok();
+    assert_snapshot!(transcript(&cluster, "work", r"
+        mkdir other; echo ours > other/new; trunkline land -m Ours 2>&1 | grep -v Hint
+        mv other~local ours; trunkline land -m Moved; trunkline cat ours/new
+    "), @"
+    $ mkdir other; echo ours > other/new; trunkline land -m Ours 2>&1 | grep -v Hint
+    Versions that have left your commits are kept in .trunkline/displaced/1.
+    Error: these files have conflicts that are not resolved
+      other~local
+    [exit 3]
+    $ mv other~local ours; trunkline land -m Moved; trunkline cat ours/new
+    Landed as 2.
+    ours
+    ");
+}
+
+#[test]
+fn reverting_a_conflict_and_dropping_a_commit_keep_what_was_committed() {
+    assert_snapshot!(in_every_kind(FILES, r"
+        sed -i s/5/precious/ list; echo dear > new; trunkline commit -m Ours
+        elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
+        trunkline revert --all; rm new; trunkline drop
+        grep -rI 'precious\|dear' . | sort
+    "), @r"
+    $ sed -i s/5/precious/ list; echo dear > new; trunkline commit -m Ours
+    Committed <id> Ours (2 files).
+    $ elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
+    [exit 3]
+    $ trunkline revert --all; rm new; trunkline drop
+    Reverted 1 file.
+    Versions that have left your commits are kept in .trunkline/displaced/2.
+    Dropped <id> Ours (1 file). The files are as they were.
+    $ grep -rI 'precious\|dear' . | sort
+    ./.trunkline/displaced/2/<id>/list:precious
+    ./.trunkline/displaced/2/<id>/new:dear
     ");
 }
 

@@ -13,17 +13,17 @@ use super::{Kind, kill_daemon};
 use crate::harness::Cluster;
 
 /// Each file's executable bit and bytes, each symlink's target, and each folder.
-type Snapshot = BTreeMap<PathBuf, (&'static str, Vec<u8>)>;
+pub(super) type Snapshot = BTreeMap<PathBuf, (&'static str, Vec<u8>)>;
 
 /// Prints the seed. `TRUNKLINE_SEED` replays one.
-fn random() -> StdRng {
+pub(super) fn random() -> StdRng {
     let seed =
         std::env::var("TRUNKLINE_SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
     let _ = writeln!(io::stderr(), "TRUNKLINE_SEED={seed}");
     StdRng::seed_from_u64(seed)
 }
 
-fn snapshot(root: &Path) -> Snapshot {
+pub(super) fn snapshot(root: &Path) -> Snapshot {
     let (mut all, mut folders) = (Snapshot::new(), vec![root.to_owned()]);
     while let Some(folder) = folders.pop() {
         for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {

@@ -23,6 +23,7 @@ fn our_edits_follow_the_trunks_renames() {
     Followed c to d.
     Followed old/a to new/a.
     Followed old/b to new/b.
+    Versions that have left your commits are kept in .trunkline/displaced/3.
     Error: moved to trunk 3, but these files did not merge
       d
     [exit 3]
@@ -60,6 +61,7 @@ fn the_trunks_edits_follow_our_renames() {
     Followed c to d.
     Followed old/a to e.
     Followed old/b to f.
+    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge
       d
     [exit 3]

@@ -43,7 +43,7 @@ fn edit_commit_and_land_a_stack() {
     [exit 1]
     $ echo 4 >> src/main.c; chmod +x docs/guide; ln -s main.c src/link; touch src/main.o
     $ trunkline status --json
-    {"base":1,"changes":[{"kind":"modified","path":"docs/guide"},{"kind":"added","path":"src/link"},{"kind":"modified","path":"src/main.c"}],"commits":[],"conflicts":[],"land_unsettled":false}
+    {"base":1,"changes":[{"kind":"modified","path":"docs/guide"},{"kind":"added","path":"src/link"},{"kind":"modified","path":"src/main.c"}],"commits":[],"conflicts":[],"land_unsettled":false,"resolved":[]}
     $ trunkline diff
     diff --git a/docs/guide b/docs/guide
     old mode 100644
@@ -150,7 +150,7 @@ fn amend_drop_and_revert() {
     $ tail -1 src/main.c
     4
     $ trunkline drop
-    Dropped <id> First, better (2 files). Its changes are still in the files.
+    Dropped <id> First, better (2 files). The files are as they were.
     $ trunkline status
     Based on trunk 1.
     Not committed:
@@ -354,6 +354,7 @@ fn a_checkout_is_widened_and_narrowed() {
     Hint: `trunkline paths` lists them
     [exit 1]
     $ echo new > NEWS; echo blind > src/main.c; trunkline land -m 'Outside the paths'
+    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: these files have conflicts that are not resolved
       src/main.c
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
@@ -390,7 +391,7 @@ fn large_files_and_odd_names_land() {
     "#), @r#"
     $ head -c 5000000 /dev/urandom > large; : > empty; echo odd > $'caf\xe9\n'
     $ trunkline status --json
-    {"base":1,"changes":[{"kind":"added","path_base64":"Y2Fm6Qo="},{"kind":"added","path":"empty"},{"kind":"added","path":"large"}],"commits":[],"conflicts":[],"land_unsettled":false}
+    {"base":1,"changes":[{"kind":"added","path_base64":"Y2Fm6Qo="},{"kind":"added","path":"empty"},{"kind":"added","path":"large"}],"commits":[],"conflicts":[],"land_unsettled":false,"resolved":[]}
     $ trunkline land -m Large
     Landed as 2.
     $ trunkline cat large | cmp - large

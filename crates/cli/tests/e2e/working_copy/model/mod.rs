@@ -1,0 +1,305 @@
+//! A random day's work beside a colleague, checked after every command:
+//!
+//! - no word that was in a file or a commit vanishes, or stops counting, unless that was asked for;
+//! - a land removes only words that the user has removed or still has;
+//! - no commit holds markers, no land is empty, and what lands is what `show` and `diff` showed.
+//!
+//! `TRUNKLINE_STEPS` makes the day longer.
+
+mod hands;
+mod seen;
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::Kind;
+use super::interrupted::{CALLS, killer};
+use super::random::{Snapshot, random, snapshot};
+use crate::harness::{Cluster, Run, needs};
+use hands::{Hands, NAMES, Words, is_marker, removed_words, words_in, words_of, words_under};
+use seen::{Patches, Seen, patches, signed};
+
+/// The only ways in which a command may fail here with the exit code 1.
+const REFUSALS: [&str; 6] = [
+    "nothing has changed",
+    "there is no local commit",
+    "the local commits change nothing",
+    "these files have local changes",
+    "is not one of the checkout's paths",
+    "a mount always holds the whole tree",
+];
+
+struct Day {
+    cluster: Cluster,
+    work: PathBuf,
+    hands: Hands,
+    /// Words that have been on the trunk, and so cannot be lost.
+    landed: Words,
+    /// Words that the user has thrown away.
+    discarded: Words,
+}
+
+/// The day's story is shown if the test fails.
+fn log(line: impl Display) {
+    let _ = writeln!(io::stderr(), "{line}");
+}
+
+#[track_caller]
+fn assert_all_among(words: &Words, places: &[&Words], complaint: &str) {
+    let missing =
+        Vec::from_iter(words.iter().filter(|it| !places.iter().any(|all| all.contains(*it))));
+    assert!(missing.is_empty(), "{missing:?} {complaint}");
+}
+
+impl Day {
+    fn step(&mut self) {
+        let random = &mut self.hands.random;
+        let (choice, folder) = (random.random_range(0..100), NAMES.choose(random).unwrap());
+        let file = self.hands.file(&self.work).unwrap_or_else(|| folder.into());
+        let some = [folder, file.to_str().unwrap()][choice % 2];
+        match choice {
+            0..=29 => self.by_hand(|day| day.hands.change(&day.work)),
+            30..=44 => self.colleague(3),
+            45..=52 => self.command("commit -m Ours"),
+            53..=56 => self.command(&format!("commit -m Some {some}")),
+            57..=59 => self.command("commit --amend"),
+            60 => self.command(&format!("commit --amend {some}")),
+            61..=62 => self.command("drop"),
+            63..=64 => self.command(&format!("revert {some}")),
+            65..=67 => self.command(&format!("paths add {folder}")),
+            68..=69 => self.command(&format!("paths remove {folder}")),
+            70..=78 => self.command("pull"),
+            79..=82 => self.interrupted_pull(),
+            83..=85 => {
+                let (base, back) = (Seen::now(&self.cluster).base, choice as u64 - 83);
+                self.command(&format!("backout {}", base.saturating_sub(back).max(1)));
+            }
+            86..=92 => self.command("land"),
+            _ => self.command("land -m Ours"),
+        }
+    }
+
+    fn by_hand(&mut self, action: impl FnOnce(&mut Self) -> String) {
+        let before = snapshot(&self.work);
+        log(action(self));
+        self.discarded.extend(removed_words(&before, &snapshot(&self.work)));
+    }
+
+    fn colleague(&mut self, change_count: usize) {
+        Kind::Plain.make(&self.cluster, "theirs");
+        for _ in 0..change_count {
+            log(format!("    they {}", self.hands.change(&self.cluster.path("theirs"))));
+        }
+        let land = self.cluster.run_in("theirs", "land -m Theirs");
+        assert!(land.code() == 0 || land.to_string().contains(REFUSALS[0]), "{land}");
+        self.landed.extend(words_under(&self.cluster.path("theirs")));
+        self.cluster.run("release --force theirs").ok();
+    }
+
+    fn command(&mut self, command: &str) {
+        let before = Seen::now(&self.cluster);
+        let run = self.cluster.run_in("work", command);
+        self.check(command, &run, &before);
+    }
+
+    /// The user may go on writing before the next command finishes the pull.
+    fn interrupted_pull(&mut self) {
+        let random = &mut self.hands.random;
+        let killer = killer(CALLS.choose(random).unwrap(), random.random_range(1..6));
+        let killer = if needs::programs(&["strace"]) { &killer } else { "" };
+        let mut before = Seen::now(&self.cluster);
+        log(killer);
+        let run = self.cluster.shell(&format!("cd work; {killer} trunkline pull || exit"));
+        let between = words_under(&self.work);
+        if let Some(file) = self.hands.file(&self.work) {
+            log(format!("insert in {file:?}"));
+            let _ = self.hands.edit(&self.work.join(file), 0);
+        }
+        before.words.extend(&words_under(&self.work) - &between);
+        self.check("pull", &run, &before);
+    }
+
+    fn check(&mut self, command: &str, run: &Run, before: &Seen) {
+        log(format!("$ {command}\n{}", run.to_string().split("Hint").next().unwrap().trim_end()));
+        let is_refusal = REFUSALS.iter().any(|refusal| run.to_string().contains(refusal));
+        assert!([0, 3, 137].contains(&run.code()) || is_refusal, "{run}");
+        let after = Seen::now(&self.cluster);
+        let (verb, is_done) = (command.split(' ').next().unwrap(), run.code() == 0);
+        let vanished = &before.words - &after.words;
+        match verb {
+            "land" if is_done && after.base > before.base => {
+                self.check_land(command, before, &after)
+            }
+            "revert" => {
+                let selected = Path::new(&command["revert ".len()..]);
+                let [was, is] = [before, &after].map(|seen| {
+                    let mut files = seen.files.clone();
+                    files.retain(|path, _| path.starts_with(selected));
+                    files
+                });
+                self.discarded.extend(removed_words(&was, &is));
+            }
+            "backout" => {
+                let [was, is] = [before, &after].map(|it| signed(it.since_base.values(), '-'));
+                self.discarded.extend(&is - &was);
+            }
+            _ => {}
+        }
+        if after.base > before.base || verb == "paths" {
+            self.check_files(&after);
+        }
+        if verb == "backout" && is_done {
+            let written = after.files.iter().filter(|(path, held)| {
+                held.0 != "folder" && before.files.get(*path).is_some_and(|old| old != *held)
+            });
+            for path in written.map(|(path, _)| path.to_str().unwrap()) {
+                assert!(after.commits.last().unwrap().1.contains_key(path), "{path} is left out");
+            }
+        }
+        let none = Words::new();
+        let asked = if verb == "revert" { &self.discarded } else { &none };
+        assert_all_among(&vanished, &[&self.landed, asked], "have left the files");
+
+        let is_amend = command.contains("--amend");
+        if is_amend && before.resolved.is_empty() && !before.commits.is_empty() {
+            let below = before.commits.len() - 1;
+            assert_eq!(before.commits[..below], after.commits[..below], "amend went too deep");
+        }
+        // Both put the working file in the place of a committed version.
+        let replaced =
+            if is_amend || !before.resolved.is_empty() { &self.discarded } else { &none };
+        let (committed, counted) = (after.committed(), after.counted(|_| true));
+        let kept = [&committed, &after.words, &after.displaced, &self.landed, replaced];
+        assert_all_among(&before.committed(), &kept, "have left the commits");
+        let tracked = before.counted(|path| !before.is_new(path));
+        assert_all_among(&tracked, &[&counted, &committed, &self.landed, asked], "no longer count");
+        for line in after.commits.iter().flat_map(|it| it.1.values()).flat_map(|it| it.lines()) {
+            assert!(!line.strip_prefix('+').is_some_and(is_marker), "a commit holds markers");
+        }
+        self.maybe_resolve(&after);
+    }
+
+    fn check_land(&mut self, command: &str, before: &Seen, after: &Seen) {
+        let ask = |command: String| self.cluster.run(&format!("{command} --json")).json();
+        let newest_first =
+            (before.base + 1..=after.base).rev().map(|seq| ask(format!("show -p {seq}")));
+        let ours = newest_first.take_while(|land| land["message"] != "Theirs");
+        let mut lands = Vec::from_iter(ours.map(|land| patches(&land["patches"])));
+        lands.reverse();
+        assert!(lands.iter().all(|land| !land.is_empty()), "a land is empty");
+        let first = after.base - lands.len() as u64;
+        let net = patches(&ask(format!("diff --from {first} --to {}", after.base))["changes"]);
+
+        let commits_all = command.contains("-m");
+        let mut shown = Vec::from_iter(before.commits.iter().map(|it| it.1.clone()));
+        shown.extend(commits_all.then(|| before.uncommitted.clone()));
+        let paths = shown.iter().chain(&lands).flat_map(Patches::keys);
+        for path in BTreeSet::from_iter(paths) {
+            let history =
+                |all: &[Patches]| Vec::from_iter(all.iter().filter_map(|it| it.get(path).cloned()));
+            // Outside a checkout's paths, a new file first meets the trunk's at or above its name.
+            let had = |path: &Path| {
+                self.cluster.run(&format!("cat '{}' --at {first}", path.display())).code() == 0
+            };
+            if Path::new(path).ancestors().any(|it| !before.holds(it) && had(it)) {
+                continue;
+            }
+            let is_resolved = before.resolved.contains(path);
+            if !is_resolved {
+                assert_eq!(history(&lands), history(&shown), "{path} landed otherwise");
+            }
+            if commits_all || is_resolved || !before.uncommitted.contains_key(path) {
+                assert_eq!(net.get(path), before.since_base.get(path), "{path} landed otherwise");
+            }
+        }
+        let still_there = words_of(&self.trunk_at(after.base));
+        let allowed = [&still_there, &self.discarded, &before.words, &before.displaced];
+        let complaint = format!("were taken off the trunk unseen by {net:#?}");
+        assert_all_among(&signed(net.values(), '-'), &allowed, &complaint);
+
+        self.landed.extend(signed(lands.iter().flat_map(Patches::values), '+'));
+    }
+
+    fn trunk_at(&mut self, seq: u64) -> Snapshot {
+        Kind::Plain.make(&self.cluster, &format!("trunk --at {seq}"));
+        let trunk = snapshot(&self.cluster.path("trunk"));
+        self.cluster.run("release trunk").ok();
+        self.landed.extend(words_of(&trunk));
+        trunk
+    }
+
+    /// The files are the base's, but for those that are listed or ignored.
+    fn check_files(&mut self, seen: &Seen) {
+        let trunk = self.trunk_at(seen.base);
+        for path in trunk.keys().chain(seen.files.keys()).filter(|path| seen.holds(path)) {
+            let [theirs, ours] =
+                [&trunk, &seen.files].map(|all| all.get(path).filter(|it| it.0 != "folder"));
+            let may_be_ignored = theirs.is_none() && path.iter().any(|name| name == "o");
+            let is_listed = seen.since_base.contains_key(path.to_str().unwrap());
+            assert!(
+                may_be_ignored || is_listed == (ours != theirs),
+                "{path:?} holds {ours:?}, and the base {theirs:?}"
+            );
+        }
+    }
+
+    /// Conflicts are often left open for a while, to meet other commands.
+    fn maybe_resolve(&mut self, seen: &Seen) {
+        let is_marked = |path: &String| {
+            fs::read_to_string(self.work.join(path)).is_ok_and(|text| text.lines().any(is_marker))
+        };
+        let (marked, others): (Vec<_>, Vec<_>) =
+            seen.conflicts.iter().partition(|it| is_marked(it));
+        // There the user has been asked, and whatever they do next is their choice.
+        for path in others {
+            let theirs = self.cluster.run(&format!("cat {path} --at {}", seen.base));
+            self.discarded.extend(words_in(&theirs.output.stdout));
+        }
+        if seen.conflicts.is_empty() || self.hands.random.random_bool(0.3) {
+            return;
+        }
+        for path in marked {
+            let text = fs::read_to_string(self.work.join(path)).unwrap();
+            let lines = text.split_inclusive('\n').filter(|line| !is_marker(line));
+            fs::write(self.work.join(path), lines.collect::<String>()).unwrap();
+        }
+        log(format!("resolve {:?}", seen.conflicts));
+        self.cluster.run_in("work", "resolve .").ok();
+    }
+}
+
+fn work_for_a_day(kind: Kind) {
+    if !Kind::all().contains(&kind) {
+        return;
+    }
+    let (cluster, hands) = (Cluster::small(), Hands { random: random(), word_count: 0 });
+    let work = cluster.path("work");
+    let mut day = Day { cluster, work, hands, landed: Words::new(), discarded: Words::new() };
+    day.cluster.land("Start", &[("a/a", "w-a\n"), ("b/b", "w-b\n")]);
+    day.colleague(30);
+    let is_sparse = kind != Kind::Mount && day.hands.random.random_bool(0.6);
+    kind.make(&day.cluster, if is_sparse { "work a b" } else { "work" });
+    let step_count = std::env::var("TRUNKLINE_STEPS").map_or(80, |it| it.parse().unwrap());
+    (0..step_count).for_each(|_| day.step());
+}
+
+#[test]
+fn a_day_in_a_plain_checkout() {
+    work_for_a_day(Kind::Plain);
+}
+
+#[test]
+fn a_day_in_an_overlay() {
+    work_for_a_day(Kind::Overlay);
+}
+
+#[test]
+fn a_day_in_a_mount() {
+    work_for_a_day(Kind::Mount);
+}

@@ -1,0 +1,96 @@
+//! All that a working copy's files and commands show at one moment.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use serde_json::Value;
+
+use super::super::random::{Snapshot, snapshot};
+use super::hands::{Words, words_in, words_of, words_under};
+use crate::harness::Cluster;
+
+/// Each changed file's diff, by its path.
+pub type Patches = BTreeMap<String, String>;
+
+pub fn patches(changes: &Value) -> Patches {
+    let pair = |change: &Value| (text(&change["path"]), text(&change["patch"]));
+    changes.as_array().unwrap().iter().map(pair).collect()
+}
+
+/// The words on lines that start with `sign`.
+pub fn signed<'a>(patches: impl IntoIterator<Item = &'a String>, sign: char) -> Words {
+    let lines = patches.into_iter().flat_map(|patch| patch.lines());
+    lines
+        .filter_map(|line| line.strip_prefix(sign))
+        .flat_map(|it| words_in(it.as_bytes()))
+        .collect()
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().unwrap().to_owned()
+}
+
+pub struct Seen {
+    pub base: u64,
+    selection: Vec<String>,
+    pub files: Snapshot,
+    pub words: Words,
+    pub displaced: Words,
+    /// Oldest first, each with its id.
+    pub commits: Vec<(String, Patches)>,
+    pub uncommitted: Patches,
+    pub since_base: Patches,
+    pub conflicts: BTreeSet<String>,
+    pub resolved: BTreeSet<String>,
+}
+
+impl Seen {
+    pub fn now(cluster: &Cluster) -> Self {
+        let ask = |command: &str| cluster.run_in("work", &format!("{command} --json")).json();
+        // This first, since it finishes a command that was killed.
+        let status = ask("status");
+        let each = |field: &str| status[field].as_array().unwrap().iter();
+        let commit = |commit: &Value| {
+            let id = text(&commit["change_id"]);
+            let shown = patches(&ask(&format!("show -p {id}"))["patches"]);
+            (id, shown)
+        };
+        let uncommitted = patches(&ask("diff")["changes"]);
+        let listed = BTreeSet::from_iter(each("changes").map(|change| text(&change["path"])));
+        assert_eq!(listed, uncommitted.keys().cloned().collect(), "status and diff differ");
+        let copies = cluster.path("work/.trunkline/displaced");
+        let files = snapshot(&cluster.path("work"));
+        Seen {
+            base: status["base"].as_u64().unwrap(),
+            selection: ask("paths")["paths"].as_array().unwrap().iter().map(text).collect(),
+            words: words_of(&files),
+            files,
+            displaced: if copies.exists() { words_under(&copies) } else { Words::new() },
+            commits: each("commits").map(commit).collect(),
+            uncommitted,
+            since_base: patches(&ask("diff --stack")["changes"]),
+            conflicts: each("conflicts").map(text).collect(),
+            resolved: each("resolved").map(text).collect(),
+        }
+    }
+
+    pub fn holds(&self, path: &Path) -> bool {
+        self.selection.iter().any(|top| path.starts_with(top))
+    }
+
+    pub fn committed(&self) -> Words {
+        signed(self.commits.iter().flat_map(|(_, patches)| patches.values()), '+')
+    }
+
+    /// The words in those files that differ from the base and pass `filter`.
+    pub fn counted(&self, filter: impl Fn(&String) -> bool) -> Words {
+        let paths = self.since_base.keys().filter(|path| filter(path));
+        let files = paths.filter_map(|path| self.files.get(Path::new(path)));
+        files.flat_map(|(_, bytes)| words_in(bytes)).collect()
+    }
+
+    /// Whether the tip lacks the file, so that an ignore rule may hide it.
+    pub fn is_new(&self, path: &str) -> bool {
+        self.uncommitted.get(path).is_some_and(|patch| patch.contains("\nnew file mode"))
+    }
+}
