@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use trunkline_client::Client;
 use trunkline_model::Seq;
-use trunkline_protocol::{Caller, Error, NodeRole, Result};
+use trunkline_protocol::{Caller, Error, ErrorCode, NodeRole, Result};
 
 /// Long enough to sit out an election, and short enough to refuse well within 5 s.
 const RETRY_FOR: Duration = Duration::from_millis(1500);
@@ -117,9 +117,22 @@ impl Replicas {
             tokio::spawn(async move {
                 let head = timeout(Self::READ_TIMEOUT, client.quorum_head()).await;
                 let head = head.unwrap_or_else(|_| Err(Self::too_slow()));
+                let head = head.map_err(not_the_callers_fault);
                 batch.into_iter().for_each(|waiter| drop(waiter.send(head.clone())));
                 drop(slot);
             });
         }
     }
+}
+
+/// For the errors of what a cache asks in its own name. Its caller's token is good, and must not be
+/// called bad.
+pub(crate) fn not_the_callers_fault(error: Error) -> Error {
+    if error.code != ErrorCode::Unauthenticated {
+        return error;
+    }
+    Error::unavailable(
+        "the replicas refuse this cache's own token; use another cache, and have an operator put \
+         a new one in its `token_file`",
+    )
 }

@@ -16,7 +16,7 @@ use trunkline_protocol::{
 
 use crate::Cache;
 use crate::objects::{Holder, Purpose};
-use crate::replicas::Replicas;
+use crate::replicas::{Replicas, not_the_callers_fault};
 
 impl TreeSource for Cache {
     fn node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
@@ -48,7 +48,7 @@ impl Service for Cache {
     }
 
     async fn view(&self, at: Seq) -> Result<Arc<View>> {
-        self.trunk.view(at).await
+        self.trunk.view(at).await.map_err(not_the_callers_fault)
     }
 
     async fn trees(&self, ids: Vec<TreeId>) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
@@ -71,19 +71,20 @@ impl Service for Cache {
     }
 
     async fn log(&self, request: LogRequest) -> Result<Vec<Summary>> {
-        self.trunk.log(request).await
+        self.trunk.log(request).await.map_err(not_the_callers_fault)
     }
 
     async fn revisions(&self, request: LogRequest) -> Result<Vec<Revision>> {
-        self.replicas.client().revisions(request).await
+        self.replicas.client().revisions(request).await.map_err(not_the_callers_fault)
     }
 
     async fn changes(&self, seq: Seq, after: RepoPath) -> Result<Page<Change, RepoPath>> {
-        self.trunk.changes(seq, after).await
+        self.trunk.changes(seq, after).await.map_err(not_the_callers_fault)
     }
 
     async fn find_change(&self, id: ChangeId, freshness: Freshness) -> Result<Option<Seq>> {
-        within(Replicas::READ_TIMEOUT, self.trunk.find_change(id, freshness)).await
+        let found = within(Replicas::READ_TIMEOUT, self.trunk.find_change(id, freshness));
+        found.await.map_err(not_the_callers_fault)
     }
 
     fn feed(&self, from: Seq) -> Stream<FeedEvent> {

@@ -3,12 +3,16 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trunkline_model::{Changes, ChangesetId, Checkpoint, Header, Seq};
+use trunkline_model::{Change, Changes, ChangesetId, Checkpoint, Header, Seq};
 
 use crate::Revocations;
 
 /// The feed leaves out the file list of a land that is longer than this.
 pub const FEED_CHANGES_MAX: u64 = 4096;
+
+/// A feed takes up at most this many lands at once, and the server as many from the feed. So what a
+/// stalled follower holds is in proportion to what its token is charged for.
+pub const FEED_BATCH_LANDS_MAX: usize = 64;
 
 /// A landed changeset without its file list.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +34,21 @@ pub struct Landed {
     pub summary: Summary,
     /// `None` if there are more than [`FEED_CHANGES_MAX`]. Such a number is always a checkpoint.
     pub changes: Option<Changes>,
+}
+
+impl Landed {
+    /// About how much memory it takes in a cache.
+    pub fn memory_bytes(&self) -> usize {
+        // Its own fields, its short strings, and its entry in an index.
+        const FIXED_BYTES: usize = 640;
+        let weigh = |change: &Change| {
+            let source = change.copied_from.as_ref().map_or(0, |from| from.as_bytes().len());
+            size_of::<Change>() + change.path.as_bytes().len() + source
+        };
+        let Header { message, author, .. } = &self.summary.header;
+        let changes = self.changes.iter().flat_map(|changes| changes.iter());
+        FIXED_BYTES + message.len() + author.len() + changes.map(weigh).sum::<usize>()
+    }
 }
 
 /// What a follower of the trunk hears.

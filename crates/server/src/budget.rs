@@ -13,9 +13,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
-use trunkline_protocol::{Error, RequestId, Result};
+use trunkline_protocol::{Error, FEED_BATCH_LANDS_MAX, RequestId, Result, Stream};
 
 const ACCOUNTS_MAX: usize = 65_536;
 /// Under a flood, the pool of writes settles where half of them take longer than this.
@@ -104,6 +105,15 @@ impl Account {
     pub(crate) fn charge(self: &Arc<Self>, answer: Bytes) -> Result<Bytes> {
         let _share = self.take(Pool::AnswerBytes, answer.len())?;
         Ok(Bytes::from_owner(Charged { answer, _share }))
+    }
+
+    /// Joins the events of a feed that are ready at once into one write, and counts that.
+    pub(crate) fn charge_events(
+        self: Arc<Self>,
+        events: impl futures::Stream<Item = Bytes> + Send + 'static,
+    ) -> Stream<Bytes> {
+        let writes = events.ready_chunks(FEED_BATCH_LANDS_MAX);
+        writes.map(move |events| self.charge(events.concat().into())).boxed()
     }
 
     /// Runs long work off the async threads, one job a core at a time.

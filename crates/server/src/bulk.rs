@@ -23,8 +23,6 @@ use crate::gate::{Pass, Policy};
 
 /// A body up to this size is decoded in less time than a hop to another thread takes.
 const INLINE_BYTES_MAX: usize = 64 << 10;
-/// How many events that are ready at once go out in one write.
-const EVENTS_AT_ONCE: usize = 64;
 
 pub(crate) fn routes(app: &Arc<App>) -> Router {
     Routes { app, router: Router::new() }
@@ -79,8 +77,7 @@ async fn objects(pass: Pass, ObjectsCall(mut ids, asker): ObjectsCall) -> Result
 async fn feed(pass: Pass, FeedCall(from): FeedCall) -> Result<Body> {
     let events = pass.while_valid(pass.service().feed(from.max(Seq(1))));
     let frames = events.map(|event| event.map_or_else(Frame::Failed, Frame::Event).encode());
-    let writes = frames.ready_chunks(EVENTS_AT_ONCE).map(|frames| frames.concat().into());
-    Ok(framed(writes.map(move |write| pass.account.charge(write)).boxed()))
+    Ok(framed(pass.account.charge_events(frames)))
 }
 
 fn whole(pass: &Pass, answer: Bytes) -> Result<Body> {

@@ -92,7 +92,7 @@ pub(crate) async fn admit(
         let (bytes, room) = read_body(&mut body, &pass.account, policy.body_bytes_max).await?;
         Ok::<_, Error>((pass, slot, bytes, room))
     };
-    let (pass, slot, bytes, _room) = match admission.await {
+    let (pass, slot, bytes, room) = match admission.await {
         Ok(admitted) => admitted,
         Err(error) => {
             discard(&head, body).await;
@@ -109,7 +109,8 @@ pub(crate) async fn admit(
         return Failure(Error::unavailable(message)).into_response();
     };
     attend(response, move || {
-        let _held_to_the_end = &slot;
+        // A stream of objects holds the ids from the body for as long as its reader likes.
+        let _held_to_the_end = (&slot, &room);
     })
 }
 

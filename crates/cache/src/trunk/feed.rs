@@ -1,17 +1,24 @@
-//! The feed that this cache gives. Each follower keeps only its place, so a slow one costs nothing.
+//! The feed that this cache gives. A follower keeps only its place, so a slow one costs little.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::{OwnedSemaphorePermit, watch};
-use tokio::time::timeout;
+use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard, OwnedSemaphorePermit, watch};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use trunkline_model::Seq;
-use trunkline_protocol::{Error, FeedEvent, Result, Revocations, Stream};
+use trunkline_protocol::{Error, FEED_BATCH_LANDS_MAX, FeedEvent, Result, Revocations, Stream};
 
 use super::{Nodes, Trunk};
-use crate::replicas::Replicas;
+use crate::replicas::{Replicas, not_the_callers_fault};
 
-const BATCH_LANDS_MAX: u64 = 64;
+/// How long a follower keeps a replica's feed while all of them are taken.
+const TURN: Duration = Duration::from_millis(250);
+
+type Feed = Stream<FeedEvent>;
+/// A replica's feed. It is `None` once its turn is over.
+type History = Arc<Mutex<Option<Feed>>>;
 
 impl Trunk {
     pub(crate) fn feed(self: &Arc<Self>, from: Seq) -> Stream<FeedEvent> {
@@ -41,7 +48,7 @@ struct Follower {
     checkpoint: Option<Seq>,
     revocations: Option<Arc<Revocations>>,
     /// A replica's feed, while the follower is further back than the window.
-    history: Option<(Stream<FeedEvent>, OwnedSemaphorePermit)>,
+    history: Option<(History, AbortOnDropHandle<()>)>,
 }
 
 impl Follower {
@@ -83,7 +90,7 @@ impl Follower {
         {
             events.push(FeedEvent::Checkpoint(newest));
         }
-        let through = Seq(self.sent.0.saturating_add(BATCH_LANDS_MAX));
+        let through = Seq(self.sent.0.saturating_add(FEED_BATCH_LANDS_MAX as u64));
         let Some(lands) = window.lands(self.sent, through) else { return false };
         for land in lands {
             self.sent = land.summary.seq;
@@ -94,23 +101,44 @@ impl Follower {
     }
 
     async fn next_old_land(&mut self) -> Result<FeedEvent> {
-        let from = self.sent.next();
-        let (history, _) = match &mut self.history {
-            Some(open) => open,
-            closed => {
-                let slot = self.trunk.history_slots.clone().acquire_owned();
-                let Ok(Ok(slot)) = timeout(Replicas::READ_TIMEOUT, slot).await else {
-                    return Err(Error::overloaded("too many follow from far back; try again"));
-                };
-                closed.insert((self.trunk.replicas.client().feed(from), slot))
-            }
-        };
-        while let Some(event) = history.try_next().await? {
-            if matches!(event, FeedEvent::Landed(_)) {
-                self.sent = from;
+        let mut history = self.open_history().await?;
+        while let Some(event) = history.try_next().await.map_err(not_the_callers_fault)? {
+            if let FeedEvent::Landed(land) = &event {
+                self.sent = land.summary.seq;
                 return Ok(event);
             }
         }
         Err(Error::unavailable("the replicas' feed ended; try again"))
+    }
+
+    /// The replica's feed, which is not taken away while the answer is held.
+    async fn open_history(&mut self) -> Result<OwnedMappedMutexGuard<Option<Feed>, Feed>> {
+        if let Some((history, _)) = &self.history
+            && let Ok(open) =
+                OwnedMutexGuard::try_map(history.clone().lock_owned().await, Option::as_mut)
+        {
+            return Ok(open);
+        }
+        let slot = self.trunk.history_slots.clone().acquire_owned();
+        let Ok(Ok(slot)) = timeout(Replicas::READ_TIMEOUT, slot).await else {
+            return Err(Error::overloaded("too many follow from far back; try again"));
+        };
+        let history = History::default();
+        let feed = self.trunk.replicas.client().feed(self.sent.next());
+        let open = OwnedMutexGuard::map(history.clone().lock_owned().await, |it| it.insert(feed));
+        let turn = tokio::spawn(end_turn(history.clone(), slot));
+        self.history = Some((history, AbortOnDropHandle::new(turn)));
+        Ok(open)
+    }
+}
+
+/// A follower that reads slowly, or not at all, would otherwise keep its slot from others for good.
+async fn end_turn(history: History, slot: OwnedSemaphorePermit) {
+    loop {
+        sleep(TURN).await;
+        if slot.semaphore().available_permits() == 0 {
+            *history.lock().await = None;
+            return;
+        }
     }
 }

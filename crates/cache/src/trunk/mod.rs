@@ -20,7 +20,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use trunkline_model::{Change, ChangeId, Checkpoint, FileChange, Page, RepoPath, Seq, View};
+use trunkline_model::{Change, ChangeId, Checkpoint, Page, RepoPath, Seq, View};
 use trunkline_protocol::{
     Error, FeedEvent, Freshness, Landed, LogRequest, Result, Revocations, Summary,
 };
@@ -58,8 +58,7 @@ struct ViewWeight;
 
 impl Weighter<Seq, Arc<View>> for ViewWeight {
     fn weight(&self, _: &Seq, view: &Arc<View>) -> u64 {
-        let weigh = |change: &FileChange| size_of::<FileChange>() + change.path.as_bytes().len();
-        (size_of::<View>() + view.overlay().iter().map(weigh).sum::<usize>()) as u64
+        view.memory_bytes() as u64
     }
 }
 

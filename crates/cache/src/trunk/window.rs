@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
-use trunkline_model::{Change, ChangeId, Checkpoint, Seq, View};
+use trunkline_model::{ChangeId, Checkpoint, Seq, View};
 use trunkline_protocol::Landed;
 
 /// A view lays at most this many changes over its checkpoint. Beyond that a replica's is better.
@@ -65,13 +65,13 @@ impl Window {
     pub(super) fn push(&mut self, land: Arc<Landed>) {
         assert_eq!(land.summary.seq, self.newest.next(), "the client checks the feed's order");
         self.newest = land.summary.seq;
-        self.bytes += memory_bytes(&land);
+        self.bytes += land.memory_bytes();
         self.by_change_id.insert(land.summary.header.change_id.clone(), self.newest);
         self.lands.push_back(land);
         while self.bytes > self.bytes_max
             && let Some(oldest) = self.lands.pop_front()
         {
-            self.bytes -= memory_bytes(&oldest);
+            self.bytes -= oldest.memory_bytes();
             self.by_change_id.remove(&oldest.summary.header.change_id);
         }
         let edge = self.edge();
@@ -123,22 +123,9 @@ impl Window {
     }
 }
 
-fn memory_bytes(land: &Landed) -> usize {
-    // The land's own fields, its short strings, and its entry among the change ids.
-    const FIXED_BYTES: usize = 640;
-    let changes = land.changes.iter().flat_map(|changes| changes.iter());
-    let paths = |change: &Change| {
-        change.path.as_bytes().len()
-            + change.copied_from.as_ref().map_or(0, |from| from.as_bytes().len())
-    };
-    let header = &land.summary.header;
-    let changes_bytes: usize = changes.map(|change| size_of::<Change>() + paths(change)).sum();
-    FIXED_BYTES + header.message.len() + header.author.len() + changes_bytes
-}
-
 #[cfg(test)]
 mod tests {
-    use trunkline_model::{Changes, ChangesetId, Header, Mode, TreeId, pack_content};
+    use trunkline_model::{Change, Changes, ChangesetId, Header, Mode, TreeId, pack_content};
     use trunkline_protocol::Summary;
 
     use super::*;
@@ -194,7 +181,7 @@ mod tests {
 
     #[test]
     fn the_oldest_lands_leave_and_take_their_views_along() {
-        let mut window = Window::new(checkpoint(10), 5 * memory_bytes(&land(11, true)));
+        let mut window = Window::new(checkpoint(10), 5 * land(11, true).memory_bytes());
         window.note_checkpoint(checkpoint(16), Nodes::Upstream);
         (11..=20).for_each(|seq| window.push(land(seq, true)));
 

@@ -6,6 +6,7 @@ mod access;
 mod backups;
 mod command_line;
 mod documents;
+mod fairness;
 mod garage;
 mod git;
 mod house_rules;

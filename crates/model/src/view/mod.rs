@@ -103,6 +103,12 @@ impl View {
         &self.overlay
     }
 
+    /// About how much memory it takes.
+    pub fn memory_bytes(&self) -> usize {
+        let weigh = |change: &FileChange| size_of::<FileChange>() + change.path.as_bytes().len();
+        size_of::<View>() + self.overlay.iter().map(weigh).sum::<usize>()
+    }
+
     /// What is at `path`, if anything.
     pub fn find(&self, source: &dyn TreeSource, path: &RepoPath) -> Result<Option<Found>, Missing> {
         Walk::run(source, |walk| self.find_in(walk, path))

@@ -6,13 +6,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
 use trunkline_consensus::Status;
 use trunkline_model::Seq;
-use trunkline_protocol::{FeedEvent, Landed, Result, Stream};
+use trunkline_protocol::{FEED_BATCH_LANDS_MAX, FeedEvent, Landed, Result, Stream};
 
 use super::{Replica, disk_error};
 use crate::derived::{Milestone, Tip};
 use crate::state::{Live, Progress};
 
-const BATCH_BYTES: u64 = 1 << 20;
+const BATCH_BYTES: usize = 1 << 20;
 
 struct Cursor {
     replica: Replica,
@@ -93,7 +93,7 @@ impl Cursor {
 
     /// At least the next land. All who keep up share one decoding of it, and read no disk.
     async fn read_lands(&self, head: Seq) -> Result<Vec<Arc<Landed>>> {
-        let numbers = (self.next.0..=head.0).map(Seq);
+        let numbers = (self.next.0..=head.0).map(Seq).take(FEED_BATCH_LANDS_MAX);
         let live = self.replica.state.live().map_err(disk_error)?;
         let recent = numbers.clone().map_while(|seq| live.recent_land(seq).map(Ok));
         let recent = batch(recent)?;
@@ -110,7 +110,7 @@ fn batch(mut lands: impl Iterator<Item = Result<Arc<Landed>>>) -> Result<Vec<Arc
     while bytes < BATCH_BYTES
         && let Some(land) = lands.next().transpose()?
     {
-        bytes += Live::memory_bytes(&land);
+        bytes += land.memory_bytes();
         batch.push(land);
     }
     Ok(batch)

@@ -157,9 +157,10 @@ async fn propose(replica: &Replica, commands: Commands, has_contents: bool) -> R
 /// About how much memory the request holds.
 fn weigh(request: &LandRequest) -> usize {
     let objects = request.objects.iter().map(|object| object.packed.len());
-    let drafts =
-        request.stack.iter().map(|draft| draft.message.len() + draft.changes.len() * CHANGE_BYTES);
-    objects.chain(drafts).sum()
+    let messages = request.stack.iter().map(|draft| draft.message.len());
+    let changes = request.stack.iter().flat_map(|draft| draft.changes.iter());
+    let changes = changes.map(|change| CHANGE_BYTES + change.path.as_bytes().len());
+    objects.chain(messages).chain(changes).sum()
 }
 
 fn label(verdict: &Result<Seq>) -> &'static str {

@@ -27,7 +27,7 @@ pub(super) struct ViewWeight;
 
 impl<K> Weighter<K, Arc<View>> for ViewWeight {
     fn weight(&self, _: &K, view: &Arc<View>) -> u64 {
-        256 + 128 * view.overlay().len() as u64
+        view.memory_bytes() as u64
     }
 }
 

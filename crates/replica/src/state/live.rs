@@ -46,7 +46,7 @@ struct LandWeight;
 
 impl Weighter<Seq, Arc<Landed>> for LandWeight {
     fn weight(&self, _: &Seq, landed: &Arc<Landed>) -> u64 {
-        Live::memory_bytes(landed)
+        landed.memory_bytes() as u64
     }
 }
 
@@ -135,13 +135,6 @@ impl Live {
     pub(crate) fn unstored(&self, id: ObjectId) -> io::Result<Option<Object>> {
         let verified = unstored_object(self, id)?.map(PackedObject::verify).transpose();
         verified.map_err(|cause| self.fail(damaged(cause)))
-    }
-
-    /// About how much memory a decoded land takes.
-    pub(crate) fn memory_bytes(landed: &Landed) -> u64 {
-        let changes = landed.changes.iter().flat_map(|changes| changes.iter());
-        let paths: usize = changes.map(|change| 128 + change.path.as_bytes().len()).sum();
-        (512 + landed.summary.header.message.len() + paths) as u64
     }
 
     /// A land as the feed carries it, if that takes no disk.

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::{StreamExt, future};
@@ -55,5 +56,9 @@ pub(super) async fn watch(pass: Pass, uri: Uri, headers: HeaderMap) -> Answer {
         };
         future::ready(event.map(Ok::<_, Infallible>))
     });
-    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL)).into_response())
+    let answer = Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL));
+    Ok(answer.into_response().map(|body| {
+        let events = body.into_data_stream().filter_map(|event| future::ready(event.ok()));
+        Body::from_stream(pass.account.charge_events(events))
+    }))
 }

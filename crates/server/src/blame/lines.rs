@@ -37,6 +37,9 @@ pub(super) struct Tracker {
 }
 
 impl Tracker {
+    /// The memory that it takes for each line.
+    pub const LINE_BYTES: usize = size_of::<Seq>() + size_of::<(u32, u32)>();
+
     pub fn new(line_count: usize) -> Self {
         let open = (0..line_count as u32).map(|line| (line, line)).collect();
         Tracker { lines: vec![Seq::ZERO; line_count], open }

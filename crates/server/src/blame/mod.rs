@@ -13,11 +13,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use imara_diff::Hunk;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use trunkline_model::{FileEntry, ObjectId, Seq};
-use trunkline_protocol::{
-    Asker, Blame, BlameRequest, Error, ErrorCode, LogRequest, Result, Summary,
-};
+use trunkline_model::{ChangesetId, FileEntry, ObjectId, RepoPath, Seq};
+use trunkline_protocol::{Asker, Blame, BlameRequest, Error, LogRequest, Result, Summary};
 
+use crate::budget::Pool;
 use crate::gate::Pass;
 use crate::trunk::must_exist;
 use lines::{Tracker, hunks, line_count};
@@ -31,14 +30,17 @@ const RUN_BYTES: u64 = 2 << 20;
 const RUN_VERSIONS: usize = 64;
 const RUNS_AT_ONCE: usize = 8;
 
-/// By the land that wrote the version, and the file's path then.
-pub(crate) struct Blames(Cache<BlameRequest, Arc<Blame>, BySize>);
+/// The land that wrote a version, and the file's path then. Not the land's number, which is used
+/// again if an operator gives the land up.
+type Key = (ChangesetId, RepoPath);
+
+pub(crate) struct Blames(Cache<Key, Arc<Blame>, BySize>);
 
 #[derive(Clone)]
 struct BySize;
 
-impl Weighter<BlameRequest, Arc<Blame>> for BySize {
-    fn weight(&self, _: &BlameRequest, blame: &Arc<Blame>) -> u64 {
+impl Weighter<Key, Arc<Blame>> for BySize {
+    fn weight(&self, _: &Key, blame: &Arc<Blame>) -> u64 {
         let lands: usize = blame.lands.iter().map(|land| 512 + land.header.message.len()).sum();
         (256 + size_of_val(&blame.lines[..]) + lands) as u64
     }
@@ -51,7 +53,7 @@ impl Default for Blames {
 }
 
 struct Version {
-    key: BlameRequest,
+    key: Key,
     summary: Summary,
     file: FileEntry,
 }
@@ -68,7 +70,9 @@ impl Pass {
         if let Some(known) = self.blames().0.get(&key) {
             return Ok(known);
         }
-        let mut tracker = Tracker::new(line_count(&self.text(file).await?));
+        let line_count = line_count(&self.text(file).await?);
+        let _room = self.account.take(Pool::AnswerBytes, line_count * Tracker::LINE_BYTES)?;
+        let mut tracker = Tracker::new(line_count);
         let mut lands = Vec::new();
         while !tracker.is_done() {
             let remembered =
@@ -118,7 +122,7 @@ impl Pass {
                 return Ok((versions, None));
             };
             let (seq, is_renamed) = (revision.summary.seq, revision.source.is_some());
-            let key = BlameRequest { at: seq, path: path.clone() };
+            let key = (revision.summary.id, path.clone());
             next = Some(BlameRequest {
                 at: Seq(seq.0 - 1),
                 path: revision.source.unwrap_or_else(|| path.clone()),
@@ -133,6 +137,8 @@ impl Pass {
 
     /// How each of these versions differs from the next, which is older.
     async fn compare(&self, run: Vec<Option<FileEntry>>) -> Result<Vec<Vec<Hunk>>> {
+        let text_bytes = run.iter().flatten().map(|file| file.size as usize).sum();
+        let _room = self.account.take(Pool::AnswerBytes, text_bytes)?;
         let (large, small): (Vec<&FileEntry>, Vec<_>) =
             run.iter().flatten().partition(|file| file.is_chunked());
         let ids: HashSet<ObjectId> = small.iter().map(|file| file.content.into()).collect();
@@ -147,7 +153,7 @@ impl Pass {
                     object.unpack().map_err(|damage| Error::unavailable(damage.to_string()))?;
                 texts.insert(object.id, unpacked.plain);
             }
-            let lost = || Error::new(ErrorCode::Unavailable, "a version did not arrive; try again");
+            let lost = || Error::unavailable("a version did not arrive; try again");
             let text = |file: &Option<FileEntry>| match file {
                 Some(file) => {
                     texts.get(&file.content.into()).map(|text| &text[..]).ok_or_else(lost)

@@ -1,5 +1,7 @@
 //! What the server refuses, and how it starts and stops.
 
+use std::time::Duration;
+
 use futures::{FutureExt, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -11,20 +13,20 @@ use trunkline_server::{Config, Server, StartError};
 
 use crate::rig::{Fault, HEAD, KEY, Node, client, empty_land, start, token};
 
-async fn send(node: &Node, text: &str) -> TcpStream {
+pub async fn send(node: &Node, text: &str) -> TcpStream {
     let mut socket = TcpStream::connect(node.url.trim_start_matches("http://")).await.unwrap();
     socket.write_all(text.as_bytes()).await.unwrap();
     socket
 }
 
 /// All that the server says before it closes the connection.
-async fn hear(mut socket: TcpStream) -> String {
+pub async fn hear(mut socket: TcpStream) -> String {
     let mut answer = String::new();
     socket.read_to_string(&mut answer).await.unwrap();
     answer
 }
 
-fn head(request: &str, name: &str, more: &str) -> String {
+pub fn head(request: &str, name: &str, more: &str) -> String {
     let token = token(name);
     format!(
         "{request} HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer {token}\r\n{more}\r\n"
@@ -62,7 +64,7 @@ async fn tls_serves_only_clients_that_trust_the_cluster() {
         Client::new(config).unwrap()
     };
     assert_eq!(trusting(ours.path()).head(Freshness::Known).await, Ok(HEAD));
-    let doubter = trusting(theirs.path()).with_deadline(std::time::Duration::from_secs(1));
+    let doubter = trusting(theirs.path()).with_deadline(Duration::from_secs(1));
     assert!(doubter.status().await.unwrap_err().message.contains("CA file"));
 }
 
@@ -98,6 +100,39 @@ async fn slow_clients_are_ended_but_idle_ones_kept() {
     assert!(hear(slow_body).await.contains("came too slowly"));
     idle.write_all(land("ada").as_bytes()).await.unwrap();
     assert!(hear(idle).await.ends_with(r#"{"seq":50}"#));
+}
+
+#[tokio::test]
+async fn a_tls_handshake_that_never_finishes_is_ended() {
+    let folder = tempfile::tempdir().unwrap();
+    let authority = Authority::create(folder.path()).unwrap();
+    let tls = authority.issue("node", NodeKind::Cache, &["127.0.0.1".into()]).ok();
+    let server = Server::bind(&Config { listen: "127.0.0.1:0".parse().unwrap(), tls }).unwrap();
+    let (mut socket, [node]) = (TcpStream::connect(server.address()).await.unwrap(), start().await);
+    tokio::spawn(server.serve(node.clone(), KEY.public(), node.shutdown.clone()));
+    // The start of a record of 200 bytes.
+    socket.write_all(&[22, 3, 1, 0, 200]).await.unwrap();
+    let ended = tokio::time::timeout(Duration::from_secs(60), hear(socket)).await;
+    assert_eq!(ended.as_deref(), Ok(""));
+}
+
+#[tokio::test]
+async fn every_route_refuses_a_body_over_its_limit_unread_and_any_head_over_64_kib() {
+    let [node] = start().await;
+    let small = "status head view feed log revisions blame changes find-change".split(' ');
+    let large =
+        [("objects", 5 << 20), ("manifest", 64 << 20), ("upload", 64 << 20), ("land", 1 << 30)];
+    let bulk = small.map(|call| (call, 64 << 10)).chain(large);
+    let bulk = bulk.map(|(call, limit)| (format!("POST /bulk/{call}"), limit));
+    let api = [("POST /v1/land".to_owned(), 16 << 20), ("GET /v1/head".to_owned(), 4096)];
+    for (request, limit) in bulk.chain(api) {
+        let more = format!("Content-Length: {}\r\nExpect: 100-continue\r\n", limit + 1);
+        let answer = hear(send(&node, &head(&request, "ada", &more)).await).await;
+        assert!(answer.starts_with("HTTP/1.1 413"), "{request}: {answer}");
+    }
+    let endless = format!("GET /healthz HTTP/1.1\r\nPadding: {}", "x".repeat(64 << 10));
+    let answer = hear(send(&node, &endless[..64 << 10]).await).await;
+    assert!(answer.starts_with("HTTP/1.1 431"), "{answer}");
 }
 
 #[tokio::test]

@@ -3,6 +3,8 @@
 //! These tests need a fault at an exact point, such as in the middle of a stream. What the API
 //! answers is tested against real clusters, with the command line's tests.
 
+mod blame;
 mod failover;
 mod limits;
+mod memory;
 mod rig;

@@ -7,6 +7,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use axum::extract::Path;
+use axum::routing::get;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
@@ -15,7 +17,7 @@ use trunkline_access::SigningKey;
 use trunkline_client::Client;
 use trunkline_model::*;
 use trunkline_protocol::*;
-use trunkline_server::{Config, Server};
+use trunkline_server::{Config, Pass, Server};
 
 pub const HEAD: Seq = Seq(50);
 pub static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::generate(TrunkId([1; 16])));
@@ -45,6 +47,8 @@ pub struct Script {
     pub lag: u64,
     pub region: Vec<String>,
     pub objects: HashMap<ObjectId, PackedObject>,
+    /// Of whatever path is asked for, newest first.
+    pub revisions: Vec<Revision>,
     pub asked_for: Vec<ObjectId>,
     pub lands: Vec<(RequestId, LandRequest)>,
 }
@@ -69,11 +73,18 @@ async fn start_one() -> Arc<Node> {
     node.script.lock().head = HEAD;
     let server =
         Server::bind(&Config { listen: "127.0.0.1:0".parse().unwrap(), tls: None }).unwrap();
-    let server = server
-        .merge(|gate| axum::Router::new().route("/extra", gate.read(axum::routing::get("more"))));
+    let server = server.merge(|gate| {
+        let routes = axum::Router::new().route("/extra", gate.read(get("more")));
+        routes.route("/hoard/{mib}", gate.read(get(hoard)))
+    });
     tokio::spawn(relay(link, server.address(), node.silence.clone()));
     tokio::spawn(server.serve(node.clone(), KEY.public(), node.shutdown.clone()));
     node
+}
+
+/// Has the caller hold this much of the node's answers for good. The pages are never touched.
+async fn hoard(pass: Pass, Path(mib): Path<usize>) {
+    std::mem::forget(pass.charge(vec![0; mib << 20].into()).unwrap());
 }
 
 async fn relay(link: TcpListener, server: SocketAddr, silence: CancellationToken) {
@@ -99,6 +110,18 @@ pub fn client(nodes: &[Arc<Node>]) -> Client {
 pub fn draft(changes: Vec<Change>) -> Draft {
     let (change_id, changes) = (ChangeId::new("id").unwrap(), Changes::new(changes).unwrap());
     Draft { change_id, message: String::new(), authorship: None, changes }
+}
+
+pub fn summary(seq: u64) -> Summary {
+    let (change_id, text) = (ChangeId::new("id").unwrap(), String::new);
+    let header = Header {
+        change_id,
+        author: text(),
+        landed_by: text(),
+        time: Timestamp(0),
+        message: text(),
+    };
+    Summary { seq: Seq(seq), id: ChangesetId::ROOT, header, change_count: 0 }
 }
 
 pub fn empty_land() -> LandRequest {
@@ -168,18 +191,8 @@ impl Service for Node {
     }
 
     fn feed(&self, from: Seq) -> Stream<FeedEvent> {
-        let landed = |seq| {
-            let (change_id, text) = (ChangeId::new("id").unwrap(), String::new);
-            let header = Header {
-                change_id,
-                author: text(),
-                landed_by: text(),
-                time: Timestamp(0),
-                message: text(),
-            };
-            let summary = Summary { seq: Seq(seq), id: ChangesetId::ROOT, header, change_count: 0 };
-            FeedEvent::Landed(Arc::new(Landed { summary, changes: None }))
-        };
+        let landed =
+            |seq| FeedEvent::Landed(Arc::new(Landed { summary: summary(seq), changes: None }));
         let opening = std::iter::once(FeedEvent::Revocations(Arc::default()));
         self.send(opening.chain((from.0..=HEAD.0).map(landed)).collect())
             .chain(stream::pending())
@@ -208,8 +221,9 @@ impl Service for Node {
         unscripted()
     }
 
-    async fn revisions(&self, _: LogRequest) -> Result<Vec<Revision>> {
-        unscripted()
+    async fn revisions(&self, request: LogRequest) -> Result<Vec<Revision>> {
+        let all = self.script.lock().revisions.clone().into_iter();
+        Ok(all.filter(|revision| revision.summary.seq <= request.from).collect())
     }
 
     async fn changes(&self, _: Seq, _: RepoPath) -> Result<Page<Change, RepoPath>> {

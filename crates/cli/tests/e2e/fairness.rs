@@ -1,0 +1,57 @@
+//! Readers that take nothing hold up no others.
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Empty};
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use trunkline_client::{Client, Config};
+use trunkline_model::{ChangeId, Changes, Seq};
+use trunkline_protocol::{Draft, LandRequest};
+
+use crate::harness::{Cluster, wait_until};
+use crate::http_api::watch;
+
+/// Enough that a new cache starts from a checkpoint, and must ask a replica for the first of them.
+const LANDS: u64 = 3000;
+/// As many as a cache has feeds for followers that are so far back.
+const STALLED: usize = 64;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn watchers_that_stall_far_back_leave_a_cache_able_to_serve_another() {
+    let cluster = Cluster::small();
+    let (url, token) = (cluster.node("cache-1").url, cluster.manifest().token);
+    let draft = |number: u64| Draft {
+        change_id: ChangeId::new(number.to_string()).unwrap(),
+        message: String::new(),
+        authorship: None,
+        changes: Changes::default(),
+    };
+    let stack = (0..LANDS).map(draft).collect();
+    let client = Client::new(Config::new(&url, &token)).unwrap();
+    client.land(LandRequest { base: Seq::ZERO, stack, objects: Vec::new() }).await.unwrap();
+    cluster.land_numbered(0..5000);
+    wait_until("the last land is a checkpoint", || {
+        cluster.metric("replica-1", "trunkline_head") > LANDS
+            && cluster.metric("replica-1", "trunkline_derivation_lag_lands") == 0
+    });
+    cluster.wipe("cache-1");
+    cluster.restart();
+
+    let socket = tokio::net::TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    let mut http = http2::Builder::new(TokioExecutor::new());
+    let handshake = http.initial_stream_window_size(1).handshake(TokioIo::new(socket));
+    let (mut sender, connection) = handshake.await.unwrap();
+    tokio::spawn(connection);
+    let mut stalled = Vec::new();
+    for _ in 0..STALLED {
+        let request = hyper::Request::get(format!("{url}/v1/watch?from=1"))
+            .header("authorization", format!("Bearer {token}"))
+            .body(Empty::<Bytes>::new());
+        let mut body = sender.send_request(request.unwrap()).await.unwrap().into_body();
+        assert_eq!(body.frame().await.unwrap().unwrap().into_data().unwrap(), "d");
+        stalled.push(body);
+    }
+
+    let other = watch(&cluster, "cache-1", &token, 1);
+    (1..=LANDS / 2).for_each(|seq| assert_eq!(other.next_line(), format!("data: {{\"seq\":{seq}")));
+}
