@@ -4,7 +4,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use trunkline_model::{ChangesetId, Seq};
-use trunkline_protocol::{Error, ErrorCode, Revocations};
+use trunkline_protocol::{Error, Revocations};
 
 use crate::tables::read;
 use crate::transaction::Transaction;
@@ -80,7 +80,7 @@ pub(crate) fn check_signer(tables: &dyn Tables, signer: &Signer) -> io::Result<R
     let through: Option<u64> = read(tables, Table::Singles, &revoked_key(&signer.name))?;
     if through.is_some_and(|through| signer.serial <= through) {
         let message = "the token has been revoked; ask an administrator for a new one";
-        return Ok(Err(Error::new(ErrorCode::Unauthenticated, message)));
+        return Ok(Err(Error::unauthenticated(message)));
     }
     Ok(Ok(()))
 }

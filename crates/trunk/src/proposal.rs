@@ -7,7 +7,7 @@ use std::io;
 
 use bytes::Bytes;
 use trunkline_model::{Changes, Header, Seq};
-use trunkline_protocol::{Error, ErrorCode, PackedObject};
+use trunkline_protocol::{Error, PackedObject};
 
 use crate::command::Layer;
 use crate::history::{PAGE_CHANGES, encode_page};
@@ -58,7 +58,7 @@ impl Proposal {
             }
             let text_bytes = header.message.len() + header.author.len();
             if text_bytes > MESSAGE_BYTES_MAX {
-                return Err(too_large("a message may have at most 1 MiB; shorten it"));
+                return Err(Error::too_large("a message may have at most 1 MiB; shorten it"));
             }
             folder_bytes += bytes_of_folders(changes);
             path_bytes += changes.iter().map(|change| change.path.as_bytes().len()).sum::<usize>();
@@ -70,10 +70,14 @@ impl Proposal {
             return Err(Error::invalid("the stack is empty; send at least one change"));
         }
         if folder_bytes > FOLDER_BYTES_FREE + 4 * path_bytes {
-            return Err(too_large("the land has too many very deep folders; land it in parts"));
+            return Err(Error::too_large(
+                "the land has too many very deep folders; land it in parts",
+            ));
         }
         if land_bytes > LAND_BYTES_MAX {
-            return Err(too_large("a land's file lists may have at most 1 GiB; land it in parts"));
+            return Err(Error::too_large(
+                "a land's file lists may have at most 1 GiB; land it in parts",
+            ));
         }
         Ok(Proposal { land: Land { signer, base, stack: layers } })
     }
@@ -148,8 +152,4 @@ fn bytes_of_folders(changes: &Changes) -> usize {
         previous = path;
     }
     total
-}
-
-fn too_large(message: &str) -> Error {
-    Error::new(ErrorCode::TooLarge, message)
 }
