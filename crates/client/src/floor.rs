@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
@@ -37,7 +37,8 @@ impl HeadFloor {
     pub fn open(folder: &Path, trunk: TrunkId) -> Result<Self> {
         let path = folder.join(format!("{trunk}.head"));
         let file = fs::create_dir_all(folder).and_then(|()| {
-            OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path)
+            let mut options = OpenOptions::new();
+            options.read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)
         });
         let file = file.map_err(|cause| {
             Error::invalid(format!("cannot keep the head in {}: {cause}", path.display()))

@@ -1,12 +1,13 @@
 //! Nobody gets in who does not belong, on any node.
 
 use futures::TryStreamExt;
+use rustix::process::Signal;
 use serde_json::json;
 use trunkline_client::{Client, Config};
 use trunkline_model::{Change, ChangeId, Changes, FileEntry, Mode, Seq, Timestamp, pack_content};
 use trunkline_protocol::{Authorship, Draft, ErrorCode, LandRequest, PackedObject};
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, Sandbox, needs, wait_until};
 use crate::http_api::watch;
 
 const NODES: [&str; 2] = ["replica-1", "cache-1"];
@@ -129,4 +130,98 @@ async fn a_writer_cannot_pass_off_false_contents_or_authors() {
     assert_eq!(land(file, Vec::new(), None).await, Ok(Seq(1)));
     let read: Vec<_> = client.read_file(file).try_collect().await.unwrap();
     assert_eq!(read.concat(), b"the real thing");
+}
+
+/// A reader that heard "revoked" would give up, and a writer would take it for a verdict.
+#[test]
+fn a_cache_whose_own_token_is_revoked_does_not_blame_its_callers() {
+    let cluster = Cluster::small();
+    let land = json!({"change_id": "first", "base": 0, "changes": []});
+    assert_eq!(cluster.post("cache-1", "/v1/land", &land).status, 200);
+    cluster.run("token revoke cache:cache-1").ok();
+    for path in ["/v1/head?fresh=true", "/v1/change/unknown"] {
+        let answer = cluster.get("cache-1", path);
+        assert_eq!(answer.status, 503, "{path}: {}", answer.json());
+    }
+    assert_eq!(cluster.post("cache-1", "/v1/land", &land).status, 503);
+}
+
+#[test]
+fn a_revocation_outlasts_a_restart_of_everything_and_the_loss_of_every_disk() {
+    let cluster = Cluster::with("--caches 1");
+    let nodes = [cluster.names("replica"), cluster.names("cache")].concat();
+    let token = create_token(&cluster, "--name ada --role land");
+    cluster.run("token revoke ada").ok();
+    let expect_refusal = |node: &str| {
+        wait_until("the node is ready", || cluster.get(node, "/healthz").status == 200);
+        let statuses =
+            [read_status(&cluster, node, &token), land_status(&cluster, node, &token, "a")];
+        assert_eq!(statuses, [401; 2], "{node}");
+    };
+    nodes.iter().for_each(|node| cluster.stop(node, Signal::KILL));
+    cluster.restart();
+    nodes.iter().for_each(|node| expect_refusal(node));
+    for node in &nodes {
+        cluster.wipe(node);
+        cluster.restart();
+        expect_refusal(node);
+    }
+}
+
+#[test]
+fn another_user_of_the_machine_gets_nothing_from_a_node_cache() {
+    if !needs::root() || !needs::programs(&["setpriv"]) {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Add", &[("secret", "the formula")]);
+    cluster.shell("chmod 755 . && trunkline checkout job && trunkline release job").ok();
+    let as_nobody = |script: &str| {
+        let mut command = cluster.command("setpriv");
+        command.args(["--reuid=65534", "--regid=65534", "--clear-groups", "sh", "-c", script]);
+        cluster.finish(&mut command).stdout()
+    };
+    assert_eq!(as_nobody("ls -d cache"), "cache\n");
+    assert_eq!(as_nobody("find cache ! -type d -readable -size +0"), "");
+
+    // Nor through a socket that was opened up. To its owner it says that this is no request.
+    cluster.shell("chmod a+rwx cache/node cache/node/socket").ok();
+    let knock = "curl -s -m 30 --http0.9 --unix-socket cache/node/socket http://node/ | wc -c";
+    assert_ne!(cluster.finish(cluster.command("sh").args(["-c", knock])).ok(), "0\n");
+    assert_eq!(as_nobody(&format!("test -w cache/node/socket && {knock}")), "0\n");
+}
+
+#[test]
+fn no_log_holds_a_secret_however_much_it_is_asked_to_say() {
+    let mut sandbox = Sandbox::new();
+    sandbox.set_variable("TRUNKLINE_LOG", "trace");
+    let cluster = Cluster::in_sandbox(sandbox, "--replicas 1 --caches 1 --tls");
+    let token = create_token(&cluster, "--name ada --role land");
+    for node in NODES {
+        assert_eq!(land_status(&cluster, node, &token, node), 200);
+        assert_eq!(read_status(&cluster, node, &format!("{token}x")), 401);
+    }
+    cluster.run(&format!("checkout job --token {token}")).ok();
+    cluster.expect_no_secret_in_logs(&[&token]);
+}
+
+#[test]
+fn the_peer_port_answers_only_a_replicas_certificate() {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --tls");
+    let config: toml::Table = cluster.read("cluster/replica-1/node.toml").parse().unwrap();
+    let address = config["peer_listen"].as_str().unwrap();
+    // A link that is accepted ends without an alert, since this is no greeting of a replica.
+    let is_turned_away = |identity: &str| {
+        let knock = format!(
+            "echo hello | openssl s_client -ign_eof -tls1_3 -connect {address} {identity} 2>&1 || true"
+        );
+        let said = cluster.shell(&knock).stdout();
+        assert!(said.contains("BEGIN CERTIFICATE"), "{said}");
+        said.contains("SSL alert number")
+    };
+    let of = |node| format!("-cert cluster/{node}/node.pem -key cluster/{node}/node.key");
+    if needs::programs(&["openssl"]) {
+        let identities = [String::new(), of("cache-1"), of("replica-1")];
+        assert_eq!(identities.map(|identity| is_turned_away(&identity)), [true, true, false]);
+    }
 }

@@ -280,3 +280,31 @@ fn with_the_store_silent_new_lands_are_read_and_stored_contents_are_refused_as_r
     (1..=3).for_each(|node| garage.signal(node, Signal::CONT));
     cluster.expect_checkout("machine", head, 0..50);
 }
+
+#[tokio::test]
+async fn damaged_objects_are_never_served_and_the_stores_key_is_never_logged() {
+    let (garage, mut sandbox) = (Garage::start(), Sandbox::new());
+    sandbox.set_variable("TRUNKLINE_LOG", "trace");
+    let config = garage.sandbox.path("garage/store.toml");
+    let flags = format!("--replicas 1 --caches 1 --store {}", config.display());
+    let cluster = Cluster::in_sandbox(sandbox, &flags);
+    cluster.wait_until_stored(cluster.land_numbered(0..4));
+    let (store, stored) = (garage.store(), objects(0..4));
+    let mut flipped = stored[0].packed().to_vec();
+    flipped[100] ^= 1;
+    let wrong = [flipped.into(), stored[1].packed().slice(..100), stored[3].packed().clone()];
+    for (object, bytes) in stored.iter().zip(wrong) {
+        store.put_named(BlobStore::key(object.id()).as_ref(), bytes).await.unwrap();
+    }
+    cluster.wipe("cache-1");
+    cluster.restart();
+    for node in ["cache-1", "replica-1"] {
+        for (path, _) in (0..3).map(numbered) {
+            assert_eq!(cluster.get(node, &format!("/v1/file/1/{path}")).status, 503, "{path}");
+        }
+        cluster.expect_files(node, 1, 3..4);
+    }
+    let config: toml::Table = fs::read_to_string(config).unwrap().parse().unwrap();
+    let key_file = config["store"]["s3"]["secret_key_file"].as_str().unwrap();
+    cluster.expect_no_secret_in_logs(&[fs::read_to_string(key_file).unwrap().trim()]);
+}

@@ -34,6 +34,19 @@ impl Cluster {
         });
     }
 
+    /// Checks the logs of all nodes and node caches for these, for tokens, and for every private key.
+    #[track_caller]
+    pub fn expect_no_secret_in_logs(&self, secrets: &[&str]) {
+        let logs = self.shell("find . -xdev -name '*.log' -exec cat {} +").ok();
+        assert!(logs.contains("TRACE"), "the nodes must log all that they can");
+        let keys = self.shell("find cluster -name '*.key' -exec grep -hv -e ----- {} +").ok();
+        assert!(!keys.is_empty());
+        let words = keys.split_whitespace().filter(|word| word.len() >= 40);
+        for secret in words.chain(secrets.iter().copied()).chain(["tl1."]) {
+            assert_eq!(logs.lines().find(|line| line.contains(secret)), None);
+        }
+    }
+
     /// Sends a signal that does not end the node, such as `STOP`.
     pub fn signal(&self, name: &str, signal: Signal) {
         kill_process(Pid::from_raw(self.node(name).pid.unwrap()).unwrap(), signal).unwrap();
