@@ -10,6 +10,7 @@ use trunkline_nodecache::{Contents, Held};
 use trunkline_workspace::{Layout, Origin, Touched, Unsynced};
 
 use crate::chores::{Chores, blocking};
+use crate::crowd::Crowd;
 use crate::error::At;
 use crate::overlay::{self, Bases, Durability, Job, Layers, Piece};
 use crate::{Error, Listing, Result, Target, plain, remove, target};
@@ -42,6 +43,9 @@ pub struct Checkouts {
     mounted: Arc<Mutex<HashMap<PathBuf, Held>>>,
     bases: Bases,
     chores: Chores,
+    /// Apart from the other chores, since these wait for their turn.
+    unmounts: Chores,
+    crowd: Crowd,
 }
 
 impl Checkouts {
@@ -54,6 +58,7 @@ impl Checkouts {
         contents: &Contents,
         method: Method,
     ) -> Result<Method> {
+        let _arrival = self.crowd.arrive(target.root());
         let target = Arc::new(target);
         let tries_overlay = match method {
             Method::Plain => false,
@@ -107,8 +112,9 @@ impl Checkouts {
             let unsynced = overlay::create(&root, &origin, &this.bases, job, durability)?;
             let was_cold = held.missed() * PRELOAD_IF_ONE_MISSED_IN > files.len();
             this.remember(&root, held);
-            if was_cold {
-                this.chores.start_optional(move || overlay::preload(&root, &files));
+            if was_cold && this.crowd.is_thin() {
+                let crowd = this.crowd.clone();
+                this.chores.start_optional(move || overlay::preload(&root, &files, &crowd));
             }
             if durability == Durability::Synced {
                 this.sync_soon(unsynced);
@@ -149,10 +155,12 @@ impl Checkouts {
                 return Ok(());
             }
             let root = target::working_copy_at(path)?;
+            self.crowd.leave(&root);
             refuse_to_lose(&root, Touched::Anywhere)?;
             return remove::working_copy(&root).at(&root);
         };
         let root = layers.root().to_owned();
+        self.crowd.leave(&root);
         if !layers.is_mounted() {
             return if force {
                 remove::working_copy(&root).at(&root)
@@ -166,8 +174,8 @@ impl Checkouts {
         let removed = remove::working_copy(&root).at(&root);
         // Evicting comes first, or unmounting would sync segments that are about to be removed.
         let bases = self.bases.clone();
-        self.chores.start(move || {
-            drop(held);
+        let evict = move || drop(held);
+        self.unmounts.start_in_turn(&self.crowd, evict, move || {
             bases.prune();
             drop((layers, mount));
         });
@@ -177,12 +185,12 @@ impl Checkouts {
     /// Lets go of stale images, and of the segments of checkouts that somebody else has unmounted.
     pub fn tidy(&self) {
         let (mounted, bases) = (self.mounted.clone(), self.bases.clone());
-        self.chores.start(move || {
+        let forget_unmounted = move || {
             let is_gone = |root: &PathBuf, _: &mut Held| !overlay::is_mounted(root);
             let gone: Vec<_> = mounted.lock().extract_if(is_gone).collect();
             drop(gone);
-            bases.prune();
-        });
+        };
+        self.unmounts.start_in_turn(&self.crowd, forget_unmounted, move || bases.prune());
     }
 
     fn sync_soon(&self, unsynced: Unsynced) {

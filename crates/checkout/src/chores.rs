@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 
 use crate::Result;
+use crate::crowd::Crowd;
 
 const CHORES_MAX: usize = 64;
 
@@ -22,6 +23,24 @@ impl Chores {
     /// Starts the work. If too much is under way already, the caller does it instead.
     pub fn start(&self, work: impl FnOnce() + Send + 'static) {
         self.try_start(work).unwrap_or_else(|work| work());
+    }
+
+    /// Like [`Self::start`], but the `later` part first waits for the crowd to leave it a core. A
+    /// caller that has to do the work itself does not wait.
+    pub fn start_in_turn(
+        &self,
+        crowd: &Crowd,
+        now: impl FnOnce() + Send + 'static,
+        later: impl FnOnce() + Send + 'static,
+    ) {
+        let (crowd, caller) = (crowd.clone(), std::thread::current().id());
+        self.start(move || {
+            now();
+            if std::thread::current().id() != caller {
+                crowd.wait_for_a_core();
+            }
+            later();
+        });
     }
 
     /// Starts work that can be done without, unless too much is under way already.

@@ -13,6 +13,7 @@
 
 mod checkouts;
 mod chores;
+mod crowd;
 mod error;
 mod overlay;
 mod plain;

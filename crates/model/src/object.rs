@@ -175,9 +175,12 @@ impl Unpacked {
         if payload.len() == length {
             buffer.extend_from_slice(payload);
         } else {
-            buffer.resize(start + length, 0);
-            let plain = &mut buffer[start..];
-            let written = DECOMPRESSOR.with_borrow_mut(|z| z.decompress_to_buffer(payload, plain));
+            // It writes into the spare capacity, which need not be zeroed, and never beyond.
+            buffer.reserve(length);
+            let mut end = std::io::Cursor::new(&mut *buffer);
+            end.set_position(start as u64);
+            let written =
+                DECOMPRESSOR.with_borrow_mut(|z| z.decompress_to_buffer(payload, &mut end));
             if written.ok() != Some(length) {
                 return Err(damaged("it does not decompress"));
             }

@@ -2,7 +2,6 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::num::NonZero;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,6 +13,7 @@ use trunkline_model::TrunkId;
 use trunkline_protocol::{Error, PackedObject};
 
 use crate::bundle::Bundle;
+use crate::cores::Cores;
 use crate::inventory::Inventory;
 use crate::segment::Segment;
 use crate::shelf::Shelf;
@@ -21,6 +21,9 @@ use crate::{Contents, Upstream};
 
 /// The most segments that are kept while nobody holds them. Each takes a file descriptor.
 const SEGMENTS_MAX: u64 = 16_000;
+/// Bundles may take this fraction of the capacity. What they hold must be unpacked again to be of
+/// use, which is most of the cost of a miss, so they serve mainly to outlast the process.
+const CAPACITY_IN_SHELVES: u64 = 8;
 /// The most plain bytes that may be asked for and not yet written, which bounds memory.
 pub(crate) const IN_FLIGHT_KIB_MAX: u32 = 256 << 10;
 /// What a file takes on disk, however small it is.
@@ -35,8 +38,7 @@ pub(crate) struct Shared {
     pub inventory: Mutex<Inventory>,
     pub shelf: Mutex<Shelf>,
     pub in_flight_kib: Arc<Semaphore>,
-    /// Work queues here in order of arrival, so an earlier job is not slowed by a later one.
-    cores: Semaphore,
+    pub cores: Arc<Cores>,
 }
 
 impl NodeCache {
@@ -62,7 +64,7 @@ impl NodeCache {
             inventory: Mutex::new(Inventory::new(capacity_bytes, segments_max)),
             shelf: Mutex::new(shelf),
             in_flight_kib: Arc::new(Semaphore::new(IN_FLIGHT_KIB_MAX as usize)),
-            cores: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get)),
+            cores: Cores::new(),
         }));
         cache.trim();
         Ok(cache)
@@ -80,7 +82,7 @@ impl NodeCache {
 
     /// The part of the capacity that bundles may take. Segments have all that they leave.
     pub(crate) fn shelf_capacity_bytes(&self) -> u64 {
-        self.0.inventory.lock().capacity_bytes / 2
+        self.0.inventory.lock().capacity_bytes / CAPACITY_IN_SHELVES
     }
 
     /// Evicts until all fits.
@@ -150,20 +152,6 @@ impl NodeCache {
             tracing::warn!(path = %bundle.path.display(), "dropping a damaged or missing file");
             metrics::counter!("trunkline_cache_damaged_total").increment(1);
             bundle.remove();
-        }
-    }
-
-    /// Runs work that keeps a core busy.
-    pub(crate) async fn compute<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let _core = self.0.cores.acquire().await;
-        match tokio::task::spawn_blocking(work).await {
-            Ok(done) => done,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down, and is about to drop this task too.
-            Err(_) => std::future::pending().await,
         }
     }
 

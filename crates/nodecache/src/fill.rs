@@ -10,7 +10,6 @@ use foldhash::HashMap;
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::task::JoinSet;
 use trunkline_model::{ContentId, DamagedObject, ObjectId, Unpacked};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
@@ -141,7 +140,7 @@ pub(crate) fn start(
 
 async fn fill(contents: &Contents, Request { parts, bytes }: Request) -> Result<u64> {
     let _room = reserve(&contents.cache, bytes).await;
-    let (mut ids, mut awaited, mut writes) = (Vec::new(), HashMap::default(), JoinSet::new());
+    let (mut ids, mut awaited, mut writes) = (Vec::new(), HashMap::default(), Vec::new());
     for (index, part) in parts.iter().enumerate() {
         for (slot, id) in part.ids.iter().enumerate() {
             if matches!(part.packed[slot], Packed::Awaited) {
@@ -152,8 +151,8 @@ async fn fill(contents: &Contents, Request { parts, bytes }: Request) -> Result<
     }
     let mut write_if_whole = |part: &mut Option<Part>| {
         if let Some(part) = part.take_if(|part| part.lacking == 0) {
-            let (cache, contents) = (contents.cache.clone(), contents.clone());
-            writes.spawn(async move { cache.compute(move || write(&contents, part)).await });
+            let shared = contents.clone();
+            writes.push(contents.cache.0.cores.run(move || write(&shared, part)));
         }
     };
     let mut parts: Vec<_> = parts.into_iter().map(Some).collect();
@@ -171,9 +170,7 @@ async fn fill(contents: &Contents, Request { parts, bytes }: Request) -> Result<
     if let Some(id) = awaited.keys().next() {
         return Err(left_out(*id));
     }
-    while let Some(written) = writes.join_next().await {
-        written.map_err(|_| stopped())??;
-    }
+    join_all(writes).await.into_iter().collect::<Result<()>>()?;
     Ok(answer.wire_bytes)
 }
 

@@ -18,7 +18,7 @@ const SEGMENT_BYTES: u64 = 1 << 20;
 /// Fewer of a group's objects, as after some lands, are not worth a file of their own.
 const GROUP_KEYS_MIN: usize = 32;
 /// A use counts half as much once this many times the capacity has been asked for since.
-const HALF_LIFE_CAPACITIES: f64 = 2.0;
+const HALF_LIFE_CAPACITIES: f64 = 8.0;
 
 /// The ways in which bytes are kept.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]

@@ -83,7 +83,7 @@ async fn fill_run(
         }
         Ok::<_, Error>(missing)
     };
-    let mut missing = contents.cache.compute(reuse).await?;
+    let mut missing = contents.cache.0.cores.run(reuse).await?;
     if missing.is_empty() {
         return Ok(0);
     }
@@ -102,7 +102,7 @@ async fn fill_run(
                 }
                 Ok::<_, Error>(())
             };
-            contents.cache.compute(write).await?;
+            contents.cache.0.cores.run(write).await?;
         }
     }
     missing.keys().next().map_or(Ok(answer.wire_bytes), |id| Err(left_out(*id)))

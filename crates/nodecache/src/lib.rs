@@ -19,6 +19,7 @@
 mod bundle;
 mod cache;
 mod contents;
+mod cores;
 mod fill;
 mod held;
 mod inventory;

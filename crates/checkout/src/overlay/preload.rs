@@ -4,41 +4,51 @@
 //! visits on one core while another is idle. This takes the listing from its far end, so as not to
 //! queue behind a job that reads in order; they meet in the middle.
 
-use std::fs::File;
-use std::io::Read;
+use std::num::NonZero;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{self, AtFlags, OFlags, ResolveFlags};
+use rustix::fs::{self, Advice, AtFlags, OFlags, ResolveFlags};
 use rustix::time::{ClockId, clock_gettime};
 use trunkline_model::{FileEntry, Mode, RepoPath};
 
 use super::kernel::open_folder;
+use crate::crowd::Crowd;
 
 /// Opening a smaller file would cost more than loading its one page saves.
 const FILE_BYTES_MIN: u64 = 4096;
 /// Beyond this, the kernel's own reading ahead does as well.
-const FILE_BYTES_MAX: usize = 1 << 20;
+const FILE_BYTES_MAX: u64 = 1 << 20;
 /// By then a job has either caught up, or is not reading everything.
 const TIME_MAX: Duration = Duration::from_millis(500);
 /// Having waited this long for a core, beyond a quarter of its work, it is only in the way.
 const WAIT_MAX: Duration = Duration::from_millis(15);
 
-/// Runs until it is done, its time is up, or the cores turn out to be busy.
-pub(crate) fn preload(root: &Path, files: &[(RepoPath, FileEntry)]) {
+/// Runs until it meets the job, its time is up, or the cores turn out to be busy.
+pub(crate) fn preload(root: &Path, files: &[(RepoPath, FileEntry)], crowd: &Crowd) {
     let Ok(root) = open_folder(root) else { return };
-    let (started, worked_before, mut buffer) = (Instant::now(), worked(), vec![0; FILE_BYTES_MAX]);
+    let (started, worked_before) = (Instant::now(), worked());
+    let mut was_overtaken = false;
     for run in files.rchunks(32) {
-        if started.elapsed() > TIME_MAX.min(WAIT_MAX + (worked() - worked_before) * 5 / 4) {
+        // Twice in a row, so that a job which opens some file early is not taken to have come by.
+        let is_overtaken = is_looked_up(&root, &run[0].0);
+        let time_max = TIME_MAX.min(WAIT_MAX + (worked() - worked_before) * 5 / 4);
+        if was_overtaken && is_overtaken || started.elapsed() > time_max || !crowd.is_thin() {
             return;
         }
-        run.iter().rev().for_each(|file| visit(&root, file, &mut buffer));
+        was_overtaken = is_overtaken;
+        run.iter().rev().for_each(|file| visit(&root, file));
     }
 }
 
+fn is_looked_up(root: &OwnedFd, path: &RepoPath) -> bool {
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    fs::openat2(root, path.as_bytes(), flags, fs::Mode::empty(), ResolveFlags::CACHED).is_ok()
+}
+
 /// A failure only leaves the work to the job.
-fn visit(root: &OwnedFd, (path, file): &(RepoPath, FileEntry), buffer: &mut [u8]) {
+fn visit(root: &OwnedFd, (path, file): &(RepoPath, FileEntry)) {
     if file.size < FILE_BYTES_MIN || file.mode == Mode::Symlink {
         let _ = fs::statat(root, path.as_bytes(), AtFlags::SYMLINK_NOFOLLOW);
         return;
@@ -47,7 +57,7 @@ fn visit(root: &OwnedFd, (path, file): &(RepoPath, FileEntry), buffer: &mut [u8]
     let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
     let resolve = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
     if let Ok(opened) = fs::openat2(root, path.as_bytes(), flags, fs::Mode::empty(), resolve) {
-        let _ = File::from(opened).read(buffer);
+        let _ = fs::fadvise(opened, 0, NonZero::new(FILE_BYTES_MAX), Advice::WillNeed);
     }
 }
 

@@ -1,0 +1,100 @@
+//! How many jobs are likely to want the cores now. The slowest jobs are those that pile up on one
+//! machine, so work that can wait, or be done without, keeps out of their way.
+//!
+//! A low priority would not do that: the kernel first shares the cores among sessions and control
+//! groups, and the daemon is in one of its own.
+
+use std::collections::HashMap;
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+
+/// How long a job is taken to be reading once it has its files, unless it releases them.
+const READING: Duration = Duration::from_millis(300);
+/// One that is getting its files has a core unpacking beside it; one that reads, a core preloading.
+const CORES_A_JOB: usize = 2;
+const WAIT_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct Crowd(Arc<Shared>);
+
+struct Shared {
+    cores: usize,
+    /// By root, with when each got its files.
+    jobs: Mutex<HashMap<PathBuf, Option<Instant>>>,
+    left: Condvar,
+}
+
+/// A job that is getting its files, until this is dropped.
+pub(crate) struct Arrival(Crowd, PathBuf);
+
+impl Default for Crowd {
+    fn default() -> Self {
+        Crowd::on(std::thread::available_parallelism().map_or(1, NonZero::get))
+    }
+}
+
+impl Crowd {
+    fn on(cores: usize) -> Self {
+        Crowd(Arc::new(Shared { cores, jobs: Mutex::default(), left: Condvar::new() }))
+    }
+
+    pub fn arrive(&self, root: &Path) -> Arrival {
+        let mut jobs = self.0.jobs.lock();
+        cores_wanted(&mut jobs);
+        jobs.insert(root.to_owned(), None);
+        Arrival(self.clone(), root.to_owned())
+    }
+
+    pub fn leave(&self, root: &Path) {
+        self.0.jobs.lock().remove(root);
+        self.0.left.notify_all();
+    }
+
+    /// Whether each job can have a second core.
+    pub fn is_thin(&self) -> bool {
+        cores_wanted(&mut self.0.jobs.lock()) <= self.0.cores
+    }
+
+    /// Returns once the jobs leave a core free, or after a second.
+    pub fn wait_for_a_core(&self) {
+        let (mut jobs, started) = (self.0.jobs.lock(), Instant::now());
+        while cores_wanted(&mut jobs) >= self.0.cores && started.elapsed() < WAIT_MAX {
+            self.0.left.wait_for(&mut jobs, READING / 4);
+        }
+    }
+}
+
+impl Drop for Arrival {
+    fn drop(&mut self) {
+        if let Some(filled) = self.0.0.jobs.lock().get_mut(&self.1) {
+            *filled = Some(Instant::now());
+        }
+    }
+}
+
+/// Also forgets the jobs that are past reading.
+fn cores_wanted(jobs: &mut HashMap<PathBuf, Option<Instant>>) -> usize {
+    jobs.retain(|_, filled| filled.is_none_or(|filled| filled.elapsed() < READING));
+    jobs.len() * CORES_A_JOB
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_job_crowds_two_cores_and_no_wait_lasts_for_ever() {
+        let crowd = Crowd::on(2);
+        let _first = crowd.arrive("first".as_ref());
+        assert!(crowd.is_thin());
+        let _second = crowd.arrive("second".as_ref());
+        assert!(!crowd.is_thin());
+        crowd.wait_for_a_core();
+        crowd.leave("second".as_ref());
+        assert!(crowd.is_thin());
+    }
+}

@@ -1,0 +1,66 @@
+//! A thread for each core, for work that keeps one busy.
+//!
+//! Work queues in order of arrival, so an earlier job is not slowed by a later one. A thread goes
+//! from one piece to the next by itself; by way of the runtime, cores stood idle between pieces.
+
+use std::collections::VecDeque;
+use std::num::NonZero;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::sync::oneshot;
+
+/// A thread that has had no work for this long ends, and frees its buffers.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+struct Queue {
+    /// Bounded by the bytes that may be in flight.
+    work: VecDeque<Box<dyn FnOnce() + Send>>,
+    threads: usize,
+}
+
+pub(crate) struct Cores {
+    count: usize,
+    queue: Mutex<Queue>,
+    arrived: Condvar,
+}
+
+impl Cores {
+    pub fn new() -> Arc<Self> {
+        let count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        Arc::new(Cores { count, queue: Mutex::default(), arrived: Condvar::new() })
+    }
+
+    /// Queues the work at once. It is done even if nobody waits for it.
+    pub fn run<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
+        self: &Arc<Self>,
+        work: W,
+    ) -> impl Future<Output = T> + use<T, W> {
+        let (sender, outcome) = oneshot::channel();
+        let mut queue = self.queue.lock();
+        queue.work.push_back(Box::new(|| drop(sender.send(catch_unwind(AssertUnwindSafe(work))))));
+        if !self.arrived.notify_one() && queue.threads < self.count {
+            queue.threads += 1;
+            let cores = self.clone();
+            std::thread::spawn(move || cores.serve());
+        }
+        async { outcome.await.expect("all work is done").unwrap_or_else(|it| resume_unwind(it)) }
+    }
+
+    fn serve(&self) {
+        let mut queue = self.queue.lock();
+        loop {
+            if let Some(work) = queue.work.pop_front() {
+                MutexGuard::unlocked(&mut queue, work);
+            } else if self.arrived.wait_for(&mut queue, IDLE_TIMEOUT).timed_out()
+                && queue.work.is_empty()
+            {
+                queue.threads -= 1;
+                return;
+            }
+        }
+    }
+}
