@@ -19,7 +19,7 @@ use crate::database::{Database, Row, Rows};
 use crate::threads::Threads;
 
 const CHUNK_BYTES: usize = 1 << 20;
-/// Far above any row, so that a garbled length cannot exhaust the memory.
+/// Far above any row.
 const FIELD_BYTES_MAX: usize = 256 << 20;
 
 /// Reads `tables` only as fast as the stream is consumed.
@@ -123,8 +123,13 @@ impl ChunkReader {
         if length > FIELD_BYTES_MAX {
             return Err(garbled());
         }
-        let mut field = vec![0; length];
-        self.input.read_exact(&mut field).await?;
+        // The room grows with the bytes that arrive, whatever the length claims.
+        let mut field = Vec::new();
+        while field.len() < length {
+            let start = field.len();
+            field.resize(length.min(start + CHUNK_BYTES), 0);
+            self.input.read_exact(&mut field[start..]).await?;
+        }
         self.hasher.update(&header).update(&field);
         Ok(field.into())
     }
@@ -132,4 +137,29 @@ impl ChunkReader {
 
 fn garbled() -> io::Error {
     io::Error::other("the peer's snapshot arrived garbled")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn fields_of_any_length_arrive_whole_and_a_false_length_is_an_error() {
+        let fields = [0, 1, CHUNK_BYTES - 9, 2 * CHUNK_BYTES + 1].map(|length| vec![7; length]);
+        let (chunks, mut receiver) = mpsc::channel(8);
+        let mut out = ChunkWriter { chunks, unsent: Vec::new(), hasher: blake3::Hasher::new() };
+        for field in &fields {
+            out.write_field(field).await.unwrap();
+        }
+        out.write(&(FIELD_BYTES_MAX as u32).to_le_bytes()).await.unwrap();
+        out.flush().await.unwrap();
+        drop(out);
+
+        let input = StreamReader::new(stream::poll_fn(move |cx| receiver.poll_recv(cx)).boxed());
+        let mut reader = ChunkReader { input, hasher: blake3::Hasher::new() };
+        for field in &fields {
+            assert_eq!(reader.field().await.unwrap(), field);
+        }
+        assert_eq!(reader.field().await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+    }
 }
