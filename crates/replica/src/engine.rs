@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write as _};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -18,6 +18,7 @@ use futures::stream::BoxStream;
 use tokio::task::coop::unconstrained;
 use trunkline_consensus::Anchor;
 use trunkline_trunk::Table;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::database::{Durability, Engine, Folder, Keys, Row, Rows, Write, damaged};
 
@@ -38,8 +39,8 @@ fn values_apart() -> KvSeparationOptions {
     KvSeparationOptions::default().compression(CompressionType::None)
 }
 
-/// For the replicated state.
-pub(crate) fn state_folder(path: PathBuf) -> Arc<dyn Folder> {
+/// The replicated state's folder on a real disk.
+pub fn state_folder(path: PathBuf) -> Arc<dyn Folder> {
     // A backlog of contents is large and soon dropped, so compaction should not copy it.
     let table = |table| (format!("{table:?}"), (table == Table::Contents).then(values_apart));
     Arc::new(DiskFolder { path, tables: Table::ALL.map(table).into() })
@@ -61,6 +62,7 @@ impl Folder for DiskFolder {
 
     fn open(&self, generation: u64) -> io::Result<Box<dyn Engine>> {
         let path = self.path.join(generation.to_string());
+        verify_file_lists(&path)?;
         let database = fjall::Database::builder(&path)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES_MAX)
@@ -163,6 +165,24 @@ impl Engine for Fjall {
     }
 }
 
+/// `fjall` writes a checksum for each table's list of files, and never compares it. A damaged list
+/// would have it drop rows in silence, or ask for gigabytes.
+fn verify_file_lists(database: &Path) -> io::Result<()> {
+    for table in fs::read_dir(database.join("keyspaces")).into_iter().flatten().flatten() {
+        // `fjall` drops a table that has none, which the state's seal notices.
+        let Ok(current) = fs::read(table.path().join("current")) else { continue };
+        let garbled = || damaged(format!("the list of files in {:?} is garbled", table.path()));
+        let (number, checksum) = current.split_first_chunk().ok_or_else(garbled)?;
+        let list = fs::read(table.path().join(format!("v{}", u64::from_le_bytes(*number))));
+        if !checksum
+            .starts_with(&xxh3_128(&list.map_err(|cause| io_error(cause.into()))?).to_le_bytes())
+        {
+            return Err(garbled());
+        }
+    }
+    Ok(())
+}
+
 /// By default a table's filter and index are single blocks, which grow with the table until the
 /// cache will not take them, and every lookup reads them from disk. In parts they always fit. Those
 /// of the first level, which every lookup meets, are few and stay in memory.
@@ -190,5 +210,34 @@ fn io_error(error: fjall::Error) -> io::Error {
         fjall::Error::Poisoned => io::Error::other("an earlier write failed; is the disk full?"),
         fjall::Error::Locked => io::Error::other("the database is still open, here or elsewhere"),
         other => damaged(other),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+
+    use super::*;
+
+    /// Found by the fuzzer.
+    #[tokio::test]
+    async fn any_flipped_byte_in_a_list_of_files_is_damage() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = derived_folder(root.path().into());
+        let row = stream::iter([Ok(("key".into(), "value".into()))]);
+        folder.open(0).unwrap().fill(0, row.boxed()).await.unwrap();
+        let table = root.path().join("0/keyspaces/1");
+        let number = fs::read(table.join("current")).unwrap()[0];
+        let list = table.join(format!("v{number}"));
+        let right = fs::read(&list).unwrap();
+        for at in 0..right.len() {
+            let mut flipped = right.clone();
+            flipped[at] ^= 1;
+            fs::write(&list, flipped).unwrap();
+            let refusal = folder.open(0).err().map(|cause| cause.kind());
+            assert_eq!(refusal, Some(ErrorKind::InvalidData), "byte {at}");
+        }
+        fs::write(&list, right).unwrap();
+        assert_eq!(folder.open(0).unwrap().get(0, b"key").unwrap().unwrap(), "value");
     }
 }

@@ -38,6 +38,7 @@ pub use trunkline_consensus::Member;
 pub mod parts {
     pub use crate::database::{Durability, Engine, Folder, Keys, Row, Rows, Write};
     pub use crate::derived::Derived;
+    pub use crate::engine::state_folder;
     pub use crate::service::{Assembly, Replica};
     pub use crate::state::State;
     pub use crate::threads::Threads;
