@@ -11,6 +11,7 @@ use trunkline_model::{
     ContentId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId, net_changes,
 };
 use trunkline_protocol::Draft;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::conflict::Conflict;
 use crate::error::{At, shown};
@@ -21,8 +22,8 @@ use crate::{Error, Result};
 /// The folder at a working copy's root that holds its own state.
 pub const STATE_FOLDER: &str = ".trunkline";
 
-/// Opens every state file. The last byte is the version of the encoding.
-const MAGIC: &[u8] = b"trunkline\x02";
+/// Opens every state file. The last byte is the version of the encoding. A checksum ends the file.
+const MAGIC: &[u8] = b"trunkline\x03";
 
 /// How the base's files reach the folder.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,7 +134,11 @@ impl State {
 
     pub(crate) fn load_base(&self, folder: &Path) -> Result<Files> {
         let path = folder.join(self.base_name());
-        read(&path)?.map(Files::from_sorted).ok_or_else(|| Error::Damaged(shown(&path)))
+        let is_sorted = |files: &Vec<(RepoPath, _)>| files.is_sorted_by(|one, next| one.0 < next.0);
+        read(&path)?
+            .filter(is_sorted)
+            .map(Files::from_sorted)
+            .ok_or_else(|| Error::Damaged(shown(&path)))
     }
 
     /// Replaces the state on disk, atomically and durably.
@@ -182,7 +187,10 @@ pub(crate) fn sync(path: &Path) -> Result<()> {
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, MAGIC.to_vec()).expect("the state always serialises into memory")
+    let mut bytes = postcard::to_extend(value, MAGIC.to_vec())
+        .expect("the state always serialises into memory");
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes
 }
 
 /// `None` if there is no such file.
@@ -191,6 +199,37 @@ pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         other => other.at(path)?,
     };
-    let value = bytes.strip_prefix(MAGIC).and_then(|rest| postcard::from_bytes(rest).ok());
+    let whole = bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
+    let value = whole.and_then(|(body, _)| postcard::from_bytes(body.strip_prefix(MAGIC)?).ok());
     value.map(Some).ok_or_else(|| Error::Damaged(shown(path)))
+}
+
+#[cfg(test)]
+mod tests {
+    use trunkline_model::{Mode, pack_content};
+
+    use super::*;
+
+    /// Found by the fuzzer. Another base would have a land undo others' work.
+    #[test]
+    fn no_flipped_bit_gives_another_state_or_another_base() {
+        let root = tempfile::tempdir().unwrap();
+        let (selection, layout) = (Selection::everything(), Layout::Checkout);
+        let origin = Origin { trunk: TrunkId([1; 16]), base: Seq(5), selection, layout };
+        let (path, file) = ("a".parse().unwrap(), pack_content(b"text", Mode::File).0);
+        create(root.path(), origin, [(&path, &file)]).unwrap();
+        let folder = root.path().join(STATE_FOLDER);
+        let load = || State::load(&folder)?.load_base(&folder);
+        for name in ["state", "base-0"].map(|name| folder.join(name)) {
+            let right = fs::read(&name).unwrap();
+            for at in 0..right.len() {
+                let mut flipped = right.clone();
+                flipped[at] ^= 2;
+                fs::write(&name, flipped).unwrap();
+                assert!(matches!(load(), Err(Error::Damaged(_))), "byte {at} of {name:?}");
+            }
+            fs::write(&name, right).unwrap();
+        }
+        assert!(load().is_ok());
+    }
 }
