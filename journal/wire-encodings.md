@@ -35,5 +35,5 @@ heartbeats have their own connection so as not to wait behind megabytes of objec
 
 One finding, in under a minute: applying a log entry reserved room by the entry's own count of changes, so 230
 bytes asked for 1.2 GB. Only replicas write entries, so no client could reach it. The count is now checked
-against the entry's length; the table has the run after that fix. The messages between replicas, and files that
-only their own process reads, have no fuzzer.
+against the entry's length; the table has the run after that fix. The other decoders are in
+[fuzzing.md](fuzzing.md).

@@ -3,7 +3,7 @@
 #![no_main]
 
 use bytes::Bytes;
-use trunkline_model::{Change, Page, RepoPath, View};
+use trunkline_model::{Change, Page, RepoPath, Seq, View};
 use trunkline_protocol::wire::*;
 use trunkline_protocol::*;
 
@@ -14,7 +14,7 @@ fn check<T: Wire>(bytes: Bytes) {
     }
 }
 
-const DECODERS: [fn(Bytes); 16] = [
+const DECODERS: [fn(Bytes); 21] = [
     check::<Manifest>,
     check::<ManifestRequest>,
     check::<UploadCall>,
@@ -31,6 +31,11 @@ const DECODERS: [fn(Bytes); 16] = [
     check::<Status>,
     check::<ViewCall>,
     check::<View>,
+    check::<BlameRequest>,
+    check::<Blame>,
+    check::<RevisionsCall>,
+    check::<Vec<Revision>>,
+    check::<Option<Seq>>,
 ];
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {

@@ -1,18 +1,55 @@
 //! What the fuzzers and their seeds share.
 
+mod damage;
+
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+pub use damage::Sample;
+use tokio::runtime::Runtime;
 use trunkline_access::SigningKey;
+use trunkline_consensus::Machine;
 use trunkline_model::{
     Change, ChangeId, Changes, Header, Mode, ObjectKind, RepoPath, Seq, Timestamp, TrunkId,
     Unpacked, pack_content,
 };
 use trunkline_protocol::{Draft, LandRequest, PackedObject};
-use trunkline_trunk::{Ledger, Memory, Outcome, Proposal, Record, Signer};
+use trunkline_replica::parts::{State, Threads};
+use trunkline_trunk::{Command, Ledger, Memory, Outcome, Proposal, Record, Signer};
 
 /// Differs from run to run, so no input can hold its signature.
 pub static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::generate(TrunkId([1; 16])));
+
+/// Runs async work to its end.
+pub fn block_on<T>(work: impl Future<Output = T>) -> T {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
+    });
+    RUNTIME.block_on(work)
+}
+
+/// For a replica's state, inside [`block_on`].
+pub fn threads() -> Threads {
+    Threads::new(|work| drop(tokio::spawn(work)))
+}
+
+/// A snapshot's rows without their hash: a small trunk, whose contents are not stored yet.
+pub fn snapshot_rows() -> Vec<u8> {
+    let (state, mut rows) = (small_trunk(), Vec::new());
+    for table in trunkline_trunk::Table::ALL {
+        let own = state.0.iter().filter(|((of, _), _)| *of == table);
+        for field in own.flat_map(|((_, key), value)| [&key[..], value]).chain([&[][..]]) {
+            rows.extend((field.len() as u32).to_le_bytes().iter().chain(field));
+        }
+    }
+    rows
+}
+
+/// Has the state receive and install these rows, under their right hash.
+pub async fn install(state: &State, rows: &[u8]) -> std::io::Result<()> {
+    let chunks = [rows, blake3::hash(rows).as_bytes()].map(|part| Ok(Bytes::copy_from_slice(part)));
+    state.stage(Box::pin(futures::stream::iter(chunks))).await?.install("meta".into()).await
+}
 
 /// Takes any bytes for a verified object, since no fuzzer would find a matching hash.
 pub fn as_object(kind: ObjectKind, plain: &[u8]) -> Unpacked {
@@ -46,7 +83,7 @@ pub fn commands(request: &LandRequest, entry_bytes: usize) -> Option<Vec<Bytes>>
     let proposal =
         Proposal::new(Signer { name: "ada".into(), serial: 1 }, request.base, stack).ok()?;
     let commands = proposal.cut(request.objects.clone(), entry_bytes);
-    Some(commands.ahead.into_iter().chain([commands.verdict]).collect())
+    Some(commands.ahead.iter().map(Command::encode).chain([commands.verdict]).collect())
 }
 
 /// A trunk of two lands, so that an input can conflict.

@@ -70,3 +70,10 @@ fn report_usage(error: &clap::Error) -> ExitCode {
     let ui = Ui::new(&UiFlags { json: true, ..UiFlags::default() });
     ui.finish(Err(CommandError::usage(message).hint("see `trunkline --help`")))
 }
+
+/// Reads the file as a cluster's description and as a user's settings, for the fuzzers.
+#[cfg(any(test, feature = "fuzzing"))]
+pub fn read_as_everything(file: &std::path::Path) {
+    let _ = plan::Description::read(file).map(|description| description.client_url());
+    let _ = settings::SettingsFile::read(file);
+}

@@ -118,7 +118,7 @@ impl Settings {
 
 impl SettingsFile {
     /// `None` if there is no such file. Relative paths in it start at its folder.
-    fn read(path: &Path) -> Result<Option<Self>> {
+    pub(crate) fn read(path: &Path) -> Result<Option<Self>> {
         let unusable = |cause: &dyn std::fmt::Display| {
             CommandError::usage(format!("cannot use the settings in {}: {cause}", path.display()))
         };

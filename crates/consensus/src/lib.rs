@@ -45,5 +45,7 @@ pub use error::Error;
 pub use handle::Consensus;
 pub use log::{DiskLog, LogStore, LogWrite, StoredLog};
 pub use machine::{Chunks, Digest, Machine, Snapshot, StagedState};
+#[cfg(any(test, feature = "fuzzing"))]
+pub use peer::fuzzing::decode_as_everything;
 pub use status::{MemberStatus, Role, Status};
 pub use transport::{ByteStream, Incoming, Link, TcpTransport, Transport};

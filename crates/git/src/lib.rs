@@ -14,6 +14,8 @@ mod mode;
 
 pub use error::Error;
 pub use export::export;
+#[cfg(any(test, feature = "fuzzing"))]
+pub use import::commit::parse_as_everything;
 pub use import::{Imported, import};
 
 /// How far the work has come. Each call replaces the last.

@@ -21,6 +21,14 @@ pub(crate) struct Hidden {
     is_synced: bool,
 }
 
+/// The paths that a mount in `root` would hide, had it found this journal. For the fuzzers.
+#[cfg(any(test, feature = "fuzzing"))]
+pub fn hidden_by(root: &std::path::Path, journal: &[u8]) -> io::Result<Vec<RepoPath>> {
+    let upper = Upper::open(root)?;
+    fs::write(upper.private(JOURNAL), journal)?;
+    Ok(Hidden::open(&upper)?.paths().cloned().collect())
+}
+
 impl Hidden {
     pub fn open(upper: &Upper) -> io::Result<Self> {
         let journal = append_to_journal(upper)?;

@@ -29,6 +29,8 @@ mod tree;
 mod upper;
 
 pub use error::{Error, Result};
+#[cfg(any(test, feature = "fuzzing"))]
+pub use hidden::hidden_by;
 pub use mount::Mount;
 pub use mount_point::{dead_mount_above, detach_if_dead, ensure_unmounted, is_mounted};
 pub use source::{Source, TreeCache};

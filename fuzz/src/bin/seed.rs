@@ -66,6 +66,14 @@ fn main() {
     let segment = serde_json::json!({"through": {"seq": 1, "id": id}, "changesets": file});
     seed("backup", serde_json::json!({"format": 1, "segments": [segment]}).to_string().as_bytes());
 
+    for target in ["bundle", "cache_files", "log_files", "state_files", "working_copy"] {
+        for edit_count in [1, 2, 8] {
+            seed(
+                target,
+                &blake3::hash(&[edit_count]).as_bytes().repeat(2)[..8 * edit_count as usize],
+            );
+        }
+    }
     // A length that once had its room allocated at once.
     seed("snapshot", &(256u32 << 20).to_le_bytes());
     seed("snapshot", &trunkline_fuzz::snapshot_rows());

@@ -5,6 +5,8 @@
 
 mod client;
 mod framing;
+#[cfg(any(test, feature = "fuzzing"))]
+pub(crate) mod fuzzing;
 mod raft_network;
 mod server;
 mod snapshot;

@@ -65,6 +65,13 @@ impl CommitReader {
     }
 }
 
+/// Takes the text as a commit and as a changed file, for the fuzzers.
+#[cfg(any(test, feature = "fuzzing"))]
+pub fn parse_as_everything(text: &str) {
+    parse_commit(text);
+    let _ = parse_change(text, RepoPath::root());
+}
+
 /// Old histories hold all kinds of malformed author lines, so this takes whatever it can get.
 fn parse_commit(raw: &str) -> (Authorship, String) {
     let (headers, message) = raw.split_once("\n\n").unwrap_or((raw, ""));

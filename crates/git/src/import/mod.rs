@@ -1,6 +1,6 @@
 //! Lands a Git history in stacks, preparing the next while one lands.
 
-mod commit;
+pub(crate) mod commit;
 mod packers;
 mod repository;
 mod stack;

@@ -1,0 +1,37 @@
+//! This crate's decoders, for the fuzzers.
+
+use std::io::Cursor;
+
+use futures::{FutureExt, StreamExt};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::wire::{Hello, Request, Response};
+use crate::Error;
+use crate::log::Header;
+use crate::state_machine::Meta;
+use crate::types::{Entry, Vote, decode, encode};
+
+fn check<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
+    if let Ok(encoded) = decode::<T>(bytes).map(|value| encode(&value)) {
+        assert_eq!(decode::<T>(&encoded).map(|again| encode(&again)).ok(), Some(encoded));
+    }
+}
+
+/// Takes the bytes as a link's, and as each message and each record of the log. Whatever decodes
+/// must have a stable encoding.
+pub fn decode_as_everything(bytes: &[u8]) {
+    let mut frames = super::framing::frames(Box::new(Cursor::new(bytes.to_vec())));
+    while let Some(Some(Ok(frame))) = frames.next().now_or_never() {
+        check::<Hello>(&frame);
+    }
+    check::<Hello>(bytes);
+    check::<Result<(), String>>(bytes);
+    check::<(u64, Request)>(bytes);
+    check::<(u64, Result<Response, Error>)>(bytes);
+    check::<Option<bytes::Bytes>>(bytes);
+    check::<Vote>(bytes);
+    check::<Meta>(bytes);
+    check::<Header>(bytes);
+    check::<Entry>(bytes);
+}

@@ -1,0 +1,45 @@
+//! A backup's index and its runs of changesets, and the history file that a restore writes.
+
+#![no_main]
+
+use std::sync::Arc;
+
+use object_store::memory::InMemory;
+use serde_json::json;
+use trunkline_backup::{Backup, read_history};
+use trunkline_model::{Changeset, ChangesetId, Mode, pack_content};
+use trunkline_store::BlobStore;
+
+fn store() -> BlobStore {
+    BlobStore::behind(vec![Arc::new(InMemory::new())])
+}
+
+/// Whatever restores gives a history file that reads back.
+async fn restore(store: BlobStore, index: Vec<u8>) {
+    store.put_named(Backup::INDEX, index.into()).await.unwrap();
+    let Ok(backup) = Backup::open(store).await else { return };
+    backup.verify(&|_| ()).await;
+    let mut history = Vec::new();
+    if backup.restore(&self::store(), &mut history, &|_| ()).await.is_ok() {
+        let read = read_history(&history[..]).unwrap().map(Result::unwrap);
+        assert_eq!(read.count() as u64, backup.seq().0);
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+    let behind_header =
+        [format!("trunkline-history-v1 2 {}\n", ChangesetId::ROOT).as_bytes(), data].concat();
+    for file in [data, &behind_header] {
+        let _ = read_history(file).map(|history| history.take_while(Result::is_ok).count());
+    }
+    trunkline_fuzz::block_on(async {
+        restore(store(), data.to_vec()).await;
+
+        let run = postcard::from_bytes::<Vec<Changeset>>(data).unwrap_or_default();
+        let id = run.last().map_or(ChangesetId::ROOT, Changeset::id);
+        let (store, (file, objects)) = (store(), pack_content(data, Mode::File));
+        store.put_all(objects).await.unwrap();
+        let segment = json!({"through": {"seq": run.len(), "id": id}, "changesets": file});
+        restore(store, json!({"format": 1, "segments": [segment]}).to_string().into()).await;
+    });
+});

@@ -1,0 +1,54 @@
+//! A damaged log gives an error, or entries and a header that were written.
+
+#![no_main]
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use trunkline_consensus::{DiskLog, LogStore, LogWrite};
+use trunkline_fuzz::{Sample, block_on};
+
+/// `raft-engine` does not wait for its recovery threads to end, so their memory looks leaked.
+#[unsafe(no_mangle)]
+extern "C" fn __lsan_is_turned_off() -> i32 {
+    1
+}
+
+fn entry(index: u64) -> Bytes {
+    format!("entry {index}").into()
+}
+
+static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
+    Sample::of(|folder| {
+        block_on(async {
+            let log = DiskLog::new(folder.join("log"));
+            log.open().await.unwrap();
+            for (first_index, keep_from) in [(1, 1), (3, 1), (5, 2)] {
+                let (entries, header) =
+                    (vec![entry(first_index), entry(first_index + 1)], "header".into());
+                log.write(LogWrite { first_index, entries, keep_from, header }).await.unwrap();
+            }
+            log.close().await;
+        })
+    })
+});
+
+libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+    let folder = SAMPLE.damaged(data);
+    block_on(async {
+        let log = DiskLog::new(folder.path().join("log"));
+        match log.open().await {
+            Ok(Some(stored)) => {
+                assert_eq!(stored.header, "header");
+                let entries = log.read(stored.held.clone(), u64::MAX).await.unwrap_or_default();
+                assert!(
+                    entries.into_iter().zip(stored.held).all(|(read, index)| read == entry(index))
+                );
+            }
+            Ok(None) => {}
+            // Only this kind has the replica repair itself.
+            Err(cause) => assert_eq!(cause.kind(), std::io::ErrorKind::InvalidData, "{cause}"),
+        }
+        log.close().await;
+    });
+});

@@ -1,0 +1,45 @@
+# A fuzzer for every decoder
+
+We listed the decoders by searching for every call that turns bytes into values, and every read of a file or a
+socket. `reports/fuzzing.txt` has the runs.
+
+| Bytes | Fuzzer |
+|---|---|
+| Calls, replies and streams between tiers | `message`, `frames` |
+| A land request, binary and JSON, through to its verdict | `land_request`, `json_land` |
+| Objects, chunk lists and tree nodes, wherever they come from | `object`, `tree_node` |
+| Tokens | `token` |
+| Frames and messages between replicas; the log's header, entries and position | `consensus_messages` |
+| Commands in the log, and their replies | `log_commands` |
+| The log's files | `log_files` |
+| A snapshot, and every row of the state | `snapshot` |
+| The state's files | `state_files` |
+| A regional cache's files, and a node cache's | `cache_files`, `bundle` |
+| The daemon's messages; a mount's base, journal and bypass list; an overlay's origin | `daemon_socket` |
+| A working copy's state, base, hashes and ignore rules | `working_copy` |
+| A backup's index and changesets; a history file | `backup` |
+| Configuration, keys, certificates, the web view's cookie, error bodies, request ids, the head's floor, Git's commits | `configuration` |
+
+Without one: HTTP, TLS and S3, which libraries decode; URLs, which schemathesis attacks; the daemon's header of two
+numbers; the pipe to the highlighter; and three kinds of derived row, which are plain postcard in the state's engine.
+
+**Damage, not invention.** No fuzzer makes up a file whose checksum matches. So for files the input is a list of
+edits to real ones, and the check is the promise: an error of the kind that starts a repair, or the right bytes. Where
+the checksum is ours, the fuzzer adds the right one, to reach the decoder behind it.
+
+Private decoders are opened by one function a crate, under the feature `fuzzing`. It is also compiled for tests,
+so it cannot go stale. The first eight fuzzers had: a changed type had broken their build, and nothing noticed.
+
+## Findings
+
+1. **`fjall` never checks its lists of files** (`state_files`, after 2,700 inputs). Four damaged bytes asked for 5 GB.
+   Its source has the checksum written and a note to compare it some day. The test then showed that a list
+   with a flipped byte can also open without complaint. We now compare that checksum before opening.
+2. **A working copy's state had no checksum** (`working_copy`, after 34,000 inputs). The fuzzer only tripped an assertion
+   that the base is sorted. But a flipped bit could as well give a later base, on which a land undoes others' work.
+   Each file now ends in a checksum, and an unsorted base is refused.
+3. **Four bytes of a snapshot reserved 256 MiB** (`snapshot`, in seconds). Only a replica can send one. The room now
+   grows as bytes arrive. The input is one of the fuzzer's seeds.
+
+`log_files` also reported a leak with no damage at all, in `raft-engine`'s recovery threads, which nothing waits
+for. The leak check is off for that fuzzer.
