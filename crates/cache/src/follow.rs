@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use metrics::counter;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trunkline_model::{ChangesetId, Checkpoint, RepoPath, Seq};
 use trunkline_protocol::{Error, ErrorCode, FeedEvent, Freshness, LogRequest, Result};
 
@@ -19,6 +19,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A region's caches often start together. One that did not wait for the others would take all
 /// their keys for its own.
 const PEERS_WAIT: Duration = Duration::from_secs(3);
+/// Deriving rewrites each folder that changed, however little, so one long step costs far less than
+/// many short ones. Views lie on the last tree meanwhile.
+const TREE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Tries until it succeeds, and logs each new kind of failure once.
 pub(crate) async fn persist<T, F: Future<Output = Result<T>>>(
@@ -126,7 +129,7 @@ impl Cache {
         self.trunk.hear(event);
     }
 
-    /// When checkpoints come faster than their trees, those in between are skipped.
+    /// When checkpoints come faster than their trees are due, those in between are skipped.
     async fn get_trees(&self, mut checkpoints: watch::Receiver<Checkpoint>) {
         self.wait_for_peers().await;
         let mut walked = Walked::default();
@@ -135,7 +138,10 @@ impl Cache {
             match self.get_tree(checkpoint, &mut walked).await {
                 Ok(()) => {
                     self.trunk.note_checkpoint(checkpoint, Nodes::Here);
+                    let next_due = Instant::now() + TREE_INTERVAL;
                     checkpoints.changed().await.expect("the sender lives as long as this future");
+                    let is_far = |new: &Checkpoint| !self.trunk.is_near(checkpoint.seq, new.seq);
+                    let _ = timeout_at(next_due, checkpoints.wait_for(is_far)).await;
                 }
                 Err(error) => {
                     tracing::debug!(%error, "could not get a checkpoint's tree");

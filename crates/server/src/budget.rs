@@ -48,6 +48,18 @@ const POOLS: [(&str, usize); 6] = [
     ("answer bytes", 1 << 30),
 ];
 
+impl Pool {
+    pub(crate) fn refusal(self) -> Error {
+        let name = POOLS[self as usize].0;
+        Error::overloaded(format!("this token has its share of the node's {name}; try again soon"))
+    }
+
+    /// Counts the refusals.
+    pub(crate) fn shed(self) -> metrics::Counter {
+        metrics::counter!("trunkline_http_shed_total", "pool" => POOLS[self as usize].0)
+    }
+}
+
 type Counts = [AtomicUsize; POOLS.len()];
 
 /// The whole node's resources.
@@ -101,6 +113,22 @@ impl Account {
         share.grow(amount).map(|()| share)
     }
 
+    /// Like [`Self::take`], but leaves it to the caller to count and word the refusal.
+    pub(crate) fn try_take(self: &Arc<Self>, pool: Pool, amount: usize) -> Option<Share> {
+        self.claim(pool, amount).then(|| Share { account: self.clone(), pool, amount })
+    }
+
+    fn claim(&self, pool: Pool, more: usize) -> bool {
+        let (pool, node) = (pool as usize, &self.node);
+        let (own, capacity) = (self.used[pool].load(Relaxed), node.capacities[pool].load(Relaxed));
+        let fits = |used: usize| (used + more.max(own) <= capacity).then_some(used + more);
+        let is_granted = more == 0 || node.used[pool].fetch_update(Relaxed, Relaxed, fits).is_ok();
+        if is_granted {
+            self.used[pool].fetch_add(more, Relaxed);
+        }
+        is_granted
+    }
+
     /// Counts an answer's bytes until they have been written out.
     pub(crate) fn charge(self: &Arc<Self>, answer: Bytes) -> Result<Bytes> {
         let _share = self.take(Pool::AnswerBytes, answer.len())?;
@@ -141,16 +169,10 @@ pub(crate) struct Share {
 
 impl Share {
     pub(crate) fn grow(&mut self, more: usize) -> Result<()> {
-        let (pool, account) = (self.pool as usize, &self.account);
-        let (name, own) = (POOLS[pool].0, account.used[pool].load(Relaxed));
-        let capacity = account.node.capacities[pool].load(Relaxed);
-        let fits = |used: usize| (used + more.max(own) <= capacity).then_some(used + more);
-        if more > 0 && account.node.used[pool].fetch_update(Relaxed, Relaxed, fits).is_err() {
-            metrics::counter!("trunkline_http_shed_total", "pool" => name).increment(1);
-            let message = format!("this token has its share of the node's {name}; try again soon");
-            return Err(Error::overloaded(message));
+        if !self.account.claim(self.pool, more) {
+            self.pool.shed().increment(1);
+            return Err(self.pool.refusal());
         }
-        account.used[pool].fetch_add(more, Relaxed);
         self.amount += more;
         Ok(())
     }

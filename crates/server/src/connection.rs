@@ -1,34 +1,39 @@
-//! One connection: TLS, the HTTP version, and the clocks that end slow and idle clients.
-//!
-//! Writers keep a connection open between lands, so an idle one may stay for long. A request's head
-//! must arrive quickly once it has begun. hyper has one timeout for both, so they are kept here.
+//! One connection: TLS, the HTTP version, and the way of its requests to the door and the router.
 
+use std::convert::Infallible;
 use std::future::poll_fn;
-use std::io::{self, IoSlice};
-use std::pin::{Pin, pin};
+use std::io;
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use axum::Router;
+use axum::response::Response;
+use futures::future::Either;
 use futures::{FutureExt, TryFutureExt};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use http::request::Parts;
+use http::{Request, StatusCode};
+use hyper::body::Incoming;
+use hyper::rt::Executor;
+use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto;
-use parking_lot::Mutex;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
+use crate::activity::Activity;
 use crate::body::attend;
+use crate::door::Door;
+use crate::gate::{discard, is_own_client};
+use crate::socket::Watched;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// The kernel drops a client that takes none of our bytes for this long.
 const UNREAD_TIMEOUT_MS: u32 = 60_000;
 const HEAD_BYTES_MAX: usize = 64 << 10;
@@ -38,35 +43,16 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 const FRAME_BYTES_MAX: u32 = 1 << 20;
 /// A regional cache forwards all its writers' lands on one connection.
 const STREAMS_MAX: u32 = 8192;
-const HTTP2_PREFACE_START: &[u8] = b"PRI * HTTP/2";
 
 /// What all connections of a server share.
 pub(crate) struct Connections {
-    router: Router,
-    tls: Option<TlsAcceptor>,
-    http: auto::Builder<TokioExecutor>,
-    shutdown: CancellationToken,
+    pub(crate) door: Door,
+    pub(crate) router: Router,
+    pub(crate) tls: Option<TlsAcceptor>,
+    pub(crate) shutdown: CancellationToken,
 }
 
 impl Connections {
-    pub(crate) fn new(
-        router: Router,
-        tls: Option<TlsAcceptor>,
-        shutdown: CancellationToken,
-    ) -> Self {
-        let mut http = auto::Builder::new(TokioExecutor::new());
-        http.http1().header_read_timeout(None).max_buf_size(HEAD_BYTES_MAX);
-        http.http2()
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(FRAME_BYTES_MAX)
-            .max_concurrent_streams(STREAMS_MAX)
-            // A node that wakes from a pause finds many requests that their client has given up.
-            .max_pending_accept_reset_streams(STREAMS_MAX as usize)
-            .max_header_list_size(HEAD_BYTES_MAX as u32);
-        Connections { router, tls, http, shutdown }
-    }
-
     pub(crate) async fn serve(self: Arc<Self>, socket: TcpStream, _slot: OwnedSemaphorePermit) {
         let open = metrics::gauge!("trunkline_http_connections");
         open.increment(1);
@@ -94,13 +80,10 @@ impl Connections {
         socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     ) -> io::Result<()> {
         let activity = Activity::new();
-        let service = hyper::service::service_fn(|request| {
-            let busy = activity.begin_request();
-            let response = self.router.clone().oneshot(request);
-            response.map_ok(|response| attend(response, move || busy.note_progress()))
-        });
-        let socket = TokioIo::new(Watched { socket, activity: activity.clone() });
-        let mut connection = pin!(self.http.serve_connection(socket, service));
+        let service = hyper::service::service_fn(|request| self.answer(request, &activity));
+        let socket = TokioIo::new(Watched::new(socket, activity.clone()));
+        let http = http(Streams(activity.clone()));
+        let mut connection = pin!(http.serve_connection(socket, service));
         // A token of its own, so that polling it takes no lock that all connections share.
         let mut shutdown = pin!(self.shutdown.child_token().cancelled_owned().fuse());
         let mut alarm = pin!(sleep_until(activity.deadline()));
@@ -108,8 +91,13 @@ impl Connections {
             if shutdown.poll_unpin(context).is_ready() {
                 connection.as_mut().graceful_shutdown();
             }
-            if let Poll::Ready(outcome) = connection.poll_unpin(context) {
-                return Poll::Ready(outcome.map_err(io::Error::other));
+            loop {
+                if let Poll::Ready(outcome) = connection.poll_unpin(context) {
+                    return Poll::Ready(outcome.map_err(io::Error::other));
+                }
+                if !activity.release_writes() {
+                    break;
+                }
             }
             loop {
                 let deadline = activity.deadline();
@@ -125,110 +113,65 @@ impl Connections {
         })
         .await
     }
+
+    fn answer(
+        &self,
+        mut request: Request<Incoming>,
+        activity: &Activity,
+    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+        // Our own client waits when it is refused, and a cache's connection is shared by many.
+        let busy = activity.begin_request(!is_own_client(request.headers()));
+        let response = match self.door.refuse(&mut request) {
+            Some(refusal) => {
+                activity.hold_writes();
+                let (Parts { headers, .. }, body) = request.into_parts();
+                Either::Left(async move {
+                    discard(&headers, body).await;
+                    Ok(refusal)
+                })
+            }
+            None => {
+                if let Some(unread) = activity.unread() {
+                    request.extensions_mut().insert(unread);
+                }
+                Either::Right(self.router.clone().oneshot(request))
+            }
+        };
+        response.map_ok(|response| {
+            if response.status() == StatusCode::TOO_MANY_REQUESTS {
+                busy.note_refusal();
+            }
+            attend(response, move || busy.note_progress())
+        })
+    }
 }
 
-/// What a connection has been doing.
+fn http(streams: Streams) -> auto::Builder<Streams> {
+    let mut http = auto::Builder::new(streams);
+    http.http1().header_read_timeout(None).max_buf_size(HEAD_BYTES_MAX);
+    http.http2()
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(FRAME_BYTES_MAX)
+        .max_concurrent_streams(STREAMS_MAX)
+        // A node that wakes from a pause finds many requests that their client has given up.
+        .max_pending_accept_reset_streams(STREAMS_MAX as usize)
+        .max_header_list_size(HEAD_BYTES_MAX as u32);
+    http
+}
+
+/// Runs the requests of an HTTP/2 connection. Each gets a task, unless it is refused on the spot.
 #[derive(Clone)]
-struct Activity(Arc<Mutex<Clocks>>);
+struct Streams(Activity);
 
-struct Clocks {
-    /// `None` until its first bytes have arrived.
-    is_http2: Option<bool>,
-    requests: usize,
-    last_progress: Instant,
-    /// When the first byte arrived of an HTTP/1 request whose head is not whole yet.
-    head_began: Option<Instant>,
-}
-
-impl Activity {
-    fn new() -> Self {
-        let last_progress = Instant::now();
-        let clocks = Clocks { is_http2: None, requests: 0, last_progress, head_began: None };
-        Activity(Arc::new(Mutex::new(clocks)))
-    }
-
-    fn note_read(&self, bytes: &[u8]) {
-        let mut clocks = self.0.lock();
-        let is_http2 =
-            *clocks.is_http2.get_or_insert_with(|| bytes.starts_with(HTTP2_PREFACE_START));
-        if !is_http2 && clocks.requests == 0 {
-            clocks.head_began.get_or_insert_with(Instant::now);
+impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Streams {
+    fn execute(&self, stream: F) {
+        if !self.0.is_newest_refused() {
+            return drop(tokio::spawn(stream));
         }
-    }
-
-    fn begin_request(&self) -> Busy {
-        let mut clocks = self.0.lock();
-        clocks.requests += 1;
-        (clocks.last_progress, clocks.head_began) = (Instant::now(), None);
-        Busy(self.clone())
-    }
-
-    fn deadline(&self) -> Instant {
-        let clocks = self.0.lock();
-        clocks.head_began.map_or(clocks.last_progress + IDLE_TIMEOUT, |began| began + HEAD_TIMEOUT)
-    }
-}
-
-/// Lives from a request's head to the end of its answer.
-struct Busy(Activity);
-
-impl Busy {
-    fn note_progress(&self) {
-        self.0.0.lock().last_progress = Instant::now();
-    }
-}
-
-impl Drop for Busy {
-    fn drop(&mut self) {
-        self.0.0.lock().requests -= 1;
-    }
-}
-
-/// A socket that reports what it reads.
-struct Watched<S> {
-    socket: S,
-    activity: Activity,
-}
-
-impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        self.activity.note_read(&buffer.filled()[before..]);
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl<S: AsyncWrite + Unpin> AsyncWrite for Watched<S> {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+        let mut stream = Box::pin(stream);
+        if stream.as_mut().now_or_never().is_none() {
+            tokio::spawn(stream);
+        }
     }
 }

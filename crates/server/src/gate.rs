@@ -12,7 +12,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use http::HeaderMap;
+use http::{HeaderMap, HeaderName};
 use http::header::{AUTHORIZATION, EXPECT};
 use http::request::Parts;
 use http_body_util::BodyExt;
@@ -27,7 +27,12 @@ use crate::app::App;
 use crate::blame::Blames;
 use crate::body::attend;
 use crate::budget::{Account, Pool, Share};
+use crate::door::Ticket;
 use crate::failure::Failure;
+use crate::pace::Unread;
+
+static VERSION: HeaderName = HeaderName::from_static(VERSION_HEADER);
+static TRUNK: HeaderName = HeaderName::from_static(TRUNK_HEADER);
 
 /// A longer body must declare its length, and counts against [`Pool::LargeBodyBytes`].
 const USUAL_BODY_BYTES_MAX: usize = 64 << 20;
@@ -87,20 +92,27 @@ pub(crate) async fn admit(
 ) -> Response {
     let (mut head, mut body) = request.into_parts();
     let admission = async {
-        let pass = Pass::issue(app, &head.headers, policy)?;
-        let slot = pass.account.take(policy.pool, 1)?;
+        let Ticket(pass, slot) = match head.extensions.remove() {
+            Some(ticket) => ticket,
+            None => {
+                let pass = Pass::issue(app, &head.headers, policy)?;
+                let slot = pass.account.take(policy.pool, 1)?;
+                Ticket(pass, Arc::new(slot))
+            }
+        };
         let (bytes, room) = read_body(&mut body, &pass.account, policy.body_bytes_max).await?;
         Ok::<_, Error>((pass, slot, bytes, room))
     };
     let (pass, slot, bytes, room) = match admission.await {
         Ok(admitted) => admitted,
         Err(error) => {
-            discard(&head, body).await;
+            discard(&head.headers, body).await;
             return Failure(error).into_response();
         }
     };
     head.extensions.insert(pass);
     let allowed = policy.timeout + Duration::from_secs((bytes.len() / WORK_BYTES_PER_S_MIN) as u64);
+    let allowed = allowed - head.extensions.get().map_or(Duration::ZERO, |Unread(time)| *time);
     let began = Instant::now();
     let response = timeout(allowed, next.run(Request::from_parts(head, bytes.into()))).await;
     slot.took(began.elapsed());
@@ -154,28 +166,32 @@ async fn read_body(
 
 /// Most clients that are cut off while they send report the reset, and not our answer. Our own does
 /// read it, and one that sent `Expect` is still waiting.
-async fn discard(head: &Parts, mut body: Body) {
-    if !head.headers.contains_key(VERSION_HEADER) && !head.headers.contains_key(EXPECT) {
+pub(crate) async fn discard(headers: &HeaderMap, mut body: impl HttpBody + Unpin) {
+    if !is_own_client(headers) && !headers.contains_key(EXPECT) {
         let _ =
             timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
     }
 }
 
+pub(crate) fn is_own_client(headers: &HeaderMap) -> bool {
+    headers.contains_key(&VERSION)
+}
+
 impl Pass {
-    fn issue(app: Arc<App>, headers: &HeaderMap, policy: Policy) -> Result<Self> {
-        let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
-        if let Some(theirs) = text(VERSION_HEADER).filter(|text| text.parse() != Ok(WIRE_VERSION)) {
+    pub(crate) fn issue(app: Arc<App>, headers: &HeaderMap, policy: Policy) -> Result<Self> {
+        let text = |name: &HeaderName| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
+        if let Some(theirs) = text(&VERSION).filter(|text| text.parse() != Ok(WIRE_VERSION)) {
             // Not final: a cache passes this on to its writer, whose land another replica may take.
             return Err(Error::unavailable(format!(
                 "this node speaks wire version {WIRE_VERSION} and its caller {theirs}; upgrade the older"
             )));
         }
-        if text(TRUNK_HEADER).is_some_and(|theirs| theirs.parse() != Ok(app.trunk)) {
+        if text(&TRUNK).is_some_and(|theirs| theirs.parse() != Ok(app.trunk)) {
             let message = "the working copy, cache or token is from another trunk, or from before a \
                            restore; get a token for this cluster, and check out anew";
             return Err(Error::new(ErrorCode::WrongTrunk, message));
         }
-        let token = text(AUTHORIZATION.as_str())
+        let token = text(&AUTHORIZATION)
             .and_then(|value| value.split_once(' '))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
             .ok_or_else(|| Error::unauthenticated("send a token: `Authorization: Bearer TOKEN`"))?;

@@ -2,12 +2,14 @@
 //!
 //! Replicas and regional caches both listen through a [`Server`], so they share one public API
 //! (`api`), one set of binary routes for the tiers (`bulk`), and one gate in front of both (`gate`):
-//! token, revocation, role, size and time limits, and a fair share of the node (`budget`).
+//! token, revocation, role, size and time limits, and a fair share of the node (`budget`). What
+//! a node cannot take is refused cheaply (`door`), and who keeps asking is slowed down (`pace`).
 //!
 //! Files, listings and manifests are worked out here (`trunk`), from the service's views, tree
 //! nodes and objects. A handler is dropped when its client goes away, so every call of a service
 //! must be safe to cancel.
 
+mod activity;
 mod api;
 mod app;
 mod blame;
@@ -15,10 +17,13 @@ mod body;
 mod budget;
 mod bulk;
 mod connection;
+mod door;
 mod failure;
 mod gate;
 mod listener;
 mod observe;
+mod pace;
+mod socket;
 mod trunk;
 
 pub use api::parse_json_land;

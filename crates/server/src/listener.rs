@@ -19,6 +19,7 @@ use trunkline_protocol::Service;
 
 use crate::app::{App, Gate};
 use crate::connection::Connections;
+use crate::door::Door;
 
 /// Thousands of writers reconnect at once after a failover. The kernel caps this at `somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
@@ -109,8 +110,8 @@ impl Server {
         let gate = Gate(App::new(service, key, shutdown.clone()));
         let extra_routes = self.extra_routes.into_iter().map(|make| make(&gate));
         let extra_routes = extra_routes.fold(Router::new(), Router::merge);
-        let router = gate.0.router(extra_routes);
-        let connections = Arc::new(Connections::new(router, self.tls, shutdown.clone()));
+        let (door, router) = (Door::new(gate.0.clone()), gate.0.router(extra_routes));
+        let connections = Arc::new(Connections { door, router, tls: self.tls, shutdown: shutdown.clone() });
         let (slots, tasks) = (Arc::new(Semaphore::new(self.connections_max)), TaskTracker::new());
         let accept_for_ever = async {
             while let Ok(slot) = slots.clone().acquire_owned().await {

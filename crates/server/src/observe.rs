@@ -7,15 +7,16 @@ use std::time::{Duration, Instant};
 use axum::extract::{MatchedPath, Request};
 use axum::middleware::Next;
 use axum::response::Response;
-use http::HeaderValue;
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use http::header::X_CONTENT_TYPE_OPTIONS;
-use metrics::{counter, describe_counter, histogram};
+use metrics::{Counter, counter, describe_counter, histogram};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use rustix::time::{ClockId, clock_gettime};
 use tracing::Instrument;
 use trunkline_protocol::RequestId;
 use trunkline_protocol::wire::REQUEST_ID_HEADER;
 
+static REQUEST_ID: HeaderName = HeaderName::from_static(REQUEST_ID_HEADER);
 const SECONDS_BUCKETS: [f64; 14] =
     [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
 /// Samples pile up until they are sorted into buckets, whether or not anyone scrapes.
@@ -75,8 +76,7 @@ pub fn metrics_text() -> String {
 /// Wraps every request. It records the route's pattern and never the URL, which may hold a path.
 pub(crate) async fn request(request: Request, next: Next) -> Response {
     let began = Instant::now();
-    let given = request.headers().get(REQUEST_ID_HEADER).and_then(|id| id.to_str().ok());
-    let id = given.and_then(RequestId::parse).unwrap_or_else(RequestId::random);
+    let id = request_id(request.headers());
     let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
     let span = tracing::info_span!("request", %id, route);
     let mut response = id.clone().scope(next.run(request)).instrument(span.clone()).await;
@@ -84,10 +84,27 @@ pub(crate) async fn request(request: Request, next: Next) -> Response {
     let (status, took) = (response.status(), began.elapsed());
     tracing::debug!(parent: &span, status = status.as_u16(), ?took, "answered");
     histogram!("trunkline_http_request_seconds", "route" => route.clone()).record(took);
-    let status = status.as_str().to_owned();
-    counter!("trunkline_http_requests_total", "route" => route, "status" => status).increment(1);
-    let headers = response.headers_mut();
-    headers.insert(REQUEST_ID_HEADER, id.as_str().try_into().expect("an id is plain text"));
-    headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    answered(route, status).increment(1);
+    stamp(response.headers_mut(), &id);
     response
+}
+
+/// The caller's id for its request, or a new one.
+pub(crate) fn request_id(headers: &HeaderMap) -> RequestId {
+    let given = headers.get(&REQUEST_ID).and_then(|id| id.to_str().ok());
+    given.and_then(RequestId::parse).unwrap_or_else(RequestId::random)
+}
+
+pub(crate) fn answered(route: String, status: StatusCode) -> Counter {
+    let status = status.as_str().to_owned();
+    counter!("trunkline_http_requests_total", "route" => route, "status" => status)
+}
+
+/// Adds the headers that every answer has.
+pub(crate) fn stamp(headers: &mut HeaderMap, id: &RequestId) {
+    let mut id: HeaderValue = id.as_str().try_into().expect("an id is plain text");
+    // It never comes again, and this keeps it out of HTTP/2's table of repeated headers.
+    id.set_sensitive(true);
+    headers.insert(&REQUEST_ID, id);
+    headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
 }

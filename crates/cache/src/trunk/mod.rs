@@ -218,6 +218,11 @@ impl Trunk {
         Some(recipe.build())
     }
 
+    /// Whether views up to `through` are still quick to build on the tree at `base`.
+    pub(crate) fn is_near(&self, base: Seq, through: Seq) -> bool {
+        self.window.read().is_near(base, through)
+    }
+
     pub(crate) async fn log(&self, request: LogRequest) -> Result<Vec<Summary>> {
         let recent = {
             let window = self.window_at(request.from).await?;

@@ -8,6 +8,7 @@ use trunkline_protocol::Landed;
 
 /// A view lays at most this many changes over its checkpoint. Beyond that a replica's is better.
 const OVERLAY_CHANGES_MAX: u64 = 16_384;
+const NEAR_CHANGES_MAX: usize = 4096;
 
 /// Consecutive lands up to the newest, within a bound on memory, and the checkpoints among them.
 pub(super) struct Window {
@@ -107,6 +108,13 @@ impl Window {
 
     pub(super) fn find_change(&self, id: &ChangeId) -> Option<Seq> {
         self.by_change_id.get(id).copied()
+    }
+
+    /// Whether the lands after `base`, up to `through`, are all listed here and change few files.
+    pub(super) fn is_near(&self, base: Seq, through: Seq) -> bool {
+        let count = |land: &Arc<Landed>| land.changes.as_ref().map(|changes| changes.len());
+        let changes = self.lands(base, through).and_then(|lands| lands.map(count).sum());
+        changes.is_some_and(|changes: usize| changes <= NEAR_CHANGES_MAX)
     }
 
     /// How to build the view at `at`, if the window can: by choice on a tree that is here already.

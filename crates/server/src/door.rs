@@ -1,0 +1,68 @@
+//! Where a write gets its place on the node, or is refused for next to nothing.
+//!
+//! At ten times its load a node refuses nine writes for each that it takes, so a refusal must cost
+//! about a hundredth of a land. This comes before the router, and its answer is made ahead.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::response::Response;
+use bytes::Bytes;
+use http::header::{CONTENT_TYPE, RETRY_AFTER};
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
+use metrics::Counter;
+use trunkline_protocol::wire::{Call, UploadCall};
+use trunkline_protocol::{ErrorBody, LandRequest};
+
+use crate::app::App;
+use crate::budget::{Pool, Share};
+use crate::gate::{Pass, Policy};
+use crate::observe;
+
+/// Only a short cut: a write on another route meets the same pool at the gate.
+const WRITE_ROUTES: [&str; 3] = ["/v1/land", LandRequest::ROUTE, UploadCall::ROUTE];
+
+pub(crate) struct Door {
+    app: Arc<App>,
+    refusal: Bytes,
+    shed: Counter,
+    refused_by_route: [Counter; WRITE_ROUTES.len()],
+}
+
+/// What a write that was let in carries to the gate, among its extensions.
+#[derive(Clone)]
+pub(crate) struct Ticket(pub(crate) Pass, pub(crate) Arc<Share>);
+
+impl Door {
+    pub(crate) fn new(app: Arc<App>) -> Self {
+        let refusal = serde_json::to_vec(&ErrorBody::from(&Pool::Writes.refusal()));
+        let refused = |route: &str| observe::answered(route.into(), StatusCode::TOO_MANY_REQUESTS);
+        Door {
+            app,
+            refusal: refusal.expect("an error always serialises").into(),
+            shed: Pool::Writes.shed(),
+            refused_by_route: WRITE_ROUTES.map(refused),
+        }
+    }
+
+    /// Gives the answer for a write that finds no place. All else goes on to the router, also a
+    /// write with a bad token, which the gate explains.
+    pub(crate) fn refuse<B>(&self, request: &mut Request<B>) -> Option<Response> {
+        let route = WRITE_ROUTES.iter().position(|route| *route == request.uri().path());
+        let route = route.filter(|_| request.method() == Method::POST)?;
+        let pass = Pass::issue(self.app.clone(), request.headers(), Policy::WRITE).ok()?;
+        if let Some(place) = pass.account.try_take(Pool::Writes, 1) {
+            request.extensions_mut().insert(Ticket(pass, Arc::new(place)));
+            return None;
+        }
+        self.shed.increment(1);
+        self.refused_by_route[route].increment(1);
+        let mut headers = HeaderMap::with_capacity(6);
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        headers.insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        observe::stamp(&mut headers, &observe::request_id(request.headers()));
+        let mut response = Response::new(Body::from(self.refusal.clone()));
+        (*response.status_mut(), *response.headers_mut()) = (StatusCode::TOO_MANY_REQUESTS, headers);
+        Some(response)
+    }
+}
