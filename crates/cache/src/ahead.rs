@@ -1,7 +1,8 @@
 //! Fetching what nobody has asked for yet: new lands' contents, and copies for a standby.
 //!
 //! Keys wait here unclaimed, so a reader that needs one fetches it at once rather than behind them.
-//! Only a few small batches are under way at a time, and when the queue is full, work is dropped.
+//! Only a few small batches are under way at a time, and work is dropped when the queue is full
+//! or the cache is flooded with lands.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use trunkline_model::{FileEntry, ObjectId};
-use trunkline_protocol::Landed;
+use trunkline_protocol::{Flood, Landed};
 
 use crate::objects::{Duty, Holder, Objects};
 
@@ -42,7 +43,7 @@ impl Ahead {
     }
 
     /// Fetches the contents of a land that are this cache's to own or to stand by for.
-    pub(crate) fn landed(&self, land: &Landed) {
+    pub(crate) fn landed(&self, land: &Landed, flood: &Flood) {
         let Some(changes) = &land.changes else { return };
         // A large file is uploaded before it lands, and is streamed when it is read.
         let files = changes.iter().filter_map(|change| change.file);
@@ -50,7 +51,9 @@ impl Ahead {
         let ids = files.iter().map(|file| file.content.into());
         self.objects.note_fresh(ids.clone());
         let bytes: u64 = files.iter().map(|file| file.size).sum();
-        if files.len() <= LAND_FILES_MAX && bytes <= LAND_BYTES_MAX {
+        if flood.is_on() {
+            counter!("trunkline_cache_ahead_dropped_total").increment(files.len() as u64);
+        } else if files.len() <= LAND_FILES_MAX && bytes <= LAND_BYTES_MAX {
             let share =
                 |duty| ids.clone().filter(move |id| self.objects.peers.duty(*id) == Some(duty));
             enqueue(&self.owned, share(Duty::Owner));

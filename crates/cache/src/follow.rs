@@ -115,7 +115,7 @@ impl Cache {
             FeedEvent::Landed(land) => {
                 *listener.newest_land.lock() = (land.summary.seq, land.summary.id);
                 if land.summary.seq > listener.started_at {
-                    self.ahead.landed(land);
+                    self.ahead.landed(land, &self.flood);
                 }
             }
             FeedEvent::Checkpoint(new) if new.seq > listener.checkpoints.borrow().seq => {

@@ -40,5 +40,6 @@ struct Cache {
     trunk: Arc<trunk::Trunk>,
     objects: Arc<objects::Objects>,
     trees: Arc<trees::Trees>,
+    flood: trunkline_protocol::Flood,
     ahead: ahead::Ahead,
 }

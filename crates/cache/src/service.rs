@@ -10,7 +10,7 @@ use trunkline_model::{
     Change, ChangeId, ObjectId, Page, RepoPath, Seq, TreeId, TreeNode, TreeSource, View,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Asker, Caller, FeedEvent, Freshness, LandRequest, LogRequest,
+    AdminReply, AdminRequest, Asker, Caller, FeedEvent, Flood, Freshness, LandRequest, LogRequest,
     NodeRole, PackedObject, Result, Revision, Revocations, Service, Status, Stream, Summary,
 };
 
@@ -41,6 +41,10 @@ impl Service for Cache {
 
     fn revocations(&self) -> Option<Arc<Revocations>> {
         self.trunk.revocations()
+    }
+
+    fn flood(&self) -> &Flood {
+        &self.flood
     }
 
     async fn head(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
@@ -96,7 +100,7 @@ impl Service for Cache {
     }
 
     async fn land(&self, caller: &Caller, request: LandRequest) -> Result<Seq> {
-        let client = self.replicas.client_for(caller)?;
+        let client = self.replicas.client_for(caller)?.reporting(&self.flood);
         let known = self.trunk.newest();
         let seq = within(time_allowed(&request), client.land(request)).await?;
         // Nearly always a land that was sent again, but it could be a lost land's number.

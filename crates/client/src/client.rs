@@ -10,7 +10,7 @@ use std::time::Duration;
 use http::HeaderValue;
 use parking_lot::Mutex;
 use trunkline_model::TrunkId;
-use trunkline_protocol::{Error, Freshness, Result};
+use trunkline_protocol::{Error, Flood, Freshness, Result};
 
 use crate::HeadFloor;
 use crate::connection::{Endpoint, Trust};
@@ -66,6 +66,7 @@ pub struct Client {
     persistence: Option<Persistence>,
     /// If set, counts what this client and its clones receive.
     pub(crate) meter: Option<Arc<AtomicU64>>,
+    pub(crate) reports_flood: bool,
 }
 
 /// How hard a call tries.
@@ -130,6 +131,7 @@ impl Client {
             trunk,
             persistence: None,
             meter: None,
+            reports_flood: false,
         })
     }
 
@@ -156,6 +158,12 @@ impl Client {
     #[must_use]
     pub fn relaying(&self, deadline: Duration) -> Self {
         Client { persistence: Some(Persistence::Relaying(deadline)), ..self.clone() }
+    }
+
+    /// A client that tells whom it asks if there is a flood here, so that they put off work too.
+    #[must_use]
+    pub fn reporting(self, flood: &Flood) -> Self {
+        Client { reports_flood: flood.is_on(), ..self }
     }
 
     /// A client that shows another token of the same trunk, as a cache does to forward a write.

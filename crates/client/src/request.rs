@@ -10,7 +10,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 use trunkline_protocol::wire::{
-    Call, Frame, FrameReader, REQUEST_ID_HEADER, TRUNK_HEADER, VERSION_HEADER,
+    Call, FLOOD_HEADER, Frame, FrameReader, REQUEST_ID_HEADER, TRUNK_HEADER, VERSION_HEADER,
 };
 use trunkline_protocol::{Error, ErrorBody, ErrorCode, RequestId, Result, WIRE_VERSION};
 
@@ -66,7 +66,11 @@ impl Client {
 
     /// Sends a call, and returns once the node has accepted it.
     pub(crate) async fn open(&self, node: &Arc<Node>, outgoing: &Outgoing) -> Result<Answer> {
-        let request = Request::post(format!("{}{}", node.url(), outgoing.route))
+        let mut request = Request::post(format!("{}{}", node.url(), outgoing.route));
+        if self.reports_flood {
+            request = request.header(FLOOD_HEADER, "1");
+        }
+        let request = request
             .header(AUTHORIZATION, &self.authorization)
             .header(VERSION_HEADER, WIRE_VERSION)
             .header(TRUNK_HEADER, self.trunk.to_string())

@@ -8,6 +8,7 @@ mod admin;
 mod error;
 mod error_body;
 mod feed;
+mod flood;
 mod history;
 mod land;
 mod read;
@@ -20,6 +21,7 @@ pub use admin::{AdminReply, AdminRequest, Caller, Grant, Revocations, Role, Seat
 pub use error::{Error, ErrorCode, Result};
 pub use error_body::ErrorBody;
 pub use feed::{FEED_BATCH_LANDS_MAX, FEED_CHANGES_MAX, FeedEvent, Landed, Summary};
+pub use flood::Flood;
 pub use history::{Blame, BlameRequest, Revision};
 pub use land::{Authorship, Draft, LandRequest};
 pub use read::{

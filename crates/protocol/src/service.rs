@@ -9,7 +9,7 @@ use trunkline_model::{
 };
 
 use crate::{
-    AdminReply, AdminRequest, Asker, Caller, FeedEvent, Freshness, LandRequest, LogRequest,
+    AdminReply, AdminRequest, Asker, Caller, FeedEvent, Flood, Freshness, LandRequest, LogRequest,
     PackedObject, Result, Revision, Revocations, Status, Summary,
 };
 
@@ -28,6 +28,9 @@ pub trait Service: TreeSource + Send + Sync + 'static {
 
     /// The revoked tokens, or `None` until the node has heard of them; it then lets nobody in.
     fn revocations(&self) -> Option<Arc<Revocations>>;
+
+    /// Where the server notes how many writes it refuses.
+    fn flood(&self) -> &Flood;
 
     /// A head that is at least `min`.
     async fn head(&self, min: Seq, freshness: Freshness) -> Result<Seq>;

@@ -17,7 +17,7 @@ use trunkline_trunk::{Command, Ledger, Parcel, ParcelNumber};
 
 use crate::database::damaged;
 use crate::service::Replica;
-use crate::state::{Live, State};
+use crate::state::Live;
 
 /// Puts are started in groups, this many ahead of the oldest that has not finished. That is several
 /// times what the store takes at once, so one stalled put holds up nothing, and yet few enough that
@@ -54,7 +54,7 @@ pub(crate) async fn keep_storing(replica: Replica) {
 }
 
 async fn store_and_mark(replica: &Replica) -> io::Result<()> {
-    let stored = groups(replica.state.clone())
+    let stored = groups(replica.clone())
         .map_ok(|group| {
             let put = AbortOnDropHandle::new(tokio::spawn(put(replica.store.clone(), group)));
             async { Ok(put.await?) }
@@ -73,13 +73,16 @@ async fn mark(replica: &Replica, through: ParcelNumber) {
 }
 
 /// The objects of every parcel after the last mark, as it arrives.
-fn groups(state: State) -> impl Stream<Item = io::Result<Group>> {
-    let start = state.ledger().backlog.stored_through;
-    let reads = stream::try_unfold((state, start), |(state, after)| async move {
-        state.reach(|ledger| ledger.backlog.last > after).await;
-        let groups = state.read(move |live| read_groups(live, after)).await?;
+fn groups(replica: Replica) -> impl Stream<Item = io::Result<Group>> {
+    let start = replica.state.ledger().backlog.stored_through;
+    let reads = stream::try_unfold((replica, start), |(replica, after)| async move {
+        replica.state.reach(|ledger| ledger.backlog.last > after).await;
+        while replica.puts_off_storing() {
+            sleep(RETRY_PAUSE).await;
+        }
+        let groups = replica.state.read(move |live| read_groups(live, after)).await?;
         let through = groups.last().map_or(after, |group| group.through);
-        io::Result::Ok(Some((stream::iter(groups).map(io::Result::Ok), (state, through))))
+        io::Result::Ok(Some((stream::iter(groups).map(io::Result::Ok), (replica, through))))
     });
     reads.try_flatten()
 }

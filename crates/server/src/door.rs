@@ -11,7 +11,7 @@ use bytes::Bytes;
 use http::header::{CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
 use metrics::Counter;
-use trunkline_protocol::wire::{Call, UploadCall};
+use trunkline_protocol::wire::{Call, FLOOD_HEADER, UploadCall};
 use trunkline_protocol::{ErrorBody, LandRequest};
 
 use crate::app::App;
@@ -51,10 +51,16 @@ impl Door {
         let route = WRITE_ROUTES.iter().position(|route| *route == request.uri().path());
         let route = route.filter(|_| request.method() == Method::POST)?;
         let pass = Pass::issue(self.app.clone(), request.headers(), Policy::WRITE).ok()?;
+        let flood = self.app.service.flood();
         if let Some(place) = pass.account.try_take(Pool::Writes, 1) {
+            flood.note_admitted();
+            if request.headers().contains_key(FLOOD_HEADER) {
+                flood.declare();
+            }
             request.extensions_mut().insert(Ticket(pass, Arc::new(place)));
             return None;
         }
+        flood.note_refused();
         self.shed.increment(1);
         self.refused_by_route[route].increment(1);
         let mut headers = HeaderMap::with_capacity(6);
@@ -62,7 +68,8 @@ impl Door {
         headers.insert(RETRY_AFTER, HeaderValue::from_static("1"));
         observe::stamp(&mut headers, &observe::request_id(request.headers()));
         let mut response = Response::new(Body::from(self.refusal.clone()));
-        (*response.status_mut(), *response.headers_mut()) = (StatusCode::TOO_MANY_REQUESTS, headers);
+        (*response.status_mut(), *response.headers_mut()) =
+            (StatusCode::TOO_MANY_REQUESTS, headers);
         Some(response)
     }
 }

@@ -111,7 +111,8 @@ impl Server {
         let extra_routes = self.extra_routes.into_iter().map(|make| make(&gate));
         let extra_routes = extra_routes.fold(Router::new(), Router::merge);
         let (door, router) = (Door::new(gate.0.clone()), gate.0.router(extra_routes));
-        let connections = Arc::new(Connections { door, router, tls: self.tls, shutdown: shutdown.clone() });
+        let connections =
+            Arc::new(Connections { door, router, tls: self.tls, shutdown: shutdown.clone() });
         let (slots, tasks) = (Arc::new(Semaphore::new(self.connections_max)), TaskTracker::new());
         let accept_for_ever = async {
             while let Ok(slot) = slots.clone().acquire_owned().await {

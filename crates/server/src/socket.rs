@@ -34,7 +34,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if let Some(end) = self.activity.paused_until() {
-            ready!(self.pause.get_or_insert_with(|| Box::pin(sleep_until(end))).poll_unpin(context));
+            ready!(
+                self.pause.get_or_insert_with(|| Box::pin(sleep_until(end))).poll_unpin(context)
+            );
             self.pause = None;
             self.activity.resume();
         }

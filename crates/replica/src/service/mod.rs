@@ -25,8 +25,9 @@ use trunkline_model::{
     Change, ChangeId, ObjectId, Page, RepoPath, Seq, TreeId, TreeNode, TreeSource, View,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Asker, Caller, Error, FeedEvent, Freshness, LandRequest, LogRequest,
-    NodeRole, PackedObject, Result, Revision, Revocations, Service, Status, Stream, Summary,
+    AdminReply, AdminRequest, Asker, Caller, Error, FeedEvent, Flood, Freshness, LandRequest,
+    LogRequest, NodeRole, PackedObject, Result, Revision, Revocations, Service, Status, Stream,
+    Summary,
 };
 use trunkline_store::BlobStore;
 use trunkline_trunk::{Outcome, decode_reply, find_change};
@@ -75,6 +76,7 @@ pub struct Parts {
     pub(crate) derived: Derived,
     pub(crate) store: BlobStore,
     pub(crate) lands: Admission,
+    flood: Flood,
     /// Apart from lands, so that a large file does not crowd out small changes.
     uploads: Admission,
     /// The plain size of blobs that the store was lately seen to hold.
@@ -125,6 +127,7 @@ impl Replica {
             derived,
             store,
             lands: Admission::new(Load { count: lands_max, bytes: land_bytes_max }),
+            flood: Flood::default(),
             uploads: Admission::new(Load { count: UPLOADS_MAX, bytes: land_bytes_max }),
             stored_blobs: Cache::new(UPLOADS_REMEMBERED),
             views: views::cache(),
@@ -164,6 +167,12 @@ impl Replica {
         self.check_ready()?;
         let confirmed = self.log.read_barrier().await;
         confirmed.map_err(|cause| log_error(cause).with_seq(self.state.ledger().head))
+    }
+
+    /// Whether write-behind should leave the processor to lands. Most of the room for a backlog is
+    /// kept for an outage of the blob store.
+    pub(crate) fn puts_off_storing(&self) -> bool {
+        self.flood.is_on() && self.state.ledger().backlog.bytes < self.limits.backlog_bytes_max / 8
     }
 
     /// Has a command committed, and gives its reply.
@@ -235,6 +244,10 @@ impl Service for Replica {
 
     fn revocations(&self) -> Option<Arc<Revocations>> {
         self.log.status().borrow().role.is_ready().then(|| self.state.progress().revocations)
+    }
+
+    fn flood(&self) -> &Flood {
+        &self.flood
     }
 
     async fn head(&self, min: Seq, freshness: Freshness) -> Result<Seq> {

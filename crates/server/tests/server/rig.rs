@@ -57,6 +57,7 @@ pub struct Script {
 pub struct Node {
     pub url: String,
     pub script: Mutex<Script>,
+    pub flood: Flood,
     pub silence: CancellationToken,
     pub shutdown: CancellationToken,
 }
@@ -175,6 +176,10 @@ impl Service for Node {
 
     fn revocations(&self) -> Option<Arc<Revocations>> {
         Some(Arc::default())
+    }
+
+    fn flood(&self) -> &Flood {
+        &self.flood
     }
 
     async fn head(&self, min: Seq, freshness: Freshness) -> Result<Seq> {

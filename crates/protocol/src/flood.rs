@@ -1,0 +1,71 @@
+//! Whether a node is asked for far more writes than it can take.
+
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// How many refusals one write that is let in makes up for. So a flood is over three times the load
+/// that a node takes, and a node that is merely busy puts nothing off.
+const REFUSALS_A_WRITE: u32 = 2;
+/// This many more refusals than that are a flood, for the next [`LASTS_FOR`].
+const EXCESS_MIN: u32 = 2048;
+const LASTS_FOR: Duration = Duration::from_secs(1);
+
+/// The server tells it of writes. During a flood the node puts off work that no writer waits for,
+/// which pays for the refusals.
+#[derive(Default)]
+pub struct Flood {
+    excess: AtomicU32,
+    until: Mutex<Option<Instant>>,
+}
+
+impl Flood {
+    /// Counts a write that was let in.
+    pub fn note_admitted(&self) {
+        let less = |excess: u32| (excess > 0).then(|| excess.saturating_sub(REFUSALS_A_WRITE));
+        let _ = self.excess.fetch_update(Relaxed, Relaxed, less);
+    }
+
+    /// Counts a write that found no place.
+    pub fn note_refused(&self) {
+        if self.excess.fetch_add(1, Relaxed) >= EXCESS_MIN {
+            self.excess.store(0, Relaxed);
+            self.declare();
+        }
+    }
+
+    /// Takes another node's word for it.
+    pub fn declare(&self) {
+        *self.until.lock() = Some(Instant::now() + LASTS_FOR);
+    }
+
+    /// Whether there is one now.
+    pub fn is_on(&self) -> bool {
+        self.until.lock().is_some_and(|until| Instant::now() < until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn it_takes_far_more_refusals_than_writes_and_ends_with_them() {
+        let flood = Flood::default();
+        let offer = |refusals_a_write| {
+            for _ in 0..10_000 {
+                (0..refusals_a_write).for_each(|_| flood.note_refused());
+                flood.note_admitted();
+            }
+        };
+        offer(2);
+        assert!(!flood.is_on());
+        offer(3);
+        assert!(flood.is_on());
+        tokio::time::advance(LASTS_FOR).await;
+        assert!(!flood.is_on());
+    }
+}
