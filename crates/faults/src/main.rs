@@ -52,6 +52,16 @@ enum Command {
         #[command(flatten)]
         setting: overload::Setting,
     },
+    /// Flood a cluster that runs elsewhere, as `overload` does. Needs an administrator's token
+    Flood {
+        #[command(flatten)]
+        access: Access,
+        #[command(flatten)]
+        road: overload::Road,
+        /// The length of each flood
+        #[arg(long, default_value_t = 15)]
+        seconds: u64,
+    },
     /// Load a cluster that something else breaks, until SIGTERM, and write a record
     Load {
         #[command(flatten)]
@@ -122,6 +132,9 @@ async fn run(command: Command) -> Result<bool> {
         Command::Overload { plan, setting } => {
             on_rig(&plan, Build::Default, async |rig| overload::run(rig, &setting).await.map(show))
                 .await
+        }
+        Command::Flood { access, road, seconds } => {
+            overload::flood_cluster(&access, &road, Duration::from_secs(seconds)).await.map(show)
         }
         Command::Load { client, shape } => {
             let mut terminated = signal(SignalKind::terminate())?;

@@ -4,6 +4,7 @@
 //! Lands go through the regional caches, as clients' do.
 
 mod flood;
+mod roads;
 mod stampede;
 
 use std::collections::HashSet;
@@ -15,6 +16,7 @@ use rustix::process::Signal;
 use crate::api::Access;
 use crate::rig::{Rig, Role, run as run_program};
 use flood::{Lines, Tally};
+pub use roads::{Road, flood_cluster};
 
 const MEMORY_BYTES_MAX: f64 = (2u64 << 30) as f64;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
@@ -33,6 +35,8 @@ pub struct Setting {
     /// The length of each flood
     #[arg(long, default_value_t = 15)]
     pub seconds: u64,
+    #[command(flatten)]
+    road: Road,
 }
 
 #[derive(Default)]
@@ -52,12 +56,17 @@ impl Report {
     }
 
     fn judge_flood(&mut self, tally: &Tally, best_rate: f64) {
-        let Tally { outcomes, slowest, sent_rate, landed_rate, .. } = tally;
-        let (load, kept) = (sent_rate / best_rate, landed_rate / best_rate * 100.0);
+        let (sent_rate, load) = (tally.sent_rate, tally.sent_rate / best_rate);
         self.judge(
             load >= 9.5,
             format!("  offered {sent_rate:.0}/s, {load:.1} times the best rate"),
         );
+        self.judge_answers(tally, best_rate);
+    }
+
+    fn judge_answers(&mut self, tally: &Tally, best_rate: f64) {
+        let Tally { outcomes, slowest, landed_rate, .. } = tally;
+        let kept = landed_rate / best_rate * 100.0;
         self.judge(
             kept >= 80.0,
             format!("  landed {landed_rate:.0}/s, {kept:.0}% of it (80% is due)"),
@@ -77,6 +86,9 @@ impl Report {
 pub async fn run(rig: &mut Rig, setting: &Setting) -> Result<(String, bool)> {
     let (mut report, length) = (Report::default(), Duration::from_secs(setting.seconds));
     share_cores(rig, setting).await?;
+    if setting.road != Road::default() {
+        return flood_cluster(&rig.access, &setting.road, length).await;
+    }
     stampede::run(rig, &mut report).await?;
 
     let mut tokens = Vec::new();
