@@ -5,6 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use byteview::ByteView;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 const NAME_BYTES_MAX: usize = 255;
@@ -37,8 +38,11 @@ fn check_name(name: &[u8]) -> Result<(), &'static str> {
 }
 
 /// One element of a path. Names sort as bytes.
+///
+/// A short one lies in place. A changed file copies the forty or so names of its tree node, and in
+/// a large tree each allocation that this touches is a miss in the processor's cache.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Name(Arc<[u8]>);
+pub struct Name(ByteView);
 
 impl Name {
     /// Checks one element.
@@ -123,7 +127,7 @@ impl RepoPath {
     /// The path of `name` in this folder. Fails only if that is too long.
     pub fn join(&self, name: &Name) -> Result<RepoPath, InvalidPath> {
         if self.is_root() {
-            return Ok(RepoPath(name.0.clone()));
+            return Ok(RepoPath(name.as_bytes().into()));
         }
         RepoPath::new([&self.0, &b"/"[..], &name.0].concat())
     }
