@@ -63,3 +63,36 @@ impl Pace {
         self.resumed.filter(|(at, _)| now < *at + PAUSE_MAX).map(|(_, unread)| unread)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The pause after two refusals that are `apart`, with `bytes` read between them.
+    fn pause(apart: Duration, bytes: usize) -> Option<Duration> {
+        let (mut pace, start) = (Pace::default(), Instant::now());
+        pace.note_refusal(start);
+        assert_eq!(pace.paused_until(), None);
+        pace.note_read(bytes);
+        pace.note_refusal(start + apart);
+        pace.paused_until().map(|end| end - (start + apart))
+    }
+
+    #[test]
+    fn only_asking_again_too_soon_brings_a_pause_and_a_fast_sender_gets_a_short_one() {
+        let tenth = POLITE_WAIT / 10;
+        assert_eq!(pause(POLITE_WAIT, 2000), None);
+        assert_eq!(pause(tenth, 0), None);
+        assert_eq!(pause(tenth, 2000), Some(PAUSE_MAX));
+        assert_eq!(pause(tenth, 10 * GATHER_BYTES as usize), Some(tenth / 10));
+    }
+
+    #[test]
+    fn a_pause_counts_against_the_requests_that_lay_through_it() {
+        let (mut pace, start) = (Pace::default(), Instant::now());
+        pace.note_refusal(start);
+        pace.resume(start + PAUSE_MAX);
+        assert_eq!(pace.unread(start + PAUSE_MAX), Some(Unread(PAUSE_MAX)));
+        assert_eq!(pace.unread(start + 3 * PAUSE_MAX), None);
+    }
+}

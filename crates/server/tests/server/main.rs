@@ -5,6 +5,7 @@
 
 mod blame;
 mod failover;
+mod flood;
 mod limits;
 mod memory;
 mod rig;
