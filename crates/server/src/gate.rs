@@ -3,6 +3,7 @@
 //! The cheap refusals come first: wire version, trunk, token, role, size, share of the node. Only
 //! then is the body read.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use axum::extract::{FromRequestParts, Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, poll, stream};
 use http::header::{AUTHORIZATION, EXPECT};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName};
@@ -168,8 +169,11 @@ async fn read_body(
 /// read it, and one that sent `Expect` is still waiting.
 pub(crate) async fn discard(headers: &HeaderMap, mut body: impl HttpBody + Unpin) {
     if !is_own_client(headers) && !headers.contains_key(EXPECT) {
-        let _ =
-            timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
+        let mut rest = pin!(async { while let Some(Ok(_)) = body.frame().await {} });
+        // Usually all of it is here, and that needs no timer.
+        if poll!(&mut rest).is_pending() {
+            let _ = timeout(DISCARD_TIMEOUT, rest).await;
+        }
     }
 }
 
