@@ -142,6 +142,10 @@ impl Cache {
                     checkpoints.changed().await.expect("the sender lives as long as this future");
                     let is_far = |new: &Checkpoint| !self.trunk.is_near(checkpoint.seq, new.seq);
                     let _ = timeout_at(next_due, checkpoints.wait_for(is_far)).await;
+                    // Readers make do with the replicas' trees, and fetch the nodes that they need.
+                    while self.flood.is_on() {
+                        sleep(RETRY_PAUSE).await;
+                    }
                 }
                 Err(error) => {
                     tracing::debug!(%error, "could not get a checkpoint's tree");

@@ -7,10 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// How many refusals one write that is let in makes up for. So a flood is over three times the load
-/// that a node takes, and a node that is merely busy puts nothing off.
-const REFUSALS_A_WRITE: u32 = 2;
-/// This many more refusals than that are a flood, for the next [`LASTS_FOR`].
+/// A flood is this many more writes refused than let in, so a node that is merely busy has none.
 const EXCESS_MIN: u32 = 2048;
 const LASTS_FOR: Duration = Duration::from_secs(1);
 
@@ -25,8 +22,7 @@ pub struct Flood {
 impl Flood {
     /// Counts a write that was let in.
     pub fn note_admitted(&self) {
-        let less = |excess: u32| (excess > 0).then(|| excess.saturating_sub(REFUSALS_A_WRITE));
-        let _ = self.excess.fetch_update(Relaxed, Relaxed, less);
+        let _ = self.excess.fetch_update(Relaxed, Relaxed, |excess| excess.checked_sub(1));
     }
 
     /// Counts a write that found no place.
@@ -53,7 +49,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn it_takes_far_more_refusals_than_writes_and_ends_with_them() {
+    async fn it_takes_more_refusals_than_writes_and_ends_with_them() {
         let flood = Flood::default();
         let offer = |refusals_a_write| {
             for _ in 0..10_000 {
@@ -61,9 +57,9 @@ mod tests {
                 flood.note_admitted();
             }
         };
-        offer(2);
+        offer(1);
         assert!(!flood.is_on());
-        offer(3);
+        offer(2);
         assert!(flood.is_on());
         tokio::time::advance(LASTS_FOR).await;
         assert!(!flood.is_on());

@@ -23,6 +23,7 @@ const ACCOUNTS_MAX: usize = 65_536;
 const SLOW_WRITE: Duration = Duration::from_millis(250);
 /// Enough for ordinary traffic when it is the disks or the distance that make writes slow.
 const WRITES_MIN: usize = 512;
+const REFUSED_PLACE_REST: Duration = Duration::from_secs(1);
 
 /// Something of which a node has only so much.
 #[derive(Debug, Clone, Copy)]
@@ -175,6 +176,19 @@ impl Share {
         }
         self.amount += more;
         Ok(())
+    }
+
+    /// Notes that a write which was let in here found no room further on. That answer comes quickly
+    /// and costs much, so its place stays taken for a while, and the next are refused here.
+    pub(crate) fn refused_further_on(self: &Arc<Self>) {
+        if let Pool::Writes = self.pool {
+            self.took(REFUSED_PLACE_REST);
+            let place = self.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(REFUSED_PLACE_REST).await;
+                drop(place);
+            });
+        }
     }
 
     /// Notes how long the request that holds this place took to carry out.

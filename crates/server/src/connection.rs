@@ -31,6 +31,7 @@ use crate::activity::Activity;
 use crate::body::attend;
 use crate::door::Door;
 use crate::gate::{discard, is_own_client};
+use crate::gulp::Gulping;
 use crate::socket::Watched;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -69,7 +70,8 @@ impl Connections {
         match &self.tls {
             None => self.speak(socket).await,
             Some(tls) => {
-                let socket = timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket))).await??;
+                let socket = timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept(Gulping::new(socket))))
+                    .await??;
                 self.speak(Box::new(socket)).await
             }
         }

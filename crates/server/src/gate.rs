@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::{StreamExt, poll, stream};
 use http::header::{AUTHORIZATION, EXPECT};
 use http::request::Parts;
-use http::{HeaderMap, HeaderName};
+use http::{HeaderMap, HeaderName, StatusCode};
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 use trunkline_access::Verified;
@@ -116,7 +116,10 @@ pub(crate) async fn admit(
     let allowed = allowed - head.extensions.get().map_or(Duration::ZERO, |Unread(time)| *time);
     let began = Instant::now();
     let response = timeout(allowed, next.run(Request::from_parts(head, bytes.into()))).await;
-    slot.took(began.elapsed());
+    match &response {
+        Ok(answer) if answer.status() == StatusCode::TOO_MANY_REQUESTS => slot.refused_further_on(),
+        _ => slot.took(began.elapsed()),
+    }
     let Ok(response) = response else {
         let message = "the node could not answer in time; send the same request again";
         return Failure(Error::unavailable(message)).into_response();

@@ -20,6 +20,7 @@ mod connection;
 mod door;
 mod failure;
 mod gate;
+mod gulp;
 mod listener;
 mod observe;
 mod pace;

@@ -14,7 +14,7 @@ const PAUSE_MAX: Duration = Duration::from_millis(500);
 const POLITE_WAIT: Duration = Duration::from_secs(1);
 /// A pause ends when about this much has gathered. That fits a socket's buffer, so requests never
 /// pile up at the sender, where nobody would answer them in time.
-const GATHER_BYTES: f64 = (48 << 10) as f64;
+const GATHER_BYTES: f64 = (64 << 10) as f64;
 
 /// How long a request may have lain unread, which counts against its time to answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
-use trunkline_protocol::{ErrorBody, Flood};
+use trunkline_protocol::{ErrorBody, ErrorCode, Flood};
 
 use crate::rig::{Fault, Node, client, empty_land, start, token};
 
@@ -105,4 +105,19 @@ async fn a_flood_at_a_cache_is_passed_on_with_its_lands() {
         }
     }
     panic!("the node did not hear of it");
+}
+
+#[tokio::test]
+async fn a_flood_that_is_refused_further_on_is_soon_refused_here() {
+    let nodes = start::<1>().await;
+    nodes[0].fail(Fault::Refuse(ErrorCode::Overloaded), 0);
+    let (client, mut sent) = (client(&nodes).relaying(Duration::from_secs(60)), 0);
+    while nodes[0].script.lock().lands.len() == sent {
+        assert!(sent < 50_000, "each was passed on");
+        // Too few at once to fill the pool by themselves.
+        for refusal in join_all((0..100).map(|_| client.land(empty_land()))).await {
+            assert_eq!(refusal.unwrap_err().code, ErrorCode::Overloaded);
+        }
+        sent += 100;
+    }
 }
