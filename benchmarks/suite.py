@@ -4,11 +4,16 @@
   compare    The import, `lands` and a small `burst`: with --baseline if it is given, then with this build.
   load       `lands` at rising rates, with write-behind drained before each.
   ceiling    `ceiling` at each of --ceiling-rates.
+  peak       `peak`, with its 23,000 writers split over two replayers.
+  big        `lands` alone, then beside a change of 50,000 files, then beside a file of 1 GiB. Needs root.
+  history    Bases 1 and 100,000 lands old by turns, after each of --histories more lands.
+  huge       `huge`; give it --files 3000000.
 
 Each starts a new cluster. Latencies are [p50, p99, worst] in milliseconds.
 """
 import contextlib
 import json
+import os
 import re
 import ssl
 import subprocess
@@ -34,12 +39,17 @@ def digest(report):
     line = dict(wrong=report["wrong"], failed=report["failed"], writers=lands["writers_connected"],
                 accepted_per_s=lands["accepted_per_s"], refused=lands["refused"], land=spread(lands),
                 readable=spread(report["readable"][0]), backlog_peak=max(backlog), elections=int(elections),
+                small_land=spread(lands["small_by_region"][0]), retries=lands["retries"],
                 peak_mib={role: roles[role]["peak_bytes"] >> 20 for role in ("replica", "cache")})
+    if len(backlog) >= 30:
+        line.update(backlog_each_10_s=backlog[9::10])
+    if lands["huge"]["count"]:
+        line.update(huge_land_ms=spread(lands["huge"])[2])
     if jobs["count"] > 1:  # a run of lands has one job, to check the head
         line.update(jobs=jobs["count"], job=spread(jobs),
                     job_cpu_ms={role: roles[role]["cpu_ms_per_job"] for role in ("job", "node_cache", "cache")})
     else:
-        line.update(land_cpu_ms=roles["replica"]["cpu_ms_per_land"])
+        line.update(land_cpu_ms={role: roles[role]["cpu_ms_per_land"] for role in ("replica", "cache")})
     if examples := report["wrong_examples"] + report["failure_examples"]:
         line.update(example=str(examples[0])[:200])
     return line
@@ -65,11 +75,12 @@ class Cluster:
         settings = {f"TRUNKLINE_{name.upper()}": self.address[name] for name in ("url", "token", "ca")}
         settings["TRUNKLINE_CACHE_DIR"] = str(self.dir / "importer")
         command = ["env", *map("=".join, settings.items()), self.program, "--json", "import", "git", repo]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as importer:
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as importer:
             while importer.poll() is None:
                 importer_mib = max(importer_mib, peak_mib(importer.pid))
                 time.sleep(0.05)
-        assert importer.returncode == 0, "the import failed"
+            assert importer.returncode == 0, "the import failed"
+            self.imported_head = json.load(importer.stdout)["head"]
         seconds = time.monotonic() - began
         self.imported = dict(seconds=seconds, until_stored_s=seconds + self.drain(), importer_mib=importer_mib,
                              server_mib=max(peak_mib(node["pid"]) for node in self.address["nodes"]))
@@ -108,6 +119,31 @@ class Cluster:
         warm_up_ms = json.loads((self.dir / "workload.json").read_text())["warm_up_ms"]
         return self.checked("replay", *trace, *self.flags, "--warm-up-ms", warm_up_ms)
 
+    def replay_in_slices(self, count, *workload):
+        """For more writers than one process may open files."""
+        trace, start_at = self.trace(workload), time.time() + 8
+        records = [self.dir / f"record{part}" for part in range(count)]
+        slices = []
+        for part, record in enumerate(records):
+            command = [self.suite.bench, "slice", *trace, *self.flags, "--start-at", start_at, "--linger-s", 1,
+                       "--writers", f"{part}/{count}", "--record", record]
+            command += ["--audit", self.imported_head, "--machines", "0/1"] if part == 0 else []
+            slices.append(subprocess.Popen(map(str, command), stdout=subprocess.DEVNULL))
+        assert not any([it.wait() for it in slices]), "a replayer failed"
+        return self.checked("merge", *trace, *records)
+
+    def replay_after(self, filling, *workload):
+        """Plays two workloads as one trace, since no base may be older than its run. The first is not scored."""
+        first = self.trace(filling)[1].read_text().splitlines()
+        first = [line for line in first if '"op":"land"' in line]
+        pause_ms = json.loads(first[-1])["at_ms"] + 1
+        file = self.trace(workload)[1]
+        second = [json.loads(line) for line in file.read_text().splitlines()]
+        second = [json.dumps(event | {"at_ms": event["at_ms"] + pause_ms}) for event in second]
+        file.write_text("\n".join(first + second))
+        (self.dir / "workload.json").unlink()
+        return self.checked("replay", "--trace", file, *self.flags, "--warm-up-ms", pause_ms)
+
 
 class Suite:
     """One generated repository, and the tests that use it."""
@@ -118,20 +154,22 @@ class Suite:
         self.generate("lands", "--seed", self.seed, "--out", work)
 
     def generate(self, *workload):
-        sh(self.bench, "generate", *workload, "--files", self.args.files, "--repo-seed", self.seed)
+        sh(self.bench, "generate", *workload, "--files", self.args.files, "--repo-seed", self.seed,
+           *["--small-files"] * self.args.small_files)
 
     def seconds(self, usual):
         return "--seconds", self.args.seconds or usual
 
     @contextlib.contextmanager
     def cluster(self, program=None):
-        program = program or self.program
+        program = program or self.args.servers or self.program
         with tempfile.TemporaryDirectory(dir=self.work) as dir:
             sh("sync")
             sh(program, "up", "--detach", "--tls", "--port", 0, "--dir", dir + "/cluster")
             try:
                 cluster = Cluster(self, program, Path(dir) / "cluster")
                 cluster.take_in(self.repo)
+                result(test="import", **cluster.imported)
                 sh("sync")
                 yield cluster
             finally:
@@ -141,7 +179,6 @@ class Suite:
         builds = {"baseline": self.args.baseline.resolve()} if self.args.baseline else {}
         for build, program in (builds | {"new": self.program}).items():
             with self.cluster(program) as cluster:
-                result(test="import", build=build, **cluster.imported)
                 result(test="lands", build=build, **digest(cluster.replay("lands", *self.seconds(15))))
                 sh(self.bench, "warm", *cluster.flags)
                 burst = cluster.replay("burst", "--scale", 0.015, "--bursts", 1, "--spacing-s", 4)
@@ -161,11 +198,38 @@ class Suite:
                 report = cluster.replay("ceiling", "--rate", rate, *self.seconds(10))
                 result(test="ceiling", offered_per_s=rate, **digest(report))
 
+    def peak(self):
+        with self.cluster() as cluster:
+            result(test="peak", **digest(cluster.replay_in_slices(2, "peak", *self.seconds(60))))
+
+    def big(self):
+        # Jobs share the large file through a mount. A hundred copies of it would measure the disk.
+        os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "overlay"
+        with self.cluster() as cluster:
+            for name, seconds in [("lands", 15), ("big-change", 12), ("big-file", 25)]:
+                cluster.drain()
+                result(test=name, **digest(cluster.replay(name, *self.seconds(seconds))))
+
+    def history(self):
+        with self.cluster() as cluster:
+            for count in self.args.histories:
+                filling = ["old-bases", "--rate", 10_000, "--seconds", count / 10_000]
+                report = cluster.replay_after(filling, "old-bases", "--rate", 500, *self.seconds(10))
+                by_age = {age: spread(it) for age, it in report["lands"]["by_base_age"].items() if it["count"] > 100}
+                result(test="history", after=count, by_base_age=by_age, **digest(report))
+
+    def huge(self):
+        with self.cluster() as cluster:
+            result(test="huge", **digest(cluster.replay("huge", *self.seconds(30))))
+
 
 def main():
     parser = flags(__doc__)
-    parser.add_argument("tests", nargs="+", choices=["compare", "load", "ceiling"])
+    parser.add_argument("tests", nargs="+", choices=["compare", "load", "ceiling", "peak", "big", "history", "huge"])
     parser.add_argument("--baseline", type=Path, help="an older trunkline program")
+    parser.add_argument("--servers", type=Path, help="the trunkline program to measure, if not this build's")
+    parser.add_argument("--small-files", action="store_true", help="see `trunkline-bench generate --help`")
+    parser.add_argument("--histories", type=int, nargs="+", default=[110_000, 1_000_000])
     parser.add_argument("--seconds", type=float, help="of lands, in place of each test's own")
     parser.add_argument("--load-rates", type=int, nargs="+", default=[80, 500, 1_000, 2_000, 4_000, 8_000])
     parser.add_argument("--ceiling-rates", type=int, nargs="+", default=[10_000])
