@@ -25,7 +25,8 @@ use crate::{Cache, Config};
 const READY_WAIT: Duration = Duration::from_secs(1);
 /// Time to get round one dead cache of the region that this one fills from.
 const REGION_RETRY_FOR: Duration = Duration::from_secs(1);
-const FLUSH_WAIT: Duration = Duration::from_secs(1);
+/// A busy disk can take seconds over one write, and what it has not taken is fetched again.
+const FLUSH_WAIT: Duration = Duration::from_secs(5);
 
 /// Runs a regional cache until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
