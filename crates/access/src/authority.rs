@@ -39,7 +39,7 @@ impl Authority {
         let mut params = params("Trunkline cluster authority", Vec::new()).map_err(failed)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate().map_err(failed)?;
+        let key = new_key().map_err(failed)?;
         write_secret(&folder.join(CA_KEY), &key.serialize_pem())?;
         write_public(
             &folder.join(CA_CERTIFICATE),
@@ -78,12 +78,18 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = usages;
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate().map_err(failed)?;
+        let key = new_key().map_err(failed)?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(failed)?;
         write_secret(&files.key, &key.serialize_pem())?;
         write_public(&files.certificate, &certificate.pem())?;
         Ok(files)
     }
+}
+
+/// `rcgen` would choose P-384, for which `ring` has no fast code. That was most of a handshake, and
+/// thousands of writers reconnect at once.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn params(name: &str, hosts: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
