@@ -150,7 +150,10 @@ pub(crate) fn covers(folder: &[u8], path: &[u8]) -> bool {
 /// Orders paths element by element, by ranking `/` below every other byte.
 pub(crate) fn compare(left: &[u8], right: &[u8]) -> Ordering {
     let rank = |byte: u8| if byte == b'/' { 0 } else { byte };
-    match left.iter().zip(right).find(|(left, right)| left != right) {
+    // Paths that are sorted together mostly begin alike.
+    let words = left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0);
+    let same = 8 * words.take_while(|(left, right)| left == right).count();
+    match left[same..].iter().zip(&right[same..]).find(|(left, right)| left != right) {
         Some((left, right)) => rank(*left).cmp(&rank(*right)),
         None => left.len().cmp(&right.len()),
     }

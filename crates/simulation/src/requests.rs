@@ -49,7 +49,7 @@ pub(crate) fn request(index: usize, land: &Land, delivery: Delivery) -> LandRequ
         change_id: change_id(index),
         message: "-".repeat(land.message_bytes),
         // Otherwise the replica would read the machine's clock.
-        authorship: Some(Authorship { author: "ada".into(), time: Timestamp(0) }),
+        authorship: Some(Authorship { author: "ada".into(), time: Timestamp(index as i64 / 400) }),
         changes: land.changes.clone(),
     };
     let old = if let Delivery::NewOnly = delivery { &[] } else { &land.old_contents[..] };

@@ -7,7 +7,7 @@ use trunkline_model::{ChangeId, Checkpoint, Seq, View};
 use trunkline_protocol::Landed;
 
 /// A view lays at most this many changes over its checkpoint. Beyond that a replica's is better.
-const OVERLAY_CHANGES_MAX: u64 = 16_384;
+const OVERLAY_CHANGES_MAX: u64 = 65_536;
 const NEAR_CHANGES_MAX: usize = 4096;
 
 /// Consecutive lands up to the newest, within a bound on memory, and the checkpoints among them.

@@ -1,7 +1,4 @@
 //! From one checkpoint to the next.
-//!
-//! Which numbers are checkpoints follows from history alone. So all replicas derive the same tree
-//! nodes, and a cache may ask any of them for a checkpoint that another announced.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -11,46 +8,27 @@ use std::thread;
 
 use metrics::counter;
 use trunkline_model::{Change, Checkpoint, Seq, TreeId, TreeNode, TreeSource, derive, net_changes};
-use trunkline_protocol::FEED_CHANGES_MAX;
+use trunkline_trunk::Record;
 
 use super::{Milestone, NodeCache, Shelf, load_node};
 use crate::database::damaged;
 use crate::state::Live;
 
-/// A checkpoint comes after this many changed files or this many lands, whichever is first.
-const SPACING_CHANGES: u64 = 1024;
-const SPACING_LANDS: u64 = 256;
-
-// The feed promises a checkpoint at every land whose file list it leaves out.
-const _: () = assert!(SPACING_CHANGES <= FEED_CHANGES_MAX);
-
-impl Milestone {
-    /// Whether another checkpoint lies at or before `seq`, up to which lands made `change_total`.
-    pub(crate) fn is_outgrown_at(&self, seq: Seq, change_total: u64) -> bool {
-        seq.0 >= self.checkpoint.seq.0 + SPACING_LANDS
-            || change_total >= self.change_total + SPACING_CHANGES
-    }
-}
-
-/// Derives and shelves the checkpoint after `last`, which the head must have outgrown.
+/// Derives and shelves the checkpoint at `record`, which is the next after `last`.
 pub(super) fn derive_next(
     live: &Live,
     shelf: &Shelf,
     cache: &NodeCache,
     last: Milestone,
+    record: &Record,
 ) -> io::Result<Milestone> {
     let mut lands: Vec<(Seq, Vec<Change>)> = Vec::new();
-    let mut seq = last.checkpoint.seq;
-    let record = loop {
-        seq = seq.next();
-        let record = live.record(seq)?;
-        for page in record.pages(live) {
+    let seq = record.summary.seq;
+    for seq in (last.checkpoint.seq.0 + 1..=seq.0).map(Seq) {
+        for page in live.record(seq)?.pages(live) {
             lands.push((seq, page?));
         }
-        if last.is_outgrown_at(seq, record.change_total) {
-            break record;
-        }
-    };
+    }
     // The two halves cost about the same, and one thread cannot keep up with the log at its fastest.
     let root = thread::scope(|scope| {
         let indexing = thread::Builder::new().spawn_scoped(scope, || index(&lands, shelf))?;

@@ -6,6 +6,7 @@
 
 mod checkpoint;
 mod shelf;
+mod spacing;
 
 use std::io;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use trunkline_model::{ChangesetId, Seq, TreeId, TreeNode};
 use trunkline_trunk::Record;
 
 pub(crate) use shelf::{Milestone, Shelf};
+use spacing::LegEnd;
 
 use crate::database::{Folder, damaged};
 use crate::state::State;
@@ -45,6 +47,14 @@ impl Weighter<TreeId, Arc<TreeNode>> for NodeWeight {
 pub(crate) struct Tip {
     pub(crate) shelf: Arc<Shelf>,
     pub(crate) milestone: Milestone,
+    /// No later checkpoint lies at or before this.
+    pub(crate) looked_through: LegEnd,
+}
+
+impl Tip {
+    fn at(shelf: Arc<Shelf>, milestone: Milestone) -> Self {
+        Tip { shelf, milestone, looked_through: (&milestone).into() }
+    }
 }
 
 /// The data that follows from history. Cloning is cheap.
@@ -64,7 +74,7 @@ impl Derived {
         let resume = |generation| {
             folder.remove_all_but(generation)?;
             let shelf = Shelf::open(&folder, generation)?;
-            io::Result::Ok(Tip { milestone: shelf.milestone_through(Seq(u64::MAX))?, shelf })
+            shelf.milestone_through(Seq(u64::MAX)).map(|milestone| Tip::at(shelf, milestone))
         };
         let tip = resume(newest).or_else(|cause| {
             tracing::warn!(%cause, "derived data cannot be opened, and will be recomputed");
@@ -80,7 +90,7 @@ impl Derived {
     /// for each generation of the state.
     pub(crate) fn vet(&self, state: &State) -> io::Result<()> {
         if self.vetted_for.load(Ordering::Acquire) != state.generation() {
-            let (generation, Tip { shelf, milestone }) = (state.generation(), self.tip());
+            let (generation, Tip { shelf, milestone, .. }) = (state.generation(), self.tip());
             let record = Record::read(&*state.live()?, milestone.checkpoint.seq)?;
             if record.map_or(ChangesetId::ROOT, |record| record.summary.id) != milestone.changeset {
                 shelf.spoil(damaged("it was derived from lands that were given up"));
@@ -102,10 +112,10 @@ impl Derived {
     pub(crate) async fn reach(
         &self,
         patience: Duration,
-        condition: impl Fn(&Milestone) -> bool,
+        condition: impl Fn(&Tip) -> bool,
     ) -> Option<Tip> {
         let mut tips = self.watch();
-        let reached = tips.wait_for(|tip| !tip.shelf.is_spoiled() && condition(&tip.milestone));
+        let reached = tips.wait_for(|tip| !tip.shelf.is_spoiled() && condition(tip));
         Some(timeout(patience, reached).await.ok()?.ok()?.clone())
     }
 
@@ -121,8 +131,8 @@ impl Derived {
     /// Follows the state, for as long as it is polled. Polling blocks.
     pub(crate) async fn keep_deriving(self, state: State) {
         loop {
-            let last = self.tip().milestone;
-            let due = state.reach(|ledger| last.is_outgrown_at(ledger.head, ledger.change_total));
+            let last = self.tip().looked_through;
+            let due = state.reach(|ledger| last.is_outgrown(ledger));
             let _ = timeout(INSPECTION_INTERVAL, due).await;
             if let Err(cause) = self.step(&state) {
                 tracing::warn!(%cause, "cannot derive the next checkpoint; trying again");
@@ -135,7 +145,7 @@ impl Derived {
 
     /// Replaces the shelf if it is bad, or else derives a checkpoint if one is due.
     fn step(&self, state: &State) -> io::Result<()> {
-        let Tip { shelf, milestone: last } = self.tip();
+        let Tip { shelf, milestone: last, looked_through } = self.tip();
         if !shelf.database.is_on_disk() {
             shelf.spoil(io::Error::other("its folder was deleted"));
         }
@@ -144,15 +154,25 @@ impl Derived {
         }
         let generation = state.generation();
         let Ok(live) = state.live() else { return Ok(()) };
+        let is_due = looked_through.is_outgrown(&state.ledger());
         // After a crash the state may be behind the shelf for a while, and lack this record.
         let record = Record::read(&*live, last.checkpoint.seq)?;
-        if record.is_some_and(|record| record.summary.id != last.changeset) {
+        if record.as_ref().is_some_and(|record| record.summary.id != last.changeset) {
             return Err(shelf.spoil(damaged("it was derived from another history")));
         }
-        let ledger = state.ledger();
-        if last.is_outgrown_at(ledger.head, ledger.change_total) {
-            let milestone = checkpoint::derive_next(&live, &shelf, &self.nodes, last)?;
-            self.tip.send_replace(Tip { shelf, milestone });
+        if !looked_through.is_in(&live)? && record.is_some() {
+            self.tip.send_replace(Tip::at(shelf, last));
+            return Ok(());
+        }
+        if !is_due {
+            return Ok(());
+        }
+        let end = looked_through.next(&live)?;
+        if record.is_some_and(|last| looked_through.is_passed(&end, &last)) {
+            self.tip.send_modify(|tip| tip.looked_through = (&end).into());
+        } else {
+            let milestone = checkpoint::derive_next(&live, &shelf, &self.nodes, last, &end)?;
+            self.tip.send_replace(Tip::at(shelf, milestone));
             if state.generation() != generation {
                 self.vetted_for.store(u64::MAX, Ordering::Release);
             }
@@ -166,7 +186,7 @@ impl Derived {
         // Also clears what an earlier try left, which on a full disk may be half a database.
         self.folder.remove_all_but(spoiled.generation())?;
         let shelf = Shelf::open(&self.folder, generation)?;
-        self.tip.send_replace(Tip { shelf, milestone: Milestone::START });
+        self.tip.send_replace(Tip::at(shelf, Milestone::START));
         counter!("trunkline_derived_rebuilds_total").increment(1);
         Ok(())
     }

@@ -78,7 +78,7 @@ impl Cursor {
             self.next = Seq(self.next.0 + lands.len() as u64);
             events.extend(lands.into_iter().map(FeedEvent::Landed));
         }
-        let Tip { shelf, milestone: Milestone { checkpoint, .. } } =
+        let Tip { shelf, milestone: Milestone { checkpoint, .. }, .. } =
             self.tips.borrow_and_update().clone();
         let is_due = |sent| sent < checkpoint.seq && checkpoint.seq < self.next;
         if !shelf.is_spoiled()

@@ -8,7 +8,7 @@ use trunkline_protocol::{LogRequest, Result, Revision, Summary};
 
 use super::views::still_deriving;
 use super::{READ_PATIENCE, Replica, disk_error};
-use crate::derived::{Milestone, Tip};
+use crate::derived::Tip;
 use crate::state::Live;
 
 const LOG_ENTRIES_MAX: usize = 1024;
@@ -20,8 +20,9 @@ pub(super) async fn log(replica: &Replica, request: LogRequest) -> Result<Vec<Su
     let LogRequest { from, path, limit } = request;
     let limit = LOG_ENTRIES_MAX.min(limit as usize);
     replica.reach(from).await?;
-    let near =
-        |tip: &Milestone| path.is_root() || tip.checkpoint.seq.0 + UNINDEXED_LANDS_MAX >= from.0;
+    let near = |tip: &Tip| {
+        path.is_root() || tip.milestone.checkpoint.seq.0 + UNINDEXED_LANDS_MAX >= from.0
+    };
     let tip = replica.derived.reach(READ_PATIENCE, near).await.ok_or_else(still_deriving)?;
     let read = move |live: &Live| summaries(live, touching(live, &tip, &path, from, limit)?);
     replica.compute(move |_, live| read(live).map_err(disk_error)).await

@@ -15,7 +15,7 @@ use trunkline_store::Answer;
 
 use super::views::still_deriving;
 use super::{READ_PATIENCE, Replica, disk_error};
-use crate::derived::Milestone;
+use crate::derived::Tip;
 use crate::state::Live;
 
 const BATCH_BYTES: usize = 1 << 20;
@@ -124,7 +124,7 @@ impl Search {
     async fn catch_up(&mut self) -> Result<()> {
         self.replica.confirm().await?;
         let ledger = self.replica.state.ledger();
-        let is_current = |tip: &Milestone| !tip.is_outgrown_at(ledger.head, ledger.change_total);
+        let is_current = |tip: &Tip| !tip.looked_through.is_outgrown(&ledger);
         self.replica.derived.reach(READ_PATIENCE, is_current).await.ok_or_else(still_deriving)?;
         self.unseen = std::mem::take(&mut self.lacking).into();
         self.is_second_look = true;

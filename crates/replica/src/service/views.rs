@@ -10,12 +10,12 @@ use trunkline_protocol::{Error, Result};
 
 use super::{READ_PATIENCE, Replica, disk_error};
 use crate::database::damaged;
-use crate::derived::{Milestone, Shelf};
+use crate::derived::{Milestone, Shelf, Tip};
 use crate::state::Live;
 
 const CACHE_BYTES: u64 = 64 << 20;
 /// With more changes than this to lay over a checkpoint, it is worth waiting for a newer one.
-const OVERLAY_CHANGES_USUAL: u64 = 32_768;
+const OVERLAY_CHANGES_USUAL: u64 = 65_536;
 /// A view with more would take too much memory. That happens only while derivation starts over.
 const OVERLAY_CHANGES_MAX: u64 = 400_000;
 
@@ -48,7 +48,7 @@ pub(super) async fn view(replica: &Replica, at: Seq) -> Result<Arc<View>> {
             let lands = at.0.saturating_sub(from.checkpoint.seq.0);
             record.change_total.saturating_sub(from.change_total).max(lands)
         };
-        let near = |tip: &Milestone| distance(tip) <= OVERLAY_CHANGES_USUAL;
+        let near = |tip: &Tip| distance(&tip.milestone) <= OVERLAY_CHANGES_USUAL;
         let tip = replica.derived.reach(READ_PATIENCE, near).await;
         let _turn = match tip {
             Some(_) => None,
@@ -93,9 +93,7 @@ pub(super) async fn trees(
         let load = |id| match replica.derived.node(&tip.shelf, id).map_err(disk_error)? {
             Some(node) => Ok((id, node)),
             // The view may be from before derivation started over.
-            None if tip.milestone.is_outgrown_at(ledger.head, ledger.change_total) => {
-                Err(still_deriving())
-            }
+            None if tip.looked_through.is_outgrown(&ledger) => Err(still_deriving()),
             None => Err(disk_error(tip.shelf.spoil(damaged(format!("tree node {id} is lost"))))),
         };
         ids.into_iter().map(load).collect()

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use futures::{StreamExt, TryStreamExt};
-use trunkline_model::{Checkpoint, Seq};
-use trunkline_protocol::{Asker, FeedEvent, LogRequest};
+use trunkline_model::{Checkpoint, Seq, Timestamp};
+use trunkline_protocol::{Asker, Authorship, FeedEvent, LogRequest};
 
 use crate::harness::{Cluster, assert_tree, garble, many_files, path, request, settled, until};
 
@@ -95,4 +95,32 @@ async fn damaged_derived_data_is_never_served() {
         assert_all(&cluster, 0, &trees).await;
         assert_eq!(second_checkpoint(&cluster, 0).await, checkpoint);
     }
+}
+
+#[tokio::test]
+async fn a_rush_of_lands_has_one_checkpoint_for_each_of_its_seconds() {
+    let cluster = Cluster::start(1).await;
+    let (node, files) = (cluster.only(0), many_files(1100, "v"));
+    let mut rush = request("0", 0, &files[..1]);
+    for number in 1..files.len() {
+        let one = request(&number.to_string(), 0, &files[number..=number]);
+        rush.stack.extend(one.stack);
+        rush.objects.extend(one.objects);
+    }
+    for (number, draft) in rush.stack.iter_mut().enumerate() {
+        let time = Timestamp(number as i64 / 900);
+        draft.authorship = Some(Authorship { author: "ada".into(), time });
+    }
+    assert_eq!(cluster.client.land(rush).await, Ok(Seq(1100)));
+
+    let mut feed = cluster.client.feed(Seq(1101));
+    while !matches!(feed.try_next().await, Ok(Some(FeedEvent::Checkpoint(at))) if at.seq.0 == 1024)
+    {
+    }
+    assert_eq!(node.view(Seq(1023)).await.unwrap().checkpoint().seq, Seq(256));
+    for at in [1023, 1100] {
+        assert_tree(&node, at as u64, &files[..at].iter().cloned().collect()).await;
+    }
+    let log = LogRequest { from: Seq(1100), path: path(&files[600].0), limit: 9 };
+    assert_eq!(node.log(log).await.unwrap()[0].seq, Seq(601));
 }
