@@ -48,7 +48,9 @@ pub fn run(context: &Context, args: Args) -> Result {
             ui.result(&json!({"stopped": stopped}), text)
         }
         Action::Serve => {
-            tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
+            let log = tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false);
+            // It would report a full disk to the same full disk, and panic when that fails too.
+            log.log_internal_errors(false).init();
             Ok(trunkline_daemon::serve(&settings.cache_dir, settings.cache_bytes)?)
         }
     }

@@ -6,7 +6,7 @@ use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, needs, numbered, wait_until};
 
 /// Enough files for an overlay, where one can be mounted.
 const FILES: usize = 300;
@@ -238,4 +238,40 @@ fn local_work_comes_back_after_a_reboot_that_lost_the_cache() {
         assert_eq!(cluster.run(&format!("cat {path}")).ok(), text);
     }
     cluster.run("release work").ok();
+}
+
+/// The jobs' folders are on another disk, which has room.
+#[test]
+fn a_full_disk_under_the_cache_gives_no_wrong_file_and_is_forgotten_once_there_is_room() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land_numbered(0..300);
+    cluster.shell("mkdir -p cache && mount -t tmpfs -o size=64m cache cache").ok();
+    let mut jobs = (0..).map(|job| format!("job{job}"));
+    let check_out = |job: &str, method: &str, seq: u64| {
+        let run = cluster.run(&format!("checkout {job} --at {seq} --method {method}"));
+        if run.code() == 0 {
+            for (path, text) in (0..300 * seq).map(numbered) {
+                assert_eq!(cluster.read(&format!("{job}/{path}")), text, "{job}/{path}");
+            }
+        } else {
+            assert!(run.to_string().contains("space") && !cluster.path(job).exists(), "{run}");
+        }
+        run.code() == 0
+    };
+    assert!(check_out("before", "plain", 1));
+    for (seq, free_kib) in (2..).zip([0, 64, 256]) {
+        cluster.land_numbered(300 * (seq - 1)..300 * seq);
+        let fill = format!("cat /dev/zero >cache/filler || truncate -s -{free_kib}K cache/filler");
+        cluster.shell(&fill).ok();
+        for method in ["plain", "volatile"] {
+            check_out(&jobs.next().unwrap(), method, seq);
+        }
+        fs::remove_file(cluster.path("cache/filler")).unwrap();
+        for method in ["plain", "volatile"] {
+            assert!(check_out(&jobs.next().unwrap(), method, seq));
+        }
+    }
 }
