@@ -4,6 +4,7 @@ mod harness;
 
 mod access;
 mod backups;
+mod clocks;
 mod command_line;
 mod documents;
 mod fairness;

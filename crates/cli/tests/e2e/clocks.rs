@@ -1,0 +1,62 @@
+//! Wall clocks jump, one process at a time, under lands and checkouts.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{Cluster, Sandbox, needs, wait_until};
+
+const MONTH_S: i64 = 30 * 86_400;
+
+fn set_clock(cluster: &Cluster, pid: i64, offset_s: i64) {
+    cluster.shell(&format!("ln -sfn -- {offset_s} clocks/{pid}")).ok();
+}
+
+fn clocks_jump(replicas: usize) {
+    if !needs::programs(&["cc"]) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    sandbox.write("clocks/clocks.c", include_str!("clocks.c"));
+    sandbox.shell("cd clocks && cc -shared -fPIC -o clocks.so clocks.c").ok();
+    sandbox.set_variable("CLOCKS", sandbox.path("clocks").display());
+    sandbox.set_variable("LD_PRELOAD", sandbox.path("clocks/clocks.so").display());
+    let cluster = Cluster::in_sandbox(sandbox, &format!("--tls --replicas {replicas}"));
+    let pid = |node: &str| i64::from(cluster.node(node).pid.unwrap());
+
+    let times = [0, MONTH_S].map(|offset_s| {
+        set_clock(&cluster, pid("replica-1"), offset_s);
+        let land = json!({"change_id": offset_s.to_string(), "base": 0, "changes": []});
+        wait_until("it lands", || cluster.post("replica-1", "/v1/land", &land).status == 200);
+        let seq = &cluster.get("replica-1", &format!("/v1/change/{offset_s}")).json()["seq"];
+        cluster.get("replica-1", &format!("/v1/changeset/{seq}")).json()["time"].as_i64().unwrap()
+    });
+    assert!(times[1] - times[0] >= MONTH_S, "the clock does jump");
+
+    cluster.under_load(|load| {
+        for offsets_s in [[-MONTH_S, 7200, MONTH_S], [MONTH_S, -MONTH_S, -5]] {
+            let daemon = cluster.run("daemon status --json --cache-dir cache-load0").json();
+            let nodes = cluster.manifest().nodes.into_iter().map(|node| pid(&node.name));
+            let pids = nodes.chain([daemon["pid"].as_i64().unwrap()]);
+            for (pid, offset_s) in pids.zip(offsets_s.into_iter().cycle()) {
+                set_clock(&cluster, pid, offset_s);
+                load.wait_for_progress();
+            }
+            // An election and new links, among nodes that disagree on the date.
+            for node in [cluster.leader(), "cache-1".into()] {
+                cluster.stop(&node, Signal::KILL);
+                cluster.restart();
+                load.wait_for_progress();
+            }
+        }
+    });
+}
+
+#[test]
+fn on_three_replicas() {
+    clocks_jump(3);
+}
+
+#[test]
+fn on_five_replicas() {
+    clocks_jump(5);
+}
