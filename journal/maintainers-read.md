@@ -32,3 +32,33 @@ reads through `git` processes and the other from files.
 **Wrong guesses.** That a large file's chunk would go missing when it equals a small file of the same land, and so
 rides instead of being uploaded: the replica seeks every chunk in both places. That Git lists only a folder's own
 changes when it is run there: it lists all.
+
+## Consensus, trunk, cache, server, replica
+
+A second reader, who also went through the promises clause by clause to find the test that attacks each. Nothing was found in the
+log, its guard or the land rule. What was found lay where a request outlives its handler, or a node speaks in its own name.
+
+| Bug | How it was found | Fix |
+|---|---|---|
+| **64 stalled watchers shut every other far-back watcher out of a regional cache**, for as long as they stayed: each kept one of its 64 feeds from the replicas | Reading, then a test with an HTTP/2 window of one byte | While all feeds are taken, each is kept for 250 ms. A follower opens it again when it next reads |
+| **The node cache panicked when it logged to a full disk**, which in a release build ends it and its mounts. The logger reports a failed write with `eprintln!`, to the same file | No test had filled a node cache's disk. The first that did got "the node cache is stopping" | The logger keeps quiet about its own failures |
+| A cache whose own token was revoked told callers that **theirs** was, as a final error. By the code, a repeated land that had landed got the same | Reading | Such a refusal is retryable, and names the cache's token |
+| The ids of a request for objects, up to 4 MiB, stopped counting against the token once the answer began. By the limits, one reader that took nothing could pin 32 GiB | Reading | A body counts until its answer ends |
+| A watch's events, and all the working memory of a blame, counted against nobody | Reading | Both count as answers, and a replica's feed takes up 64 lands at a time, not a megabyte of them |
+| Blame was remembered by number, so a replica that was paused through `accept-data-loss` would have served the lost land's | Reading; the test swaps the history under a server | It is remembered by changeset id |
+| The file with a machine's highest head could be read by its other users | The first test that ran as another user | Mode 0600 |
+
+Lands and views were each weighed twice, by the cache and by the replica, and the replica's copies left out copy sources and path
+lengths. Each now has one `memory_bytes`. Admission left out paths too. These three have no test. No dependency is unused.
+
+**Promises that had no test, and held when they got one:** clock jumps of a month on real replicas, caches and a node cache, under load;
+damaged objects on Garage; no secret in a log at level `trace`; the real peer port against a cache's certificate; a revocation
+through the loss of every disk; tokens checked with no replica to ask; the size limit of each route; a stalled TLS handshake.
+[promises.md](../docs/promises.md#which-fault-is-tried-on-which-role) now shows which faults are still not tried on which role.
+
+**Left as it is.** The rule that shares room between tokens is in the server's `budget` and again in the replica's `admission`. The
+second is configured, counts decoded bytes and runs in the simulation, which has no server. Tokens around `accept-data-loss` are in
+[security.md](../docs/security.md#what-is-not-defended).
+
+**Wrong guesses.** That stalled feeds would use up the window of a cache's one connection to a replica and so stop its lands: 64 streams
+of 8 MiB are half of it. That a node a month behind would refuse new certificates: they are dated back by a year.

@@ -225,3 +225,19 @@ fn the_peer_port_answers_only_a_replicas_certificate() {
         assert_eq!(identities.map(|identity| is_turned_away(&identity)), [true, true, false]);
     }
 }
+
+#[test]
+fn a_cache_checks_tokens_that_it_has_never_seen_with_no_replica_to_ask() {
+    let cluster = Cluster::small();
+    let [good, revoked] = ["good", "revoked"]
+        .map(|name| create_token(&cluster, &format!("--name {name} --role read")));
+    cluster.run("token revoke revoked").ok();
+    // The feed brings a revocation before any later land.
+    let path = format!("/v1/changeset/{}", cluster.land("Later", &[]));
+    let watch = watch(&cluster, "cache-1", &cluster.manifest().token, 1);
+    assert!(watch.next_line().starts_with("data"));
+    cluster.stop("replica-1", Signal::KILL);
+    let status =
+        |token: &String| cluster.curl("cache-1", &path, &["--oauth2-bearer", token]).status;
+    assert_eq!([&good, &revoked].map(status), [200, 401]);
+}

@@ -82,6 +82,15 @@ async fn a_long_land_goes_in_pieces_is_a_checkpoint_and_names_all_its_conflicts(
 }
 
 #[tokio::test]
+async fn a_peer_port_that_is_not_loopback_needs_tls() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].server.tls = None;
+    cluster.configs[0].peer_listen = "0.0.0.0:0".parse().unwrap();
+    cluster.launch(0);
+    assert!(cluster.failure(0).await.to_string().contains("add server.tls"));
+}
+
+#[tokio::test]
 async fn a_token_lands_only_where_as_whom_and_while_it_may() {
     let cluster = Cluster::start(3).await;
     let create = async || {
