@@ -10,6 +10,7 @@ mod context;
 mod daemon;
 mod error;
 mod flags;
+mod from_git;
 mod git;
 mod local;
 mod plan;
@@ -62,18 +63,14 @@ pub fn main() -> ExitCode {
 /// Prints help, the version or a usage error. The flags did not parse, so `--json` is sought by hand.
 fn report_usage(error: &clap::Error) -> ExitCode {
     let mut flags = std::env::args_os().take_while(|argument| argument != "--");
-    if !(error.use_stderr() && flags.any(|argument| argument == "--json")) {
-        error.exit();
-    }
-    let text = error.to_string();
-    let message = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
-    let ui = Ui::new(&UiFlags { json: true, ..UiFlags::default() });
-    ui.finish(Err(CommandError::usage(message).hint("see `trunkline --help`")))
-}
-
-/// Reads the file as a cluster's description and as a user's settings, for the fuzzers.
-#[cfg(any(test, feature = "fuzzing"))]
-pub fn read_as_everything(file: &std::path::Path) {
-    let _ = plan::Description::read(file).map(|description| description.client_url());
-    let _ = settings::SettingsFile::read(file);
+    let json = flags.any(|argument| argument == "--json");
+    let failure = from_git::explain(error).unwrap_or_else(|| {
+        if !(error.use_stderr() && json) {
+            error.exit();
+        }
+        let text = error.to_string();
+        let message = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
+        CommandError::usage(message).hint("see `trunkline --help`")
+    });
+    Ui::new(&UiFlags { json, ..UiFlags::default() }).finish(Err(failure))
 }

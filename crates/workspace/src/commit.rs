@@ -6,7 +6,7 @@ use trunkline_model::{Change, ChangeId, Changes, FileEntry, Mode, Selection, net
 use trunkline_protocol::Draft;
 
 use crate::conflict::Sign;
-use crate::disk::{OnDisk, Syncing};
+use crate::disk::Syncing;
 use crate::error::At;
 use crate::files::Files;
 use crate::{Edit, Error, Landing, Result, Workspace, parallel, renames};
@@ -115,13 +115,6 @@ impl Workspace<'_> {
         marked.iter().for_each(|path| self.state.note_conflict(path, Sign::Markers));
         self.save()?;
         Err(Error::Unresolved(marked))
-    }
-
-    /// A file need not be adopted once it is committed, and must not be once it has gone.
-    pub(crate) fn end_adoption(&mut self, committed: &[Edit]) {
-        let is_committed = |path: &_| committed.binary_search_by(|it| it.path.cmp(path)).is_ok();
-        let has_gone = |path: &_| matches!(self.disk.look(path), Ok(None | Some(OnDisk::Folder)));
-        self.state.adopted.retain(|path| !is_committed(path) && !has_gone(path));
     }
 
     /// Copies the edits' new contents into the state. A file may have changed again since it was

@@ -10,6 +10,7 @@
 //! one atomic write, and the next command finishes it: see `landing` for lands and `steps` for
 //! changes to the files.
 
+mod adoption;
 mod commit;
 mod conflict;
 mod contents;
@@ -45,7 +46,7 @@ pub use error::{Error, Result};
 pub use files::{Edit, edits_between};
 pub use host::{Host, Piece};
 pub use landing::Landed;
-pub use patch::{TEXT_BYTES_MAX, patch};
+pub use patch::{TEXT_BYTES_MAX, patch, rename_patch};
 pub use power_cut::{Recovered, mark_unsynced};
 pub use pull::Pulled;
 pub use renames::{Rename, exact_renames};

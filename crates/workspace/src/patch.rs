@@ -3,7 +3,7 @@
 use diffy::{DiffOptions, PatchFormatter};
 use trunkline_model::{FileEntry, Mode};
 
-use crate::{Edit, Result};
+use crate::{Edit, Rename, Result};
 
 /// A larger file is neither merged nor shown line by line.
 pub const TEXT_BYTES_MAX: u64 = 16 << 20;
@@ -55,6 +55,13 @@ pub fn patch(
         );
     }
     Ok(text)
+}
+
+/// The diff of a file that has only been renamed.
+pub fn rename_patch((from, to): &Rename) -> Vec<u8> {
+    let (from, to) = (from.as_bytes(), to.as_bytes());
+    let header = [b"diff --git a/", from, b" b/", to, b"\nsimilarity index 100%\n"].concat();
+    [&header[..], b"rename from ", from, b"\nrename to ", to, b"\n"].concat()
 }
 
 fn git_mode(file: FileEntry) -> &'static str {

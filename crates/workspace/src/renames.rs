@@ -43,9 +43,12 @@ pub(crate) fn find(
     sources
 }
 
-/// The renames that change nothing else. Finding them reads no content, and so needs no network.
+/// The renames among edits in path order that change nothing else. Finding them reads no content.
 pub fn exact_renames(edits: &[Edit]) -> Vec<Rename> {
-    match_equal(edits).0.into_iter().map(|(to, from)| (from, to)).collect()
+    let edit =
+        |path: &RepoPath| edits.binary_search_by(|it| it.path.cmp(path)).map(|at| &edits[at]);
+    let is_exact = |(from, to): &Rename| edit(from).map(|it| it.old) == edit(to).map(|it| it.new);
+    match_equal(edits).0.into_iter().map(|(to, from)| (from, to)).filter(is_exact).collect()
 }
 
 /// Also gives the deleted and the added files that are left.

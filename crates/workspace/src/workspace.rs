@@ -191,27 +191,22 @@ impl<'a> Workspace<'a> {
         self.disk.read(path, file.mode)
     }
 
-    /// Whether nothing in a folder at `path` could count as a change.
-    pub fn is_ignored_folder(&self, path: &RepoPath) -> Result<bool> {
-        let outer = OuterIgnores::new(&self.disk, &self.state.origin, Some(self.host));
-        Ok(Ignores::new(&self.disk, &|path| outer.text(path)).is_ignored(path, true)?
-            && self.tip(&vec![path.clone()].into())?.under(path).is_empty())
-    }
-
-    /// Has those of these files count that a rule would hide once the tip lacks them.
-    pub(crate) fn adopt_ignored<'p>(
-        &mut self,
-        paths: impl Iterator<Item = &'p RepoPath>,
-    ) -> Result<()> {
-        let outer = OuterIgnores::new(&self.disk, &self.state.origin, Some(self.host));
-        let rules = |path: &_| outer.text(path);
-        let mut ignores = Ignores::new(&self.disk, &rules);
-        for path in paths {
-            if ignores.is_ignored(path, false)? {
-                self.state.adopted.insert(path.clone());
-            }
+    /// Those of the selected paths that are neither on disk, nor in the base or a local commit.
+    pub fn unknown_paths(&self, selection: &Selection) -> Result<Vec<RepoPath>> {
+        let mut absent = Vec::new();
+        for path in selection.paths() {
+            absent.extend(self.disk.look(path)?.is_none().then(|| path.clone()));
         }
-        Ok(())
+        if !absent.is_empty() {
+            let (base, stack) = (self.base(&absent.clone().into())?, self.state.stack_changes());
+            let is_committed = |path: &RepoPath| stack.iter().any(|it| path.covers(&it.path));
+            let is_conflict =
+                |path: &RepoPath| self.state.conflicts.iter().any(|it| path.covers(&it.path));
+            absent.retain(|path| {
+                base.under(path).is_empty() && !is_committed(path) && !is_conflict(path)
+            });
+        }
+        Ok(absent)
     }
 
     /// The selected files of the base.

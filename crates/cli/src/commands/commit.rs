@@ -1,8 +1,10 @@
 use std::path::PathBuf;
 
+use trunkline_workspace::Status;
+
 use crate::context::Context;
 use crate::error::Result;
-use crate::working_copy::{WorkingCopy, commit_json, commit_line, select};
+use crate::working_copy::{WorkingCopy, ask_for_message, commit_json, commit_line, path_text};
 
 /// Add your changes to the local stack of commits
 ///
@@ -12,20 +14,42 @@ pub struct Args {
     /// Only these files and folders, from the current folder [default: all changes]
     #[arg(value_name = "PATH")]
     paths: Vec<PathBuf>,
-    /// Why the change was made
-    #[arg(short, long, required_unless_present = "amend")]
-    message: Option<String>,
+    /// Why the change was made; given again, a further paragraph [default: ask in $EDITOR]
+    #[arg(short, long)]
+    message: Vec<String>,
     /// Add them to the newest local commit; with -m, also replace its message
     #[arg(long)]
     amend: bool,
+    /// Habits from Git, which ask for what happens anyway.
+    #[arg(short = 'a', long = "all", alias = "no-edit", hide = true, overrides_with = "as_in_git")]
+    as_in_git: bool,
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
     let copy = WorkingCopy::here(context)?;
-    let (mut workspace, selection) = (copy.open_settled()?, select(&args.paths)?);
-    let (verb, commit) = match args.message.as_deref() {
-        Some(message) if !args.amend => ("Committed", workspace.commit(message, &selection)?),
-        message => ("Amended", workspace.amend(message, &selection)?),
+    let mut workspace = copy.open_settled()?;
+    let selection = copy.select_known(&workspace, &args.paths)?;
+    let mut message = (!args.message.is_empty()).then(|| args.message.join("\n\n"));
+    if message.is_none() && !args.amend {
+        let Status { edits, unresolved, resolutions, .. } = workspace.status(&selection)?;
+        // Otherwise no commit would be added, and what the user wrote would go to waste.
+        if unresolved.is_empty() && edits.len() > resolutions.len() {
+            drop(workspace);
+            message = Some(ask_for_message(edits.iter().map(|edit| path_text(&edit.path)))?);
+            workspace = copy.open_settled()?;
+        }
+    }
+    let commit_count = workspace.stack().len();
+    match args.amend {
+        true => workspace.amend(message.as_deref(), &selection)?,
+        false => workspace.commit(message.as_deref().unwrap_or_default(), &selection)?,
     };
-    context.ui.result(&commit_json(commit), format_args!("{verb} {}.", commit_line(commit)))
+    let (stack, ui) = (workspace.stack(), &context.ui);
+    let commit = stack.last().expect("one has just been made or changed");
+    let text = match (args.amend, stack.len() > commit_count) {
+        (true, _) => format!("Amended {}.", commit_line(commit)),
+        (false, true) => format!("Committed {}.", commit_line(commit)),
+        (false, false) => "The conflicts are settled, and there is nothing more to commit.".into(),
+    };
+    ui.result(&commit_json(commit), text)
 }

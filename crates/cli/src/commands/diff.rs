@@ -1,14 +1,18 @@
+use std::collections::HashSet;
 use std::path::PathBuf;
 
+use console::style;
 use serde_json::{Value, json};
 use trunkline_model::{FileEntry, RepoPath, Seq};
 use trunkline_protocol::Freshness;
-use trunkline_workspace::{Contents, Edit, Host, TEXT_BYTES_MAX, edits_between, patch};
+use trunkline_workspace::{
+    Contents, Edit, Host, TEXT_BYTES_MAX, edits_between, exact_renames, patch, rename_patch,
+};
 
 use super::status::edit_json;
 use crate::context::Context;
 use crate::error::Result;
-use crate::working_copy::{NodeHost, WorkingCopy, print_patch, select};
+use crate::working_copy::{NodeHost, WorkingCopy, path_text, print_patch, select};
 
 /// Contents are fetched for this many files at a time, as the output is read.
 const BATCH_FILES: usize = 128;
@@ -28,18 +32,24 @@ pub struct Args {
     /// The second number [default: the head]
     #[arg(long, value_name = "N", requires = "from")]
     to: Option<Seq>,
+    /// Show only how many lines each file gains and loses
+    #[arg(long)]
+    stat: bool,
+    /// Show only the files' paths, from the root
+    #[arg(long, conflicts_with = "stat")]
+    name_only: bool,
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
-    let selection = select(&args.paths)?;
     let changes = if let Some(from) = args.from {
         let host = NodeHost::new(context);
         let to = args.to.map_or_else(|| host.head(Seq::ZERO, Freshness::Confirmed), Ok)?;
-        let edits = edits_between(&host, from, to, &selection)?;
-        print_stored(context, &edits, &Contents::landed(&host))?
+        let edits = edits_between(&host, from, to, &select(&args.paths)?)?;
+        print_stored(context, &edits, &Contents::landed(&host), args.detail())?
     } else {
         let copy = WorkingCopy::here(context)?;
         let workspace = copy.open()?;
+        let selection = copy.select_known(&workspace, &args.paths)?;
         let edits = if args.stack {
             workspace.edits_since_base(&selection)?
         } else {
@@ -47,9 +57,28 @@ pub fn run(context: &Context, args: Args) -> Result {
         };
         workspace.unlock()?;
         let read_new = |path: &RepoPath, file: &FileEntry| workspace.read_working_file(path, file);
-        print(context, &edits, workspace.contents(), |edit| [edit.old, None], read_new)?
+        let stored = |edit: &Edit| [edit.old, None];
+        print(context, &edits, workspace.contents(), args.detail(), stored, read_new)?
     };
     if context.ui.is_json() { context.ui.json(&json!({"changes": changes})) } else { Ok(()) }
+}
+
+/// How much is shown of each file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Detail {
+    Name,
+    LineCounts,
+    Lines,
+}
+
+impl Args {
+    fn detail(&self) -> Detail {
+        match (self.name_only, self.stat) {
+            (true, _) => Detail::Name,
+            (_, true) => Detail::LineCounts,
+            _ => Detail::Lines,
+        }
+    }
 }
 
 /// Prints edits whose both sides are among `contents`; or with `--json`, gives them.
@@ -57,33 +86,68 @@ pub fn print_stored(
     context: &Context,
     edits: &[Edit],
     contents: &Contents<'_>,
+    detail: Detail,
 ) -> Result<Vec<Value>> {
-    print(context, edits, contents, |edit| [edit.old, edit.new], |_, file| contents.read(file))
+    let read_new = |_: &RepoPath, file: &FileEntry| contents.read(file);
+    print(context, edits, contents, detail, |edit| [edit.old, edit.new], read_new)
 }
 
 fn print(
     context: &Context,
     edits: &[Edit],
     contents: &Contents<'_>,
+    detail: Detail,
     stored_sides: impl Fn(&Edit) -> [Option<FileEntry>; 2],
     read_new: impl Fn(&RepoPath, &FileEntry) -> trunkline_workspace::Result<Vec<u8>>,
 ) -> Result<Vec<Value>> {
     let (ui, mut changes) = (&context.ui, Vec::new());
     ui.page();
+    if detail == Detail::Name {
+        let mut shown = edits.iter().filter(|_| !ui.is_json());
+        shown.try_for_each(|edit| ui.line(path_text(&edit.path)))?;
+        return Ok(edits.iter().map(edit_json).collect());
+    }
+    // In JSON a rename is a deletion and an addition, as in `status`.
+    let mut renames = if ui.is_json() { Vec::new() } else { exact_renames(edits) };
+    renames.sort_unstable();
+    for rename in &renames {
+        match detail {
+            Detail::Lines => print_patch(ui, &rename_patch(rename))?,
+            _ => ui.line(format_args!(
+                "{:16}{} -> {}",
+                "",
+                path_text(&rename.0),
+                path_text(&rename.1)
+            ))?,
+        }
+    }
+    let renamed: HashSet<_> = renames.iter().flat_map(|(from, to)| [from, to]).collect();
+    let edits = Vec::from_iter(edits.iter().filter(|edit| !renamed.contains(&edit.path)));
     for batch in edits.chunks(BATCH_FILES) {
-        let stored = batch.iter().flat_map(&stored_sides).flatten();
+        let stored = batch.iter().copied().flat_map(&stored_sides).flatten();
         contents.prefetch(stored.filter(|file| file.size <= TEXT_BYTES_MAX))?;
         for edit in batch {
             let patch = patch(edit, |file| contents.read(file), |file| read_new(&edit.path, file))?;
-            if ui.is_json() {
-                let mut change = edit_json(edit);
-                change["patch"] = json!(String::from_utf8_lossy(&patch));
-                changes.push(change);
-            } else {
-                print_patch(ui, &patch)?;
+            let (mut change, [added, removed]) = (edit_json(edit), line_counts(&patch));
+            match (ui.is_json(), detail) {
+                (true, Detail::Lines) => change["patch"] = json!(String::from_utf8_lossy(&patch)),
+                (true, _) => (change["added"], change["removed"]) = (json!(added), json!(removed)),
+                (false, Detail::Lines) => print_patch(ui, &patch)?,
+                (false, _) => {
+                    let added = style(format!("{:>7}", format!("+{added}"))).green();
+                    let removed = style(format!("{:>7}", format!("-{removed}"))).red();
+                    ui.line(format_args!("{added}{removed}  {}", path_text(&edit.path)))?;
+                }
             }
+            changes.extend(ui.is_json().then_some(change));
         }
         ui.flush()?;
     }
     Ok(changes)
+}
+
+/// How many lines a file's diff adds, and how many it removes.
+fn line_counts(patch: &[u8]) -> [usize; 2] {
+    let hunks = patch.split(|byte| *byte == b'\n').skip_while(|line| !line.starts_with(b"@@"));
+    [b"+", b"-"].map(|sign| hunks.clone().filter(|line| line.starts_with(sign)).count())
 }

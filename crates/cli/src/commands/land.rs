@@ -13,15 +13,16 @@ use crate::working_copy::{WorkingCopy, path_text};
 /// Afterwards the working copy is based on the last of them.
 #[derive(clap::Args)]
 pub struct Args {
-    /// First commit all changes, with this message
+    /// First commit all changes, with this message; given again, a further paragraph
     #[arg(short, long)]
-    message: Option<String>,
+    message: Vec<String>,
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
     let (ui, copy) = (&context.ui, WorkingCopy::here(context)?);
     let mut workspace = copy.open()?;
-    let landed = workspace.land(args.message.as_deref()).map_err(CommandError::from);
+    let message = (!args.message.is_empty()).then(|| args.message.join("\n\n"));
+    let landed = workspace.land(message.as_deref()).map_err(CommandError::from);
     copy.note_displaced(workspace.just_displaced());
     let Landed { seq, commit_count, caught_up } =
         landed.map_err(|error| match workspace.landing() {

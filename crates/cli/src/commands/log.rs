@@ -32,6 +32,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
         (context.client()?, args.path.as_deref().map(locate).transpose()?.unwrap_or_default());
     let mut from = args.at.resolve(&client).await?;
     let (mut left, mut lands) = (args.limit.unwrap_or(usize::MAX), Vec::new());
+    let (named, newest) = (path.clone(), from);
     context.ui.page();
     while left > 0 && from > Seq::ZERO {
         let limit = left.min(PAGE_LANDS) as u32;
@@ -44,6 +45,9 @@ pub async fn run(context: &Context, args: Args) -> Result {
             page.iter().try_for_each(|summary| context.ui.line(summary_line(summary)))?;
             context.ui.flush()?;
         }
+    }
+    if from == newest && left > 0 && !named.is_root() {
+        context.ui.note(format_args!("warning: no land up to {newest} has touched {named:?}"));
     }
     if context.ui.is_json() {
         context.ui.json(&json!({"lands": lands}))?;

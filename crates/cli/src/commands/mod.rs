@@ -35,6 +35,7 @@ mod serve;
 mod show;
 mod status;
 mod token;
+mod track;
 mod up;
 mod verify;
 mod watch;
@@ -51,6 +52,7 @@ pub enum Command {
     Release(release::Args),
 
     // Working in a working copy.
+    #[command(alias = "st")]
     Status(status::Args),
     Diff(diff::Args),
     Commit(commit::Args),
@@ -60,6 +62,7 @@ pub enum Command {
     Resolve(resolve::Args),
     Land(land::Args),
     Backout(backout::Args),
+    Track(track::Args),
     Paths(paths::Args),
     Prefetch(prefetch::Args),
     Bypass(bypass::Args),
@@ -135,6 +138,7 @@ impl Command {
             Command::Show(args) => show::run(context, args),
             Command::Status(args) => status::run(context, args),
             Command::Token(args) => context.block_on(token::run(context, args)),
+            Command::Track(args) => track::run(context, args),
             Command::Up(args) => context.block_on(up::run(context, args)),
             Command::Verify(args) => context.block_on(verify::run(context, args)),
             Command::Watch(args) => context.block_on(watch::run(context, args)),

@@ -37,6 +37,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     match args.change {
         Some(Change::Add(Paths { paths })) => {
             let unresolved = workspace.widen(&select(&paths)?)?;
+            copy.select_known(&workspace, &paths)?;
             copy.note_displaced(workspace.just_displaced());
             if !unresolved.is_empty() {
                 return Err(conflicts(

@@ -6,7 +6,7 @@ use trunkline_workspace::Markers;
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::count;
-use crate::working_copy::{WorkingCopy, paths_json, select};
+use crate::working_copy::{WorkingCopy, paths_json};
 
 /// Declare conflicts resolved, with the files as they are now
 ///
@@ -25,7 +25,8 @@ pub struct Args {
 pub fn run(context: &Context, args: Args) -> Result {
     let copy = WorkingCopy::here(context)?;
     let markers = if args.keep_markers { Markers::Keep } else { Markers::Refuse };
-    let paths = copy.open()?.resolve(&select(&args.paths)?, markers)?;
+    let mut workspace = copy.open()?;
+    let paths = workspace.resolve(&copy.select_known(&workspace, &args.paths)?, markers)?;
     let text = format!("Resolved {}.", count(paths.len(), "conflict"));
     context.ui.result(&json!({"resolved": paths_json(&paths)}), text)
 }

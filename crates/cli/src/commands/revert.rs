@@ -5,7 +5,7 @@ use serde_json::json;
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::count;
-use crate::working_copy::{WorkingCopy, paths_json, select};
+use crate::working_copy::{WorkingCopy, paths_json};
 
 /// Throw away changes that have not been committed
 ///
@@ -22,7 +22,8 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let copy = WorkingCopy::here(context)?;
-    let paths = copy.open()?.revert(&select(&args.paths)?)?;
+    let mut workspace = copy.open()?;
+    let paths = workspace.revert(&copy.select_known(&workspace, &args.paths)?)?;
     let text = format!("Reverted {}.", count(paths.len(), "file"));
     context.ui.result(&json!({"reverted": paths_json(&paths)}), text)
 }

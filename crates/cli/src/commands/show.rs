@@ -4,7 +4,7 @@ use trunkline_model::{Change, RepoPath, Selection, Seq};
 use trunkline_protocol::{Error, LogRequest, Summary};
 use trunkline_workspace::{Contents, Edit, edits_between};
 
-use super::diff::print_stored;
+use super::diff::{Detail, print_stored};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::{self, harmless, named, summary_json};
@@ -105,7 +105,7 @@ fn finish(
         if !ui.is_json() {
             ui.line("")?;
         }
-        body["patches"] = print_stored(context, &edits, contents)?.into();
+        body["patches"] = print_stored(context, &edits, contents, Detail::Lines)?.into();
     }
     body["changes"] = changes.iter().map(change_json).collect();
     if ui.is_json() { ui.json(&body) } else { Ok(()) }

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::render::named;
 use crate::ui::Ui;
-use crate::working_copy::{WorkingCopy, commit_json, commit_line, paths_json, select};
+use crate::working_copy::{WorkingCopy, commit_json, commit_line, paths_json};
 
 /// Show the local commits, and the files that have changed since the newest
 ///
@@ -27,7 +27,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     let (ui, copy) = (&context.ui, WorkingCopy::here(context)?);
     let workspace = copy.open()?;
     let Status { edits, unresolved, resolutions, filled_links } =
-        workspace.status(&select(&args.paths)?)?;
+        workspace.status(&copy.select_known(&workspace, &args.paths)?)?;
     let base = workspace.origin().base;
     copy.note_displaced(workspace.displaced());
     workspace.unlock()?;

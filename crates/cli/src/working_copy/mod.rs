@@ -1,5 +1,6 @@
 //! The working copy that a command runs in.
 
+mod editor;
 mod host;
 mod paths;
 mod report;
@@ -9,13 +10,14 @@ use std::path::{Path, PathBuf};
 
 use trunkline_checkout::Layers;
 use trunkline_daemon::Failure;
-use trunkline_model::RepoPath;
+use trunkline_model::{RepoPath, Selection};
 use trunkline_workspace::{Error as WorkspaceError, Landing, Layout, Recovered, Workspace};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::{count, harmless};
 
+pub use editor::ask_for_message;
 pub use host::NodeHost;
 pub use paths::{locate, select};
 pub use report::{commit_json, commit_line, conflicts, path_text, paths_json, print_patch};
@@ -115,6 +117,17 @@ impl<'a> WorkingCopy<'a> {
                 .ui
                 .note(format_args!("Versions that have left your commits are kept in {folder}."));
         }
+    }
+
+    /// Like [`select`], but warns of paths that name nothing, as a mistyped one does.
+    pub fn select_known(&self, workspace: &Workspace<'_>, paths: &[PathBuf]) -> Result<Selection> {
+        let (selection, shown) = (select(paths)?, self.path_writer()?);
+        for path in workspace.unknown_paths(&selection)? {
+            self.context
+                .ui
+                .note(format_args!("warning: there is no file or folder {}", shown(&path)));
+        }
+        Ok(selection)
     }
 
     /// Writes paths as they would be typed in the current folder, and safe to show on a terminal.

@@ -1,5 +1,6 @@
 //! Working in checkouts and mounts.
 
+mod habits;
 mod history;
 mod interrupted;
 mod merging;

@@ -257,10 +257,14 @@ impl Day {
         let (marked, others): (Vec<_>, Vec<_>) =
             seen.conflicts.iter().partition(|it| is_marked(it));
         // There the user has been asked, and whatever they do next is their choice.
-        for path in others {
-            let theirs = self.cluster.run(&format!("cat {path} --at {}", seen.base));
-            self.discarded.extend(words_in(&theirs.output.stdout));
+        // A file that the base lacks may have been merged with one of another name.
+        let in_base = |path: &String| self.cluster.run(&format!("cat {path} --at {}", seen.base));
+        let mut asked_about = others;
+        if asked_about.iter().any(|path| in_base(path).code() != 0) {
+            asked_about.extend(seen.since_base.keys().filter(|path| seen.is_deleted(path)));
         }
+        self.discarded
+            .extend(asked_about.into_iter().flat_map(|it| words_in(&in_base(it).output.stdout)));
         if seen.conflicts.is_empty() || self.hands.random.random_bool(0.3) {
             return;
         }

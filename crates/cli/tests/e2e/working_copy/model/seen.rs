@@ -84,9 +84,14 @@ impl Seen {
 
     /// The words in those files that differ from the base and pass `filter`.
     pub fn counted(&self, filter: impl Fn(&String) -> bool) -> Words {
-        let paths = self.since_base.keys().filter(|path| filter(path));
+        let paths = self.since_base.keys().filter(|path| !self.is_deleted(path) && filter(path));
         let files = paths.filter_map(|path| self.files.get(Path::new(path)));
         files.flat_map(|(_, bytes)| words_in(bytes)).collect()
+    }
+
+    /// An ignored file may be there all the same.
+    pub fn is_deleted(&self, path: &str) -> bool {
+        self.since_base.get(path).is_some_and(|patch| patch.contains("\ndeleted file mode"))
     }
 
     /// Whether the tip lacks the file, so that an ignore rule may hide it.

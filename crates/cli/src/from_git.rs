@@ -1,0 +1,39 @@
+//! What to tell someone who has typed a command of Git's or Jujutsu's.
+
+use clap::error::{ContextKind, ContextValue, ErrorKind};
+
+use crate::error::CommandError;
+
+/// A better error than "unrecognized subcommand", if it is a known habit.
+pub fn explain(error: &clap::Error) -> Option<CommandError> {
+    let ContextValue::String(typed) = error.get(ContextKind::InvalidSubcommand)? else {
+        return None;
+    };
+    let is_top_level = std::env::args_os().nth(1).is_some_and(|first| first == **typed);
+    if error.kind() != ErrorKind::InvalidSubcommand || !is_top_level {
+        return None;
+    }
+    let hint = match typed.as_str() {
+        "add" => "new files count without being added; for an ignored one, see `trunkline track`",
+        "rm" | "mv" => "use the shell's; deletions and renames are noticed",
+        "push" => "`trunkline land` puts your commits on the trunk",
+        "clone" => {
+            "`trunkline mount DIR` gives the whole tree, and `trunkline checkout DIR PATH...` a part"
+        }
+        "fetch" | "merge" | "rebase" => {
+            "`trunkline pull` moves your work to the head, and merges it"
+        }
+        "branch" | "switch" | "stash" | "worktree" => {
+            "there is one branch; for other work make another working copy, with `trunkline mount DIR`"
+        }
+        "reset" | "uncommit" | "abandon" => {
+            "`trunkline drop` takes back the newest commit, and `trunkline revert` throws away changes"
+        }
+        "clean" => "`trunkline revert` throws away changes, new files included",
+        "amend" | "squash" | "describe" => "`trunkline commit --amend` changes the newest commit",
+        "annotate" => "see `trunkline blame`",
+        "sparse" | "sparse-checkout" => "see `trunkline paths`",
+        _ => return None,
+    };
+    Some(CommandError::usage(format!("there is no command `{typed}`")).hint(hint))
+}
