@@ -5,11 +5,10 @@ use std::collections::BTreeMap;
 use trunkline_model::{FileChange, RepoPath, Seq};
 use trunkline_protocol::Freshness;
 
-use crate::files::Files;
 use crate::follow::Route;
 use crate::sparse::OuterIgnores;
 use crate::steps::{MountMove, Plan};
-use crate::{Edit, Landing, Rename, Result, Workspace};
+use crate::{Edit, Landing, Layout, Rename, Result, Workspace};
 
 /// The outcome of a pull.
 #[derive(Debug, Clone, Default)]
@@ -39,13 +38,14 @@ impl Workspace<'_> {
 
     pub(crate) fn move_base(&mut self, to: Seq) -> Result<Pulled> {
         let from = self.state.origin.base;
-        let (file_count, followed) = match self.listed_base()? {
-            Some(base) => {
-                let incoming = base.edits_by(self.selected_changes(to)?);
+        let (file_count, followed) = match self.state.origin.layout {
+            Layout::Checkout => {
+                let changes = self.selected_changes(to)?;
+                let incoming = self.state.base_edits(&self.disk.state_folder(), changes)?;
                 self.state.origin.base = to;
-                (incoming.len(), self.take_in(base, incoming, from)?)
+                (incoming.len(), self.take_in(incoming, from)?)
             }
-            None => self.move_mount_base(from, to)?,
+            Layout::Mount => self.move_mount_base(from, to)?,
         };
         Ok(Pulled { seq: to, file_count, followed, unresolved: self.unresolved()? })
     }
@@ -66,14 +66,9 @@ impl Workspace<'_> {
         self.finish_taking_in().map(|()| (file_count, followed))
     }
 
-    /// Changes a checkout's `base`, which was at the number `from`, by `incoming`, and saves that
+    /// Changes a checkout's base, which was at the number `from`, by `incoming`, and saves that
     /// with the origin as the caller has set it.
-    pub(crate) fn take_in(
-        &mut self,
-        base: Files,
-        incoming: Vec<Edit>,
-        from: Seq,
-    ) -> Result<Vec<Rename>> {
+    pub(crate) fn take_in(&mut self, incoming: Vec<Edit>, from: Seq) -> Result<Vec<Rename>> {
         let mut changes: Vec<_> = incoming.iter().map(Edit::outcome).collect();
         let routes = self.routes_for(incoming, from)?;
         let followed = routes.iter().filter_map(Route::rename).collect();
@@ -85,11 +80,7 @@ impl Workspace<'_> {
 
         let steps = self.rebase(routes)?;
         self.state.plan = (!steps.is_empty()).then_some(Plan { steps, mount_move: None });
-        if changes.is_empty() {
-            self.save()?;
-        } else {
-            self.state.save_with_base(&self.disk.state_folder(), &base.with(changes))?;
-        }
+        self.state.save_changing_base(&self.disk.state_folder(), changes)?;
         self.finish_taking_in().map(|()| followed)
     }
 

@@ -45,7 +45,7 @@ impl Workspace<'_> {
             files.map(|(path, file)| Edit { path: path.clone(), old: Some(*file), new: None });
         let outgoing = outgoing.collect();
         self.reselect(kept.into());
-        self.take_in(base, outgoing, self.state.origin.base).map(drop)
+        self.take_in(outgoing, self.state.origin.base).map(drop)
     }
 
     /// The trunk may have a file where one was added outside the selection, or in the place of a
@@ -76,7 +76,7 @@ impl Workspace<'_> {
         let base = self.base(&new)?;
         let incoming = base.edits_by(self.host.manifest(*at, Seq::ZERO, &new)?);
         self.add_to_selection(&new);
-        self.take_in(base, incoming, self.state.origin.base).map(drop)
+        self.take_in(incoming, self.state.origin.base).map(drop)
     }
 
     pub(crate) fn add_to_selection(&mut self, paths: &Selection) {

@@ -1,6 +1,6 @@
 //! What a working copy remembers, under `.trunkline` at its root.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
@@ -17,13 +17,15 @@ use crate::conflict::Conflict;
 use crate::error::{At, shown};
 use crate::files::Files;
 use crate::steps::Plan;
-use crate::{Error, Result};
+use crate::{Edit, Error, Result};
 
 /// The folder at a working copy's root that holds its own state.
 pub const STATE_FOLDER: &str = ".trunkline";
 
 /// Opens every state file. The last byte is the version of the encoding. A checksum ends the file.
-const MAGIC: &[u8] = b"trunkline\x03";
+const MAGIC: &[u8] = b"trunkline\x04";
+/// With more changes than this in the state, the base is listed anew.
+const BASE_CHANGES_MAX: usize = 1000;
 
 /// How the base's files reach the folder.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +54,8 @@ pub(crate) struct State {
     pub(crate) origin: Origin,
     /// Names the file that lists a checkout's base, so that a new list takes effect with the state.
     pub(crate) generation: u64,
+    /// How the base differs from that list, in path order. So a move need not write it all again.
+    base_changes: Vec<FileChange>,
     /// Local commits, oldest first. Their contents are on this disk, or have landed.
     pub(crate) stack: Vec<Draft>,
     pub(crate) landing: Landing,
@@ -101,6 +105,7 @@ pub fn create<'a>(
     let state = State {
         origin,
         generation: 0,
+        base_changes: Vec::new(),
         stack: Vec::new(),
         landing: Landing::Idle,
         plan: None,
@@ -135,10 +140,36 @@ impl State {
     pub(crate) fn load_base(&self, folder: &Path) -> Result<Files> {
         let path = folder.join(self.base_name());
         let is_sorted = |files: &Vec<(RepoPath, _)>| files.is_sorted_by(|one, next| one.0 < next.0);
-        read(&path)?
-            .filter(is_sorted)
-            .map(Files::from_sorted)
-            .ok_or_else(|| Error::Damaged(shown(&path)))
+        let listed = read(&path)?.filter(is_sorted).ok_or_else(|| Error::Damaged(shown(&path)))?;
+        let listed = Files::from_sorted(listed);
+        Ok(if self.base_changes.is_empty() {
+            listed
+        } else {
+            listed.with(self.base_changes.clone())
+        })
+    }
+
+    /// What `changes` would do to the base. It passes over the other files without building them.
+    pub(crate) fn base_edits(&self, folder: &Path, changes: Vec<FileChange>) -> Result<Vec<Edit>> {
+        if changes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let path = folder.join(self.base_name());
+        let bytes = fs::read(&path).at(&path)?;
+        let pick = || {
+            let (count, mut rest) = postcard::take_from_bytes(checked(&bytes)?).ok()?;
+            let wanted: HashMap<_, _> =
+                changes.iter().map(|change| (change.path.as_bytes(), &change.path)).collect();
+            let mut picked = Vec::new();
+            for _ in 0_usize..count {
+                let (path, file): (&[u8], FileEntry);
+                ((path, file), rest) = postcard::take_from_bytes(rest).ok()?;
+                picked.extend(wanted.get(path).map(|path| (RepoPath::clone(path), file)));
+            }
+            Some(Files::from_sorted(picked))
+        };
+        let picked = pick().ok_or_else(|| Error::Damaged(shown(&path)))?;
+        Ok(picked.with(self.base_changes.clone()).edits_by(changes))
     }
 
     /// Replaces the state on disk, atomically and durably.
@@ -153,8 +184,21 @@ impl State {
         sync(folder)
     }
 
-    /// Saves the state together with a new list of the base's files.
-    pub(crate) fn save_with_base(&mut self, folder: &Path, base: &Files) -> Result<()> {
+    /// Saves the state, with the base changed.
+    pub(crate) fn save_changing_base(
+        &mut self,
+        folder: &Path,
+        changes: Vec<FileChange>,
+    ) -> Result<()> {
+        let earlier = std::mem::take(&mut self.base_changes);
+        let net: BTreeMap<_, _> =
+            earlier.into_iter().chain(changes).map(|it| (it.path, it.file)).collect();
+        self.base_changes = net.into_iter().map(|(path, file)| FileChange { path, file }).collect();
+        if self.base_changes.len() <= BASE_CHANGES_MAX {
+            return self.save(folder);
+        }
+        let base = self.load_base(folder)?;
+        self.base_changes.clear();
         let old = folder.join(self.base_name());
         self.generation += 1;
         write_durably(&folder.join(self.base_name()), &encode(&base.under(&RepoPath::root())))?;
@@ -199,9 +243,14 @@ pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         other => other.at(path)?,
     };
-    let whole = bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
-    let value = whole.and_then(|(body, _)| postcard::from_bytes(body.strip_prefix(MAGIC)?).ok());
+    let value = checked(&bytes).and_then(|value| postcard::from_bytes(value).ok());
     value.map(Some).ok_or_else(|| Error::Damaged(shown(path)))
+}
+
+/// The encoded value in a file's bytes, if they are undamaged and of this version.
+fn checked(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, sum) = bytes.split_last_chunk()?;
+    body.strip_prefix(MAGIC).filter(|_| xxh3_64(body).to_le_bytes() == *sum)
 }
 
 #[cfg(test)]
@@ -231,5 +280,37 @@ mod tests {
             fs::write(&name, right).unwrap();
         }
         assert!(load().is_ok());
+    }
+
+    #[test]
+    fn the_base_is_the_same_before_and_after_it_is_listed_anew() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = root.path().join(STATE_FOLDER);
+        let path = |number: usize| RepoPath::new(format!("{}/{number}", number % 7)).unwrap();
+        let file = |number: usize| pack_content(&number.to_le_bytes(), Mode::File).0;
+        let mut model: BTreeMap<_, _> = (0..1500).map(|at| (path(at), file(at))).collect();
+        let (selection, layout) = (Selection::everything(), Layout::Checkout);
+        let origin = Origin { trunk: TrunkId([1; 16]), base: Seq(1), selection, layout };
+        create(root.path(), origin, &model).unwrap();
+        for round in 0..12 {
+            let change = |at: usize| FileChange {
+                path: path((round * 170 + at * 3) % 2000),
+                file: (!(at + round).is_multiple_of(4)).then(|| file(at + round)),
+            };
+            let mut changes = Vec::from_iter((0..300).map(change));
+            changes.sort_by(|one, other| one.path.cmp(&other.path));
+            let mut expected = Vec::new();
+            for FileChange { path, file: new } in changes.clone() {
+                let old = model.remove(&path);
+                model.extend(new.map(|new| (path.clone(), new)));
+                expected.extend((old != new).then_some(Edit { path, old, new }));
+            }
+            let mut state = State::load(&folder).unwrap();
+            assert_eq!(state.base_edits(&folder, changes.clone()).unwrap(), expected);
+            state.save_changing_base(&folder, changes).unwrap();
+            let base = State::load(&folder).unwrap().load_base(&folder).unwrap();
+            assert_eq!(base.under(&RepoPath::root()), Vec::from_iter(model.clone()));
+        }
+        assert!((1..6).contains(&State::load(&folder).unwrap().generation));
     }
 }
