@@ -55,7 +55,7 @@ quicker one, between 512 and 4,096. One VM; all nodes on three cores (`reports/o
 second, some 40 µs each, spread over HTTP/2, the allocator (a fifth) and the kernel. And the best rate is
 that of an empty trunk: the same 256 writers got 3,555 a second before the floods and 2,304 after. With the
 caches on cores of their own it kept 48 to 54%, so refusals are not the whole of it. Not tried: refusing before
-the router, another allocator, and putting off derivation and write-behind under load.
+the router, another allocator, and putting off derivation and write-behind under load. [They were tried later](cheap-refusals.md).
 
 ## The first failover test measured itself
 

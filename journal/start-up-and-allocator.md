@@ -1,4 +1,4 @@
-# The binary keeps the system's allocator, and stays position-independent
+# The binary stays position-independent, and at first kept the system's allocator
 
 **Problem.** Every CI job starts `trunkline` twice, and the first start is on the job's clock. The same
 binary is also the servers, which might gain from a faster allocator. The aim was a start of about 2 ms.
@@ -43,3 +43,7 @@ it was noise. What did repeat is the memory, two to three times as much, and a s
 **Not settled.** Offered 3,000 lands a second for 12 s with the machine saturated, mimalloc accepted 13,002
 and 19,348, and the system's allocator 7,257 and 10,336. The replayer's own CPU varied fourfold between
 those runs, so they prove nothing, but the comparison is worth repeating on a quiet machine.
+
+**Settled later: jemalloc.** On quiet VMs it gave about a quarter more lands a second under a flood, once the trunk was large
+([the runs](cheap-refusals.md)); mimalloc gave nothing in its one run. The start takes 2.42 ms in place of 2.19 (p10 of 600), with
+640 page faults in place of 520. Building now needs `make`. The node cache's CPU and memory were not compared.
