@@ -77,3 +77,7 @@ looks for lost lands first.
 | A snapshot without its contents | the simulated engine | a lost content |
 
 The third never shows as a double land here: a second sending conflicts with the first.
+
+Once, by hand, we also broke the replica's own source, and ran 40 seeds. With write-behind giving up after a failed
+put, 15 reported a lost content. With the state's flush not synced, 11 reported a violation: the cluster was stuck, as
+several replicas at once had cut their logs ahead of their states.
