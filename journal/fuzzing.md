@@ -40,6 +40,13 @@ so it cannot go stale. The first eight fuzzers had: a changed type had broken th
    Each file now ends in a checksum, and an unsorted base is refused.
 3. **Four bytes of a snapshot reserved 256 MiB** (`snapshot`, in seconds). Only a replica can send one. The room now
    grows as bytes arrive. The input is one of the fuzzer's seeds.
+4. **A damaged header of a log file ended the process at every start** (`log_files`, after 19,000 inputs). No checksum covers
+   the header's alignment, and at a torn end `raft-engine` allocates that many bytes. 600 random cases of damage in an older
+   test had missed it, as it takes two spots. It is always 0, so any other value now counts as damage.
+5. **Not fixed: `fjall` reserves whatever a length in its journal says**, up to 4 GiB (`state_files`, about one input in 500).
+   The room is not touched beyond the journal's end, so it should matter only on a machine with less memory than that. Checking it
+   would mean parsing the journal ourselves. The fuzzer still stops there; the run in the report went on past those
+   stops. By reading, a table's count of sections is trusted likewise, and could ask for far more.
 
 `log_files` also reported a leak with no damage at all, in `raft-engine`'s recovery threads, which nothing waits
 for. The leak check is off for that fuzzer.

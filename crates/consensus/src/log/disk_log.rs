@@ -1,6 +1,7 @@
 //! The log's files, kept by `raft-engine`.
 
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io, thread};
@@ -22,6 +23,8 @@ const HEADER_KEY: &[u8] = b"header.v1";
 
 /// Reading one entry reads and checks the whole batch that it was written in.
 const BATCH_BYTES_MAX: usize = 4 << 20;
+/// Where a file's header has its alignment: after a magic text and the version.
+const ALIGNMENT_AT: usize = 53 + 8;
 const INDEX_BYTES: usize = size_of::<u64>();
 
 /// `raft-engine` stores protobuf messages; ours is the index followed by the entry.
@@ -190,6 +193,7 @@ impl LogStore for DiskLog {
 fn open_engine(folder: &Path) -> io::Result<Engine> {
     fs::create_dir_all(folder)?;
     fs::File::open(folder.join(".."))?.sync_all()?;
+    check_alignments(folder)?;
     let dir = folder.to_str().ok_or_else(|| io::Error::other("the log's path is not UTF-8"))?;
     Engine::open(raft_engine::Config {
         dir: dir.to_owned(),
@@ -202,6 +206,21 @@ fn open_engine(folder: &Path) -> io::Result<Engine> {
         ..Default::default()
     })
     .map_err(to_io_error)
+}
+
+/// No checksum covers a file's alignment, and `raft-engine` allocates by it. It always writes 0.
+fn check_alignments(folder: &Path) -> io::Result<()> {
+    for path in fs::read_dir(folder)?.flatten().map(|entry| entry.path()) {
+        let mut header = [0; ALIGNMENT_AT + 8];
+        // Any other damage to the header is for the engine to judge.
+        if fs::File::open(&path).and_then(|file| file.read_exact_at(&mut header, 0)).is_ok()
+            && header.starts_with(b"RAFT-LOG-FILE-HEADER")
+            && !header.ends_with(&[0; 8])
+        {
+            return Err(damaged(format!("the header of {} is garbled", path.display())));
+        }
+    }
+    Ok(())
 }
 
 fn held(engine: &Engine) -> Range<u64> {

@@ -92,3 +92,16 @@ async fn a_write_to_files_that_were_deleted_or_replaced_fails() {
         assert!(log.write(write(2)).await.is_err(), "case {case}");
     }
 }
+
+/// Found by the fuzzer. With a torn end, the engine read as many bytes as the header's alignment said.
+#[tokio::test]
+async fn a_damaged_alignment_is_damage_and_not_an_allocation() {
+    let scratch = tempfile::tempdir().unwrap();
+    write_history(scratch.path()).await;
+    let path = scratch.path().join("0000000000000001.raftlog");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[62] = 0x44;
+    bytes.extend([0; 16]);
+    fs::write(&path, bytes).unwrap();
+    assert_eq!(read_back(scratch.path()).await.unwrap_err().kind(), ErrorKind::InvalidData);
+}
