@@ -83,3 +83,34 @@ The upper folder lies beneath the mount, in the folder that was asked for, so ne
   resumed checkout's image numbers them differently, so each image has a random UUID. And a version of a file that returns after an
   edit must not keep the shared image's old time, or `make` would trust what it built from the edit.
 - Open: among 200 cold jobs on a machine with a load of 400, one read of an overlay took 28.7 s. The cause is not known.
+
+## Keeping out of the jobs' way
+
+The fleet's records then showed that the slowest jobs pile up on one machine, so all of a job's CPU counts, and what it leaves
+behind. A profile of an ordinary job with a 10% cache: unpacking 22%, the reader 25%, the preloader 19%, unmounting 14%, writing 5%.
+
+These figures are from two cores of a busy machine, with the variants taking turns job by job. Equal code differed by up to 10 ms,
+so they chose between ideas and prove little; [the quiet ones](../reports/job-machine.md) are for all changes together.
+
+| Tried | Measured, ms | Kept |
+|---|---|---|
+| The preloader asks with `fadvise`, and copies nothing | Daemon's CPU 119 against 131. The opposite of the earlier finding, when it opened small files too | Yes |
+| It stops where it meets the job | CPU 131 against 133 | Yes |
+| No preloader | Alone 132 against 115 to 124 until read; four at once 195 against 210 | Only once a second job comes |
+| Unmounting at nice 10, or `SCHED_IDLE` | The slowest of four: 281 and 280 against 280. The daemon has its own session, and the kernel shares the cores among sessions first | No |
+| Unmounting waits, up to 1 s, until no job wants the cores | Not measured apart | Yes |
+| Unpacking threads that take the next segment themselves | Not measured apart; a timeline had shown a core idle between segments | Yes |
+| Each of them pinned to a core | Checkout 58 against 65, and 50 against 53 to 60; no gain for scattered jobs | Up to four cores |
+| `volatile`, so that unmounting syncs nothing | CPU 146 against 144, without the kernel's threads, which were 2% | No change |
+| Segments in ramfs or memfd | To write, read and free 20 MB: 14 to 19 of CPU, against 12 to 17 on ext4 with its sync, which has large folios | No |
+| glibc keeping freed memory | CPU 143 against 144 | No |
+
+The read of 28.7 s was never reproduced. A first read noted its time on the upper disk, which every unmount floods with a sync; that is
+the only write that we found on a reader's own path, so overlays are now `noatime`. The kernel still notes the first read of a segment.
+
+## Moving a checkout
+
+Each `pull` parsed the list of all base files, wrote it again and synced it. Now the state holds up to 1,000 changes beside the list,
+which is only scanned. After 100 lands, on a busy machine: 79 to 123 ms against 103 to 166 at 60,000 files, and 28 to 48 against 30 to 55
+at 16,000. The rest follows the changed files: each is synced, and so is every folder above it, since an old file under a new base
+would look like an edit that undoes a land. One `syncfs` would wait for other programs' writes instead; it was not measured here.

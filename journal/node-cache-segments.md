@@ -57,3 +57,19 @@ read wrong bytes. `damage_to_the_cache_reaches_no_checkout_that_exists_already` 
 A segment is now an `O_TMPFILE` that the daemon keeps open, so what the section above says of restarts and rehashing is
 gone. What outlasts the daemon is the objects as they came off the wire, verified whenever they are unpacked. That
 costs a second write, of under a third of the bytes, and it is also the compressed cache that was "not built" above.
+
+## How much for bundles
+
+At first half. Against no bundles, an ordinary job then fetched 5.1 MB instead of 6.6, but took 139 ms instead of 129 and 168 ms of the
+daemon's CPU instead of 147 (a busy machine): a hit in a bundle saves the wire, and unpacking is the dearer part. A model of the
+burst by whole projects, for a machine that lives 35 jobs, gave the share of a job that must be unpacked / fetched:
+
+| Bundles' share | None | 1/8 | 1/4 | 1/2 |
+|---|---|---|---|---|
+| Uses fade over 2 capacities | 0.43 / 0.43 | 0.45 / 0.44 | 0.47 / 0.41 | 0.52 / 0.35 |
+| Over 16 | 0.41 / 0.41 | 0.45 / 0.44 | 0.47 / 0.41 | 0.51 / 0.35 |
+| Over 16, remembering evicted projects | 0.42 / 0.42 | 0.43 / 0.42 | 0.45 / 0.41 | 0.50 / 0.35 |
+
+So the policy hardly matters, and we built no memory of the evicted. Bundles get an eighth, uses fade over 8 capacities, and bundles
+take in no more than their share in ten minutes: on a CI machine they were evicted four jobs after they were written. That cut the daemon's CPU
+from 120 to 115 ms, in the run that also pinned its threads. The price is that a cache which churns keeps little across a restart.

@@ -116,7 +116,9 @@ impl NodeCache {
         if objects.is_empty() {
             return None;
         }
-        let number = self.0.shelf.lock().take_number();
+        let bytes = objects.iter().map(|object| object.packed.len() as u64).sum();
+        let capacity_bytes = self.shelf_capacity_bytes();
+        let number = self.0.shelf.lock().admit(bytes, capacity_bytes)?;
         let path = self.0.folder.join(number.to_string());
         let written =
             self.in_folder(|| Bundle::write(number, path.clone(), trunk, objects, buffer));

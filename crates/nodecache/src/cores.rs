@@ -10,20 +10,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::sync::oneshot;
 
 /// A thread that has had no work for this long ends, and frees its buffers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
+/// With so few cores each thread keeps to its own, or the kernel may wake two on the same.
+const PINNED_CORES_MAX: usize = 4;
+
 struct Queue {
     /// Bounded by the bytes that may be in flight.
     work: VecDeque<Box<dyn FnOnce() + Send>>,
-    threads: usize,
+    /// One for each thread that may yet be started, with its core if it is to have one.
+    vacancies: Vec<Option<usize>>,
 }
 
 pub(crate) struct Cores {
-    count: usize,
     queue: Mutex<Queue>,
     arrived: Condvar,
 }
@@ -31,7 +34,15 @@ pub(crate) struct Cores {
 impl Cores {
     pub fn new() -> Arc<Self> {
         let count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        Arc::new(Cores { count, queue: Mutex::default(), arrived: Condvar::new() })
+        let allowed = sched_getaffinity(None)
+            .ok()
+            .filter(|set| set.count() as usize == count && count <= PINNED_CORES_MAX);
+        let vacancies = match allowed {
+            Some(set) => (0..CpuSet::MAX_CPU).filter(|core| set.is_set(*core)).map(Some).collect(),
+            None => vec![None; count],
+        };
+        let queue = Mutex::new(Queue { work: VecDeque::new(), vacancies });
+        Arc::new(Cores { queue, arrived: Condvar::new() })
     }
 
     /// Queues the work at once. It is done even if nobody waits for it.
@@ -42,15 +53,22 @@ impl Cores {
         let (sender, outcome) = oneshot::channel();
         let mut queue = self.queue.lock();
         queue.work.push_back(Box::new(|| drop(sender.send(catch_unwind(AssertUnwindSafe(work))))));
-        if !self.arrived.notify_one() && queue.threads < self.count {
-            queue.threads += 1;
+        if !self.arrived.notify_one()
+            && let Some(core) = queue.vacancies.pop()
+        {
             let cores = self.clone();
-            std::thread::spawn(move || cores.serve());
+            std::thread::spawn(move || cores.serve(core));
         }
         async { outcome.await.expect("all work is done").unwrap_or_else(|it| resume_unwind(it)) }
     }
 
-    fn serve(&self) {
+    fn serve(&self, core: Option<usize>) {
+        if let Some(core) = core {
+            let mut set = CpuSet::new();
+            set.set(core);
+            // It only saves time.
+            let _ = sched_setaffinity(None, &set);
+        }
         let mut queue = self.queue.lock();
         loop {
             if let Some(work) = queue.work.pop_front() {
@@ -58,7 +76,7 @@ impl Cores {
             } else if self.arrived.wait_for(&mut queue, IDLE_TIMEOUT).timed_out()
                 && queue.work.is_empty()
             {
-                queue.threads -= 1;
+                queue.vacancies.push(core);
                 return;
             }
         }

@@ -7,12 +7,17 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use trunkline_model::{ObjectId, TrunkId};
 
 use crate::bundle::{Bundle, Table};
 use crate::cache::PAGE_BYTES;
+
+/// The shelf takes in at most its capacity in this time. A machine that fetches more would spend its
+/// jobs' time on writing bundles that are evicted within seconds.
+const TURNOVER_MIN: Duration = Duration::from_secs(600);
 
 /// Where a packed object lies.
 #[derive(Debug, Clone)]
@@ -48,6 +53,8 @@ pub(crate) struct Shelf {
     queue: VecDeque<u64>,
     bytes: u64,
     next_number: u64,
+    /// What has been taken in of late, and when that was last brought up to date.
+    intake_bytes: Option<(u64, Instant)>,
 }
 
 impl Shelf {
@@ -56,10 +63,17 @@ impl Shelf {
         self.bytes
     }
 
-    /// A number for a new bundle.
-    pub fn take_number(&mut self) -> u64 {
-        self.next_number += 1;
-        self.next_number - 1
+    /// A number for a new bundle of this size, unless too much has been taken in of late.
+    pub fn admit(&mut self, bytes: u64, capacity_bytes: u64) -> Option<u64> {
+        let earlier_bytes = self.intake_bytes.map_or(0, |(bytes, at)| {
+            let faded = at.elapsed().div_duration_f64(TURNOVER_MIN) * capacity_bytes as f64;
+            bytes.saturating_sub(faded as u64)
+        });
+        (earlier_bytes + bytes <= capacity_bytes).then(|| {
+            self.intake_bytes = Some((earlier_bytes + bytes, Instant::now()));
+            self.next_number += 1;
+            self.next_number - 1
+        })
     }
 
     pub fn add(&mut self, bundle: Bundle, table: Table) -> Arc<Bundle> {

@@ -233,6 +233,17 @@ async fn contents_survive_a_restart_but_do_not_cross_trunks() {
 }
 
 #[tokio::test]
+async fn a_cache_that_churns_stops_writing_files_that_it_would_only_evict() {
+    let (folder, region, contents) = fixture(16 << 20);
+    for round in 0..10 {
+        contents.hold(&region.add_many(round * 10..round * 10 + 10, 100_000)).await.unwrap();
+    }
+    region.take_asked();
+    open(&folder, 16 << 20, &region).hold(&region.add_many(0..10, 100_000)).await.unwrap();
+    assert_eq!(region.take_asked(), 0, "the first files are still there");
+}
+
+#[tokio::test]
 async fn the_capacity_binds_all_but_held_files_and_favours_the_popular() {
     let (folder, region, contents) = fixture(8 << 20);
     let popular = region.add_many(0..20, 100_000);
