@@ -8,14 +8,17 @@
   idle     The node cache's memory for each of 100 mounts.
   read     4,000 files in a mount, the first, second and third time, against a plain folder.
   write    What a build does in an ignored folder, with and without `bypass`, against a plain folder.
-  build    This project's model and land rule, imported, built and tested, against a plain folder.
+  move     Renaming a folder of 4,000 files that has not been read, and the `status` after it.
+  build    The Rust project in --project, imported, built and tested, against a plain folder.
 
+For the project, `cargo info ripgrep@14.1.1` unpacks one under ~/.cargo/registry/src; `cargo fetch` there brings the rest.
 Every time is that of a whole process. Prints one JSON line for each measurement.
 """
 import contextlib
 import os
 import random
 import re
+import shutil
 import tempfile
 import time
 from pathlib import Path
@@ -155,33 +158,53 @@ class Day:
             for name in steps:
                 result(test=name, runs=5, **{f"{where}_ms": percentiles(seconds[where, name])["p50_ms"] for where in folders})
 
+    def move(self):
+        moves, statuses = [], []
+        for _ in range(5):
+            self.trunkline.between_tests()
+            with self.copy("mount", "mount") as root:
+                (root / "moved").mkdir()
+                moves.append(timed(sh, "mv", *PROJECTS, "moved", cwd=root))
+                statuses.append(timed(self.cli, "status", cwd=root))
+        result(test="move 4,000 files", runs=5, **percentiles(moves))
+        result(test="status after that", runs=5, **percentiles(statuses))
+
 
 def build(args, work):
-    trunkline = Trunkline(SOURCE, work, args.programs, work)
-    test = ["cargo", "test", "--offline", "-j8", "-p", "trunkline-model", "-p", "trunkline-trunk"]
+    source = work / "source"
+    shutil.copytree(args.project, source, ignore=shutil.ignore_patterns(".git", "target"))
+    with open(source / ".gitignore", "a") as rules:
+        rules.write("\n/target\n")
+    for command in "init", "add --force .", "-c user.name=Bench -c user.email=bench@example.com commit -m Import":
+        sh("git", *command.split(), cwd=source)
+    trunkline, test = Trunkline(source, work, args.programs, work), ["cargo", "test", "--offline"]
     try:
-        for where in ["plain", "mount", "bypassed"] * 2:
-            trunkline.cli("shared", "checkout" if where == "plain" else "mount", work / where)
+        for where in random.Random(args.seed).sample(["plain", "mount", "bypassed"], 3):
+            root = work / where
+            trunkline.between_tests()
+            trunkline.cli("shared", "checkout" if where == "plain" else "mount", root)
             try:
                 if where == "bypassed":
-                    trunkline.cli("shared", "bypass", "target", cwd=work / where)
-                built = timed(sh, *test, "--no-run", cwd=work / where)
-                result(test="build", where=where, build_s=built, test_s=timed(sh, *test, cwd=work / where))
+                    trunkline.cli("shared", "bypass", "target", cwd=root)
+                built, again = (timed(sh, *test, "--no-run", cwd=root) for _ in range(2))
+                result(test="build", where=where, build_s=built, again_s=again, test_s=timed(sh, *test, cwd=root))
             finally:
-                trunkline.release(work / where)
+                trunkline.release(root)
     finally:
         trunkline.stop()
 
 
 def main():
-    tests = ["mount", "status", "pull", "history", "idle", "read", "write", "build"]
+    tests = ["mount", "status", "pull", "history", "idle", "read", "write", "move", "build"]
     parser = flags(__doc__)
     parser.add_argument("tests", nargs="*", default=tests, help="which to run (default: all)")
+    parser.add_argument("--project", type=Path, default=SOURCE, help="the Rust project to build (default: this one)")
     parser.set_defaults(files=3_000_000)
     args = parser.parse_args()
     os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "plain"
     args.programs = args.programs.resolve()
-    commit = sh("git", "-C", SOURCE, "describe", "--always", "--dirty", "--exclude=*").strip()
+    is_clone = (SOURCE / ".git").exists()
+    commit = sh("git", "-C", SOURCE, "describe", "--always", "--dirty", "--exclude=*").strip() if is_clone else None
     result(commit=commit, seed=args.seed, files=args.files, cores=len(os.sched_getaffinity(0)))
     with tempfile.TemporaryDirectory(prefix="bench-", dir=args.work) as scratch:
         work = Path(scratch).resolve()

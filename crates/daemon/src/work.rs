@@ -58,6 +58,8 @@ pub enum Work {
     MoveMount(OsString, Seq, Vec<FileChange>),
     /// Whether a folder of a mount goes around FUSE. Answered by [`Worked::Done`].
     Bypass(OsString, RepoPath, bool),
+    /// Which of these files of a mount are landed ones. Answered by [`Worked::Entries`].
+    LandedFiles(OsString, Vec<RepoPath>),
 }
 
 /// The answer to a [`Work`].
@@ -75,6 +77,8 @@ pub enum Worked {
     Bytes(Bytes),
     /// Files and folders.
     Paths(Selection),
+    /// One for each path that was asked about.
+    Entries(Vec<Option<FileEntry>>),
 }
 
 pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> Result<Worked> {
@@ -100,6 +104,7 @@ pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> 
         Work::MountedFiles(root, selection) => {
             Worked::Files(mount_at(&root)?.files(&selection).await?)
         }
+        Work::LandedFiles(root, paths) => Worked::Entries(mount_at(&root)?.landed_files(&paths)),
         Work::Mount(folder, at) => {
             let mounts = mounts.clone();
             to_the_end(async move {

@@ -51,6 +51,9 @@ impl Mount {
     pub fn set_bypass(&self, folder: &RepoPath, is_on: bool) -> Result<()> {
         let was_on = self.engine.tree.lock().bypassed_paths().contains(folder);
         let set = || match (was_on, is_on) {
+            (false, true) if self.engine.upper.has_stubs(relative(folder))? => {
+                Err(io::Error::other("landed files have been moved into it; copy them instead"))
+            }
             (false, true) => self.bind(folder).and_then(|()| self.list_bypassed()),
             (true, false) => self.unbind(folder).and_then(|()| self.list_bypassed()),
             _ => Ok(()),

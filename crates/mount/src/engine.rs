@@ -5,9 +5,7 @@
 //! else. The kernel bounds how many requests can be waiting.
 
 use std::collections::HashMap;
-use std::ffi::OsStr;
 use std::io::{self, Write};
-use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -22,11 +20,10 @@ use trunkline_model::{FileEntry, Mode, TreeFetcher, TreeId, TreeNode, TreeSource
 
 use crate::error::{Stop, Try};
 use crate::tree::Tree;
-use crate::upper::{SYNCS_MAX, Temporary, Upper};
+use crate::upper::{Temporary, Upper};
 use crate::{Result, Source};
 
 const COPY_PIECE_BYTES: usize = 8 << 20;
-const COPY_BATCH_FILES: usize = 256;
 const FETCHES_AHEAD_MAX: usize = 8;
 
 pub(crate) struct Engine {
@@ -47,7 +44,7 @@ pub(crate) struct Engine {
 pub(crate) struct Supplies {
     pub source: Arc<Source>,
     trees: HashMap<TreeId, Arc<TreeNode>>,
-    copies: HashMap<FileEntry, Vec<Temporary>>,
+    copies: HashMap<FileEntry, Temporary>,
 }
 
 impl TreeSource for Supplies {
@@ -57,19 +54,8 @@ impl TreeSource for Supplies {
 }
 
 impl Supplies {
-    /// A copy of each file, or none at all.
-    pub fn take_copies(&mut self, files: &[FileEntry]) -> Try<Vec<Temporary>> {
-        let mut wanted = HashMap::<_, usize>::new();
-        let mut lacking = files.to_vec();
-        lacking.retain(|file| {
-            let count = wanted.entry(*file).or_default();
-            *count += 1;
-            *count > self.copies.get(file).map_or(0, Vec::len)
-        });
-        if !lacking.is_empty() {
-            return Err(Stop::NeedsCopies(lacking));
-        }
-        Ok(files.iter().filter_map(|file| self.copies.get_mut(file)?.pop()).collect())
+    pub fn take_copy(&mut self, file: FileEntry) -> Try<Temporary> {
+        self.copies.remove(&file).ok_or(Stop::NeedsCopy(file))
     }
 }
 
@@ -107,7 +93,7 @@ impl Engine {
         {
             Ok(done) => finish(reply, Ok(done)),
             Err(Stop::Failed(cause)) => finish(reply, Err(cause.into())),
-            Err(Stop::NeedsTrees(_) | Stop::NeedsCopies(_)) => {
+            Err(Stop::NeedsTrees(_) | Stop::NeedsCopy(_)) => {
                 let engine = self.clone();
                 self.runtime.spawn(async move {
                     let outcome =
@@ -132,12 +118,14 @@ impl Engine {
             match stop {
                 Stop::Failed(cause) => return Err(cause.into()),
                 Stop::NeedsTrees(ids) => supplies.trees.extend(supplies.source.fetch(ids).await?),
-                Stop::NeedsCopies(files) => self.copy(&mut supplies, &files).await?,
+                Stop::NeedsCopy(file) => {
+                    supplies.copies.insert(file, self.copy(&supplies.source, &file).await?);
+                }
             }
         }
     }
 
-    fn try_once<T>(
+    pub fn try_once<T>(
         &self,
         supplies: &mut Supplies,
         operation: impl FnOnce(&mut Tree, &mut Supplies) -> Try<T>,
@@ -146,40 +134,21 @@ impl Engine {
         if tree.is_stopped { Err(Errno::NOTCONN.into()) } else { operation(&mut tree, supplies) }
     }
 
-    /// The copies are durable before they are used: after a power cut, one that had covered the
-    /// base's file could otherwise be empty.
-    async fn copy(&self, supplies: &mut Supplies, files: &[FileEntry]) -> Result<()> {
+    /// The copy is durable before it is used: after a power cut, one that had covered the base's
+    /// file could otherwise be empty.
+    async fn copy(&self, source: &Source, file: &FileEntry) -> Result<Temporary> {
         self.check_permit().map_err(io::Error::from)?;
-        let syncs_each = files.len() <= SYNCS_MAX;
-        for batch in files.chunks(COPY_BATCH_FILES) {
-            let small: Vec<_> = batch.iter().filter(|file| !file.is_chunked()).copied().collect();
-            supplies.source.prefetch(&small).await?;
-            for file in batch {
-                let copy = self.copy_one(&supplies.source, file, syncs_each).await?;
-                supplies.copies.entry(*file).or_default().push(copy);
-            }
-        }
-        if !syncs_each {
-            block_in_place(|| rustix::fs::syncfs(&self.upper)).map_err(io::Error::from)?;
-        }
-        Ok(())
-    }
-
-    async fn copy_one(&self, source: &Source, file: &FileEntry, syncs: bool) -> Result<Temporary> {
         let copy = self.upper.temporary();
         if file.mode == Mode::Symlink {
             let target = source.read(file, 0, COPY_PIECE_BYTES).await?;
-            rustix::fs::symlinkat(OsStr::from_bytes(&target), &self.upper, &copy.path)
-                .map_err(io::Error::from)?;
+            self.upper.make_symlink(&copy.path, &target)?;
             return Ok(copy);
         }
         let mut made = copy.create()?;
         for offset in (0..file.size).step_by(COPY_PIECE_BYTES) {
             made.write_all(&source.read(file, offset, COPY_PIECE_BYTES).await?)?;
         }
-        if syncs {
-            block_in_place(|| made.sync_data())?;
-        }
+        block_in_place(|| made.sync_data())?;
         Ok(copy)
     }
 

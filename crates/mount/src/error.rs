@@ -53,8 +53,8 @@ pub(crate) type Try<T> = Result<T, Stop>;
 pub(crate) enum Stop {
     Failed(io::Error),
     NeedsTrees(Vec<TreeId>),
-    /// A private copy on disk of each of these files.
-    NeedsCopies(Vec<FileEntry>),
+    /// A private copy on disk of this file.
+    NeedsCopy(FileEntry),
 }
 
 impl From<Missing> for Stop {

@@ -5,7 +5,6 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -244,18 +243,7 @@ impl Filesystem for Fuse {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let (data, length) = (data.to_vec(), data.len() as u32);
-        self.0.serve(
-            reply,
-            // Under the lock, so that a move of the base cannot shed the file meanwhile.
-            move |tree, supplies, _| {
-                Ok(tree.writable(supplies, number)?.write_all_at(&data, offset)?)
-            },
-            move |reply, outcome| match outcome {
-                Ok(()) => reply.written(length),
-                Err(errno) => reply.error(errno),
-            },
-        );
+        self.0.write(number, offset, data, reply);
     }
 
     fn fallocate(

@@ -28,6 +28,8 @@ pub(crate) struct Inode {
     pub body: Body,
     /// Its folder and its name there. Several for hard links, and none once it has been removed.
     pub links: Vec<(INodeNo, OsString)>,
+    /// Whether a file of the base is here through a stub in the upper layer.
+    pub has_stub: bool,
     /// The times of a file of the base.
     pub time: SystemTime,
     /// Keeps a removed file usable by those who have it open.
@@ -69,6 +71,12 @@ impl Inodes {
         self.table.get(&folder)?.children.get(name).copied()
     }
 
+    /// Those in a folder that the kernel knows.
+    pub fn children(&self, folder: INodeNo) -> impl Iterator<Item = &Inode> {
+        let numbers = self.table.get(&folder).into_iter().flat_map(|it| it.children.values());
+        numbers.filter_map(|number| self.table.get(number))
+    }
+
     /// The inode at a path, if the kernel knows it.
     pub fn at(&self, path: &Path) -> Option<INodeNo> {
         path.iter().try_fold(INodeNo::ROOT, |folder, name| self.child(folder, name))
@@ -90,6 +98,7 @@ impl Inodes {
         let inode = Inode {
             body,
             links: Vec::new(),
+            has_stub: false,
             time,
             orphan: None,
             listing: None,

@@ -3,8 +3,8 @@
 //! A mount shows two layers. The *base* is the trunk at one number, read through the node cache;
 //! listing it and `stat` need tree nodes, but no content. The *upper* layer is the very folder that
 //! the mount covers: a file is copied into it when it is first changed, and new files are made
-//! there. A journal lists the base's paths that have been deleted. So local work is plain files in
-//! the user's own folder, which no eviction, killed daemon or reboot can touch.
+//! there. A journal lists the base's paths that have been deleted, and a file that has only been
+//! moved is a `stub`. So local work is in the user's own folder, which no eviction, killed daemon or reboot can touch.
 //!
 //! The kernel is told to cache everything for ever and never to report an `open`, so a file that
 //! has been read once is read again without this process. When the base moves, exactly the names
@@ -25,8 +25,10 @@ mod permit;
 mod read;
 mod refresh;
 mod source;
+mod stub;
 mod tree;
 mod upper;
+mod write;
 
 pub use error::{Error, Result};
 #[cfg(any(test, feature = "fuzzing"))]

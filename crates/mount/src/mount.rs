@@ -1,6 +1,8 @@
 //! One mount, from start to stop, and what the workflow asks of it.
 
+use std::ffi::OsStr;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -9,7 +11,8 @@ use fuser::{Config, MountOption, Notifier, Session, SessionUnmounter};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use trunkline_model::{
-    FileChange, RepoPath, Selection, Seq, TreeFetcher, TreeSource, TrunkId, View, resolve,
+    FileChange, FileEntry, RepoPath, Selection, Seq, TreeFetcher, TreeSource, TrunkId, View,
+    resolve,
 };
 use trunkline_protocol::ErrorCode;
 use trunkline_workspace::Origin;
@@ -109,6 +112,12 @@ impl Mount {
             view.changes_since(trees, &empty, selection, &start, usize::MAX)
         };
         Ok(resolve(&*source, all).await?.items)
+    }
+
+    /// For each path, the file there if it is known to be a landed one that has not been changed.
+    pub fn landed_files(&self, paths: &[RepoPath]) -> Vec<Option<FileEntry>> {
+        let tree = self.engine.tree.lock();
+        paths.iter().map(|it| tree.landed_file(OsStr::from_bytes(it.as_bytes()).as_ref())).collect()
     }
 
     /// Shows the base `seq`. `changes` holds every file that differs from the present one.

@@ -20,7 +20,7 @@ use rustix::io::Errno;
 pub(crate) const PRIVATE_FOLDER: &str = ".trunkline/mount";
 const TEMPORARY_FOLDER: &str = ".trunkline/mount/tmp";
 /// Beyond this many, syncing the whole file system is likely to be quicker.
-pub(crate) const SYNCS_MAX: usize = 64;
+const SYNCS_MAX: usize = 64;
 
 #[derive(Clone)]
 pub(crate) struct Upper(Arc<OwnedFd>);
@@ -118,6 +118,11 @@ impl Upper {
 
     pub fn set_mode(&self, path: &Path, mode: u32) -> io::Result<()> {
         Ok(fs::chmodat(self, or_dot(path), Mode::from_raw_mode(mode), AtFlags::empty())?)
+    }
+
+    pub fn make_folder(&self, path: &Path, mode: u32) -> io::Result<()> {
+        fs::mkdirat(self, path, Mode::RWXU)?;
+        self.set_mode(path, mode)
     }
 
     /// Only a name: the caller makes the file.

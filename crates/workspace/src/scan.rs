@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{Mode, RepoPath, Selection};
+use trunkline_model::{FileEntry, Mode, RepoPath, Selection};
 
 use crate::disk::{Disk, OnDisk, Stat};
 use crate::files::{Edit, Files};
 use crate::ignores::Ignores;
 use crate::recut::Recut;
-use crate::{Result, stat_cache};
+use crate::{Host, Result, stat_cache};
 
 /// How the files differ from a tree.
 pub(crate) struct Differences {
@@ -54,7 +54,12 @@ impl<'a> Scan<'a> {
     }
 
     /// What differs at or beneath `roots`.
-    pub(crate) fn run(mut self, roots: &Selection, mut recut: Recut<'_>) -> Result<Differences> {
+    pub(crate) fn run(
+        mut self,
+        roots: &Selection,
+        mut recut: Recut<'_>,
+        mount: Option<&dyn Host>,
+    ) -> Result<Differences> {
         for root in roots.paths() {
             let mut above = std::iter::successors(root.parent(), RepoPath::parent);
             if !above.any(|folder| self.is_link(&folder)) {
@@ -69,14 +74,7 @@ impl<'a> Scan<'a> {
             }
         }
 
-        let entries = stat_cache::identify(self.disk, &self.files)?;
-        let mut now: BTreeMap<_, _> = self
-            .files
-            .iter()
-            .map(|(path, _)| path)
-            .zip(entries)
-            .filter_map(|(path, entry)| Some((path, entry?)))
-            .collect();
+        let mut now = self.identify(mount)?;
         let mut edits = Vec::new();
         for (path, old) in roots.paths().iter().flat_map(|root| self.tree.under(root)) {
             let new = now.remove(path).map(|found| recut.recognise(found, &[Some(*old)]));
@@ -84,8 +82,7 @@ impl<'a> Scan<'a> {
                 edits.push(Edit { path: path.clone(), old: Some(*old), new });
             }
         }
-        let added =
-            |(path, new): (&RepoPath, _)| Edit { path: path.clone(), old: None, new: Some(new) };
+        let added = |(path, new)| Edit { path, old: None, new: Some(new) };
         edits.extend(now.into_iter().map(added));
         edits.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         let mut filled_links = Vec::new();
@@ -93,6 +90,23 @@ impl<'a> Scan<'a> {
             filled_links.extend(self.disk.holds_anything(&link)?.then_some(link));
         }
         Ok(Differences { edits, filled_links })
+    }
+
+    /// A mount knows the landed files that were only moved. Reading those would fetch them.
+    fn identify(&mut self, mount: Option<&dyn Host>) -> Result<BTreeMap<RepoPath, FileEntry>> {
+        let (mut now, mut files) = (BTreeMap::new(), std::mem::take(&mut self.files));
+        if let Some(mount) = mount.filter(|_| !files.is_empty()) {
+            let paths = files.iter().map(|(path, _)| path.clone()).collect();
+            let mut landed = mount.landed_files(paths)?.into_iter();
+            files.retain(|(path, _)| {
+                let known = landed.next().flatten();
+                now.extend(known.map(|file| (path.clone(), file)));
+                known.is_none()
+            });
+        }
+        let read = stat_cache::identify(self.disk, &files)?;
+        now.extend(files.into_iter().zip(read).filter_map(|((path, _), file)| Some((path, file?))));
+        Ok(now)
     }
 
     fn is_link(&self, path: &RepoPath) -> bool {

@@ -81,7 +81,8 @@ impl State {
         let outer = OuterIgnores::new(disk, &self.origin, contents.map(|it| it.host));
         let (tip, rules) = (base.with(self.stack_changes()), |path: &_| outer.text(path));
         let scan = Scan::new(disk, &tip, &self.adopted, Ignores::new(disk, &rules));
-        scan.run(roots, Recut::new(disk, contents))
+        let mount = contents.map(|it| it.host).filter(|_| self.origin.layout == Layout::Mount);
+        scan.run(roots, Recut::new(disk, contents), mount)
     }
 
     fn has_unlanded_commits(&self) -> bool {

@@ -30,7 +30,9 @@ pub fn run(context: &Context, args: Args) -> Result {
                 .hint("it may have landed; run `trunkline land` again, which lands it only once"),
             _ => error,
         })?;
-    match caught_up {
+    drop(workspace);
+    // If it was the mount that went away, the next one can finish the move.
+    match caught_up.map_err(CommandError::from).or_else(|cause| copy.finish_land().ok_or(cause)) {
         Ok(unresolved) => unresolved.iter().for_each(|path| {
             ui.note(format_args!(
                 "warning: your uncommitted {} conflicts with another land",

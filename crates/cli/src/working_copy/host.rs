@@ -209,6 +209,10 @@ impl Host for NodeHost<'_> {
         ask!(self, Work::MountedFiles(self.root(), selection.clone()) => Worked::Files(files) => files)
     }
 
+    fn landed_files(&self, paths: Vec<RepoPath>) -> Result<Vec<Option<FileEntry>>> {
+        ask!(self, Work::LandedFiles(self.root(), paths) => Worked::Entries(files) => files)
+    }
+
     fn move_mount(&self, base: Seq, changes: Vec<FileChange>) -> Result<()> {
         ask!(self, Work::MoveMount(self.root(), base, changes) => Worked::Done => ())
     }

@@ -139,6 +139,18 @@ impl<'a> WorkingCopy<'a> {
         })
     }
 
+    /// Brings a mount back, moves it past the land that it has made, and gives the conflicts.
+    pub fn finish_land(&self) -> Option<Vec<RepoPath>> {
+        let is_mount = trunkline_mount::dead_mount_above(&self.root).is_some()
+            || trunkline_workspace::origin(&self.root).ok()?.layout == Layout::Mount;
+        is_mount.then(|| self.host.mount(&self.root, None).ok())??;
+        let mut workspace = self.open().ok()?;
+        if matches!(workspace.landing(), Landing::Acknowledged(_)) {
+            workspace.settle().ok()?;
+        }
+        Some(workspace.status(&Selection::everything()).ok()?.unresolved.into_keys().collect())
+    }
+
     /// Where a path of the repository is on this machine.
     pub fn on_disk(&self, path: &RepoPath) -> PathBuf {
         self.root.join(std::ffi::OsStr::from_bytes(path.as_bytes()))

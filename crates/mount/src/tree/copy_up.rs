@@ -17,7 +17,7 @@ use crate::error::Try;
 use crate::inodes::Body;
 use crate::upper::{Temporary, kind_of};
 
-/// Something that only the base has, beneath a folder that is about to be renamed.
+/// Something that only the base has, and that is about to be moved.
 struct Lacking {
     path: PathBuf,
     body: Body,
@@ -30,7 +30,7 @@ impl Tree {
             Body::Upper(_) => {}
             Body::BaseFolder => self.copy_up_folder(number)?,
             Body::BaseFile(file) => {
-                let copy = supplies.take_copies(&[file])?.remove(0);
+                let copy = supplies.take_copy(file)?;
                 self.install(number, &file, copy)?;
             }
         }
@@ -60,31 +60,42 @@ impl Tree {
             next = self.inodes.get(next)?.links[0].0;
         }
         for (number, path) in lacking.into_iter().rev() {
-            self.put_folder(&path)?;
+            self.upper.make_folder(&path, FOLDER_PERMISSIONS)?;
+            self.unsynced.add(path.parent().unwrap_or(&path));
             self.inodes.get_mut(number)?.body = Body::Upper(FileType::Directory);
         }
         Ok(())
     }
 
-    /// A folder with all that is beneath it.
-    pub(super) fn copy_up_all(&mut self, supplies: &mut Supplies, number: INodeNo) -> Try<()> {
-        let lacking = self.lacking_beneath(supplies, number)?;
-        let file_of =
-            |it: &Lacking| if let Body::BaseFile(file) = it.body { Some(file) } else { None };
-        let files: Vec<_> = lacking.iter().filter_map(file_of).collect();
-        let mut copies = supplies.take_copies(&files)?.into_iter();
-        self.copy_up_folder(number)?;
+    /// Readies a file, or a folder with all that is beneath it, to be renamed in the upper layer.
+    /// No content is needed: the base's files get stubs.
+    pub(super) fn lift(&mut self, supplies: &Supplies, number: INodeNo) -> Try<()> {
+        let inode = self.inodes.get(number)?;
+        let (folder, lacking) = match inode.body {
+            Body::BaseFolder | Body::Upper(FileType::Directory) => {
+                (number, self.lacking_beneath(supplies, number)?)
+            }
+            body @ Body::BaseFile(_) if !inode.has_stub => {
+                let path = self.inodes.path(number)?;
+                (inode.links[0].0, vec![Lacking { path, body, inode: Some(number) }])
+            }
+            _ => return Ok(()),
+        };
+        self.copy_up_folder(folder)?;
         for Lacking { path, body, inode } in lacking {
-            let time =
-                inode.map_or(Ok(self.base.time), |it| self.inodes.get(it).map(|it| it.time))?;
-            let kind = match body {
-                Body::BaseFile(file) => {
-                    self.put_file(&path, &file, &copies.next().expect("one each"), time)?
-                }
-                _ => self.put_folder(&path).map(|()| FileType::Directory)?,
-            };
-            if let Some(inode) = inode {
-                self.inodes.get_mut(inode)?.body = Body::Upper(kind);
+            let inode = inode.map(|it| self.inodes.get_mut(it)).transpose()?;
+            if let Body::BaseFile(file) = body {
+                self.upper.make_stub(&path, &file)?;
+                self.unsynced.add(path.parent().unwrap_or(&path));
+                let time = inode.map_or(self.base.time, |inode| {
+                    inode.has_stub = true;
+                    inode.time
+                });
+                self.set_times(&path, time)?;
+            } else {
+                self.upper.make_folder(&path, FOLDER_PERMISSIONS)?;
+                self.unsynced.add(path.parent().unwrap_or(&path));
+                inode.into_iter().for_each(|it| it.body = Body::Upper(FileType::Directory));
             }
         }
         Ok(())
@@ -130,7 +141,8 @@ impl Tree {
             self.inodes.get_mut(number)?.orphan = Some(Arc::new(self.upper.open_file(&copy.path)?));
             kind
         };
-        self.inodes.get_mut(number)?.body = Body::Upper(kind);
+        let inode = self.inodes.get_mut(number)?;
+        (inode.body, inode.has_stub) = (Body::Upper(kind), false);
         Ok(())
     }
 
@@ -147,17 +159,15 @@ impl Tree {
         Ok(kind)
     }
 
-    fn put_folder(&mut self, path: &Path) -> io::Result<()> {
-        fs::mkdirat(&self.upper, path, fs::Mode::RWXU)?;
-        self.unsynced.add(path.parent().unwrap_or(path));
-        self.upper.set_mode(path, FOLDER_PERMISSIONS)
+    fn set_times(&self, path: &Path, time: SystemTime) -> io::Result<()> {
+        let time = timespec(Some(TimeOrNow::SpecificTime(time)));
+        let times = Timestamps { last_access: time, last_modification: time };
+        Ok(fs::utimensat(&self.upper, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
     }
 
     /// Gives a copy the mode and time that its file has been shown with.
     fn dress(&self, copy: &Temporary, file: &FileEntry, time: SystemTime) -> io::Result<FileType> {
-        let time = timespec(Some(TimeOrNow::SpecificTime(time)));
-        let times = Timestamps { last_access: time, last_modification: time };
-        fs::utimensat(&self.upper, &copy.path, &times, AtFlags::SYMLINK_NOFOLLOW)?;
+        self.set_times(&copy.path, time)?;
         if file.mode == Mode::Symlink {
             return Ok(FileType::Symlink);
         }

@@ -114,11 +114,14 @@ impl Tree {
         let after = Name::new(name.as_bytes()).ok().filter(|_| misses > 2);
         let entries = self.base.view.list(supplies, &path, after.as_ref(), SIBLINGS_MAX)?;
         let mut bytes = 0;
-        let files =
-            entries.into_iter().flat_map(|page| page.items).filter_map(|(_, found)| match found {
-                Found::File(file) if file.size <= BLOB_BYTES_MAX as u64 / 4 => Some(file),
-                _ => None,
-            });
+        let in_base = entries.into_iter().flat_map(|page| page.items).filter_map(|it| it.1.file());
+        let moved_here = self.inodes.children(folder).filter_map(|inode| match inode.body {
+            Body::BaseFile(file) if inode.has_stub && inode.demand == 0 => Some(file),
+            _ => None,
+        });
+        let files = in_base
+            .chain(moved_here.take(SIBLINGS_MAX))
+            .filter(|file| file.size <= BLOB_BYTES_MAX as u64 / 4);
         let has_room = |file: &FileEntry| {
             bytes += file.size;
             bytes <= SIBLINGS_BYTES_MAX

@@ -16,9 +16,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use fuser::{FileAttr, INodeNo};
-use rustix::fs::{self, FileType};
+use rustix::fs::{self, FileType, Stat};
 use rustix::io::Errno;
-use trunkline_model::{Found, Mode, RepoPath, View};
+use trunkline_model::{FileEntry, Found, Mode, RepoPath, View};
 
 use crate::engine::Supplies;
 use crate::error::Try;
@@ -120,13 +120,7 @@ impl Tree {
         }
         let may_be_upper = self.inodes.get(folder)?.body != Body::BaseFolder;
         let number = match if may_be_upper { self.upper.stat(&path)? } else { None } {
-            Some(stat) => self.inodes.sharing(stat.st_ino).unwrap_or_else(|| {
-                let number = self.inodes.add(Body::Upper(kind_of(&stat)), self.base.time);
-                if stat.st_nlink > 1 && kind_of(&stat) != FileType::Directory {
-                    self.inodes.share(number, stat.st_ino);
-                }
-                number
-            }),
+            Some(stat) => self.inode_of_upper(&path, &stat)?,
             None => match self.in_base(supplies, &path)? {
                 Some(found) => self.inodes.add(body_of(found), self.base.time),
                 None => return Ok(None),
@@ -134,6 +128,30 @@ impl Tree {
         };
         self.inodes.link(number, folder, name)?;
         Ok(Some(number))
+    }
+
+    fn inode_of_upper(&mut self, path: &Path, stat: &Stat) -> io::Result<INodeNo> {
+        if let Some(file) = self.upper.stub(path, stat)? {
+            let time = attributes::system_time(stat.st_mtime, stat.st_mtime_nsec);
+            let number = self.inodes.add(Body::BaseFile(file), time);
+            self.inodes.get_mut(number)?.has_stub = true;
+            return Ok(number);
+        }
+        Ok(self.inodes.sharing(stat.st_ino).unwrap_or_else(|| {
+            let number = self.inodes.add(Body::Upper(kind_of(stat)), self.base.time);
+            if stat.st_nlink > 1 && kind_of(stat) != FileType::Directory {
+                self.inodes.share(number, stat.st_ino);
+            }
+            number
+        }))
+    }
+
+    /// The entry of a file that is known to be a landed one, wherever it has been moved.
+    pub fn landed_file(&self, path: &Path) -> Option<FileEntry> {
+        match self.inodes.get(self.inodes.at(path)?).ok()?.body {
+            Body::BaseFile(file) => Some(file),
+            _ => None,
+        }
     }
 
     pub fn forget(&mut self, number: INodeNo, lookups: u64) {

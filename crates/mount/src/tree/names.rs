@@ -4,6 +4,7 @@
 //! the base's anyway, so a crash between the two steps shows the old state and never a third.
 
 use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use fuser::{FileAttr, INodeNo};
@@ -39,7 +40,7 @@ impl Tree {
         let number = match new {
             New::Node(kind, permissions) => self.make_node(&path, *kind, *permissions)?,
             New::Symlink(target) => {
-                fs::symlinkat(target, &self.upper, &path)?;
+                self.upper.make_symlink(&path, target.as_os_str().as_bytes())?;
                 self.inodes.add(Body::Upper(FileType::Symlink), self.base.time)
             }
             New::HardLink(number) => {
@@ -83,21 +84,21 @@ impl Tree {
         self.prepare_to_lose(supplies, number)?;
         self.copy_up_folder(folder)?;
         covered.map(|path| self.hidden.hide(path)).transpose()?;
-        match self.inodes.get(number)?.body {
-            Body::Upper(FileType::Directory) => {
+        let inode = self.inodes.get(number)?;
+        match (inode.body, inode.has_stub) {
+            (Body::Upper(FileType::Directory), _) => {
                 fs::unlinkat(&self.upper, &path, AtFlags::REMOVEDIR)?
             }
-            Body::Upper(_) => fs::unlinkat(&self.upper, &path, AtFlags::empty())?,
-            Body::BaseFile(_) | Body::BaseFolder => self.mark_changed(folder)?,
+            (Body::Upper(_), _) | (_, true) => fs::unlinkat(&self.upper, &path, AtFlags::empty())?,
+            (Body::BaseFile(_) | Body::BaseFolder, false) => self.mark_changed(folder)?,
         }
         self.inodes.unlink(folder, name);
         Ok(())
     }
 
-    /// A folder is copied up whole, so renaming one costs as much as reading it.
     pub fn rename(
         &mut self,
-        supplies: &mut Supplies,
+        supplies: &Supplies,
         from: (INodeNo, &OsStr),
         to: (INodeNo, &OsStr),
     ) -> Try<()> {
@@ -108,13 +109,9 @@ impl Tree {
         if let Some(replaced) = self.child(supplies, to.0, to.1)? {
             self.prepare_to_lose(supplies, replaced)?;
         }
-        if self.is_folder(number)? {
-            self.copy_up_all(supplies, number)?;
-            // What is owed for the folders beneath it is listed under their old paths.
-            self.unsynced.everything |= self.unsynced.folders.iter().any(|it| it.starts_with(&old));
-        } else {
-            self.copy_up(supplies, number)?;
-        }
+        self.lift(supplies, number)?;
+        // What is owed for the folders beneath it is listed under their old paths.
+        self.unsynced.everything |= self.unsynced.folders.iter().any(|it| it.starts_with(&old));
         self.copy_up_folder(to.0)?;
         covered.map(|path| self.hidden.hide(path)).transpose()?;
         fs::renameat(&self.upper, &old, &self.upper, &new)?;

@@ -67,7 +67,7 @@ impl Tree {
                 let is_stale = match child
                     .map(|it| self.inodes.get(it))
                     .transpose()?
-                    .map(|it| it.body)
+                    .map(|it| if it.has_stub { Body::Upper(FileType::Symlink) } else { it.body })
                 {
                     None | Some(Body::BaseFile(_)) => true,
                     Some(Body::Upper(_)) => false,
@@ -128,9 +128,7 @@ impl Tree {
 
     /// Whether the upper layer has the very file that the new base has, as it does after a land.
     fn is_redundant(&self, FileChange { path, file }: &FileChange) -> io::Result<bool> {
-        let is_plain =
-            |file: &FileEntry| !file.is_chunked() && matches!(file.mode, Mode::File | Mode::Exec);
-        let Some(file) = file.filter(is_plain) else { return Ok(false) };
+        let Some(file) = *file else { return Ok(false) };
         if self.hidden.covering(path).is_some_and(|hidden| hidden != path) {
             return Ok(false);
         }
@@ -144,12 +142,15 @@ impl Tree {
             }
         }
         let path = upper_path(path.as_bytes());
+        let Some(stat) = self.upper.stat(path)? else { return Ok(false) };
+        if let Some(moved) = self.upper.stub(path, &stat)? {
+            return Ok(moved == file);
+        }
         let expected =
             (FileType::RegularFile.as_raw_mode() | permissions(file.mode), 1, file.size as i64);
-        Ok(self
-            .upper
-            .stat(path)?
-            .is_some_and(|it| (it.st_mode, it.st_nlink, it.st_size) == expected)
+        Ok(!file.is_chunked()
+            && matches!(file.mode, Mode::File | Mode::Exec)
+            && (stat.st_mode, stat.st_nlink, stat.st_size) == expected
             && identify_content(self.upper.open_file(path)?, file.mode)? == file)
     }
 
@@ -162,10 +163,11 @@ impl Tree {
             self.open_files.remove(&number);
             self.inodes.unshare(number);
             let inode = self.inodes.get_mut(number)?;
-            (inode.body, inode.orphan) = (Body::BaseFile(file), None);
+            (inode.body, inode.orphan, inode.has_stub) = (Body::BaseFile(file), None, false);
             inode.time = system_time(stat.st_mtime, stat.st_mtime_nsec);
         }
-        Ok(Some(file))
+        // A stub's content was not here before either.
+        Ok((kind_of(&stat) == FileType::RegularFile).then_some(file))
     }
 }
 

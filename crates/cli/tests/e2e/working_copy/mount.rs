@@ -345,3 +345,28 @@ fn a_mount_that_was_detached_while_in_use_is_replaced() {
     cluster.run_in("work", "land -m Two").ok();
     assert_eq!(cluster.run("cat a").ok(), "1\n2\n");
 }
+
+#[test]
+fn moving_files_and_landing_that_fetches_none_of_them() {
+    let files =
+        "mkdir -p a/deep; for n in a/{1..4} a/deep/5 b; do head -c 100000 /dev/urandom > $n; done
+        head -c 3000000 /dev/urandom > a/large; chmod +x a/2; ln -s 1 a/link; cp -a . ../model";
+    let Some(cluster) = cold_mount(files) else { return };
+    let in_both = |script: &str| {
+        cluster.shell(&format!("for it in model work; do (cd $it; {script}); done")).ok()
+    };
+    in_both("mv a moved; mv b moved/b; rm moved/3; mv moved/deep deep; echo new > moved/4");
+    kill_daemon(&cluster);
+    cluster.land("Theirs", &[("other", "1")]);
+    cluster.shell("trunkline mount work; cd work; trunkline pull; trunkline land -m Moved").ok();
+    assert!(
+        fetched_bytes(&cluster) < 3 * 100_000,
+        "the two dropped files are searched for renames"
+    );
+    assert!(cluster.run("log moved/large").ok().contains("Elsewhere"));
+
+    in_both("echo -n 1 > other; mv moved again; echo more >> again/1");
+    cluster.shell("diff -r --no-dereference -x .trunkline model work; test -x work/again/2").ok();
+    cluster.shell("cd work; trunkline land -m Again; cd ..; trunkline checkout landed").ok();
+    cluster.shell("diff -r --no-dereference -x .trunkline model landed").ok();
+}
