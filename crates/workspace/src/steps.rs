@@ -84,6 +84,8 @@ impl Workspace<'_> {
             );
             step.is_err()
         });
+        // Only these has the mount made. A step that follows a rename is for a path of ours.
+        let made: HashSet<_> = shown.iter().map(|(at, _)| steps[*at].path.clone()).collect();
         // Where the mount now shows the new base, a step is left only if it is to write more than that.
         let beyond_base = shown
             .into_iter()
@@ -107,7 +109,7 @@ impl Workspace<'_> {
         for folder in folders_above(deleted).iter().rev().filter(|it| touched.overlaps(it)) {
             self.disk.remove_empty_folder(folder)?;
         }
-        steps.retain(|step| touched.overlaps(&step.path));
+        steps.retain(|step| !made.contains(&step.path));
         steps.extend(beyond_base.into_iter().filter(|step| step.new.is_some()));
         steps.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         Ok(steps)

@@ -373,3 +373,11 @@ fn a_large_file_in_other_chunks_is_not_modified() {
     tail
     ");
 }
+
+#[test]
+fn a_change_to_a_file_that_was_renamed_and_then_deleted_is_a_conflict() {
+    let script = "mv old new; trunkline commit -m Moved > /dev/null; rm new
+        elsewhere 'echo theirs >> old'
+        trunkline pull > /dev/null 2>&1; grep -c 'theirs$' new";
+    assert!(in_every_kind("seq 9 > old; echo 1 > other", script).ends_with("new\n2\n"));
+}
