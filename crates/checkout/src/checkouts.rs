@@ -103,13 +103,17 @@ impl Checkouts {
         contents: &Contents,
         durability: Durability,
     ) -> Result<()> {
-        let (pieces, held) = hold(origin, files, contents).await?;
-        let (this, target, origin, files) =
-            (self.clone(), target.clone(), origin.clone(), files.clone());
+        let prepare = {
+            let (target, origin, files) = (target.clone(), origin.clone(), files.clone());
+            blocking(move || overlay::prepare(target.root(), &origin, &files))
+        };
+        let (unsynced, holding) = futures::join!(prepare, hold(origin, files, contents));
+        let ((pieces, held), unsynced) = (holding?, unsynced?);
+        let (this, target, files) = (self.clone(), target.clone(), files.clone());
         blocking(move || {
             let root = target.root().to_owned();
             let job = Job { files: &files, pieces: &pieces, held: &held };
-            let unsynced = overlay::create(&root, &origin, &this.bases, job, durability)?;
+            overlay::mount_prepared(&root, &this.bases, job, durability)?;
             let was_cold = held.missed() * PRELOAD_IF_ONE_MISSED_IN > files.len();
             this.remember(&root, held);
             if was_cold && this.crowd.is_thin() {

@@ -37,7 +37,7 @@ pub(crate) use self::lower::Job;
 pub(crate) use self::pieces::{Piece, cut};
 pub(crate) use self::preload::preload;
 use crate::error::At;
-use crate::{Error, Result};
+use crate::{Error, Listing, Result};
 
 const LAYERS: &str = ".trunkline/layers";
 const README: &str = "\
@@ -144,20 +144,23 @@ impl Layers {
     }
 }
 
-/// Makes and mounts the layers. If it cannot mount them, the folder is left as it was.
-pub(crate) fn create(
+/// Makes all that needs no contents, so it can be done while those are fetched.
+pub(crate) fn prepare(root: &Path, origin: &Origin, files: &Listing) -> Result<Unsynced> {
+    Layers::of_unmounted(root.to_owned()).write(origin, files).at(root)
+}
+
+/// If it cannot mount the layers, it undoes [`prepare`].
+pub(crate) fn mount_prepared(
     root: &Path,
-    origin: &Origin,
     bases: &Bases,
     job: Job,
     durability: Durability,
-) -> Result<Unsynced> {
+) -> Result<()> {
     let layers = Layers::of_unmounted(root.to_owned());
-    let unsynced = layers.write(origin, job.files).at(root)?;
     if let Err(error) = layers.mount(bases, job, durability) {
         fs::remove_dir_all(&layers.folder).at(root)?;
         fs::remove_file(root.join("README")).at(root)?;
         return Err(error);
     }
-    Ok(unsynced)
+    Ok(())
 }
