@@ -106,7 +106,7 @@ impl Workspace<'_> {
             }
         }
         // The markers may have been moved or copied to another file.
-        if self.state.conflicts.iter().any(|it| it.sign == Sign::Markers) {
+        if !self.state.conflicts.is_empty() {
             let edits = self.edits(&Selection::everything())?;
             let marked =
                 self.adding_markers(&edits, |path, file| self.disk.read(path, file.mode))?;

@@ -265,7 +265,17 @@ impl Day {
         }
         self.discarded
             .extend(asked_about.into_iter().flat_map(|it| words_in(&in_base(it).output.stdout)));
-        if seen.conflicts.is_empty() || self.hands.random.random_bool(0.3) {
+        if seen.conflicts.is_empty() {
+            return;
+        }
+        if self.hands.random.random_bool(0.35) {
+            let to = self.hands.path();
+            if let Some(from) = marked.first().filter(|_| self.hands.random.random()) {
+                self.by_hand(|day| {
+                    let outcome = fs::rename(day.work.join(from), day.work.join(&to));
+                    format!("mv {from:?} {to:?}: {outcome:?}")
+                });
+            }
             return;
         }
         for path in marked {
