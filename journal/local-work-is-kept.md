@@ -22,7 +22,29 @@ could not have undone a change to a link, whose folder does not show what it poi
 | Let the commit's side win in earlier commits | Drop the later commit, and someone's land is overwritten unseen |
 | **A copy in the state folder, named by `pull` and `status`** | Chosen. It blocks nothing; the conflict on the file itself does |
 
-These were reasoned, not tried.
+These were reasoned, not tried. The first version made a copy only if the working file differed. That was a wrong guess:
+`revert --all` during a conflict then threw away committed text as if it were uncommitted. `drop` had the same hole when the
+file had changed since its commit. Both were found by writing down the rules of the test below.
+
+## A random day's work
+
+`working_copy/model` draws edits, deletions, moves of files and folders, ignore rules, symlinks and binary files; `commit`,
+`--amend`, `drop`, `revert`, `paths`, `backout`, `land`, `pull`, and `pull` killed at a random system call; and a colleague's
+lands. It uses the real binary, in each kind of working copy. A model that predicted each file would be a second merge,
+with the same mistakes. Instead every line ever written is a new word, and after each command the test asks where each word is.
+
+About 215 days of 120 to 250 steps were run, on a busy machine. The last 72 made 9,561 commands, with 469 pulls that conflicted,
+225 killed ones and 119 followed renames.
+
+| Seeds | What it showed | Whose fault |
+|---|---|---|
+| 19, 30 | A commit added `c/o/o` outside the checkout's paths, where the trunk had a file `c/o`. Every land was refused with "delete that too", and no pull helped | The product's. Such a file now joins the paths first, and ours is moved aside |
+| 19 | When that displaced only an earlier commit's file, `land` went on and said nothing | The product's. It names the copy |
+| 6, 13, 24, 33, 36, 253 | What landed was not what `diff` had shown, for a new file outside the paths that met one of the trunk's | The test's: that merge is documented, and is now its one exception |
+| 10, 16, 26, 59, 130, 156, 211, 248 | Words "lost" that the user had removed: by a backout outside the paths, from one of two copies, or in a conflict over a binary file | The test's bookkeeping |
+
+To see that it can fail, three fixes were undone in turn, for 15 days of 120 steps each. Without the copies 5 days failed, and
+without adoption 4. Without the check for markers none did, so the user now sometimes moves a conflicted file; then 5 failed.
 
 ## Large files in other chunks
 

@@ -41,7 +41,7 @@ write. A step that finds neither version merges, and replaces itself on disk bef
 second run cannot nest markers. `revert`, `backout` and changing a checkout's paths use the same steps.
 
 Commits never hold markers: one that does not merge gives up the file, and takes it back from the
-working file once that is resolved. Storing conflicts in commits, as Jujutsu does, would keep each
+working file once that is resolved ([and keeps a copy](local-work-is-kept.md)). Storing conflicts in commits, as Jujutsu does, would keep each
 commit's own version; it needs a second kind of file entry everywhere, and stacks here are short.
 
 ## What the tests found

@@ -63,18 +63,27 @@ fn land_killed_anywhere_lands_once(kind: Kind) {
     });
 }
 
-fn pull_killed_anywhere_is_finished(kind: Kind) {
+/// The first land, the trunk's work since, and ours. One file gets markers.
+type Work = [&'static str; 3];
+
+const EDITS: Work = [
+    "mkdir gone; seq 9 | tee clean committed > marked; echo 1 | tee gone/a plain > swap",
+    "sed -i s/9/nine/ clean committed marked; rm -r gone swap; mkdir swap; echo 2 | tee plain > swap/in",
+    "sed -i s/1/one/ committed; trunkline commit -m One; sed -i s/1/one/ clean; sed -i s/9/NINE/ marked",
+];
+
+const RENAMES: Work = [
+    "mkdir old; seq 9 > old/clean; seq 11 19 > marked; seq 21 29 > ours",
+    "mv old new; mv marked moved; sed -i s/9/nine/ new/clean moved ours",
+    "sed -i s/9/NINE/ marked; mv ours mine; trunkline commit -m Ours; sed -i s/1/one/ old/clean mine",
+];
+
+fn pull_killed_anywhere_is_finished(kind: Kind, [start, theirs, ours]: Work) {
     let cluster = Cluster::small();
-    let start =
-        "mkdir gone; seq 9 | tee clean committed > marked; echo 1 | tee gone/a plain > swap";
     elsewhere(&cluster, start);
-    elsewhere(
-        &cluster,
-        "sed -i s/9/nine/ clean committed marked; rm -r gone swap; mkdir swap; echo 2 | tee plain > swap/in",
-    );
+    elsewhere(&cluster, theirs);
     let begin = || {
-        let edits = "sed -i s/1/one/ committed; trunkline commit -m One; sed -i s/1/one/ clean; sed -i s/9/NINE/ marked";
-        cluster.shell(&format!("{} work --at 1; cd work; {edits}", kind.command())).ok();
+        cluster.shell(&format!("{} work --at 1; cd work; {ours}", kind.command())).ok();
     };
     let finish = || {
         assert_eq!(cluster.run_in("work", "pull").code(), 3);
@@ -109,14 +118,28 @@ fn land_killed_anywhere_in_a_mount_lands_once() {
 #[test]
 fn pull_killed_anywhere_in_a_checkout_is_finished() {
     if needs::programs(&["strace"]) {
-        pull_killed_anywhere_is_finished(Kind::Plain);
+        pull_killed_anywhere_is_finished(Kind::Plain, EDITS);
     }
 }
 
 #[test]
 fn pull_killed_anywhere_in_a_mount_is_finished() {
     if needs::programs(&["strace"]) && needs::fuse() {
-        pull_killed_anywhere_is_finished(Kind::Mount);
+        pull_killed_anywhere_is_finished(Kind::Mount, EDITS);
+    }
+}
+
+#[test]
+fn pull_killed_anywhere_in_a_checkout_follows_renames() {
+    if needs::programs(&["strace"]) {
+        pull_killed_anywhere_is_finished(Kind::Plain, RENAMES);
+    }
+}
+
+#[test]
+fn pull_killed_anywhere_in_a_mount_follows_renames() {
+    if needs::programs(&["strace"]) && needs::fuse() {
+        pull_killed_anywhere_is_finished(Kind::Mount, RENAMES);
     }
 }
 

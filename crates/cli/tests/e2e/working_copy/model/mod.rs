@@ -196,18 +196,19 @@ impl Day {
         let first = after.base - lands.len() as u64;
         let net = patches(&ask(format!("diff --from {first} --to {}", after.base))["changes"]);
 
-        let commits_all = command.contains("-m");
+        let (below, commits_all) = (self.trunk_at(first), command.contains("-m"));
         let mut shown = Vec::from_iter(before.commits.iter().map(|it| it.1.clone()));
         shown.extend(commits_all.then(|| before.uncommitted.clone()));
         let paths = shown.iter().chain(&lands).flat_map(Patches::keys);
         for path in BTreeSet::from_iter(paths) {
             let history =
                 |all: &[Patches]| Vec::from_iter(all.iter().filter_map(|it| it.get(path).cloned()));
-            // Outside a checkout's paths, a new file first meets the trunk's at or above its name.
-            let had = |path: &Path| {
-                self.cluster.run(&format!("cat '{}' --at {first}", path.display())).code() == 0
+            // Outside a checkout's paths, a new file first meets what the trunk has in its way.
+            let is_met = |at: &Path| {
+                let theirs = below.get(at).filter(|held| held.0 != "folder" || at == path);
+                theirs.is_some() && !before.holds(at)
             };
-            if Path::new(path).ancestors().any(|it| !before.holds(it) && had(it)) {
+            if Path::new(path).ancestors().any(is_met) {
                 continue;
             }
             let is_resolved = before.resolved.contains(path);
@@ -296,6 +297,7 @@ fn work_for_a_day(kind: Kind) {
     let work = cluster.path("work");
     let mut day = Day { cluster, work, hands, landed: Words::new(), discarded: Words::new() };
     day.cluster.land("Start", &[("a/a", "w-a\n"), ("b/b", "w-b\n")]);
+    day.trunk_at(1);
     day.colleague(30);
     let is_sparse = kind != Kind::Mount && day.hands.random.random_bool(0.6);
     kind.make(&day.cluster, if is_sparse { "work a b" } else { "work" });
