@@ -73,3 +73,6 @@ burst by whole projects, for a machine that lives 35 jobs, gave the share of a j
 So the policy hardly matters, and we built no memory of the evicted. Bundles get an eighth, uses fade over 8 capacities, and bundles
 take in no more than their share in ten minutes: on a CI machine they were evicted four jobs after they were written. That cut the daemon's CPU
 from 120 to 115 ms, in the run that also pinned its threads. The price is that a cache which churns keeps little across a restart.
+
+**A bug that this brought**, found by trying `ulimit -n 1024` by hand: every segment is now an open file, so a checkout of over 1 GB failed
+for good, even a plain one. Holds are now sized by that limit, and a checkout that is too large for one is written plain, in batches.

@@ -103,6 +103,10 @@ impl Checkouts {
         contents: &Contents,
         durability: Durability,
     ) -> Result<()> {
+        if contents.holdable(files.iter().map(|(_, file)| file)) < files.len() {
+            let cause = std::io::Error::other("the node cache may not open enough files for it");
+            return Err(Error::CannotMount { root: target.root().to_owned(), cause });
+        }
         let prepare = {
             let (target, origin, files) = (target.clone(), origin.clone(), files.clone());
             blocking(move || overlay::prepare(target.root(), &origin, &files))

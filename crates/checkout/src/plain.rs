@@ -38,7 +38,8 @@ pub(crate) async fn write(
             bytes = file.size.saturating_add(bytes);
             bytes <= BATCH_BYTES
         };
-        let end = start + files[start..].iter().take_while(has_room).count().max(1);
+        let batch = files[start..].iter().take_while(has_room).map(|(_, file)| file);
+        let end = start + contents.holdable(batch).max(1);
         write_batch(target, files, start..end, contents).await?;
         start = end;
     }

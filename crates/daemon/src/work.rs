@@ -96,7 +96,7 @@ pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> 
                 None => remote.client.manifest(at, since, &Selection::everything()).await?,
             })
         }
-        Work::Prefetch(files) => remote.contents.hold(&files).await.map(|_| Worked::Done)?,
+        Work::Prefetch(files) => remote.contents.prefetch(&files).await.map(|()| Worked::Done)?,
         Work::Read(file, offset, length) => {
             Worked::Bytes(remote.contents.read(&file, offset, length).await?)
         }

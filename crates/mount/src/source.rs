@@ -66,7 +66,7 @@ impl Source {
     }
 
     pub(crate) async fn prefetch(&self, files: &[FileEntry]) -> Result<()> {
-        in_time(self.contents.hold(files)).await.map(drop)
+        in_time(self.contents.prefetch(files)).await
     }
 
     fn decode(&self, object: &Unpacked) -> Result<(TreeId, Arc<TreeNode>)> {

@@ -19,7 +19,7 @@ use crate::segment::Segment;
 use crate::shelf::Shelf;
 use crate::{Contents, Upstream};
 
-/// The most segments that are kept while nobody holds them. Each takes a file descriptor.
+/// The most segments that are kept, unless more are held. Each takes a file descriptor.
 const SEGMENTS_MAX: u64 = 16_000;
 /// Bundles may take this fraction of the capacity. What they hold must be unpacked again to be of
 /// use, which is most of the cost of a miss, so they serve mainly to outlast the process.
@@ -35,6 +35,8 @@ pub struct NodeCache(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub folder: PathBuf,
+    /// How many files the process may have open.
+    pub descriptors: u64,
     pub inventory: Mutex<Inventory>,
     pub shelf: Mutex<Shelf>,
     pub in_flight_kib: Arc<Semaphore>,
@@ -58,9 +60,10 @@ impl NodeCache {
             }
         }
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let segments_max = SEGMENTS_MAX.min(descriptors / 2) as usize;
+        let segments_max = SEGMENTS_MAX.min(descriptors / 4) as usize;
         let cache = NodeCache(Arc::new(Shared {
             folder: folder.to_owned(),
+            descriptors,
             inventory: Mutex::new(Inventory::new(capacity_bytes, segments_max)),
             shelf: Mutex::new(shelf),
             in_flight_kib: Arc::new(Semaphore::new(IN_FLIGHT_KIB_MAX as usize)),

@@ -7,10 +7,10 @@ use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, Unpacke
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
 use crate::fill::Sources;
-use crate::inventory::Key;
+use crate::inventory::{Key, SEGMENT_BYTES};
 use crate::segment::{Segment, damaged};
 use crate::shelf::Reader;
-use crate::{Held, NodeCache, fill};
+use crate::{BLOCK_BYTES, Held, NodeCache, fill};
 
 /// A try fails without being the caller's fault if a file turns out to be damaged, or if
 /// another caller's fetch, which it had joined, fails.
@@ -33,6 +33,26 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// How many of these files, from the first, may be held at once. Each segment is an open file.
+    pub fn holdable<'a>(&self, files: impl Iterator<Item = &'a FileEntry>) -> usize {
+        let mut room_bytes = (self.cache.0.descriptors / 4).max(1).saturating_mul(SEGMENT_BYTES);
+        let fits = |file: &&FileEntry| {
+            let bytes = file.size.min(SEGMENT_BYTES).next_multiple_of(BLOCK_BYTES);
+            room_bytes.checked_sub(bytes).map(|left| room_bytes = left).is_some()
+        };
+        files.take_while(fits).count()
+    }
+
+    /// Brings any number of files into the cache, and holds none.
+    pub async fn prefetch(&self, mut files: &[FileEntry]) -> Result<()> {
+        while !files.is_empty() {
+            let (now, later) = files.split_at(self.holdable(files.iter()));
+            self.hold(now).await?;
+            files = later;
+        }
+        Ok(())
+    }
+
     /// Brings these files onto the disk, each in one piece, and keeps them there while the answer
     /// lives. All that is missing is asked for at once.
     pub async fn hold(&self, files: &[FileEntry]) -> Result<Held> {

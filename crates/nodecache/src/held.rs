@@ -78,11 +78,13 @@ impl Held {
     }
 
     /// For a checkout that has opened the segments and may live long. It goes on holding only those
-    /// that are mostly its own, so that a few files from each cannot tie up the whole cache. Both
-    /// holds are then good only for dropping.
+    /// that are mostly its own, so that a few files from each cannot tie up the whole cache; and
+    /// none if descriptors are short. Both holds are then good only for dropping.
     pub fn split_off_sparsely_used(&mut self) -> Held {
         self.places = Vec::new();
-        let is_sparse = |pin: &mut Pin| pin.used_bytes < body(&pin.segment).stamp.size / 2;
+        let is_short = self.cache.0.inventory.lock().has_too_many();
+        let is_sparse =
+            |pin: &mut Pin| is_short || pin.used_bytes < body(&pin.segment).stamp.size / 2;
         Held::new(self.cache.clone(), self.pins.extract_if(.., is_sparse).collect(), Vec::new())
     }
 

@@ -14,7 +14,7 @@ use crate::cache::PAGE_BYTES;
 use crate::segment::{BLOCK_BYTES, Segment};
 
 /// The unit of eviction, and small enough to be unpacked within a core's own cache.
-const SEGMENT_BYTES: u64 = 1 << 20;
+pub(crate) const SEGMENT_BYTES: u64 = 1 << 20;
 /// Fewer of a group's objects, as after some lands, are not worth a file of their own.
 const GROUP_KEYS_MIN: usize = 32;
 /// A use counts half as much once this many times the capacity has been asked for since.
@@ -111,6 +111,11 @@ impl Inventory {
             clock: 0.0,
             next_number: 0,
         }
+    }
+
+    /// Whether segments take more than their share of the file descriptors.
+    pub fn has_too_many(&self) -> bool {
+        self.accounts.len() > self.segments_max
     }
 
     /// What counts against the capacity.
@@ -239,8 +244,7 @@ impl Inventory {
     /// Forgets the coldest segments until the rest fit beside `other_bytes`. Dropping them takes time.
     pub fn evict(&mut self, other_bytes: u64) -> Vec<Arc<Segment>> {
         let mut evicted = Vec::new();
-        while (self.charged_bytes + other_bytes > self.capacity_bytes
-            || self.coldest_first.len() > self.segments_max)
+        while (self.charged_bytes + other_bytes > self.capacity_bytes || self.has_too_many())
             && let Some((_, number)) = self.coldest_first.pop_first()
         {
             evicted.extend(self.forget(number));

@@ -186,6 +186,19 @@ fn a_checkout_outlives_its_daemon_and_is_undone_if_its_caller_dies() {
 }
 
 #[test]
+fn a_checkout_with_more_segments_than_the_daemon_may_open_files_is_written_plain() {
+    let cluster = cluster_with_files();
+    cluster.run("checkout work big").ok();
+    let big = |n: usize| format!("{n:7}\n").repeat(1 << 17);
+    (0..100).for_each(|n| cluster.write(&format!("work/big/{n}"), big(n)));
+    cluster.run_in("work", "land -m Big").ok();
+    cluster.run("daemon stop").ok();
+    cluster.shell("ulimit -n 96; trunkline checkout job").ok();
+    expect_files(&cluster, "job");
+    assert!((0..100).all(|n| cluster.read(&format!("job/big/{n}")) == big(n)));
+}
+
+#[test]
 fn a_revoked_token_reads_nothing_through_a_warm_cache() {
     let cluster = cluster_with_files();
     let token = cluster.run("token create --name ci --role read --json").json()["token"].clone();
