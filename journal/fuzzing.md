@@ -43,7 +43,7 @@ so it cannot go stale. The first eight fuzzers had: a changed type had broken th
 4. **A damaged header of a log file ended the process at every start** (`log_files`, after 19,000 inputs). No checksum covers
    the header's alignment, and at a torn end `raft-engine` allocates that many bytes. 600 random cases of damage in an older
    test had missed it, as it takes two spots. It is always 0, so any other value now counts as damage.
-5. **Not fixed: `fjall` reserves whatever a length in its journal says**, up to 4 GiB (`state_files`, about one input in 500).
+5. **Not fixed: `fjall` reserves whatever a length in its journal says**, up to 4 GiB (`state_files`, about one input in 600).
    The room is not touched beyond the journal's end, so it should matter only on a machine with less memory than that. Checking it
    would mean parsing the journal ourselves. The fuzzer still stops there; the run in the report went on past those
    stops. By reading, a table's count of sections is trusted likewise, and could ask for far more.
