@@ -84,6 +84,13 @@ system calls. A check on a timer alone would have left a window. The state check
 those. A lost log or state is rebuilt from the peers. If the whole folder has gone the process exits: that may be an
 unmounted disk, and nobody holds the lock on what is there now.
 
+## Damage that looked like a wrong argument
+
+The fault suite flipped bits in a log of several files, on separate machines, and the replica exited with "ftruncate". `raft-engine`
+cuts a file at a broken last entry even if newer files follow, which it has opened only for reading. We took that error for a
+disk that might recover. It now counts as damage, and the replica is rebuilt. The tests had only ever damaged a log of one file. Our
+first guess, the broken header that the same run had reported, was harmless.
+
 ## Limits
 
 A process whose *memory* is rolled back (a virtual machine resumed from a snapshot) has not started,

@@ -260,8 +260,13 @@ fn write_batches(engine: &Engine, write: LogWrite) -> raft_engine::Result<bool> 
 }
 
 fn to_io_error(error: raft_engine::Error) -> io::Error {
+    use io::ErrorKind::{InvalidInput, UnexpectedEof};
     use raft_engine::Error::{Codec, Corruption, Io, Protobuf};
     match error {
+        // It cut at a broken entry in a file that it may only read, or a length pointed outside it.
+        Io(cause) if matches!(cause.kind(), InvalidInput | UnexpectedEof) => {
+            damaged(format!("the log is damaged: {cause}"))
+        }
         Io(error) => error,
         Corruption(_) | Codec(_) | Protobuf(_) => damaged(format!("the log is damaged: {error}")),
         other => io::Error::other(format!("the log failed: {other}")),

@@ -105,3 +105,23 @@ async fn a_damaged_alignment_is_damage_and_not_an_allocation() {
     fs::write(&path, bytes).unwrap();
     assert_eq!(read_back(scratch.path()).await.unwrap_err().kind(), ErrorKind::InvalidData);
 }
+
+/// Found by the fault suite: the engine tried to cut a file that it had opened only for reading, and
+/// the replica exited where it should have been rebuilt.
+#[tokio::test]
+async fn damage_at_the_end_of_an_older_file_is_damage_too() {
+    let scratch = tempfile::tempdir().unwrap();
+    let whole = scratch.path().join("whole");
+    write_history(&whole).await;
+    let older = fs::read(whole.join("0000000000000001.raftlog")).unwrap();
+    let empty = fs::read(whole.join("0000000000000001.rewrite")).unwrap();
+    for at in older.len() - 200..older.len() {
+        let (folder, mut older) = (scratch.path().join(at.to_string()), older.clone());
+        older[at] ^= 4;
+        fs::create_dir(&folder).unwrap();
+        fs::write(folder.join("0000000000000001.raftlog"), older).unwrap();
+        fs::write(folder.join("0000000000000002.raftlog"), &empty).unwrap();
+        let error = read_back(&folder).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::InvalidData, "at {at}: {error}");
+    }
+}
