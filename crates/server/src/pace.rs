@@ -7,7 +7,8 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until, timeout};
 
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// What `Retry-After` asks for.
@@ -15,6 +16,15 @@ const POLITE_WAIT: Duration = Duration::from_secs(1);
 /// A pause ends when about this much has gathered. That fits a socket's buffer, so requests never
 /// pile up at the sender, where nobody would answer them in time.
 const GATHER_BYTES: f64 = (64 << 10) as f64;
+
+/// Waits for the end of a pause, and then for a turn. Hundreds of connections would otherwise stand
+/// in the runtime's queue, and each step of an accepted land would wait behind all their refusals.
+pub(crate) async fn sit_out(end: Instant) {
+    static TURNS: Semaphore = Semaphore::const_new(8);
+    sleep_until(end).await;
+    let _turn = timeout(PAUSE_MAX, TURNS.acquire()).await;
+    tokio::task::yield_now().await;
+}
 
 /// How long a request may have lain unread, which counts against its time to answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +65,7 @@ impl Pace {
 
     pub(crate) fn resume(&mut self, now: Instant) {
         self.paused_until = None;
-        self.resumed = self.refused_at.map(|began| (now, Unread(PAUSE_MAX.min(now - began))));
+        self.resumed = self.refused_at.map(|began| (now, Unread((2 * PAUSE_MAX).min(now - began))));
     }
 
     /// For a request that begins now.

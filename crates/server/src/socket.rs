@@ -5,15 +5,16 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Sleep, sleep_until};
 
 use crate::activity::Activity;
+use crate::pace::sit_out;
 
 pub(crate) struct Watched<S> {
     socket: S,
     activity: Activity,
-    pause: Option<Pin<Box<Sleep>>>,
+    pause: Option<BoxFuture<'static, ()>>,
 }
 
 impl<S> Watched<S> {
@@ -34,9 +35,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if let Some(end) = self.activity.paused_until() {
-            ready!(
-                self.pause.get_or_insert_with(|| Box::pin(sleep_until(end))).poll_unpin(context)
-            );
+            ready!(self.pause.get_or_insert_with(|| Box::pin(sit_out(end))).poll_unpin(context));
             self.pause = None;
             self.activity.resume();
         }
