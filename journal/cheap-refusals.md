@@ -58,8 +58,13 @@ on at full price. Now such a write keeps its place for a second. The leader refu
 - **Cheaper lands lower the share**, since refusals cost the same. Cheap write-behind took 30 points. What is left of a
   refusal is spread thinly over `h2`, TLS and the kernel; less would take an HTTP/2 of our own.
 - **Reads during a flood** fetch contents and tree nodes on demand. Their speed was not measured.
-- A flood of HTTP/2 at the replicas themselves misses. Not tried: letting only a few paced connections run at a time,
-  so that accepted work never queues behind refusals.
+- **HTTP/2 sent to the replicas themselves still misses.** With cheap write-behind it kept 72/63, 74/55 and 75/59, and two of
+  those runs had answers later than 5 s (844 never came within 7 s); the clients' cores were nearly full too. Without, on a larger
+  machine, it kept 66/56. Letting only eight paced connections into the runtime's queue at a time (`pace::sit_out`) gave
+  86/76, one run each, and was kept. Two trials on a busy machine showed nothing; the one without turns had timeouts.
+- **6,000 HTTP/1.1 connections**, with cheap write-behind: 90/68 at the caches and 71/80 at the replicas while a flood began
+  at three times the load, which paced connections barely offer; then 85/79.5 at the caches. In the end 120/108 and 84/89.
+  Clients that open a new connection for each land were not tried.
 
 **Wrong guesses.** That wider checkpoints would not help, since a change rewrites its leaf anyway: the nodes above the
 leaves are, by an estimate, half of those written. That the allocator did not matter, from the second row: refusals still hid it.
