@@ -33,13 +33,14 @@ file had changed since its commit. Both were found by writing down the rules of 
 lands. It uses the real binary, in each kind of working copy. A model that predicted each file would be a second merge,
 with the same mistakes. Instead every line ever written is a new word, and after each command the test asks where each word is.
 
-About 215 days of 120 to 250 steps were run, on a busy machine. The last 72 made 9,561 commands, with 469 pulls that conflicted,
+About 235 days of 120 to 250 steps were run, on a busy machine. One batch of 72 made 9,561 commands, with 469 pulls that conflicted,
 225 killed ones and 119 followed renames.
 
 | Seeds | What it showed | Whose fault |
 |---|---|---|
 | 19, 30 | A commit added `c/o/o` outside the checkout's paths, where the trunk had a file `c/o`. Every land was refused with "delete that too", and no pull helped | The product's. Such a file now joins the paths first, and ours is moved aside |
 | 19 | When that displaced only an earlier commit's file, `land` went on and said nothing | The product's. It names the copy |
+| 305, 311 | In a mount, `pull` gave up as if a file were being written all the time. The machine was short of memory, so the kernel forgot inodes, and the mount numbered them anew | The product's. If only the number differs, the content decides. Remounting in a loop reproduces it |
 | 6, 13, 24, 33, 36, 253 | What landed was not what `diff` had shown, for a new file outside the paths that met one of the trunk's | The test's: that merge is documented, and is now its one exception |
 | 10, 16, 26, 59, 130, 156, 211, 248 | Words "lost" that the user had removed: by a backout outside the paths, from one of two copies, or in a conflict over a binary file | The test's bookkeeping |
 

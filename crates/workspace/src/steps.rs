@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trunkline_model::{FileChange, FileEntry, Mode, Name, RepoPath, Selection, Seq};
 
 use crate::conflict::Sign;
-use crate::disk::{OnDisk, Syncing, folders_above};
+use crate::disk::{OnDisk, Stat, Syncing, folders_above};
 use crate::files::Files;
 use crate::merge::Merged;
 use crate::recut::Recut;
@@ -208,8 +208,8 @@ impl Workspace<'_> {
         for Due { step, seen } in
             due.iter().filter(|due| due.step.new.is_none_or(|new| new.mode == Mode::Gitlink))
         {
-            match self.disk.look(&step.path)? {
-                now if now != *seen => all_done = false,
+            match seen {
+                _ if !self.is_as_seen(step, *seen)? => all_done = false,
                 Some(OnDisk::Folder) => drop(self.disk.remove_empty_folder(&step.path)?),
                 Some(_) => self.disk.remove_file(&step.path)?,
                 None => {}
@@ -243,17 +243,28 @@ impl Workspace<'_> {
             if seen.is_some() && !is_file {
                 self.clear_away(&step.path, &planned)?;
             }
-            files.push((&step.path, file, seen.filter(|_| is_file)));
+            files.push((step, file, seen.filter(|_| is_file)));
         }
         let syncing = Syncing::suited_to(self.state.origin.layout, all.len());
-        let done = parallel::map(&files, 2, |(path, file, seen)| {
+        let done = parallel::map(&files, 2, |(step, file, seen)| {
             let staged = self.disk.stage(file, &self.contents, syncing)?;
             self.host.progress("Writing files", files.len());
-            let is_as_seen = self.disk.look(path)? == *seen;
-            is_as_seen.then(|| self.disk.put(&staged, path)).transpose()
+            self.is_as_seen(step, *seen)?.then(|| self.disk.put(&staged, &step.path)).transpose()
         })?;
         self.sync_folders_of(all, syncing)?;
         Ok(done.iter().all(Option::is_some))
+    }
+
+    /// A mount numbers a file anew when the kernel has forgotten it, so a new number alone calls for
+    /// a look at the content.
+    fn is_as_seen(&self, step: &Edit, seen: Option<OnDisk>) -> Result<bool> {
+        Ok(match (seen, self.disk.look(&step.path)?) {
+            (seen, now) if seen == now => true,
+            (Some(OnDisk::File(seen)), Some(OnDisk::File(now))) => {
+                seen == Stat { inode: seen.inode, ..now } && self.disk.file(&step.path)? == step.old
+            }
+            _ => false,
+        })
     }
 
     fn make_folders(

@@ -308,3 +308,24 @@ fn a_command_that_outlives_its_mount_changes_nothing_in_the_next() {
     let stops = |call| (1..).take_while(|count| was_stopped(call, *count)).count();
     assert!(stops("fsync") + stops("sendto") >= 8);
 }
+
+/// A kernel that is short of memory forgets a mount's files, which then get new inode numbers.
+/// Remounting has that effect on one mount alone.
+#[test]
+fn pull_goes_through_while_the_kernel_keeps_forgetting_the_files() {
+    if !needs::programs(&["strace"]) || !needs::root() || !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "seq 9 > list");
+    Kind::Mount.make(&cluster, "work");
+    elsewhere(&cluster, "sed -i s/9/nine/ list");
+    let slowly = "strace -f -qq -o /dev/null -e trace=fsync -e inject=fsync:delay_exit=100000";
+    let script = format!(
+        "while [ ! -e done ]; do mount -i -o remount work; done > /dev/null 2>&1 &
+         trap 'touch ../done; wait' EXIT
+         cd work; sed -i s/1/one/ list; {slowly} trunkline pull; xargs < list"
+    );
+    let expected = "At trunk 2; 1 file changed.\none 2 3 4 5 6 7 8 nine\n";
+    assert_eq!(cluster.shell(&script).ok(), expected);
+}
