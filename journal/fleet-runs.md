@@ -20,6 +20,7 @@ three replicas and three Garage nodes. Each round found something that one machi
   rewrites its whole leaf.
 - **That the cold machines would be the tail.** They are quicker than the jobs that name 4,000 scattered files (p99 540
   against 810 ms at worst), which are 5% of jobs and so decide the p99.
+- **Both of those corrections went too far**: most of the slowest jobs were ordinary ones [in a pile](piles-of-jobs.md).
 
 ## Two runs that we threw away
 
