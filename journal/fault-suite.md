@@ -21,8 +21,8 @@ flusher leaves the others running and then unwraps a buffer that they still hold
 
 Hiding write errors from foyer needs types that it does not export. Reserving the whole cache at the start
 would cost every small cluster 4 GiB a cache. So the cache queues nothing while less than 64 MiB is free
-(`disk::a_full_disk_costs_only_misses`). **A disk that fills or fails in the middle of a batch can still end
-the process.** The cost of the added system call for each object was not measured.
+(`disk::a_full_disk_costs_only_misses`). A disk that filled or failed in the middle of a batch could still end
+the process, until [foyer was kept from its next batch](closing-gaps.md#a-write-that-fails-under-foyer).
 
 ## A land that had landed was called invalid
 

@@ -2,6 +2,7 @@ use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use trunkline_store::DiskCache;
 
@@ -77,18 +78,59 @@ async fn damaged_copies_are_dropped_and_can_be_replaced() {
     }
 }
 
+fn mount_tmpfs(folder: &Path, options: &str) -> bool {
+    let mut mount = Command::new("mount");
+    mount.args(["-t", "tmpfs", "-o", options, "full"]).arg(folder);
+    let is_mounted = mount.output().is_ok_and(|output| output.status.success());
+    if !is_mounted {
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "this test needs root");
+        std::io::stderr().write_all(b"SKIPPED, for want of root\n").unwrap();
+    }
+    is_mounted
+}
+
+/// The folder has room, and its files are links to a disk that has none, so writes begin and fail.
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_that_fail_halfway_cost_only_misses() {
+    let [folder, full] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    if !mount_tmpfs(full.path(), "size=1m") {
+        return;
+    }
+    drop(fill(folder.path(), 0).await);
+    for file in files(folder.path()) {
+        fs::remove_file(&file).unwrap();
+        std::os::unix::fs::symlink(full.path().join(file.file_name().unwrap()), file).unwrap();
+    }
+    let objects: Vec<_> = (0..2000).map(object).collect();
+    let cache = DiskCache::open(folder.path(), CAPACITY).await.unwrap();
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(1) {
+        objects.iter().for_each(|object| cache.insert(object));
+        cache.flush().await;
+    }
+    let held_while_full = count_held(&cache, 0..2000).await;
+    mount_tmpfs(full.path(), "remount,size=1g");
+    let mut held = 0;
+    while held < 100 && began.elapsed() < Duration::from_secs(30) {
+        (5000..5100).for_each(|number| cache.insert(&object(number)));
+        cache.flush().await;
+        held = count_held(&cache, 5000..5100).await;
+    }
+    drop(cache);
+    let kept =
+        count_held(&DiskCache::open(folder.path(), CAPACITY).await.unwrap(), 5000..5100).await;
+    Command::new("umount").arg("--lazy").arg(full.path()).status().unwrap();
+    assert!(held_while_full < 2000, "no write failed");
+    assert_eq!([held, kept], [100; 2], "once there is room, it writes again by itself");
+}
+
 /// A write that failed used to end foyer's flusher with a panic, and a release build with it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_disk_costs_only_misses() {
     let folder = tempfile::tempdir().unwrap();
-    let mount = |options: &str| {
-        let mut mount = Command::new("mount");
-        mount.args(["-t", "tmpfs", "-o", options, "full"]).arg(folder.path());
-        mount.output().is_ok_and(|output| output.status.success())
-    };
+    let mount = |options| mount_tmpfs(folder.path(), options);
     if !mount("size=4k") {
-        assert!(std::env::var("CI").as_deref() != Ok("true"), "this test needs root");
-        return writeln!(std::io::stderr(), "SKIPPED, for want of root").unwrap();
+        return;
     }
     let objects: Vec<_> = (0..2000).map(object).collect();
     let cache = DiskCache::open(folder.path(), CAPACITY).await.unwrap();
