@@ -13,7 +13,7 @@ use crate::disk::Disk;
 use crate::node::Node;
 use crate::peer::{self, LeaderRequest, Response};
 use crate::route::{ask_leader, ask_leader_within};
-use crate::types::LogId;
+use crate::types::{LogId, term_of};
 use crate::{
     Config, Error, LogStore, Machine, Member, MemberStatus, Role, Status, Transport, guard,
     supervisor,
@@ -153,8 +153,18 @@ impl Consensus {
     /// best log among them. Whatever only the others hold is lost, acknowledged or not.
     ///
     /// It is refused while there is a leader. The missing replicas must be down, not cut off.
-    pub async fn accept_data_loss(&self) -> Result<(), Error> {
-        guard::accept_data_loss(&self.node).await
+    /// It is also refused if the machine of any replica within reach has an
+    /// [objection](Machine::objection) to `asker`.
+    pub async fn accept_data_loss(&self, asker: Bytes) -> Result<(), Error> {
+        guard::accept_data_loss(&self.node, asker).await
+    }
+
+    /// A number that rises with each override, as of a [`Self::read_barrier`] that this call makes.
+    /// History that was given up has a lower one than all that follows it.
+    pub async fn era(&self) -> Result<u64, Error> {
+        self.read_barrier().await?;
+        let applied = self.node.session()?.disk.progress.applied();
+        Ok(guard::era(applied.as_ref().map_or(0, term_of)))
     }
 
     /// Stops the replica, and returns once it has let go of its log and machine.

@@ -47,6 +47,11 @@ pub trait Machine: Send + Sync + 'static {
     /// The digest after the last `apply` or `install`. It must be cheap.
     fn digest(&self) -> Digest;
 
+    /// Why this state would not let `asker` order the override, if it would not. It must be cheap.
+    fn objection(&self, _asker: &[u8]) -> Option<String> {
+        None
+    }
+
     /// Opens a consistent view of the live state. Called only when a peer needs it.
     async fn snapshot(&self) -> io::Result<Snapshot>;
 

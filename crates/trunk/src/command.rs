@@ -57,6 +57,18 @@ pub struct Signer {
     pub serial: u64,
 }
 
+impl Signer {
+    /// For a question to other replicas.
+    pub fn encode(&self) -> Bytes {
+        encode(self)
+    }
+
+    /// The inverse of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> io::Result<Self> {
+        decode(bytes)
+    }
+}
+
 impl From<&Caller> for Signer {
     fn from(caller: &Caller) -> Self {
         Signer { name: caller.grant.name.clone(), serial: caller.serial }

@@ -166,6 +166,38 @@ fn the_operator_can_go_on_with_a_minority() {
     assert_eq!(cluster.land("Second", &[("a", "two")]), 2);
 }
 
+#[test]
+fn the_override_asks_every_survivor_about_its_token_and_lost_tokens_can_be_revoked() {
+    let cluster = Cluster::with("--caches 0");
+    let revoked = cluster.run("token create --name gone --role admin").ok();
+    cluster.run("token revoke gone").ok();
+    let is_let_in = |token: &str| {
+        cluster.curl("replica-1", "/v1/head", &["--oauth2-bearer", token.trim()]).status == 200
+    };
+    wait_until("the survivor has heard of it", || !is_let_in(&revoked));
+    cluster.stop("replica-1", Signal::TERM);
+    cluster.land("Lost", &[("a", "lost")]);
+    let create = || cluster.run("token create --name lost --role read").ok();
+    let lost = [create(), create(), create()];
+    cluster.wipe("replica-2");
+    cluster.stop("replica-3", Signal::KILL);
+    let _again = ["replica-1", "replica-2"].map(|name| {
+        let command = cluster.node(name).command;
+        let running = Running::start(cluster.command(&command[0]).args(&command[1..]));
+        wait_until("it is back", || cluster.get(name, "/v1/status").status == 200);
+        running
+    });
+
+    let command = format!("cluster accept-data-loss --yes --url {}", cluster.node("replica-2").url);
+    let refusal = cluster.run(&format!("{command} --token {revoked}"));
+    assert!(refusal.code() == 1 && refusal.to_string().contains("revoked"), "{refusal}");
+    cluster.run(&command).ok();
+    wait_until("the lost tokens are let in", || lost.iter().all(|token| is_let_in(token)));
+    cluster.run(&format!("token revoke lost --url {}", cluster.node("replica-1").url)).ok();
+    assert_eq!(lost.map(|token| is_let_in(&token)), [false; 3]);
+    assert!(is_let_in(&create()));
+}
+
 /// Loses lands 2 and 3 while both caches hold them. One cache sleeps until their numbers are reused.
 #[test]
 fn caches_forget_the_lands_that_the_operator_gave_up() {

@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::survey::gather;
-use super::{Floor, report};
+use super::{Floor, Report, report};
 use crate::Error;
 use crate::disk::Disk;
 use crate::node::Node;
-use crate::peer::{Lane, Request};
+use crate::peer::{Lane, Request, Response};
 use crate::types::{Entry, Membership, is_quorum, log_id, spent_vote};
 
 /// Puts the new history beyond any term of the missing replicas, so that when they return they
@@ -28,13 +29,17 @@ pub(crate) struct Override {
     as_sole_voter: bool,
 }
 
-pub(crate) async fn accept_data_loss(node: &Node) -> Result<(), Error> {
+pub(crate) async fn accept_data_loss(node: &Node, asker: Bytes) -> Result<(), Error> {
     // The first round only finds members that this replica has not heard of.
     gather(node).await;
     let mut reports = gather(node).await;
     reports.extend(report(node));
     if reports.iter().any(|report| report.has_leader) {
         return Err(Error::Refused("the cluster has a leader, and needs no override".into()));
+    }
+    // This replica's own state may be empty or old, and know nothing against the asker.
+    for witness in &reports {
+        tell(node, witness, Request::Vouch(asker.clone())).await?;
     }
     let Some(best) = reports.iter().filter(|r| r.log.is_some()).max_by_key(|r| r.log) else {
         let advice = "no replica within reach has a log to go on from; restore from a backup";
@@ -46,14 +51,22 @@ pub(crate) async fn accept_data_loss(node: &Node) -> Result<(), Error> {
     tracing::warn!(from = best.member.name, as_sole_voter, "the operator accepts a loss of data");
 
     for receiver in reports.iter().filter(|report| !as_sole_voter || report.id == best.id) {
-        let request = Request::Override(order);
-        if receiver.member == node.config.me {
-            node.answer(request).await?;
-        } else {
-            node.peers.call(&receiver.member.address, Lane::Control, &request).await?;
-        }
+        tell(node, receiver, Request::Override(order)).await?;
     }
     Ok(())
+}
+
+async fn tell(node: &Node, receiver: &Report, request: Request) -> Result<Response, Error> {
+    if receiver.member == node.config.me {
+        node.answer(request).await
+    } else {
+        node.peers.call(&receiver.member.address, Lane::Control, &request).await
+    }
+}
+
+/// How many overrides lie behind a term. Elections alone do not add a million to it.
+pub(crate) fn era(term: u64) -> u64 {
+    term / TERM_LEAP
 }
 
 pub(crate) async fn next_override(overrides: &mut watch::Receiver<Option<Override>>) -> Override {

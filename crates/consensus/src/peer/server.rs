@@ -106,6 +106,10 @@ impl Node {
             Request::Raft { to, request } => self.session()?.answer(to, request).await,
             Request::Leader(request) => self.lead(request).await,
             Request::Report => guard::report(self).map(Response::Report),
+            Request::Vouch(asker) => match self.machine.objection(&asker) {
+                Some(objection) => Err(Error::Refused(objection)),
+                None => Ok(Response::Done),
+            },
             Request::Override(order) => {
                 self.overrides.send_replace(Some(order));
                 Ok(Response::Done)

@@ -37,6 +37,8 @@ pub(crate) enum Request {
     Leader(LeaderRequest),
     Report,
     Override(Override),
+    /// Whether the machine lets this asker order an override.
+    Vouch(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,11 +2,13 @@
 
 use trunkline_consensus::{Member, MemberStatus};
 use trunkline_protocol::{AdminReply, AdminRequest, Caller, Error, Result, Role, Seat};
-use trunkline_trunk::{Command, Outcome};
+use trunkline_trunk::{Command, Outcome, Signer};
 
 use super::{Replica, log_error, unexpected};
 
 const TOKEN_NAME_BYTES_MAX: usize = 256;
+/// The log's count fills this much of a serial, and its era the rest.
+const COUNT_BITS: u32 = 40;
 
 pub(super) async fn admin(
     replica: &Replica,
@@ -16,7 +18,7 @@ pub(super) async fn admin(
     if caller.grant.role < Role::Admin {
         return Err(Error::forbidden("this needs a token with the role admin"));
     }
-    // With no quorum, this replica's own list of revocations is the best that there is.
+    // With no quorum, the log asks each replica within reach for its own list of revocations.
     if request != AdminRequest::AcceptDataLoss {
         replica.confirm().await?;
     }
@@ -45,7 +47,9 @@ pub(super) async fn admin(
             done(replica.log.add_member(Member { name, address }).await)
         }
         AdminRequest::RemoveReplica { name } => done(replica.log.remove_member(&name).await),
-        AdminRequest::AcceptDataLoss => done(replica.log.accept_data_loss().await),
+        AdminRequest::AcceptDataLoss => {
+            done(replica.log.accept_data_loss(Signer::from(caller).encode()).await)
+        }
     }
 }
 
@@ -53,10 +57,14 @@ fn seat(MemberStatus { member, is_voter, lag_entries, silent_ms, .. }: MemberSta
     Seat { name: member.name, is_voter, lag_entries, silent_ms }
 }
 
-/// A serial above that of every token so far. A revoked administrator gets none.
+/// A serial above that of every token so far, also of those from history that was given up, whose
+/// counts are given out again. A revoked administrator gets none.
 async fn take_serial(replica: &Replica, caller: &Caller) -> Result<u64> {
+    let era = async || replica.log.era().await.map_err(log_error);
+    let before = era().await?;
     match replica.propose(Command::TakeSerial(caller.into()).encode()).await? {
-        Outcome::Serial(serial) => Ok(serial),
+        Outcome::Serial(count) if era().await? == before => Ok(before << COUNT_BITS | count),
+        Outcome::Serial(_) => Err(Error::unavailable("data was given up meanwhile; try again")),
         other => Err(unexpected(other)),
     }
 }

@@ -20,7 +20,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 use trunkline_consensus::{Chunks, Digest, Machine, Snapshot, StagedState};
 use trunkline_protocol::Revocations;
-use trunkline_trunk::{Ledger, Reply, Table, Tables, Writes, encode_reply, revocations};
+use trunkline_trunk::{Ledger, Reply, Signer, Table, Tables, Writes, encode_reply, revocations};
 
 use live::Applying;
 pub(crate) use live::Live;
@@ -209,6 +209,12 @@ impl Machine for State {
         let state = self.clone();
         let apply = move || state.apply_batch(&commands, Some(meta));
         self.threads().run(async move { Ok(apply()?.iter().map(encode_reply).collect()) }).await
+    }
+
+    fn objection(&self, asker: &[u8]) -> Option<String> {
+        let is_good = |it: Signer| !self.progress().revocations.voids(&it.name, it.serial);
+        (!Signer::decode(asker).is_ok_and(is_good))
+            .then(|| "the token has been revoked; ask for a new one".into())
     }
 
     async fn sync(&self) -> io::Result<()> {

@@ -6,7 +6,9 @@ use crate::{Outcome, assert_lands, assert_no_lands, cluster, lands_within_ms};
 
 fn needs_the_override(world: &mut World, host: usize) {
     assert_no_lands(world);
-    world.call(host, |replica| async move { replica.accept_data_loss().await }).unwrap();
+    world
+        .call(host, |replica| async move { replica.accept_data_loss(Default::default()).await })
+        .unwrap();
     assert_lands(world);
 }
 
@@ -59,7 +61,9 @@ fn a_replica_that_returns_with_lands_that_were_given_up_is_rebuilt() -> Outcome 
     world.direct_clients_to(&[witness, behind]);
     world.forget_clients();
     assert_no_lands(&mut world);
-    world.call(behind, |replica| async move { replica.accept_data_loss().await }).unwrap();
+    world
+        .call(behind, |replica| async move { replica.accept_data_loss(Default::default()).await })
+        .unwrap();
     world.settle()?;
     assert!(world.head(behind) < world.head(leader));
     world.heal();

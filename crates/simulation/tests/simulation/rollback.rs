@@ -151,7 +151,14 @@ fn empty_disks_never_start_a_cluster() -> Outcome {
         (0..replicas).for_each(|host| world.replace_disk(host, Image::default()));
         (0..replicas).for_each(|host| world.start(host));
         assert_no_lands(&mut world);
-        assert!(world.call(0, |replica| async move { replica.accept_data_loss().await }).is_err());
+        assert!(
+            world
+                .call(
+                    0,
+                    |replica| async move { replica.accept_data_loss(Default::default()).await }
+                )
+                .is_err()
+        );
         assert_eq!(world.leader(), None);
     }
     Ok(())
