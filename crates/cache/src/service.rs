@@ -91,8 +91,8 @@ impl Service for Cache {
         found.await.map_err(not_the_callers_fault)
     }
 
-    fn feed(&self, from: Seq) -> Stream<FeedEvent> {
-        self.trunk.feed(from)
+    fn feed(&self, caller: &Caller, from: Seq) -> Stream<FeedEvent> {
+        self.trunk.feed(&caller.grant.name, from)
     }
 
     async fn upload(&self, caller: &Caller, objects: Vec<PackedObject>) -> Result<()> {
@@ -100,7 +100,7 @@ impl Service for Cache {
     }
 
     async fn land(&self, caller: &Caller, request: LandRequest) -> Result<Seq> {
-        let client = self.replicas.client_for(caller)?.reporting(&self.flood);
+        let client = self.replicas.client().reporting(&self.flood).with_token(&caller.token)?;
         let known = self.trunk.newest();
         let seq = within(time_allowed(&request), client.land(request)).await?;
         // Nearly always a land that was sent again, but it could be a lost land's number.

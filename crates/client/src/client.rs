@@ -66,7 +66,8 @@ pub struct Client {
     persistence: Option<Persistence>,
     /// If set, counts what this client and its clones receive.
     pub(crate) meter: Option<Arc<AtomicU64>>,
-    pub(crate) reports_flood: bool,
+    /// The token in whose name it reports a flood.
+    pub(crate) flood_witness: Option<HeaderValue>,
 }
 
 /// How hard a call tries.
@@ -131,7 +132,7 @@ impl Client {
             trunk,
             persistence: None,
             meter: None,
-            reports_flood: false,
+            flood_witness: None,
         })
     }
 
@@ -161,9 +162,10 @@ impl Client {
     }
 
     /// A client that tells whom it asks if there is a flood here, so that they put off work too.
+    /// It is believed if its present token is a cache's, whichever it shows later.
     #[must_use]
     pub fn reporting(self, flood: &Flood) -> Self {
-        Client { reports_flood: flood.is_on(), ..self }
+        Client { flood_witness: flood.is_on().then(|| self.authorization.clone()), ..self }
     }
 
     /// A client that shows another token of the same trunk, as a cache does to forward a write.

@@ -67,8 +67,8 @@ impl Client {
     /// Sends a call, and returns once the node has accepted it.
     pub(crate) async fn open(&self, node: &Arc<Node>, outgoing: &Outgoing) -> Result<Answer> {
         let mut request = Request::post(format!("{}{}", node.url(), outgoing.route));
-        if self.reports_flood {
-            request = request.header(FLOOD_HEADER, "1");
+        if let Some(witness) = &self.flood_witness {
+            request = request.header(FLOOD_HEADER, witness);
         }
         let request = request
             .header(AUTHORIZATION, &self.authorization)

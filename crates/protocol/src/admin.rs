@@ -30,6 +30,9 @@ pub struct Grant {
 }
 
 impl Grant {
+    /// How the name of a regional cache's own token begins.
+    pub const CACHE_PREFIX: &str = "cache:";
+
     /// Whether a land by this token may touch `path`.
     pub fn may_touch(&self, path: &RepoPath) -> bool {
         self.role >= Role::Land

@@ -16,6 +16,19 @@ pub struct LandRequest {
     pub objects: Vec<PackedObject>,
 }
 
+impl LandRequest {
+    /// About how much memory its lists take, beside the texts and contents that they hold.
+    pub fn list_bytes(&self) -> usize {
+        let changes: usize = self.stack.iter().map(|draft| draft.changes.len()).sum();
+        list_bytes(self.stack.len() + changes + self.objects.len())
+    }
+}
+
+/// A change takes this much with its allocations. A draft or an object takes no more.
+pub(crate) fn list_bytes(items: usize) -> usize {
+    144 * items
+}
+
 /// A changeset that has no parent and no number yet.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Draft {

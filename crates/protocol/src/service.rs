@@ -58,7 +58,7 @@ pub trait Service: TreeSource + Send + Sync + 'static {
     async fn find_change(&self, id: ChangeId, freshness: Freshness) -> Result<Option<Seq>>;
 
     /// Every land from `from` on, without end.
-    fn feed(&self, from: Seq) -> Stream<FeedEvent>;
+    fn feed(&self, caller: &Caller, from: Seq) -> Stream<FeedEvent>;
 
     /// Verifies objects and makes them durable in the blob store, for a later land to name.
     async fn upload(&self, caller: &Caller, objects: Vec<PackedObject>) -> Result<()>;

@@ -1,13 +1,13 @@
-//! Bounds the requests in flight by count and by bytes, and shares that room between tokens.
-//!
-//! A token is let in while it holds less than is still free. Alone it can fill half the room, `n`
-//! greedy tokens settle at `1 / (n + 1)` each, and there is always room left for a modest one.
+//! Bounds the requests in flight by count and by bytes. Tokens share each as a [`Room`].
 
-use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use trunkline_access::{Holding, Portion, Room};
 use trunkline_protocol::{Error, Result};
+
+const NAMES_MAX: usize = 65_536;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Load {
@@ -16,64 +16,35 @@ pub(crate) struct Load {
 }
 
 pub(crate) struct Admission {
-    room: Load,
-    held: Arc<Mutex<Held>>,
-}
-
-#[derive(Default)]
-struct Held {
-    total: Load,
-    by_token: HashMap<Arc<str>, Load>,
+    count: Arc<Room>,
+    bytes: Arc<Room>,
+    /// An import can be larger than the whole room, and must not shut out everyone else.
+    request_bytes_max: usize,
+    by_name: Cache<String, [Arc<Holding>; 2]>,
 }
 
 /// Gives its room back when dropped.
-pub(crate) struct Pass {
-    held: Arc<Mutex<Held>>,
-    token: Arc<str>,
-    bytes: usize,
-}
+pub(crate) type Pass = (Portion, Portion);
 
 impl Admission {
     pub(crate) fn new(room: Load) -> Self {
-        Admission { room, held: Arc::default() }
+        Admission {
+            count: Room::new(room.count),
+            bytes: Room::new(room.bytes),
+            request_bytes_max: room.bytes / 4,
+            by_name: Cache::new(NAMES_MAX),
+        }
     }
 
-    /// Never waits: a queue here would only turn an early refusal into a late one.
-    pub(crate) fn admit(&self, token: &str, bytes: usize) -> Result<Pass> {
-        // An import can be larger than the whole room, and must not shut out everyone else.
-        let bytes = bytes.min(self.room.bytes / 4);
-        let mut held = self.held.lock();
-        let Held { total, by_token } = &mut *held;
-        let own = by_token.get(token).copied().unwrap_or_default();
-        if own.count + total.count >= self.room.count || own.bytes + total.bytes >= self.room.bytes
-        {
-            return Err(Error::overloaded("this token has too much in flight; retry shortly"));
-        }
-        let token = Arc::<str>::from(token);
-        for load in [total, by_token.entry(token.clone()).or_default()] {
-            load.count += 1;
-            load.bytes += bytes;
-        }
-        Ok(Pass { held: self.held.clone(), token, bytes })
+    pub(crate) fn admit(&self, name: &str, bytes: usize) -> Result<Pass> {
+        let open = || Ok::<_, Infallible>([self.count.holding(), self.bytes.holding()]);
+        let Ok([own_count, own_bytes]) = self.by_name.get_or_insert_with(name, open);
+        let pass = own_count.take(1).zip(own_bytes.take(bytes.min(self.request_bytes_max)));
+        pass.ok_or_else(|| Error::overloaded("this token has too much in flight; retry shortly"))
     }
 
     pub(crate) fn in_flight(&self) -> Load {
-        self.held.lock().total
-    }
-}
-
-impl Drop for Pass {
-    fn drop(&mut self) {
-        let mut held = self.held.lock();
-        let Held { total, by_token } = &mut *held;
-        let own = by_token.get_mut(&self.token).expect("this pass is counted");
-        for load in [total, own] {
-            load.count -= 1;
-            load.bytes -= self.bytes;
-        }
-        if by_token[&self.token].count == 0 {
-            by_token.remove(&self.token);
-        }
+        Load { count: self.count.used(), bytes: self.bytes.used() }
     }
 }
 
@@ -89,7 +60,7 @@ mod tests {
     fn greedy_tokens_leave_room_for_others() {
         let admission = Admission::new(Load { count: 64, bytes: 1 << 20 });
         let greedy = [fill(&admission, "a", 1), fill(&admission, "b", 1)];
-        assert_eq!(greedy.each_ref().map(Vec::len), [32, 16]);
+        assert_eq!(greedy.each_ref().map(Vec::len), [33, 16]);
         assert!(admission.admit("modest", 1).is_ok());
         drop(greedy);
         assert_eq!(admission.in_flight(), Load::default());

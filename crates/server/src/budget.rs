@@ -1,24 +1,21 @@
-//! Bounds on what is in flight, shared fairly between tokens.
-//!
-//! One rule serves every pool: a token may take more only while it holds no more than is free. A
-//! token alone can so use half a pool, each of n greedy ones gets 1/(n+1), and a share is always
-//! left for a newcomer. Nothing waits and nothing is configured for each token.
+//! Bounds on what is in flight. Each pool is a [`Room`], which tokens share fairly.
 //!
 //! The pool of writes is also a queue, and a full one may be seconds long on a slow cluster. So it
 //! gives up a place for each write that was slow, and gets one back for each that was not.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
+use trunkline_access::{Holding, Portion, Room};
 use trunkline_protocol::{Error, FEED_BATCH_LANDS_MAX, RequestId, Result, Stream};
 
 const ACCOUNTS_MAX: usize = 65_536;
+/// What is longer than this counts against the pools for large things.
+pub(crate) const USUAL_BODY_BYTES_MAX: usize = 64 << 20;
 /// Under a flood, the pool of writes settles where half of them take longer than this.
 const SLOW_WRITE: Duration = Duration::from_millis(250);
 /// Enough for ordinary traffic when it is the disks or the distance that make writes slow.
@@ -35,17 +32,20 @@ pub(crate) enum Pool {
     BodyBytes,
     /// Apart from the others, so that an import's last land does not shut out everyday ones.
     LargeBodyBytes,
+    /// What the file list of such a land comes to once it is decoded. The longest just fits.
+    LargeListBytes,
     /// Made, but not yet taken by the client.
     AnswerBytes,
 }
 
 /// What each pool is called and holds, in the order of [`Pool`].
-const POOLS: [(&str, usize); 6] = [
+const POOLS: [(&str, usize); 7] = [
     ("reads", 16_384),
     ("writes", 4096),
     ("streams", 65_536),
     ("body bytes", 512 << 20),
     ("large body bytes", 1 << 30),
+    ("large list bytes", 1152 << 20),
     ("answer bytes", 1 << 30),
 ];
 
@@ -55,13 +55,16 @@ impl Pool {
         Error::overloaded(format!("this token has its share of the node's {name}; try again soon"))
     }
 
+    fn refuse(self) -> Error {
+        self.shed().increment(1);
+        self.refusal()
+    }
+
     /// Counts the refusals.
     pub(crate) fn shed(self) -> metrics::Counter {
         metrics::counter!("trunkline_http_shed_total", "pool" => POOLS[self as usize].0)
     }
 }
-
-type Counts = [AtomicUsize; POOLS.len()];
 
 /// The whole node's resources.
 pub(crate) struct Budget {
@@ -70,8 +73,7 @@ pub(crate) struct Budget {
 }
 
 struct Node {
-    used: Counts,
-    capacities: Counts,
+    pools: [Arc<Room>; POOLS.len()],
     cores: Arc<Semaphore>,
     core_count: usize,
 }
@@ -79,7 +81,7 @@ struct Node {
 /// What the tokens of one name hold.
 pub(crate) struct Account {
     node: Arc<Node>,
-    used: Counts,
+    holdings: [Arc<Holding>; POOLS.len()],
     /// Its places in the queue for cores. They are few, so others never wait behind its backlog.
     places: Semaphore,
 }
@@ -88,19 +90,16 @@ impl Budget {
     pub(crate) fn new() -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let cores = Arc::new(Semaphore::new(core_count));
-        let capacities = POOLS.map(|(_, capacity)| capacity.into());
-        let node = Arc::new(Node { used: Counts::default(), capacities, cores, core_count });
+        let pools = POOLS.map(|(_, capacity)| Room::new(capacity));
+        let node = Arc::new(Node { pools, cores, core_count });
         Budget { node, accounts: Cache::new(ACCOUNTS_MAX) }
     }
 
     pub(crate) fn account(&self, name: &str) -> Arc<Account> {
         let open = || {
             let (node, places) = (self.node.clone(), Semaphore::new(self.node.core_count));
-            Ok::<_, std::convert::Infallible>(Arc::new(Account {
-                node,
-                used: Counts::default(),
-                places,
-            }))
+            let holdings = node.pools.each_ref().map(Room::holding);
+            Ok::<_, std::convert::Infallible>(Arc::new(Account { node, holdings, places }))
         };
         let Ok(account) = self.accounts.get_or_insert_with(name, open);
         account
@@ -109,29 +108,26 @@ impl Budget {
 
 impl Account {
     /// Takes `amount` until the share is dropped, or refuses at once.
-    pub(crate) fn take(self: &Arc<Self>, pool: Pool, amount: usize) -> Result<Share> {
-        let mut share = Share { account: self.clone(), pool, amount: 0 };
-        share.grow(amount).map(|()| share)
+    pub(crate) fn take(&self, pool: Pool, amount: usize) -> Result<Share> {
+        self.try_take(pool, amount).ok_or_else(|| pool.refuse())
     }
 
     /// Like [`Self::take`], but leaves it to the caller to count and word the refusal.
-    pub(crate) fn try_take(self: &Arc<Self>, pool: Pool, amount: usize) -> Option<Share> {
-        self.claim(pool, amount).then(|| Share { account: self.clone(), pool, amount })
+    pub(crate) fn try_take(&self, pool: Pool, amount: usize) -> Option<Share> {
+        self.holdings[pool as usize].take(amount).map(|portion| Share { portion, pool })
     }
 
-    fn claim(&self, pool: Pool, more: usize) -> bool {
-        let (pool, node) = (pool as usize, &self.node);
-        let (own, capacity) = (self.used[pool].load(Relaxed), node.capacities[pool].load(Relaxed));
-        let fits = |used: usize| (used + more.max(own) <= capacity).then_some(used + more);
-        let is_granted = more == 0 || node.used[pool].fetch_update(Relaxed, Relaxed, fits).is_ok();
-        if is_granted {
-            self.used[pool].fetch_add(more, Relaxed);
+    /// Takes room for what a body comes to once it is decoded.
+    pub(crate) fn take_decoded(&self, bytes: usize) -> Result<Share> {
+        if bytes > POOLS[Pool::LargeListBytes as usize].1 {
+            return Err(Error::too_large("there are too many files; send fewer at once"));
         }
-        is_granted
+        let is_usual = bytes <= USUAL_BODY_BYTES_MAX;
+        self.take(if is_usual { Pool::BodyBytes } else { Pool::LargeListBytes }, bytes)
     }
 
     /// Counts an answer's bytes until they have been written out.
-    pub(crate) fn charge(self: &Arc<Self>, answer: Bytes) -> Result<Bytes> {
+    pub(crate) fn charge(&self, answer: Bytes) -> Result<Bytes> {
         let _share = self.take(Pool::AnswerBytes, answer.len())?;
         Ok(Bytes::from_owner(Charged { answer, _share }))
     }
@@ -163,19 +159,13 @@ impl Account {
 
 /// A part of a pool, given back when dropped.
 pub(crate) struct Share {
-    account: Arc<Account>,
+    portion: Portion,
     pool: Pool,
-    amount: usize,
 }
 
 impl Share {
     pub(crate) fn grow(&mut self, more: usize) -> Result<()> {
-        if !self.account.claim(self.pool, more) {
-            self.pool.shed().increment(1);
-            return Err(self.pool.refusal());
-        }
-        self.amount += more;
-        Ok(())
+        if self.portion.grow(more) { Ok(()) } else { Err(self.pool.refuse()) }
     }
 
     /// Notes that a write which was let in here found no room further on. That answer comes quickly
@@ -194,18 +184,10 @@ impl Share {
     /// Notes how long the request that holds this place took to carry out.
     pub(crate) fn took(&self, time: Duration) {
         if let Pool::Writes = self.pool {
-            let pool = self.pool as usize;
             let step = |now| if time > SLOW_WRITE { now - 1 } else { now + 1 };
-            let next = |now| Some(usize::clamp(step(now), WRITES_MIN, POOLS[pool].1));
-            let _ = self.account.node.capacities[pool].fetch_update(Relaxed, Relaxed, next);
+            let most = POOLS[self.pool as usize].1;
+            self.portion.room().resize(|now| usize::clamp(step(now), WRITES_MIN, most));
         }
-    }
-}
-
-impl Drop for Share {
-    fn drop(&mut self) {
-        self.account.used[self.pool as usize].fetch_sub(self.amount, Relaxed);
-        self.account.node.used[self.pool as usize].fetch_sub(self.amount, Relaxed);
     }
 }
 

@@ -75,7 +75,7 @@ async fn objects(pass: Pass, ObjectsCall(mut ids, asker): ObjectsCall) -> Result
 }
 
 async fn feed(pass: Pass, FeedCall(from): FeedCall) -> Result<Body> {
-    let events = pass.while_valid(pass.service().feed(from.max(Seq(1))));
+    let events = pass.while_valid(pass.service().feed(pass.caller(), from.max(Seq(1))));
     let frames = events.map(|event| event.map_or_else(Frame::Failed, Frame::Event).encode());
     Ok(framed(pass.account.charge_events(frames)))
 }
@@ -123,11 +123,14 @@ impl Routes<'_> {
         F: Future<Output = Result<Body>> + Send + 'static,
     {
         let handler = move |pass: Pass, body: Bytes| async move {
-            let call = match body.len() {
-                ..=INLINE_BYTES_MAX => C::decode(body),
-                _ => pass.account.compute(|| C::decode(body)).await,
+            let (account, is_short) = (pass.account.clone(), body.len() <= INLINE_BYTES_MAX);
+            let decode = move || {
+                let room = account.take_decoded(C::decoded_bytes(&body)?)?;
+                Ok((C::decode(body)?, room))
             };
-            Answer::Ok(handle(pass, call?).await?)
+            let (call, _room) =
+                if is_short { decode() } else { pass.account.compute(decode).await }?;
+            Answer::Ok(handle(pass, call).await?)
         };
         let route =
             self.app.guard(Policy { body_bytes_max: C::BYTES_MAX, ..policy }, post(handler));

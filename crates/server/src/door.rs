@@ -8,11 +8,11 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::response::Response;
 use bytes::Bytes;
-use http::header::{CONTENT_TYPE, RETRY_AFTER};
+use http::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
 use metrics::Counter;
 use trunkline_protocol::wire::{Call, FLOOD_HEADER, UploadCall};
-use trunkline_protocol::{ErrorBody, LandRequest};
+use trunkline_protocol::{ErrorBody, Grant, LandRequest};
 
 use crate::app::App;
 use crate::budget::{Pool, Share};
@@ -54,7 +54,7 @@ impl Door {
         let flood = self.app.service.flood();
         if let Some(place) = pass.account.try_take(Pool::Writes, 1) {
             flood.note_admitted();
-            if request.headers().contains_key(FLOOD_HEADER) {
+            if request.headers().get(FLOOD_HEADER).is_some_and(|witness| self.is_a_cache(witness)) {
                 flood.declare();
             }
             request.extensions_mut().insert(Ticket(pass, Arc::new(place)));
@@ -71,5 +71,11 @@ impl Door {
         (*response.status_mut(), *response.headers_mut()) =
             (StatusCode::TOO_MANY_REQUESTS, headers);
         Some(response)
+    }
+
+    fn is_a_cache(&self, witness: &HeaderValue) -> bool {
+        let headers = HeaderMap::from_iter([(AUTHORIZATION, witness.clone())]);
+        let pass = Pass::issue(self.app.clone(), &headers, Policy::READ);
+        pass.is_ok_and(|pass| pass.caller().grant.name.starts_with(Grant::CACHE_PREFIX))
     }
 }

@@ -27,7 +27,7 @@ use trunkline_protocol::{
 use crate::app::App;
 use crate::blame::Blames;
 use crate::body::attend;
-use crate::budget::{Account, Pool, Share};
+use crate::budget::{Account, Pool, Share, USUAL_BODY_BYTES_MAX};
 use crate::door::Ticket;
 use crate::failure::Failure;
 use crate::pace::Unread;
@@ -35,8 +35,6 @@ use crate::pace::Unread;
 static VERSION: HeaderName = HeaderName::from_static(VERSION_HEADER);
 static TRUNK: HeaderName = HeaderName::from_static(TRUNK_HEADER);
 
-/// A longer body must declare its length, and counts against [`Pool::LargeBodyBytes`].
-const USUAL_BODY_BYTES_MAX: usize = 64 << 20;
 /// A body may pause for this long, and fall this far behind [`BODY_BYTES_PER_S_MIN`].
 const BODY_GRACE: Duration = Duration::from_secs(15);
 const BODY_BYTES_PER_S_MIN: f64 = (16 << 10) as f64;
@@ -136,6 +134,7 @@ async fn read_body(
     limit: usize,
 ) -> Result<(Bytes, Share)> {
     let declared = body.size_hint().exact().map(|length| length as usize);
+    // A longer body must declare its length.
     let limit = if declared.is_some() { limit } else { limit.min(USUAL_BODY_BYTES_MAX) };
     let too_large = || {
         Error::too_large(format!(

@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard, OwnedSemaphorePermit, watch};
+use quick_cache::sync::Cache;
+use tokio::sync::{
+    Mutex, OwnedMappedMutexGuard, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, watch,
+};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_model::Seq;
@@ -13,6 +16,8 @@ use trunkline_protocol::{Error, FEED_BATCH_LANDS_MAX, FeedEvent, Result, Revocat
 use super::{Nodes, Trunk};
 use crate::replicas::{Replicas, not_the_callers_fault};
 
+const HISTORY_FEEDS_MAX: usize = 64;
+const NAMES_MAX: usize = 4096;
 /// How long a follower keeps a replica's feed while all of them are taken.
 const TURN: Duration = Duration::from_millis(250);
 
@@ -20,10 +25,34 @@ type Feed = Stream<FeedEvent>;
 /// A replica's feed. It is `None` once its turn is over.
 type History = Arc<Mutex<Option<Feed>>>;
 
+/// The right to a replica's feed, for followers that are further back than the window.
+pub(super) struct HistorySlots {
+    slots: Arc<Semaphore>,
+    /// A token has one place in the queue for slots, so others never wait behind its backlog.
+    places: Cache<String, Arc<Mutex<()>>>,
+}
+
+impl HistorySlots {
+    pub(super) fn new() -> Self {
+        HistorySlots {
+            slots: Semaphore::new(HISTORY_FEEDS_MAX).into(),
+            places: Cache::new(NAMES_MAX),
+        }
+    }
+
+    async fn take(&self, token_name: &str) -> OwnedSemaphorePermit {
+        let open = || Ok::<_, std::convert::Infallible>(Arc::default());
+        let Ok(place) = self.places.get_or_insert_with(token_name, open);
+        let _place = place.lock().await;
+        self.slots.clone().acquire_owned().await.expect("it is never closed")
+    }
+}
+
 impl Trunk {
-    pub(crate) fn feed(self: &Arc<Self>, from: Seq) -> Stream<FeedEvent> {
+    pub(crate) fn feed(self: &Arc<Self>, token_name: &str, from: Seq) -> Stream<FeedEvent> {
         let follower = Follower {
             trunk: self.clone(),
+            token_name: token_name.into(),
             pulse: self.pulse.subscribe(),
             heartbeats: *self.pulse.borrow(),
             sent: Seq(from.0.saturating_sub(1)),
@@ -42,6 +71,7 @@ impl Trunk {
 /// What one follower has been told.
 struct Follower {
     trunk: Arc<Trunk>,
+    token_name: Box<str>,
     pulse: watch::Receiver<u64>,
     heartbeats: u64,
     sent: Seq,
@@ -119,8 +149,8 @@ impl Follower {
         {
             return Ok(open);
         }
-        let slot = self.trunk.history_slots.clone().acquire_owned();
-        let Ok(Ok(slot)) = timeout(Replicas::READ_TIMEOUT, slot).await else {
+        let slot = self.trunk.history_slots.take(&self.token_name);
+        let Ok(slot) = timeout(Replicas::READ_TIMEOUT, slot).await else {
             return Err(Error::overloaded("too many follow from far back; try again"));
         };
         let history = History::default();

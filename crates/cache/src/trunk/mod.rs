@@ -14,10 +14,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use feed::HistorySlots;
 use parking_lot::{RwLock, RwLockReadGuard};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use trunkline_model::{Change, ChangeId, Checkpoint, Page, RepoPath, Seq, View};
@@ -33,7 +34,6 @@ use window::Window;
 const HEAD_WAIT: Duration = Duration::from_secs(1);
 /// How long it waits for the feed to bring a number that exists, before it asks upstream.
 const FEED_WAIT: Duration = Duration::from_millis(100);
-const HISTORY_FEEDS_MAX: usize = 64;
 const LOG_PAGE_MAX: usize = 256;
 
 pub(crate) struct Trunk {
@@ -47,8 +47,7 @@ pub(crate) struct Trunk {
     /// Beats with everything that arrives, and holds how many heartbeats have.
     pulse: watch::Sender<u64>,
     revocations: RwLock<Option<Arc<Revocations>>>,
-    /// For followers that are further back than the window, and so need a replica's feed.
-    history_slots: Arc<Semaphore>,
+    history_slots: HistorySlots,
     /// Ends the run that this belongs to.
     run: CancellationToken,
 }
@@ -75,7 +74,7 @@ impl Trunk {
             is_head_confirmed: AtomicBool::new(false),
             pulse: watch::Sender::default(),
             revocations: RwLock::default(),
-            history_slots: Arc::new(Semaphore::new(HISTORY_FEEDS_MAX)),
+            history_slots: HistorySlots::new(),
             run,
         }
     }

@@ -58,7 +58,8 @@ impl Keys {
     /// Gives a cache a token for reading, which `token revoke cache:NAME` voids.
     pub fn give_token(&self, node: &Path, name: &str) -> Result<PathBuf> {
         if !node.join("token").exists() {
-            let token = self.token(&format!("cache:{name}"), Role::Read, FIRST_TOKENS_LIFETIME_S);
+            let name = format!("{}{name}", Grant::CACHE_PREFIX);
+            let token = self.token(&name, Role::Read, FIRST_TOKENS_LIFETIME_S);
             replace_file(&node.join("token"), token)?;
         }
         Ok("token".into())

@@ -1,5 +1,7 @@
 //! Readers that take nothing hold up no others.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use http_body_util::{BodyExt, Empty};
 use hyper::client::conn::http2;
@@ -16,8 +18,7 @@ const LANDS: u64 = 3000;
 /// As many as a cache has feeds for followers that are so far back.
 const STALLED: usize = 64;
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn watchers_that_stall_far_back_leave_a_cache_able_to_serve_another() {
+async fn cache_that_lacks_early_lands() -> Cluster {
     let cluster = Cluster::small();
     let (url, token) = (cluster.node("cache-1").url, cluster.manifest().token);
     let draft = |number: u64| Draft {
@@ -37,17 +38,65 @@ async fn watchers_that_stall_far_back_leave_a_cache_able_to_serve_another() {
     cluster.wipe("cache-1");
     cluster.restart();
 
+    cluster
+}
+
+/// A connection that takes one byte of each answer.
+async fn stalled_connection(url: &str) -> http2::SendRequest<Empty<Bytes>> {
     let socket = tokio::net::TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
     let mut http = http2::Builder::new(TokioExecutor::new());
     let handshake = http.initial_stream_window_size(1).handshake(TokioIo::new(socket));
-    let (mut sender, connection) = handshake.await.unwrap();
+    let (sender, connection) = handshake.await.unwrap();
     tokio::spawn(connection);
+    sender
+}
+
+fn get(url: &str, path: &str, token: &str) -> hyper::Request<Empty<Bytes>> {
+    let request = hyper::Request::get(format!("{url}{path}"));
+    request.header("authorization", format!("Bearer {}", token.trim())).body(Empty::new()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_token_that_keeps_opening_far_back_watches_has_no_others_refused() {
+    let cluster = cache_that_lacks_early_lands().await;
+    let url = cluster.node("cache-1").url;
+    let greedy = cluster.run("token create --name greedy --role read").ok();
+    let mut sender = stalled_connection(&url).await;
+    let (refused, first_refusal) = tokio::sync::mpsc::unbounded_channel();
+    let flood = tokio::spawn(async move {
+        loop {
+            let answers =
+                [(); 100].map(|()| sender.send_request(get(&url, "/v1/watch?from=1", &greedy)));
+            for (answer, refused) in answers.into_iter().zip(std::iter::repeat(refused.clone())) {
+                tokio::spawn(async move {
+                    let mut body = answer.await.unwrap().into_body();
+                    // An error is a comment.
+                    if body.frame().await.unwrap().unwrap().into_data().unwrap() == ":" {
+                        refused.send(()).ok();
+                    }
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                });
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    wait_until("the greedy token is refused", || !first_refusal.is_empty());
+    for _ in 0..8 {
+        let other = watch(&cluster, "cache-1", &cluster.manifest().token, 1);
+        assert_eq!(other.next_line(), "data: {\"seq\":1");
+    }
+    assert!(!flood.is_finished());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn watchers_that_stall_far_back_leave_a_cache_able_to_serve_another() {
+    let cluster = cache_that_lacks_early_lands().await;
+    let (url, token) = (cluster.node("cache-1").url, cluster.manifest().token);
+    let mut sender = stalled_connection(&url).await;
     let mut stalled = Vec::new();
     for _ in 0..STALLED {
-        let request = hyper::Request::get(format!("{url}/v1/watch?from=1"))
-            .header("authorization", format!("Bearer {token}"))
-            .body(Empty::<Bytes>::new());
-        let mut body = sender.send_request(request.unwrap()).await.unwrap().into_body();
+        let answer = sender.send_request(get(&url, "/v1/watch?from=1", &token));
+        let mut body = answer.await.unwrap().into_body();
         assert_eq!(body.frame().await.unwrap().unwrap().into_data().unwrap(), "d");
         stalled.push(body);
     }

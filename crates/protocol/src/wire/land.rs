@@ -1,10 +1,11 @@
 //! A land request on the wire.
 
 use bytes::Bytes;
-use trunkline_model::Changes;
+use trunkline_model::{Changes, FileEntry, ObjectId, Seq, Timestamp};
 
 use super::Wire;
 use super::reader::{Reader, put, put_objects};
+use crate::land::list_bytes;
 use crate::{Draft, LandRequest, Result};
 
 /// Decoded, a change takes about 150 bytes however short it was, so their number is limited.
@@ -30,6 +31,22 @@ impl Wire for LandRequest {
                 Ok(Draft { change_id, message, authorship, changes: Changes::new(changes)? })
             })?;
             Ok(LandRequest { base, stack, objects: reader.objects()? })
+        })
+    }
+
+    fn decoded_bytes(bytes: &Bytes) -> Result<usize> {
+        type Head<'a> = (&'a [u8], &'a [u8], Option<(&'a [u8], Timestamp)>);
+        type Change<'a> = (&'a [u8], Option<FileEntry>, Option<&'a [u8]>);
+        Reader::all(bytes, |reader| {
+            reader.take::<Seq>()?;
+            let mut changes = 0;
+            let drafts = reader.list("changesets", DRAFTS_MAX, |reader| {
+                reader.take::<Head<'_>>()?;
+                changes += reader.skip::<Change<'_>>("changed files", CHANGES_MAX - changes)?;
+                Ok(())
+            })?;
+            let objects = reader.skip::<(ObjectId, &[u8])>("objects", usize::MAX)?;
+            Ok(list_bytes(drafts.len() + changes + objects))
         })
     }
 }

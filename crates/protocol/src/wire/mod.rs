@@ -25,7 +25,7 @@ use crate::Result;
 pub const VERSION_HEADER: &str = "trunkline-wire";
 /// Carries the trunk id that the caller's numbers belong to. Any request may have it.
 pub const TRUNK_HEADER: &str = "trunkline-trunk";
-/// On a write that a cache passes on during a [`Flood`](crate::Flood).
+/// On a write that a cache passes on during a [`Flood`](crate::Flood). It holds the cache's own token.
 pub const FLOOD_HEADER: &str = "trunkline-flood";
 /// Carries a [`RequestId`](crate::RequestId), both ways.
 pub const REQUEST_ID_HEADER: &str = "x-request-id";
@@ -37,6 +37,12 @@ pub trait Wire: Sized {
 
     /// Reads bytes that may be hostile.
     fn decode(bytes: Bytes) -> Result<Self>;
+
+    /// About how much memory [`Self::decode`] would take, found without taking any. It is 0 for a
+    /// message that cannot grow much.
+    fn decoded_bytes(_: &Bytes) -> Result<usize> {
+        Ok(0)
+    }
 }
 
 /// A request between tiers.

@@ -60,6 +60,15 @@ impl<'a> Reader<'a> {
         Ok(items)
     }
 
+    /// Passes over such a list, and gives its length.
+    pub(super) fn skip<T: Deserialize<'a>>(
+        &mut self,
+        what: &str,
+        count_max: usize,
+    ) -> Result<usize> {
+        self.list(what, count_max, |reader| reader.take::<T>().map(drop)).map(|all| all.len())
+    }
+
     /// Objects that share the message's buffer.
     pub(super) fn objects(&mut self) -> Result<Vec<PackedObject>> {
         self.list("objects", usize::MAX, |reader| {

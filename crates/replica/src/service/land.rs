@@ -21,8 +21,6 @@ const CATCH_UP_PATIENCE: Duration = Duration::from_millis(100);
 const PIECES_AT_ONCE: usize = 2;
 /// The time allowed for the verdict on each piece of a file list, which has some 5,000 paths.
 const PIECE_WORK: Duration = Duration::from_millis(100);
-/// What a change takes in memory beside its path.
-const CHANGE_BYTES: usize = 128;
 
 /// A land that has passed the checks of form and access.
 struct Candidate {
@@ -159,8 +157,8 @@ fn weigh(request: &LandRequest) -> usize {
     let objects = request.objects.iter().map(|object| object.packed.len());
     let messages = request.stack.iter().map(|draft| draft.message.len());
     let changes = request.stack.iter().flat_map(|draft| draft.changes.iter());
-    let changes = changes.map(|change| CHANGE_BYTES + change.path.as_bytes().len());
-    objects.chain(messages).chain(changes).sum()
+    let changes = changes.map(|change| change.path.as_bytes().len());
+    request.list_bytes() + objects.chain(messages).chain(changes).sum::<usize>()
 }
 
 fn label(verdict: &Result<Seq>) -> &'static str {

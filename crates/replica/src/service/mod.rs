@@ -292,7 +292,7 @@ impl Service for Replica {
         find(id).await
     }
 
-    fn feed(&self, from: Seq) -> Stream<FeedEvent> {
+    fn feed(&self, _: &Caller, from: Seq) -> Stream<FeedEvent> {
         feed::feed(self.clone(), from)
     }
 

@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use trunkline_model::{Change, FileEntry, Mode, ObjectId, Seq, pack_content};
-use trunkline_protocol::{Asker, ErrorCode, Flood, LandRequest, PackedObject};
+use trunkline_protocol::{
+    AdminReply, AdminRequest, Asker, ErrorCode, Flood, LandRequest, PackedObject, Role,
+};
 
-use crate::harness::{Cluster, cat, draft, path, request, settled, until};
+use crate::harness::{Cluster, cat, draft, grant, path, request, settled, until};
 
 fn naming(id: &str, file: FileEntry) -> LandRequest {
     let stack = vec![draft(id, vec![Change::write(path(id), file)])];
@@ -122,9 +124,15 @@ async fn a_flood_puts_off_storing_but_only_up_to_a_part_of_the_backlog() {
     cluster.configs[0].limits.backlog_bytes_max = 8 * 40;
     cluster.start_all().await;
     let (store, flood) = (cluster.store(), Flood::default());
+    let grant = grant("cache:one", Role::Land, &[]);
+    let cache =
+        match cluster.client.admin(AdminRequest::CreateToken { grant, lifetime_s: 600 }).await {
+            Ok(AdminReply::Token(token)) => cluster.client.with_token(&token).unwrap(),
+            _ => panic!("no token was made"),
+        };
     let flooding = || {
         flood.declare();
-        cluster.client.clone().reporting(&flood)
+        cache.clone().reporting(&flood)
     };
 
     let (small, began) = (request("1", 0, &[("a", "short")]), Instant::now());

@@ -131,5 +131,6 @@ pub(super) async fn land(pass: Pass, body: Bytes) -> Answer<Json<Number>> {
         ..=INLINE_BYTES_MAX => parse_json_land(&body)?,
         _ => pass.account.compute(move || parse_json_land(&body)).await?,
     };
+    let _room = pass.account.take_decoded(request.list_bytes())?;
     Ok(Json(pass.service().land(pass.caller(), request).await?.into()))
 }

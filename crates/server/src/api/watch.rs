@@ -44,7 +44,7 @@ pub(super) async fn watch(pass: Pass, uri: Uri, headers: HeaderMap) -> Answer {
         (None, Some(from)) => Seq(from.max(1)),
         (None, None) => pass.service().head(Seq::ZERO, Freshness::Known).await?.next(),
     };
-    let events = pass.while_valid(pass.service().feed(from)).filter_map(|event| {
+    let events = pass.while_valid(pass.service().feed(pass.caller(), from)).filter_map(|event| {
         let event = match event {
             Ok(FeedEvent::Landed(landed)) => {
                 let data = to_json(&Landed::from(&landed.summary));

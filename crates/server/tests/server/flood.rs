@@ -93,14 +93,19 @@ async fn a_connection_that_asks_again_at_once_is_slowed_down_and_served_again_la
 }
 
 #[tokio::test]
-async fn a_flood_at_a_cache_is_passed_on_with_its_lands() {
+async fn a_flood_at_a_cache_is_passed_on_with_its_lands_and_nobody_else_is_believed() {
     let (nodes, flood) = (start::<1>().await, Flood::default());
-    client(&nodes).reporting(&flood).land(empty_land()).await.unwrap();
-    assert!(!nodes[0].flood.is_on());
+    let is_believed = async |witness| {
+        let witness = client(&nodes).with_token(&token(witness)).unwrap().reporting(&flood);
+        witness.with_token(&token("ada")).unwrap().land(empty_land()).await.unwrap();
+        nodes[0].flood.is_on()
+    };
+    assert!(!is_believed("cache:one").await, "there is none yet");
+    flood.declare();
+    assert!(!is_believed("ada").await);
     for _ in 0..10 {
         flood.declare();
-        client(&nodes).reporting(&flood).land(empty_land()).await.unwrap();
-        if nodes[0].flood.is_on() {
+        if is_believed("cache:one").await {
             return;
         }
     }

@@ -1,13 +1,13 @@
 //! What a request holds counts against its token for as long as it is held.
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use trunkline_model::{Mode, ObjectId, pack_content};
+use trunkline_model::{Change, Mode, ObjectId, pack_content};
 use trunkline_protocol::wire::{OBJECT_IDS_MAX, ObjectsCall, Wire};
-use trunkline_protocol::{Asker, ErrorCode};
+use trunkline_protocol::{Asker, ErrorCode, LandRequest};
 
 use crate::blame::{blame, write_versions};
 use crate::limits::{head, hear, send};
-use crate::rig::{Fault, Node, start};
+use crate::rig::{Fault, Node, client, draft, empty_land, start};
 
 async fn hoard(node: &Node, mib: usize) {
     let answer = hear(send(node, &head(&format!("GET /hoard/{mib}"), "ada", "")).await).await;
@@ -60,4 +60,34 @@ async fn a_blame_counts_against_its_tokens_answers_while_it_is_worked_out() {
     write_versions(&node, &[&"\n".repeat(4 << 20)]);
     hoard(&node, 500).await;
     assert_eq!(blame(&node).await, Err(ErrorCode::Overloaded));
+}
+
+/// The lists are not even well-formed, so a refusal for overload has come before they were decoded.
+#[tokio::test]
+async fn a_land_of_many_tiny_changes_counts_by_what_it_decodes_to_before_it_is_decoded() {
+    let [node] = start().await;
+    let status = async |name, count: u32| {
+        let mut body = empty_land().encode().to_vec();
+        body.truncate(body.len() - 2);
+        body.extend(
+            [0, 7, 14, 21].map(|shift| (count >> shift) as u8 & 127 | u8::from(shift < 21) << 7),
+        );
+        body.extend([1, b'a', 0, 0].repeat(count as usize));
+        body.push(0);
+        let more = format!("Content-Length: {}\r\n", body.len());
+        let mut socket = send(&node, &head("POST /bulk/land", name, &more)).await;
+        socket.write_all(&body).await.unwrap();
+        hear(socket).await["HTTP/1.1 ".len()..][..3].to_owned()
+    };
+    node.fail(Fault::Hang, 0);
+    let changes = (0..1_000_000).map(|n| Change::delete(format!("{n:07}").parse().unwrap()));
+    let import = LandRequest { stack: vec![draft(changes.collect())], ..empty_land() };
+    let importer = client(std::slice::from_ref(&node));
+    let _under_way = tokio::spawn(async move { importer.land(import).await });
+    while node.script.lock().lands.is_empty() {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    assert_eq!(status("other", 7_900_000).await, "429");
+    assert_eq!(status("other", 3_000_000).await, "400", "another import has room");
+    assert_eq!(status("ada", 1000).await, "400", "everyday lands have room");
 }

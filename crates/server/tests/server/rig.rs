@@ -195,7 +195,7 @@ impl Service for Node {
         self.send(batches)
     }
 
-    fn feed(&self, from: Seq) -> Stream<FeedEvent> {
+    fn feed(&self, _: &Caller, from: Seq) -> Stream<FeedEvent> {
         let landed =
             |seq| FeedEvent::Landed(Arc::new(Landed { summary: summary(seq), changes: None }));
         let opening = std::iter::once(FeedEvent::Revocations(Arc::default()));
