@@ -99,8 +99,8 @@ class Day:
 
     def history(self):
         first, again, logs = [], [], []
-        for run in range(3):
-            path, lines = f"history/file{run}.rs", [f"let name_{at} = {self.rng.getrandbits(96)};\n" for at in range(1000)]
+        for _ in range(3):
+            path, lines = f"history/file{self.rng.getrandbits(32)}.rs", [f"let name_{at} = {self.rng.getrandbits(96)};\n" for at in range(1000)]
             for _ in range(1000):
                 for at in self.rng.sample(range(1, 1000), 2):
                     lines[at] = f"let name_{at} = {self.rng.getrandbits(96)};\n"
@@ -179,7 +179,7 @@ def build(args, work):
         sh("git", *command.split(), cwd=source)
     trunkline, test = Trunkline(source, work, args.programs, work), ["cargo", "test", "--offline"]
     try:
-        for where in random.Random(args.seed).sample(["plain", "mount", "bypassed"], 3):
+        for where in ["plain", "mount", "bypassed"] * args.runs:
             root = work / where
             trunkline.between_tests()
             trunkline.cli("shared", "checkout" if where == "plain" else "mount", root)
@@ -199,6 +199,7 @@ def main():
     parser = flags(__doc__)
     parser.add_argument("tests", nargs="*", default=tests, help="which to run (default: all)")
     parser.add_argument("--project", type=Path, default=SOURCE, help="the Rust project to build (default: this one)")
+    parser.add_argument("--runs", type=int, default=3, help="how often to run each, on one cluster")
     parser.set_defaults(files=3_000_000)
     args = parser.parse_args()
     os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "plain"
@@ -208,18 +209,18 @@ def main():
     result(commit=commit, seed=args.seed, files=args.files, cores=len(os.sched_getaffinity(0)))
     with tempfile.TemporaryDirectory(prefix="bench-", dir=args.work) as scratch:
         work = Path(scratch).resolve()
+        if "build" in args.tests:
+            (work / "build").mkdir()
+            build(args, work / "build")
         if days := [name for name in args.tests if name != "build"]:
             sh(args.programs / "trunkline-bench", "generate", "cold", "--small-files", "--files", args.files, "--seed", args.seed, "--out", work)
             trunkline = Trunkline(work / "repo.git", work, args.programs, work)
             try:
                 day = Day(args, work, trunkline)
-                for name in days:
+                for name in days * args.runs:
                     getattr(day, name)()
             finally:
                 trunkline.stop()
-        if "build" in args.tests:
-            (work / "build").mkdir()
-            build(args, work / "build")
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ use tokio::task::block_in_place;
 use trunkline_model::{FileEntry, Mode, TreeFetcher, TreeId, TreeNode, TreeSource};
 
 use crate::error::{Stop, Try};
+use crate::linger::Linger;
 use crate::tree::Tree;
 use crate::upper::{Temporary, Upper};
 use crate::{Result, Source};
@@ -35,6 +36,8 @@ pub(crate) struct Engine {
     pub source: RwLock<Arc<Source>>,
     /// Whether the cluster refused the source's token when last asked.
     pub is_refused: AtomicBool,
+    /// Set once it is mounted.
+    pub linger: Mutex<Option<Linger>>,
     /// Held while what is owed is being synced, so that no `fsync` returns before that is done.
     sync_turn: Mutex<()>,
     fetches_ahead: Arc<Semaphore>,
@@ -68,6 +71,7 @@ impl Engine {
             runtime: Handle::current(),
             source: RwLock::new(Arc::new(source)),
             is_refused: AtomicBool::new(false),
+            linger: Mutex::new(None),
             sync_turn: Mutex::new(()),
             fetches_ahead: Arc::new(Semaphore::new(FETCHES_AHEAD_MAX)),
         }
@@ -102,6 +106,11 @@ impl Engine {
                 });
             }
         }
+        self.linger();
+    }
+
+    pub fn linger(&self) {
+        self.linger.lock().as_mut().map(Linger::wait);
     }
 
     /// Tries an operation until it lacks nothing.

@@ -19,6 +19,7 @@ mod error;
 mod fuse;
 mod hidden;
 mod inodes;
+mod linger;
 mod mount;
 mod mount_point;
 mod permit;

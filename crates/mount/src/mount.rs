@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use trunkline_workspace::Origin;
 
 use crate::engine::Engine;
 use crate::fuse::Fuse;
+use crate::linger::Linger;
 use crate::mount_point::{NAME, is_mounted};
 use crate::tree::{Base, Moved, Tree};
 use crate::upper::Upper;
@@ -61,6 +63,7 @@ impl Mount {
         ];
         let session = block_in_place(|| Session::new(Fuse(engine.clone()), root, &config));
         let mut session = session.map_err(Error::NoFuse)?;
+        *engine.linger.lock() = Some(Linger::new(session.as_fd().try_clone_to_owned()?));
         let (notifier, unmounter) = (session.notifier(), session.unmount_callable().into());
         std::thread::Builder::new().name("mount".to_owned()).spawn(move || session.run())?;
         tokio::spawn(permit::keep_asking(Arc::downgrade(&engine)));

@@ -33,7 +33,7 @@ impl Engine {
             Err(Stop::Failed(cause)) => reply.error(cause.into()),
             Err(Stop::NeedsTrees(_) | Stop::NeedsCopy(_)) => {
                 let data = data.to_vec();
-                self.serve(
+                return self.serve(
                     reply,
                     move |tree, supplies, _| tree.write(supplies, number, offset, &data),
                     |reply, outcome: Result<u32, Errno>| match outcome {
@@ -43,5 +43,6 @@ impl Engine {
                 );
             }
         }
+        self.linger();
     }
 }
