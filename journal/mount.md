@@ -7,7 +7,17 @@ All times are from a 32-core VM with a load of 35 to 100 from other work, so onl
 
 In the folder that the mount covers, as plain files, with a journal of deleted paths. EdenFS keeps an
 overlay by inode number in its own state folder. Ours needs no stable inode numbers, is out of the
-cache's reach, and can be read with no Trunkline at all. The price: renaming a folder copies all of it.
+cache's reach, and can be read with no Trunkline at all.
+
+Renaming a folder at first fetched and copied all of it.
+
+| Option | |
+|---|---|
+| Note in the journal that a path shows the base's old one | One step, whatever the size. But the note and the rename are two writes with a crash between them, and the old base must be kept across `pull`. Not tried |
+| A list of entries in each moved folder | Needs a reserved name, and a second way to delete. Not tried |
+| **A stub for each file: a symlink whose target is the file's entry** | Chosen. Renaming, deleting and listing work on it unchanged |
+
+That alone would only have put off the fetch until `status` hashed the files, so `status` asks the mount for their entries.
 
 ## A second read at twice the plain disk's cost, or less
 
@@ -32,19 +42,7 @@ tried: a store that races with the user's write would put old bytes over new one
 
 ## Build folders
 
-| ms | Plain | Mount | Mount, polling for 100 µs after each answer |
-|---|---|---|---|
-| Make 4,000 files | 103 to 123 | 1,861 | 1,002 |
-| Write 500 MB | 154 to 159 | 647 | 627 |
-| Remove them | 139 to 207 | 1,311 | 640 |
-
-Polling halves the cost, and burns a core for it while still ten times too slow. It was taken out.
-
-Only leaving FUSE gives the disk's speed, so `bypass` binds the real folder over its place. Doing that
-by itself for every ignored folder was rejected: a mount point cannot be removed, so `cargo clean` and
-`rm -r build` would fail, which is worse than being slow. **Without `bypass`, or without root, the goal
-of disk speed in ignored folders is missed.** A real build hides most of it: 51 and 59 s in a mount,
-against 48 and 45 s in a plain folder.
+See [build-folders.md](build-folders.md).
 
 ## Moving the base
 
@@ -59,3 +57,7 @@ few tree nodes, and the regional cache had many of them only upstream (one manif
 took 1,307 ms cold and 190 ms warm). The changesets already say what changed, so the daemon now reads
 them from the feed, and old versions are looked up only where they meet local work: 57 ms. A pull over
 more than 50,000 lands, or over one of more than 4,096 files, still compares trees.
+
+The random test of `pull` (seed 1279819424892295329) found that a mount dropped every step at an untouched path, as one that it had made
+itself. Once merges followed renames, that was no longer so: a file renamed in a commit and then deleted got no conflict. Only steps at paths
+that the base has changed are dropped now.

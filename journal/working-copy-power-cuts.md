@@ -36,3 +36,8 @@ flushing its log. Commits and synced edits were all there, but **`land -m` then 
 | **Note the boot id; after a reboot restore what is surely damage, and ask about the rest** | Chosen. A job pays one `symlink`, and two `fsync` calls that it does not wait for |
 
 A file is surely damaged if its ctime is no later than the checkout and it is cut at a sector's edge or has a sector of zeros.
+
+## What the fault suite added
+
+It kills the daemon under commands. They failed with exit 1, which is now 75. And `land`, killed between the trunk's answer and the move,
+left the working copy behind with a warning; it now mounts again and finishes.
