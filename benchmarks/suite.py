@@ -62,13 +62,19 @@ def peak_mib(pid):
     return 0
 
 
+def scratch(parent, is_kept):
+    if is_kept:
+        return contextlib.nullcontext(tempfile.mkdtemp(prefix="bench-", dir=parent))
+    return tempfile.TemporaryDirectory(prefix="bench-", dir=parent)
+
+
 class Cluster:
     """A running cluster of one build."""
 
     def __init__(self, suite, program, dir):
         self.suite, self.program, self.dir, self.file = suite, program, dir, dir / "cluster.json"
         self.address, self.played = json.loads(self.file.read_text()), 0
-        self.flags = ["--cluster", self.file, "--trunkline", program, "--work-dir", dir]
+        self.flags = ["--cluster", self.file, "--trunkline", program, "--work-dir", suite.args.clients or dir]
 
     def take_in(self, repo):
         began, importer_mib = time.monotonic(), 0
@@ -121,7 +127,7 @@ class Cluster:
 
     def replay_in_slices(self, count, *workload):
         """For more writers than one process may open files."""
-        trace, start_at = self.trace(workload), time.time() + 8
+        trace, start_at = self.trace(workload), time.time() + 10
         records = [self.dir / f"record{part}" for part in range(count)]
         slices = []
         for part, record in enumerate(records):
@@ -163,7 +169,7 @@ class Suite:
     @contextlib.contextmanager
     def cluster(self, program=None):
         program = program or self.args.servers or self.program
-        with tempfile.TemporaryDirectory(dir=self.work) as dir:
+        with scratch(self.work, self.args.keep) as dir:
             sh("sync")
             sh(program, "up", "--detach", "--tls", "--port", 0, "--dir", dir + "/cluster")
             try:
@@ -228,13 +234,14 @@ def main():
     parser.add_argument("tests", nargs="+", choices=["compare", "load", "ceiling", "peak", "big", "history", "huge"])
     parser.add_argument("--baseline", type=Path, help="an older trunkline program")
     parser.add_argument("--servers", type=Path, help="the trunkline program to measure, if not this build's")
+    parser.add_argument("--keep", action="store_true", help="leave all data behind; deleting it can take minutes")
     parser.add_argument("--small-files", action="store_true", help="see `trunkline-bench generate --help`")
     parser.add_argument("--histories", type=int, nargs="+", default=[110_000, 1_000_000])
     parser.add_argument("--seconds", type=float, help="of lands, in place of each test's own")
     parser.add_argument("--load-rates", type=int, nargs="+", default=[80, 500, 1_000, 2_000, 4_000, 8_000])
     parser.add_argument("--ceiling-rates", type=int, nargs="+", default=[10_000])
     args = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="bench-", dir=args.work) as work:
+    with scratch(args.work, args.keep) as work:
         suite = Suite(args, Path(work).resolve())
         result(seed=args.seed, files=args.files)
         for test in args.tests:
