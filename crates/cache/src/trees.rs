@@ -18,6 +18,8 @@ const USUAL_NODE_BYTES: u64 = 2 << 10;
 const AHEAD_BATCH_MAX: usize = 4096;
 /// Each round fetches a level of the old tree that has left memory.
 const DERIVE_ROUNDS_MAX: usize = 32;
+/// A step of more changes than this shows a rush, in which most nodes are replaced within seconds.
+const RUSH_CHANGES: usize = 4096;
 const WALKED_IDS_MAX: usize = 1 << 20;
 
 pub(crate) struct Trees {
@@ -53,13 +55,16 @@ impl Trees {
     }
 
     /// Builds and keeps the tree that a view shows. True if it is the one with this root.
-    pub(crate) async fn derive(self: &Arc<Self>, view: View, root: Option<TreeId>) -> Result<bool> {
-        let view = Arc::new(view);
+    pub(crate) async fn derive(
+        self: &Arc<Self>,
+        view: Arc<View>,
+        root: Option<TreeId>,
+    ) -> Result<bool> {
         for _ in 0..DERIVE_ROUNDS_MAX {
             let (trees, view) = (self.clone(), view.clone());
             let round = tokio::task::spawn_blocking(move || {
                 let derived = derive(&*trees, view.checkpoint().root, view.overlay())?;
-                Ok(trees.keep_if_right(derived, root))
+                Ok(trees.keep_if_right(derived, root, view.overlay().len() > RUSH_CHANGES))
             });
             match round.await.map_err(|cause| Error::unavailable(cause.to_string()))? {
                 Ok(is_right) => return Ok(is_right),
@@ -69,13 +74,16 @@ impl Trees {
         Ok(false)
     }
 
-    fn keep_if_right(&self, derived: Derived, root: Option<TreeId>) -> bool {
+    fn keep_if_right(&self, derived: Derived, root: Option<TreeId>, is_rushed: bool) -> bool {
         if derived.root != root {
             tracing::error!(?root, derived = ?derived.root, "a replica derived another tree; using its");
             return false;
         }
         for (object, node) in derived.nodes {
-            self.objects.local.keep(&object);
+            match is_rushed {
+                true => self.objects.local.keep_in_memory(&object),
+                false => self.objects.local.keep(&object),
+            }
             self.decoded.insert(TreeId(object.id().0), node);
         }
         true

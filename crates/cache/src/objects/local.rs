@@ -59,10 +59,14 @@ impl Local {
 
     /// The object must have a buffer of its own, or it would hold on to more than it weighs.
     pub(crate) fn keep(&self, object: &Object) {
-        self.memory.insert(object.id(), object.clone());
+        self.keep_in_memory(object);
         if !self.disk.may_hold(object.id()) {
             self.disk.insert(object);
         }
+    }
+
+    pub(crate) fn keep_in_memory(&self, object: &Object) {
+        self.memory.insert(object.id(), object.clone());
     }
 
     pub(super) fn memory_bytes(&self) -> u64 {

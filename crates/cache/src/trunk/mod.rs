@@ -28,7 +28,7 @@ use trunkline_protocol::{
 
 use crate::replicas::Replicas;
 pub(crate) use window::Nodes;
-use window::Window;
+use window::{Recipe, Window};
 
 /// How long a read waits for a number that the cache has not heard of.
 const HEAD_WAIT: Duration = Duration::from_secs(1);
@@ -41,6 +41,8 @@ pub(crate) struct Trunk {
     window: RwLock<Window>,
     window_bytes: usize,
     views: Cache<Seq, Arc<View>, ViewWeight>,
+    /// Most reads are near the head, so the next view is usually a few lands on from this one.
+    last_built: RwLock<Arc<View>>,
     /// The highest number known to exist. The window may be behind it.
     head: watch::Sender<Seq>,
     is_head_confirmed: AtomicBool,
@@ -70,6 +72,7 @@ impl Trunk {
             window: RwLock::new(Window::new(Checkpoint::default(), half as usize)),
             window_bytes: half as usize,
             views: crate::memory::bounded(half, 100 << 10, ViewWeight),
+            last_built: RwLock::default(),
             head: watch::Sender::default(),
             is_head_confirmed: AtomicBool::new(false),
             pulse: watch::Sender::default(),
@@ -202,7 +205,7 @@ impl Trunk {
         let recipe = self.window_at(at).await?.recipe(at);
         let make = async {
             match recipe {
-                Some(recipe) => Ok(Arc::new(recipe.build())),
+                Some(recipe) => Ok(self.build(recipe)),
                 None => self.replicas.client().view(at).await.map(Arc::new),
             }
         };
@@ -212,9 +215,16 @@ impl Trunk {
     }
 
     /// The view on a tree that this cache holds, if the window has all that has changed since.
-    pub(crate) async fn local_view(&self, at: Seq) -> Option<View> {
+    pub(crate) async fn local_view(&self, at: Seq) -> Option<Arc<View>> {
         let recipe = self.window_at(at).await.ok()?.recipe_on(at, Nodes::Here)?;
-        Some(recipe.build())
+        Some(self.build(recipe))
+    }
+
+    fn build(&self, recipe: Recipe) -> Arc<View> {
+        let earlier = self.last_built.read().clone();
+        let view = Arc::new(recipe.build(&earlier));
+        *self.last_built.write() = view.clone();
+        view
     }
 
     /// Whether views up to `through` are still quick to build on the tree at `base`.

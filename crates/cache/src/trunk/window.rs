@@ -35,9 +35,16 @@ pub(super) struct Recipe {
 }
 
 impl Recipe {
-    pub(super) fn build(self) -> View {
-        let changes = self.lands.iter().flat_map(|land| land.changes.as_deref()).flatten();
-        View::new(self.at, self.checkpoint, changes)
+    /// Goes on from `earlier`, if that is on the way.
+    pub(super) fn build(self, earlier: &View) -> View {
+        let after = |seq: Seq| {
+            let lands = &self.lands[(seq.0 - self.checkpoint.seq.0) as usize..];
+            lands.iter().flat_map(|land| land.changes.as_deref()).flatten()
+        };
+        if earlier.checkpoint() == self.checkpoint && earlier.seq() <= self.at {
+            return earlier.advanced(self.at, after(earlier.seq()));
+        }
+        View::new(self.at, self.checkpoint, after(self.checkpoint.seq))
     }
 }
 
@@ -158,7 +165,8 @@ mod tests {
 
     /// The checkpoint that the view rests on, and how many changes lie over it.
     fn view(window: &Window, at: u64) -> Option<(u64, usize)> {
-        let view = window.recipe(Seq(at))?.build();
+        let before = window.recipe(Seq(at - 1)).map(|recipe| recipe.build(&View::default()));
+        let view = window.recipe(Seq(at))?.build(&before.unwrap_or_default());
         Some((view.checkpoint().seq.0, view.overlay().len()))
     }
 

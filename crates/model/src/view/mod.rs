@@ -88,6 +88,21 @@ impl View {
         View { seq, checkpoint, overlay: net_changes(since) }
     }
 
+    /// The view at a later number on the same checkpoint, from the changes in between, oldest first.
+    /// It copies this overlay, which costs far less than sorting it again.
+    pub fn advanced<'a>(&self, seq: Seq, since: impl IntoIterator<Item = &'a Change>) -> Self {
+        let (newer, mut older) = (net_changes(since), &self.overlay[..]);
+        let mut overlay = Vec::with_capacity(older.len() + newer.len());
+        for change in newer {
+            let (before, rest) = older.split_at(older.partition_point(|it| it.path < change.path));
+            overlay.extend_from_slice(before);
+            older = &rest[usize::from(rest.first().is_some_and(|it| it.path == change.path))..];
+            overlay.push(change);
+        }
+        overlay.extend_from_slice(older);
+        View { seq, checkpoint: self.checkpoint, overlay }
+    }
+
     /// The number that it shows.
     pub fn seq(&self) -> Seq {
         self.seq

@@ -81,7 +81,10 @@ proptest! {
         let mut history = vec![(View::default(), Files::new())];
         for (path, version, is_checkpoint) in lands {
             let seq = Seq(history.len() as u64);
-            since.extend(land(&mut files, &path, version));
+            let changes = land(&mut files, &path, version);
+            since.extend(changes.iter().cloned());
+            let (advanced, whole) = (history.last().unwrap().0.advanced(seq, &changes), View::new(seq, checkpoint, &since));
+            prop_assert_eq!(advanced.overlay(), whole.overlay());
             if is_checkpoint {
                 checkpoint = Checkpoint { seq, root: trees.apply(checkpoint.root, &std::mem::take(&mut since)).0 };
                 prop_assert_eq!(checkpoint.root, Trees::default().view_of(&files).checkpoint().root);
