@@ -21,6 +21,10 @@ use doors::Doors;
 pub use read::Answer;
 use silence::Silence;
 
+/// A put to a folder takes another slot for each of these. The log may share that disk, and its
+/// fsyncs wait for all the bytes that are under way.
+const FOLDER_SLOT_BYTES: usize = 64 << 10;
+
 /// Why the blob store gave no answer. An object that it lacks is not an error.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum Error {
@@ -64,7 +68,19 @@ impl Lane {
     where
         F: Future<Output = object_store::Result<T>>,
     {
-        let _slot = self.slots.acquire().await.expect("the semaphore is never closed");
+        self.call_taking(1, request).await
+    }
+
+    async fn call_taking<T, F>(
+        &self,
+        slots: usize,
+        request: impl Fn(Arc<dyn ObjectStore>) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let slots = self.slots.acquire_many(slots.min(self.width) as u32);
+        let _slots = slots.await.expect("the semaphore is never closed");
         let answer = self.doors.call(request).await;
         answer.inspect_err(|_| counter!("trunkline_store_errors_total").increment(1))
     }
@@ -158,6 +174,7 @@ impl BlobStore {
             upload.put_part(bytes.clone().into()).await?;
             upload.complete().await
         };
-        self.writes.call(write).await.map(drop)
+        let slots = if self.folder.is_some() { 1 + bytes.len() / FOLDER_SLOT_BYTES } else { 1 };
+        self.writes.call_taking(slots, write).await.map(drop)
     }
 }
