@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::counter;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use trunkline_model::{FileEntry, ObjectId};
 use trunkline_protocol::{Flood, Landed};
 
@@ -19,6 +20,8 @@ use crate::objects::{Duty, Holder, Objects};
 /// A land beyond either bound is an import or an asset, which few will read whole.
 const LAND_FILES_MAX: usize = 2048;
 const LAND_BYTES_MAX: u64 = 32 << 20;
+/// Some 3,000 usual lands. When more come, few are ever read, and fetching them would slow the rest.
+const FILES_A_SECOND_MAX: usize = 16_384;
 const QUEUED_IDS_MAX: usize = 1 << 17;
 const BATCH_IDS_MAX: usize = 512;
 const BATCHES_AT_ONCE: usize = 4;
@@ -30,6 +33,8 @@ pub(crate) struct Ahead {
     /// New contents have a queue of their own, so that they never wait behind a cold region's copies.
     owned: mpsc::Sender<ObjectId>,
     copies: mpsc::Sender<ObjectId>,
+    /// When the current second began, and how many files have landed in it.
+    second: Mutex<(Instant, usize)>,
 }
 
 impl Ahead {
@@ -39,7 +44,8 @@ impl Ahead {
             tasks.spawn(work(objects.clone(), ids, duty));
             sender
         };
-        Ahead { owned: queue(Duty::Owner), copies: queue(Duty::Standby), objects }
+        let second = Mutex::new((Instant::now(), 0));
+        Ahead { owned: queue(Duty::Owner), copies: queue(Duty::Standby), objects, second }
     }
 
     /// Fetches the contents of a land that are this cache's to own or to stand by for.
@@ -51,7 +57,7 @@ impl Ahead {
         let ids = files.iter().map(|file| file.content.into());
         self.objects.note_fresh(ids.clone());
         let bytes: u64 = files.iter().map(|file| file.size).sum();
-        if flood.is_on() {
+        if flood.is_on() || !self.has_room_for(files.len().min(LAND_FILES_MAX)) {
             counter!("trunkline_cache_ahead_dropped_total").increment(files.len() as u64);
         } else if files.len() <= LAND_FILES_MAX && bytes <= LAND_BYTES_MAX {
             let share =
@@ -59,6 +65,15 @@ impl Ahead {
             enqueue(&self.owned, share(Duty::Owner));
             enqueue(&self.copies, share(Duty::Standby));
         }
+    }
+
+    fn has_room_for(&self, files: usize) -> bool {
+        let mut second = self.second.lock();
+        if second.0.elapsed() >= Duration::from_secs(1) {
+            *second = (Instant::now(), 0);
+        }
+        second.1 += files;
+        second.1 <= FILES_A_SECOND_MAX
     }
 
     /// Fetches copies of objects that their owner has just got.
