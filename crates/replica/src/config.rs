@@ -46,6 +46,10 @@ pub struct Limits {
     pub tree_cache_bytes: u64,
     /// Applied log entries kept for a peer that lags. One that needs more gets a snapshot.
     pub log_keep_count: u64,
+    /// With a local folder for a blob store: at high rates, sync its whole file system a few times a
+    /// second rather than each object. That is far cheaper, but it also writes out whatever else is
+    /// pending there, and lands wait meanwhile if their log is on the same disk.
+    pub store_in_bulk: bool,
 }
 
 impl Default for Limits {
@@ -56,6 +60,7 @@ impl Default for Limits {
             backlog_bytes_max: 4 << 30,
             tree_cache_bytes: 128 << 20,
             log_keep_count: 200_000,
+            store_in_bulk: false,
         }
     }
 }

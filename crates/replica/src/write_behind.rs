@@ -8,23 +8,34 @@ use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use metrics::counter;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::Role;
 use trunkline_model::Object;
-use trunkline_store::BlobStore;
 use trunkline_trunk::{Command, Ledger, Parcel, ParcelNumber};
 
 use crate::database::damaged;
 use crate::service::Replica;
 use crate::state::Live;
 
-/// Puts are started in groups, this many ahead of the oldest that has not finished. That is several
-/// times what the store takes at once, so one stalled put holds up nothing, and yet few enough that
-/// an upload does not queue for long behind a backlog.
-const GROUPS_AT_ONCE: usize = 32;
-const GROUP_OBJECTS: usize = 32;
-const GROUP_BYTES: usize = 512 << 10;
+/// Puts are started in groups of up to this size, `at_once` ahead of the oldest that has not finished.
+#[derive(Clone, Copy)]
+struct Grouping {
+    objects: usize,
+    bytes: usize,
+    at_once: usize,
+    /// Once this many objects have come within `GATHER_FOR`, the next wait for the rest of that time.
+    gather_after: usize,
+}
+
+/// Several times what the store takes at once, so one stalled put holds up nothing, and yet few
+/// enough that an upload does not queue for long behind a backlog.
+const ONE_BY_ONE: Grouping =
+    Grouping { objects: 32, bytes: 512 << 10, at_once: 32, gather_after: usize::MAX };
+/// For a store that syncs a whole group at once. Everyday rates stay below `gather_after`.
+const IN_BULK: Grouping =
+    Grouping { objects: 4096, bytes: 16 << 20, at_once: 4, gather_after: 400 };
+const GATHER_FOR: Duration = Duration::from_millis(250);
 /// A mark's cost to apply follows the objects that it drops, so it covers at most this many groups.
 const GROUPS_A_MARK: usize = 64;
 const MARKS_AT_ONCE: usize = 4;
@@ -36,6 +47,13 @@ struct Group {
     objects: Vec<Object>,
     /// The last parcel of which no object is left after this group.
     through: ParcelNumber,
+}
+
+impl Group {
+    fn is_full(&self, grouping: Grouping) -> bool {
+        let bytes: usize = self.objects.iter().map(|object| object.packed().len()).sum();
+        self.objects.len() >= grouping.objects || bytes >= grouping.bytes
+    }
 }
 
 /// Runs for as long as it is polled.
@@ -54,12 +72,13 @@ pub(crate) async fn keep_storing(replica: Replica) {
 }
 
 async fn store_and_mark(replica: &Replica) -> io::Result<()> {
-    let stored = groups(replica.clone())
+    let grouping = if replica.stores_in_bulk() { IN_BULK } else { ONE_BY_ONE };
+    let stored = groups(replica.clone(), grouping)
         .map_ok(|group| {
-            let put = AbortOnDropHandle::new(tokio::spawn(put(replica.store.clone(), group)));
+            let put = AbortOnDropHandle::new(tokio::spawn(put(replica.clone(), group)));
             async { Ok(put.await?) }
         })
-        .try_buffered(GROUPS_AT_ONCE);
+        .try_buffered(grouping.at_once);
     let runs = tokio_stream::StreamExt::chunks_timeout(stored, GROUPS_A_MARK, MARK_DELAY);
     let marks = runs.map(|run| run.into_iter().try_fold(0, |_, through| through));
     marks.try_for_each_concurrent(MARKS_AT_ONCE, |through| mark(replica, through).map(Ok)).await
@@ -73,22 +92,50 @@ async fn mark(replica: &Replica, through: ParcelNumber) {
 }
 
 /// The objects of every parcel after the last mark, as it arrives.
-fn groups(replica: Replica) -> impl Stream<Item = io::Result<Group>> {
-    let start = replica.state.ledger().backlog.stored_through;
-    let reads = stream::try_unfold((replica, start), |(replica, after)| async move {
-        replica.state.reach(|ledger| ledger.backlog.last > after).await;
-        while replica.puts_off_storing() {
-            sleep(RETRY_PAUSE).await;
-        }
-        let groups = replica.state.read(move |live| read_groups(live, after)).await?;
-        let through = groups.last().map_or(after, |group| group.through);
-        io::Result::Ok(Some((stream::iter(groups).map(io::Result::Ok), (replica, through))))
+fn groups(replica: Replica, grouping: Grouping) -> impl Stream<Item = io::Result<Group>> {
+    let after = replica.state.ledger().backlog.stored_through;
+    let reader =
+        Reader { replica, grouping, after, recent: (Instant::now(), 0), has_caught_up: true };
+    let reads = stream::try_unfold(reader, |mut reader| async move {
+        let groups = reader.next().await?;
+        io::Result::Ok(Some((stream::iter(groups).map(io::Result::Ok), reader)))
     });
     reads.try_flatten()
 }
 
+struct Reader {
+    replica: Replica,
+    grouping: Grouping,
+    after: ParcelNumber,
+    /// A moment, and how many objects were read since.
+    recent: (Instant, usize),
+    /// Whether the last read did not fill a group.
+    has_caught_up: bool,
+}
+
+impl Reader {
+    async fn next(&mut self) -> io::Result<Vec<Group>> {
+        let Reader { ref replica, grouping, after, .. } = *self;
+        replica.state.reach(|ledger| ledger.backlog.last > after).await;
+        while replica.puts_off_storing() {
+            sleep(RETRY_PAUSE).await;
+        }
+        if self.has_caught_up && self.recent.1 >= grouping.gather_after {
+            sleep_until(self.recent.0 + GATHER_FOR).await;
+        }
+        if self.recent.0.elapsed() >= GATHER_FOR {
+            self.recent = (Instant::now(), 0);
+        }
+        let groups = replica.state.read(move |live| read_groups(live, after, grouping)).await?;
+        self.after = groups.last().map_or(after, |group| group.through);
+        self.recent.1 += groups.iter().map(|group| group.objects.len()).sum::<usize>();
+        self.has_caught_up = !groups.iter().any(|group| group.is_full(grouping));
+        Ok(groups)
+    }
+}
+
 /// Reads whole parcels, until they have filled a group or there are no more.
-fn read_groups(live: &Live, after: ParcelNumber) -> io::Result<Vec<Group>> {
+fn read_groups(live: &Live, after: ParcelNumber, grouping: Grouping) -> io::Result<Vec<Group>> {
     let backlog = Ledger::read(live)?.backlog;
     if backlog.last <= after {
         return Err(io::Error::other("the state went back"));
@@ -104,7 +151,7 @@ fn read_groups(live: &Live, after: ParcelNumber) -> io::Result<Vec<Group>> {
         }
         for id in parcel.into_iter().flat_map(|parcel| parcel.objects) {
             let Some(object) = live.unstored(id)? else { continue };
-            if objects.len() >= GROUP_OBJECTS || bytes >= GROUP_BYTES {
+            if objects.len() >= grouping.objects || bytes >= grouping.bytes {
                 groups.push(Group { objects: std::mem::take(&mut objects), through });
                 bytes = 0;
             }
@@ -113,13 +160,24 @@ fn read_groups(live: &Live, after: ParcelNumber) -> io::Result<Vec<Group>> {
         }
         through = number;
     }
-    groups.push(Group { objects, through });
+    match groups.last_mut() {
+        // A few that are left over would be synced one by one, and take a whole group's place.
+        Some(last) if objects.len() < grouping.objects / 4 && bytes < grouping.bytes / 4 => {
+            last.objects.append(&mut objects);
+            last.through = through;
+        }
+        _ => groups.push(Group { objects, through }),
+    }
     Ok(groups)
 }
 
 /// Returns once the store holds all of the group, however long that takes.
-async fn put(store: BlobStore, group: Group) -> ParcelNumber {
-    while let Err(cause) = store.put_all(group.objects.clone()).await {
+async fn put(replica: Replica, group: Group) -> ParcelNumber {
+    let put = async |objects| match replica.stores_in_bulk() {
+        true => replica.store.put_backlog(objects).await,
+        false => replica.store.put_all(objects).await,
+    };
+    while let Err(cause) = put(group.objects.clone()).await {
         counter!("trunkline_write_behind_failures_total").increment(1);
         tracing::debug!(%cause, "contents stay on the replicas until the blob store takes them");
         sleep(RETRY_PAUSE).await;

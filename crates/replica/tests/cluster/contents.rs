@@ -9,7 +9,7 @@ use trunkline_protocol::{
     AdminReply, AdminRequest, Asker, ErrorCode, Flood, LandRequest, PackedObject, Role,
 };
 
-use crate::harness::{Cluster, cat, draft, grant, path, request, settled, until};
+use crate::harness::{Cluster, cat, draft, grant, many_files, path, request, settled, until};
 
 fn naming(id: &str, file: FileEntry) -> LandRequest {
     let stack = vec![draft(id, vec![Change::write(path(id), file)])];
@@ -146,4 +146,21 @@ async fn a_flood_puts_off_storing_but_only_up_to_a_part_of_the_backlog() {
         store.get(large.objects[0].id).await.unwrap()
     })
     .await;
+}
+
+#[tokio::test]
+async fn contents_that_are_stored_in_bulk_all_reach_the_store() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].limits.store_in_bulk = true;
+    cluster.start_all().await;
+    let mut ids = Vec::new();
+    for (base, count) in (0..).zip([5000, 1, 300]) {
+        let land = request(&format!("c{base}"), base, &many_files(count, &format!("v{base}")));
+        ids.extend(land.objects.iter().map(|object| object.id));
+        cluster.client.land(land).await.unwrap();
+    }
+    let store = cluster.store();
+    for id in ids {
+        until(async || store.get(id).await.unwrap()).await;
+    }
 }

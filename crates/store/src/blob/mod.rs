@@ -1,5 +1,6 @@
 //! The blob store: one object for each id, in its packed form.
 
+mod bulk;
 mod config;
 mod doors;
 mod read;
@@ -24,6 +25,8 @@ use silence::Silence;
 /// A put to a folder takes another slot for each of these. The log may share that disk, and its
 /// fsyncs wait for all the bytes that are under way.
 const FOLDER_SLOT_BYTES: usize = 64 << 10;
+/// Fewer are not worth a sync of the whole file system.
+const BULK_OBJECTS_MIN: usize = 256;
 
 /// Why the blob store gave no answer. An object that it lacks is not an error.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -53,6 +56,7 @@ pub struct BlobStore {
     writes: Arc<Lane>,
     silence: Arc<Silence>,
     folder: Option<Arc<std::path::Path>>,
+    writes_in_bulk: bool,
     plain_put_bytes_max: usize,
 }
 
@@ -115,6 +119,7 @@ impl BlobStore {
             reads: lane(backend.reads_max),
             writes: lane(backend.writes_max),
             silence: Arc::new(Silence::new()),
+            writes_in_bulk: backend.folder.as_deref().is_some_and(bulk::is_possible),
             folder: backend.folder.clone().map(Into::into),
             plain_put_bytes_max: backend.plain_put_bytes_max,
         }
@@ -134,8 +139,7 @@ impl BlobStore {
     /// Cutting it off, at any point, does no harm to a copy that is there already.
     pub async fn put(&self, object: &Object) -> Result<(), Error> {
         self.write(&Self::key(object.id()), object.packed()).await?;
-        counter!("trunkline_store_writes_total").increment(1);
-        counter!("trunkline_store_written_bytes_total").increment(object.packed().len() as u64);
+        count_written(1, object.packed().len());
         Ok(())
     }
 
@@ -177,4 +181,30 @@ impl BlobStore {
         let slots = if self.folder.is_some() { 1 + bytes.len() / FOLDER_SLOT_BYTES } else { 1 };
         self.writes.call_taking(slots, write).await.map(drop)
     }
+
+    /// Whether [`Self::put_backlog`] is far cheaper for thousands of objects at a time.
+    pub fn writes_in_bulk(&self) -> bool {
+        self.writes_in_bulk
+    }
+
+    /// Like [`Self::put_all`], for objects that nobody waits for.
+    pub async fn put_backlog(&self, objects: Vec<Object>) -> Result<(), Error> {
+        let is_worth_it = self.writes_in_bulk && objects.len() >= BULK_OBJECTS_MIN;
+        let Some(folder) = self.folder.clone().filter(|_| is_worth_it) else {
+            return self.put_all(objects).await;
+        };
+        let (count, bytes) = (objects.len(), objects.iter().map(|it| it.packed().len()).sum());
+        let written = tokio::task::spawn_blocking(move || bulk::write(&folder, &objects)).await;
+        if let Err(cause) = written.unwrap_or_else(|panic| Err(panic.into())) {
+            counter!("trunkline_store_errors_total").increment(1);
+            return Err(Error::Unavailable(format!("cannot write to its folder: {cause}")));
+        }
+        count_written(count, bytes);
+        Ok(())
+    }
+}
+
+fn count_written(objects: usize, bytes: usize) {
+    counter!("trunkline_store_writes_total").increment(objects as u64);
+    counter!("trunkline_store_written_bytes_total").increment(bytes as u64);
 }

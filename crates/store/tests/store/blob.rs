@@ -33,3 +33,24 @@ async fn damage_is_an_error_until_a_put_repairs_it() {
         assert_eq!(store.get(good.id()).await.unwrap().unwrap().packed(), packed);
     }
 }
+
+#[tokio::test]
+async fn a_backlog_that_fails_leaves_no_drafts_and_can_be_put_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = BlobStore::open(&Config::Folder(folder.path().into())).unwrap();
+    let place = |number| folder.path().join(BlobStore::key(object(number).id()));
+    let backlog = || (0..600).chain(0..10).map(object).collect();
+    fs::write(place(1), "damaged").unwrap();
+    fs::create_dir(place(300)).unwrap();
+    assert!(store.put_backlog(backlog()).await.is_err());
+
+    fs::remove_dir(place(300)).unwrap();
+    store.put_backlog(backlog()).await.unwrap();
+    for expected in (0..600).map(object) {
+        assert_eq!(store.get(expected.id()).await.unwrap().unwrap().packed(), expected.packed());
+    }
+    if store.writes_in_bulk() {
+        let files = |part: fs::DirEntry| fs::read_dir(part.path()).unwrap().count();
+        assert_eq!(fs::read_dir(folder.path()).unwrap().flatten().map(files).sum::<usize>(), 600);
+    }
+}
