@@ -27,7 +27,7 @@ const INLINE_BODY_BYTES_MAX: u64 = 256 << 10;
 
 pub struct Writers {
     stage: Arc<Stage>,
-    pools: HashMap<usize, Pool>,
+    pools: HashMap<usize, Arc<Pool>>,
 }
 
 impl Writers {
@@ -50,14 +50,19 @@ impl Writers {
         let share = |all: usize| all / writers.len().max(1);
         let lines = share(LINES_IN_ALL).max(2).min(share(descriptors));
         let regions = cluster.regions();
-        let pool =
-            |writer: usize| (writer, cluster.pool(writer % regions, writer / regions, lines));
+        let pool = |writer: usize| {
+            (writer, Arc::new(cluster.pool(writer % regions, writer / regions, lines)))
+        };
         let pools: HashMap<_, _> = writers.into_iter().map(pool).collect();
 
-        let greetings =
-            stream::iter(pools.values()).map(Ok).try_for_each_concurrent(200, |pool| async {
-                pool.get("/v1/head").await?.json::<serde::de::IgnoredAny>().map(drop)
-            });
+        // As tasks, since on one core the handshakes of 10,000 writers would outlast the start time.
+        let greet = |pool: Arc<Pool>| async move {
+            pool.get("/v1/head").await?.json::<serde::de::IgnoredAny>().map(drop)
+        };
+        let greetings = stream::iter(pools.values()).map(Ok).try_for_each_concurrent(200, |pool| {
+            let greeting = tokio::spawn(greet(Arc::clone(pool)));
+            async { greeting.await? }
+        });
         greetings.await.context("connecting the writers")?;
         Ok(Self { stage: Arc::clone(stage), pools })
     }
