@@ -13,6 +13,8 @@ use tokio::sync::Semaphore;
 use trunkline_access::{Holding, Portion, Room};
 use trunkline_protocol::{Error, FEED_BATCH_LANDS_MAX, RequestId, Result, Stream};
 
+use crate::turns::Turns;
+
 const ACCOUNTS_MAX: usize = 65_536;
 /// What is longer than this counts against the pools for large things.
 pub(crate) const USUAL_BODY_BYTES_MAX: usize = 64 << 20;
@@ -84,6 +86,7 @@ pub(crate) struct Account {
     holdings: [Arc<Holding>; POOLS.len()],
     /// Its places in the queue for cores. They are few, so others never wait behind its backlog.
     places: Semaphore,
+    pub(crate) turns: Arc<Turns>,
 }
 
 impl Budget {
@@ -99,7 +102,8 @@ impl Budget {
         let open = || {
             let (node, places) = (self.node.clone(), Semaphore::new(self.node.core_count));
             let holdings = node.pools.each_ref().map(Room::holding);
-            Ok::<_, std::convert::Infallible>(Arc::new(Account { node, holdings, places }))
+            let turns = Turns::new(node.core_count);
+            Ok::<_, std::convert::Infallible>(Arc::new(Account { node, holdings, places, turns }))
         };
         let Ok(account) = self.accounts.get_or_insert_with(name, open);
         account
@@ -168,6 +172,11 @@ impl Share {
         if self.portion.grow(more) { Ok(()) } else { Err(self.pool.refuse()) }
     }
 
+    /// Keeps this taken until a piece of an answer has been written out too.
+    pub(crate) fn cover(self: &Arc<Self>, answer: Bytes) -> Bytes {
+        Bytes::from_owner(Charged { answer, _share: self.clone() })
+    }
+
     /// Notes that a write which was let in here found no room further on. That answer comes quickly
     /// and costs much, so its place stays taken for a while, and the next are refused here.
     pub(crate) fn refused_further_on(self: &Arc<Self>) {
@@ -191,12 +200,12 @@ impl Share {
     }
 }
 
-struct Charged {
+struct Charged<S> {
     answer: Bytes,
-    _share: Share,
+    _share: S,
 }
 
-impl AsRef<[u8]> for Charged {
+impl<S> AsRef<[u8]> for Charged<S> {
     fn as_ref(&self) -> &[u8] {
         &self.answer
     }

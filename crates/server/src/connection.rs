@@ -136,7 +136,13 @@ impl Connections {
                 if let Some(unread) = activity.unread() {
                     request.extensions_mut().insert(unread);
                 }
-                Either::Right(self.router.clone().oneshot(request))
+                let turn = self.door.turn(&request);
+                let answer = self.router.clone().oneshot(request);
+                Either::Right(match turn {
+                    None => Either::Left(answer),
+                    // Boxed, so that no write and no idle connection has room for it.
+                    Some(turn) => Either::Right(Box::pin(turn.take(answer))),
+                })
             }
         };
         response.map_ok(|response| {

@@ -18,6 +18,7 @@ use crate::app::App;
 use crate::budget::{Pool, Share};
 use crate::gate::{Pass, Policy};
 use crate::observe;
+use crate::turns::Turn;
 
 /// Only a short cut: a write on another route meets the same pool at the gate.
 const WRITE_ROUTES: [&str; 3] = ["/v1/land", LandRequest::ROUTE, UploadCall::ROUTE];
@@ -71,6 +72,16 @@ impl Door {
         (*response.status_mut(), *response.headers_mut()) =
             (StatusCode::TOO_MANY_REQUESTS, headers);
         Some(response)
+    }
+
+    /// Puts a request in its token's queue for the threads. Writes are few, and have no need.
+    pub(crate) fn turn<B>(&self, request: &Request<B>) -> Option<Turn> {
+        let is_write = request.extensions().get::<Ticket>().is_some();
+        if is_write || !request.headers().contains_key(AUTHORIZATION) {
+            return None;
+        }
+        let pass = Pass::issue(self.app.clone(), request.headers(), Policy::STATUS).ok()?;
+        Some(pass.account.turns.join())
     }
 
     fn is_a_cache(&self, witness: &HeaderValue) -> bool {

@@ -26,6 +26,7 @@ mod observe;
 mod pace;
 mod socket;
 mod trunk;
+mod turns;
 
 pub use api::parse_json_land;
 pub use app::Gate;

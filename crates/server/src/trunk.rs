@@ -101,11 +101,8 @@ impl Pass {
         };
         let first = pieces.try_next().await?;
         let pieces = stream::iter(first.map(Ok)).chain(pieces);
-        Ok(pieces
-            .inspect(move |_| {
-                let _held_to_the_end = &room;
-            })
-            .boxed())
+        let room = Arc::new(room);
+        Ok(pieces.map_ok(move |piece| room.cover(piece)).boxed())
     }
 
     async fn object(&self, id: ObjectId) -> Result<Unpacked> {
