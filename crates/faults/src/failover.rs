@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::change::{Content, Land, Mode};
 use crate::check::check;
-use crate::load::{Client, Shared, audit};
+use crate::load::{Client, Share, Shared, audit};
 use crate::record;
 use crate::rig::Rig;
 
@@ -57,7 +57,7 @@ pub async fn run(rig: &mut Rig, trials: &Trials) -> Result<(String, bool)> {
         writeln!(report, "{number:5}  {fault:7}  {name}  {gap_ms:8} ms  {slowest_ms:9} ms")?;
         longest = longest.max(gap);
     }
-    audit(&shared, &rig.dir.join("clients")).await?;
+    audit(&shared, &rig.dir.join("clients"), Share::ALL).await?;
     shared.recorder.finish()?;
     let findings = check(&[record::read(&path)?]);
     write!(report, "longest gap: {} ms; target: {GAP_MAX:?}\n{findings}", longest.as_millis())?;

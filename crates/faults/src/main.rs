@@ -14,7 +14,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use trunkline_faults::api::Access;
 use trunkline_faults::check::check;
-use trunkline_faults::load::{Load, Shape, Shared, audit, restore};
+use trunkline_faults::load::{Load, Shape, Share, Shared, audit, restore};
 use trunkline_faults::rig::{Build, Plan, Rig, disk, has_fuse, network};
 use trunkline_faults::suite::Fault;
 use trunkline_faults::{failover, overload, record, suite};
@@ -70,7 +70,12 @@ enum Command {
         shape: Shape,
     },
     /// After every load has ended and all is repaired, read the whole trunk back into a record
-    Audit(Recording),
+    Audit {
+        #[command(flatten)]
+        client: Recording,
+        #[command(flatten)]
+        share: Share,
+    },
     /// Restore the backup of a `load --backups` on this machine, and read that back into a record
     Restore {
         #[command(flatten)]
@@ -146,9 +151,9 @@ async fn run(command: Command) -> Result<bool> {
             load.stop().await;
             shared.recorder.finish().map(|()| true)
         }
-        Command::Audit(client) => {
+        Command::Audit { client, share } => {
             let shared = Shared::new(client.access, &client.record)?;
-            audit(&shared, &client.work_dir).await?;
+            audit(&shared, &client.work_dir, share).await?;
             shared.recorder.finish().map(|()| true)
         }
         Command::Restore { client, new_replicas } => {

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::machine::{failure, number};
-use super::{Client, Shared, audit};
+use super::{Client, Share, Shared, audit};
 use crate::api::Access;
 use crate::change::{Content, Land, Mode};
 use crate::record::{Call, Failure, Phase};
@@ -81,7 +81,7 @@ pub async fn restore(old: &Access, work_dir: &Path, record: &Path, replicas: usi
         });
         let call = Call::Restore { backed_up: backed_up.parse()?, answer: Ok(restored), old_token };
         shared.recorder.add(url, sent_us, Phase::Restored, call);
-        audit::read_back(client, &work_dir.join("restored-clients")).await?;
+        audit::read_back(client, &work_dir.join("restored-clients"), Share::ALL).await?;
         shared.recorder.finish()
     };
     let outcome = outcome.await;

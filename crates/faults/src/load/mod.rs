@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::api::Access;
 use crate::record::Recorder;
-pub use audit::audit;
+pub use audit::{Share, audit};
 pub use backups::restore;
 pub use client::Client;
 use machine::Machine;

@@ -21,7 +21,7 @@ use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
 
 use crate::check::{Findings, check};
-use crate::load::{Client, Load, Shape, Shared, audit, restore};
+use crate::load::{Client, Load, Shape, Share, Shared, audit, restore};
 use crate::record::{self, Call, Phase};
 use crate::rig::{Rig, Role};
 
@@ -163,7 +163,7 @@ pub async fn run(
     load.stop().await;
     // A cluster that is stuck would only try the audit's patience, once for each land.
     if attack.recover().await.is_ok() {
-        audit(&shared, &work_dir).await?;
+        audit(&shared, &work_dir, Share::ALL).await?;
     }
     shared.recorder.finish()?;
     let mut records = vec![record::read(&record)?];
