@@ -22,6 +22,10 @@ use crate::rig::{Exit, trunkline};
 const BACKUP: &str = "backup";
 /// Holds the number that the last whole run gave.
 const BACKED_UP: &str = "backed-up";
+/// Holds the number that `restore` gave, so that the reading back can be run again without it.
+const RESTORED: &str = "restored-to";
+/// `up` says "try again" if a long history takes more than a minute to load.
+const STARTS_MAX: u32 = 10;
 /// A run that takes longer is killed, and the next goes on from there.
 const RUN_MS_MAX: u64 = 60_000;
 
@@ -64,9 +68,21 @@ pub async fn restore(old: &Access, work_dir: &Path, record: &Path, replicas: usi
         fs::read_to_string(work_dir.join(BACKED_UP)).context("no backup has succeeded")?;
     let dir = work_dir.join("restored");
     let (backup, place) = (work_dir.join(BACKUP).display().to_string(), dir.display().to_string());
-    let restored = operate(old, &["restore", &backup, "--dir", &place]).await.and_then(number)?;
+    let restored = work_dir.join(RESTORED);
+    if !restored.exists() {
+        let seq = operate(old, &["restore", &backup, "--dir", &place]).await.and_then(number)?;
+        fs::write(&restored, seq.to_string())?;
+    }
+    let restored = fs::read_to_string(restored)?.parse()?;
     let replicas = format!("--replicas={replicas}");
-    operate(old, &["up", "--dir", &place, &replicas, "--port=0", "--tls", "--detach"]).await?;
+    let up = ["up", "--dir", &place, &replicas, "--port=0", "--tls", "--detach"];
+    let mut started = operate(old, &up).await;
+    for _ in 1..STARTS_MAX {
+        if started.as_ref().is_err_and(Exit::says_try_again) {
+            started = operate(old, &up).await;
+        }
+    }
+    started?;
     let outcome = async {
         let shared = Shared::new(describe(old, &dir)?, record)?;
         let (client, url) =
@@ -93,7 +109,7 @@ pub async fn restore(old: &Access, work_dir: &Path, record: &Path, replicas: usi
 async fn operate(access: &Access, arguments: &[&str]) -> Result<Value> {
     let output = Command::new(&access.trunkline).arg("--json").args(arguments).output().await?;
     let text = String::from_utf8_lossy(&output.stdout);
-    ensure!(output.status.success(), "trunkline {}: {text}", arguments[0]);
+    ensure!(output.status.success(), Exit(output.status, text.trim().to_owned()));
     Ok(serde_json::from_str(&text)?)
 }
 
