@@ -95,3 +95,21 @@ The first three runs, of 40 s each, found:
 Three of the new checks asked for more than is promised, and were corrected before their first use in CI. A resolved file shows as
 modified until `land` takes it. An old token gets `wrong_trunk` from a command, but 401 over plain HTTP. And a `land` whose node
 cache dies after the acknowledgement may exit 0 on its old base, if `status` then says that it is unsettled.
+
+## The wider suite on separate machines
+
+At 3c86af1, with Garage: on five replicas 214 faults on servers and 986,079 lands, which **failed** (`reports/faults-machines-5.txt`); on
+three, 59 faults and 101,958 lands with a restore, and no violation. No replica or cache gave a wrong answer in either.
+
+- **A replica with a damaged log exited at its start** ("ftruncate"), after 4 of 9 such faults, mostly at every later start too. Its log had
+  grown to a second file, which the short form's presumably never does. Seen in a status call, since clients saw only retryable errors. b9fafa8 is
+  meant to fix it.
+- **A mount's `land` undid a deletion.** A commit adds a file, the file is deleted and that is not committed, and after `land` it is back.
+  `LocalWork` saw it twice in 2,433 landed stacks, first just after a killed `land`, which was a false lead: it needs no fault at all. Checkouts are right.
+- **`release` failed twice in a row** after 3 of 206 kills of a node cache, within 100 ms. A guess, not tested: the second attempt reached the
+  socket of the daemon that was still dying.
+- **A restored cluster of a million lands did not serve.** `restore` took under three minutes, but the replica then derived every tree on one core,
+  42% of them in 195 s, and its caches waited for that. So that restore was not read back.
+
+One audit read only 1,500 lands a second, and five at once about 3,400, so audits can now share a trunk. They were built for that during the run, from
+the same checks. On one core, a cache served only 160 to 400 old lands a second; the cause was not looked for.
