@@ -95,7 +95,7 @@ impl Endpoint {
         let started = Instant::now();
         let socket = TcpStream::connect((self.host.as_str(), self.port)).await;
         let socket = socket.map_err(|cause| self.unreachable(&cause))?;
-        let round_trip = started.elapsed();
+        let round_trip = Arc::new(Mutex::new(started.elapsed()));
         socket.set_nodelay(true).map_err(|cause| self.unreachable(&cause))?;
         let sender = match &self.tls {
             None => speak_http2(socket).await,
@@ -136,8 +136,17 @@ async fn speak_http2(
 #[derive(Clone)]
 pub(crate) struct Link {
     pub(crate) sender: SendRequest<Full<Bytes>>,
-    /// How long the other machine's kernel took to accept it, which no load on the node affects.
-    round_trip: Duration,
+    /// How long the other machine's kernel took to accept it, which no load on the node affects,
+    /// or the quickest answer since.
+    round_trip: Arc<Mutex<Duration>>,
+}
+
+impl Link {
+    /// A dial whose first packet was lost took a second or more, and that is no round trip.
+    pub(crate) fn answered_within(&self, time: Duration) {
+        let mut round_trip = self.round_trip.lock();
+        *round_trip = time.min(*round_trip);
+    }
 }
 
 /// A connection that is made when needed. Callers share one dial, which outlives them.
@@ -165,7 +174,7 @@ impl Connection {
     }
 
     pub(crate) fn round_trip(&self) -> Option<Duration> {
-        Some(self.0.lock().as_ref()?.peek()?.as_ref().ok()?.round_trip)
+        Some(*self.0.lock().as_ref()?.peek()?.as_ref().ok()?.round_trip.lock())
     }
 
     /// Makes the next caller dial anew. Requests under way go on.

@@ -90,8 +90,12 @@ impl Node {
     ) -> Result<Response<Incoming>> {
         let link = self.lanes[lane as usize].get(&self.endpoint).await;
         let mut link = link.inspect_err(|_| self.mark(Health::Down))?;
-        let response = link.sender.send_request(request).await;
-        response.inspect(|_| self.heard()).map_err(|cause| self.lost(&cause))
+        let sent = Instant::now();
+        let response =
+            link.sender.send_request(request).await.map_err(|cause| self.lost(&cause))?;
+        link.answered_within(sent.elapsed());
+        self.heard();
+        Ok(response)
     }
 
     /// Notes a sign of life.
