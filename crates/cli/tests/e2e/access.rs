@@ -7,7 +7,7 @@ use trunkline_client::{Client, Config};
 use trunkline_model::{Change, ChangeId, Changes, FileEntry, Mode, Seq, Timestamp, pack_content};
 use trunkline_protocol::{Authorship, Draft, ErrorCode, LandRequest, PackedObject};
 
-use crate::harness::{Cluster, Sandbox, needs, wait_until};
+use crate::harness::{Cluster, Sandbox, needs, note, wait_until};
 use crate::http_api::watch;
 
 const NODES: [&str; 2] = ["replica-1", "cache-1"];
@@ -94,6 +94,65 @@ fn revoking_binds_lands_at_once_then_reads_and_open_watches() {
             [401, 200]
         );
     }
+}
+
+/// It prints how long that took, counted from the start of the command, for `reports/revocation.txt`.
+#[test]
+fn under_load_revoking_ends_reads_and_watches_on_every_node() {
+    let cluster = &Cluster::with("--regions 2");
+    let nodes: Vec<_> = cluster.manifest().nodes.into_iter().map(|node| node.name).collect();
+    cluster.under_load(|load| {
+        for round in 1..=5 {
+            let (token, (seq, files)) =
+                (&create_token(cluster, "--name ada --role read"), load.files());
+            let (path, text) = files.first_key_value().unwrap();
+            let may_read = |node: &str| {
+                let answer = cluster.curl(
+                    node,
+                    &format!("/v1/file/{seq}/{path}"),
+                    &["--oauth2-bearer", token],
+                );
+                assert!(
+                    [401, 503].contains(&answer.status) || answer.body == text.as_bytes(),
+                    "{answer:?}"
+                );
+                answer.status != 401
+            };
+            assert!(nodes.iter().all(|node| may_read(node)));
+            let watches: Vec<_> =
+                nodes.iter().map(|node| watch(cluster, node, token, seq.0)).collect();
+            watches.iter().for_each(|watch| assert!(watch.next_line().starts_with("data")));
+            let began = std::time::Instant::now();
+            std::thread::scope(|scope| {
+                for (node, watch) in nodes.iter().zip(watches) {
+                    let say = move |what| {
+                        note(format!(
+                            "round {round} {node} {what} {} ms",
+                            began.elapsed().as_millis()
+                        ))
+                    };
+                    scope.spawn(move || {
+                        wait_until("reads are refused", || !may_read(node));
+                        say("read");
+                    });
+                    scope.spawn(move || {
+                        let (mut next, limit) = (seq.0 + 1, std::time::Duration::from_secs(60));
+                        for line in std::iter::repeat_with(|| watch.next_line())
+                            .take_while(|line| line != "ended")
+                        {
+                            assert_eq!(line, format!("data: {{\"seq\":{next}"));
+                            assert!(began.elapsed() < limit, "the watch goes on");
+                            next += 1;
+                        }
+                        say("watch");
+                    });
+                }
+                cluster.run("token revoke ada").ok();
+            });
+            load.wait_for_progress();
+            assert!(!nodes.iter().any(|node| may_read(node)));
+        }
+    });
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! Readers that take nothing hold up no others.
+//! Readers that take nothing, or ask for far too much, hold up no others.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use trunkline_client::{Client, Config};
 use trunkline_model::{ChangeId, Changes, Seq};
 use trunkline_protocol::{Draft, LandRequest};
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, note, wait_until};
 use crate::http_api::watch;
 
 /// Enough that a new cache starts from a checkpoint, and must ask a replica for the first of them.
@@ -69,12 +69,13 @@ async fn a_token_that_keeps_opening_far_back_watches_has_no_others_refused() {
                 [(); 100].map(|()| sender.send_request(get(&url, "/v1/watch?from=1", &greedy)));
             for (answer, refused) in answers.into_iter().zip(std::iter::repeat(refused.clone())) {
                 tokio::spawn(async move {
-                    let mut body = answer.await.unwrap().into_body();
+                    let mut body = answer.await.ok()?.into_body();
                     // An error is a comment.
-                    if body.frame().await.unwrap().unwrap().into_data().unwrap() == ":" {
+                    if body.frame().await?.ok()?.into_data().unwrap() == ":" {
                         refused.send(()).ok();
                     }
                     tokio::time::sleep(Duration::from_secs(1)).await;
+                    Some(())
                 });
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -103,4 +104,55 @@ async fn watchers_that_stall_far_back_leave_a_cache_able_to_serve_another() {
 
     let other = watch(&cluster, "cache-1", &token, 1);
     (1..=LANDS / 2).for_each(|seq| assert_eq!(other.next_line(), format!("data: {{\"seq\":{seq}")));
+}
+
+/// Sends `count` requests to the cache whose answers are never read, under load, and runs `others`
+/// while they are held. Gives how many were let in, and the most memory that the cache has had.
+fn flood(cluster: &Cluster, path: &str, count: usize, others: impl FnOnce()) -> (usize, usize) {
+    const STREAMS_A_CONNECTION: usize = 2000;
+    let (node, runtime) = (cluster.node("cache-1"), tokio::runtime::Runtime::new().unwrap());
+    let greedy = cluster.run("token create --name greedy --role read").ok();
+    let send = async |_| {
+        let mut sender = stalled_connection(&node.url).await;
+        let requests =
+            (0..STREAMS_A_CONNECTION).map(|_| sender.send_request(get(&node.url, path, &greedy)));
+        futures::future::try_join_all(requests).await.unwrap()
+    };
+    let let_in = cluster.under_load(|load| {
+        let connections = (0..count / STREAMS_A_CONNECTION).map(send);
+        let answers = runtime.block_on(futures::future::join_all(connections));
+        let statuses: Vec<_> = answers.iter().flatten().map(|it| it.status().as_u16()).collect();
+        assert_eq!(statuses.iter().find(|status| ![200, 429].contains(status)), None);
+        load.wait_for_progress();
+        others();
+        statuses.into_iter().filter(|status| *status == 200).count()
+    });
+    let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid.unwrap())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let peak_mib = peak.trim().trim_end_matches(" kB").parse::<usize>().unwrap() >> 10;
+    note(format!("{let_in} of {count} were let in; the cache had {peak_mib} MiB at most"));
+    (let_in, peak_mib)
+}
+
+/// Held whole, the answers would take 4 GiB. A token's share of them is 512 MiB.
+#[test]
+fn a_flood_of_reads_stays_in_its_share_of_memory_and_starves_nobody() {
+    let (cluster, text) = (Cluster::small(), "a line of text\n".repeat(69_000));
+    cluster.land("Add", &[("large", &text)]);
+    let (_, peak_mib) = flood(&cluster, "/v1/file/1/large", 4000, || {
+        let answer = cluster.get("cache-1", "/v1/file/1/large");
+        assert!(answer.status == 200 && answer.body == text.as_bytes(), "{}", answer.status);
+    });
+    assert!(peak_mib < 1024, "{peak_mib} MiB");
+}
+
+/// A token's share of the streams is half, and one.
+#[test]
+fn a_flood_of_watches_stays_in_its_share_and_starves_nobody() {
+    let cluster = Cluster::small();
+    let (let_in, peak_mib) = flood(&cluster, "/v1/watch", 36_000, || {
+        let other = watch(&cluster, "cache-1", &cluster.manifest().token, 1);
+        (1..=30).for_each(|seq| assert_eq!(other.next_line(), format!("data: {{\"seq\":{seq}")));
+    });
+    assert!(let_in <= 32_769 && peak_mib < 1024, "{let_in} watches, {peak_mib} MiB");
 }

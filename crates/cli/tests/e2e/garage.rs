@@ -11,7 +11,7 @@ use trunkline_model::{Mode, Object, pack_content};
 use trunkline_store::{BlobStore, Config, Error};
 
 use crate::backups::{destroy_and_restore, everything, land_variety};
-use crate::harness::{Cluster, Sandbox, numbered, repository, wait_until};
+use crate::harness::{Cluster, Network, Sandbox, numbered, repository, wait_until};
 
 /// Replicas keep this few log entries, so that each of these many lands cuts the log several times.
 const LOG_KEEP_COUNT: u64 = 8;
@@ -307,4 +307,39 @@ async fn damaged_objects_are_never_served_and_the_stores_key_is_never_logged() {
     let config: toml::Table = fs::read_to_string(config).unwrap().parse().unwrap();
     let key_file = config["store"]["s3"]["secret_key_file"].as_str().unwrap();
     cluster.expect_no_secret_in_logs(&[fs::read_to_string(key_file).unwrap().trim()]);
+}
+
+#[test]
+fn with_a_node_cut_one_way_contents_are_stored_and_read_under_load() {
+    Network::with(|network| {
+        let (garage, host) = (Garage::start(), network.host(1));
+        garage.signal(1, Signal::KILL);
+        let s3_port = ("127.0.0.1", garage.sandbox.port(0));
+        wait_until("it has gone", || std::net::TcpStream::connect(s3_port).is_err());
+        let script = repository().join("scripts/garage");
+        host.run(&garage.sandbox, &format!("'{}' up garage", script.display())).ok();
+        let (cluster, runtime) = (garage.cluster(), tokio::runtime::Runtime::new().unwrap());
+        let seqs = [0..50, 50..100].map(|numbers| cluster.land_numbered(numbers));
+        cluster.wait_until_stored(seqs[1]);
+        cluster.wipe("cache-1");
+        cluster.restart();
+        cluster.under_load(|load| {
+            let store = runtime.block_on(async { garage.store() });
+            for (seq, cut) in seqs.into_iter().zip([host.sent(), host.received()]) {
+                network.drop(&[cut]);
+                wait_until("packets are lost", || network.has_dropped());
+                load.wait_for_progress();
+                let (_, landed_since) = load.files();
+                cluster.expect_checkout(&format!("new-{seq}"), seq, 0..50 * seq);
+                for text in landed_since.values() {
+                    let object = pack_content(text.as_bytes(), Mode::File).1.remove(0);
+                    wait_until("what has landed since is stored", || {
+                        let found = runtime.block_on(store.get(object.id()));
+                        found.is_ok_and(|found| found.is_some())
+                    });
+                }
+                network.heal();
+            }
+        });
+    });
 }

@@ -12,6 +12,7 @@ mod garage;
 mod git;
 mod house_rules;
 mod http_api;
+mod links_and_disks;
 mod local_cluster;
 mod main_job;
 mod node_cache;

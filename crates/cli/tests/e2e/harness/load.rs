@@ -1,5 +1,6 @@
 //! Writers and CI jobs that keep a cluster busy while a test does something to it.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
@@ -18,6 +19,7 @@ const MACHINE_COUNT: usize = 2;
 /// never try again themselves.
 #[derive(Default)]
 pub struct Load {
+    first_base: Seq,
     is_over: AtomicBool,
     /// Each acknowledged land's number, its writer's file and the text that it wrote there.
     lands: Mutex<Vec<(Seq, String, String)>>,
@@ -34,6 +36,21 @@ impl Load {
             assert!(!self.is_over.load(Relaxed), "a client has failed");
             counts().0 >= lands + 2 * WRITER_COUNT && counts().1 >= jobs + 2 * MACHINE_COUNT
         });
+    }
+
+    /// A recent number, and the paths and texts of all that the writers have made of `load/` by then.
+    pub fn files(&self) -> (Seq, BTreeMap<String, String>) {
+        let mut lands = self.lands.lock().unwrap().clone();
+        lands.sort_unstable();
+        let (mut seq, mut files) = (self.first_base, BTreeMap::new());
+        // A gap is a land whose answer is still on its way.
+        for (next, path, text) in lands {
+            if next == seq.next() {
+                seq = next;
+                files.insert(path, text);
+            }
+        }
+        (seq, files)
     }
 
     async fn write(&self, client: &Client, writer: usize, mut base: Seq) {
@@ -81,12 +98,13 @@ impl Cluster {
     /// Runs `action` under load. No land or job may fail, and the acknowledged lands must be exactly
     /// the numbers that the trunk gained.
     pub fn under_load<T>(&self, action: impl FnOnce(&Load) -> T) -> T {
-        let (manifest, load, runtime) = (self.manifest(), Load::default(), Runtime::new().unwrap());
+        let (manifest, runtime) = (self.manifest(), Runtime::new().unwrap());
         let ca_file = manifest.ca.map(Into::into);
         let config = Config { ca_file, ..Config::new(&manifest.url, &manifest.token) };
         let connect = || Client::new(config.clone()).unwrap();
         let head = || runtime.block_on(connect().head(Freshness::Confirmed)).unwrap();
         let first_base = head();
+        let load = Load { first_base, ..Load::default() };
         let outcome = thread::scope(|scope| {
             let (load, runtime) = (&load, &runtime);
             for (writer, client) in (0..WRITER_COUNT).map(|writer| (writer, connect())) {

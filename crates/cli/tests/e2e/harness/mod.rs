@@ -9,6 +9,7 @@ mod files;
 mod http;
 mod load;
 pub mod needs;
+mod network;
 mod nodes;
 mod run;
 mod sandbox;
@@ -18,6 +19,8 @@ use std::time::{Duration, Instant};
 
 pub use cluster::Cluster;
 pub use files::numbered;
+pub use load::Load;
+pub use network::{Host, Network};
 pub use run::{Run, Running};
 pub use sandbox::Sandbox;
 
@@ -32,6 +35,11 @@ pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "waited in vain until {what}");
         sleep(Duration::from_millis(20));
     }
+}
+
+/// Shows a figure that is of interest, and that no test may assert.
+pub fn note(line: String) {
+    std::io::Write::write_all(&mut std::io::stderr(), (line + "\n").as_bytes()).unwrap();
 }
 
 /// The root of the source tree.
