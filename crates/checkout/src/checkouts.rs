@@ -165,6 +165,11 @@ impl Checkouts {
             let root = target::working_copy_at(path)?;
             self.crowd.leave(&root);
             refuse_to_lose(&root, Touched::Anywhere)?;
+            // Removing would go on into them. Those in an overlay go out of sight with it.
+            let mounts = trunkline_workspace::mounts_within(&root).at(&root)?;
+            if let Some(inner) = mounts.into_iter().find(|mount| mount.place != root) {
+                return Err(Error::HoldsMount(inner.place));
+            }
             return remove::working_copy(&root).at(&root);
         };
         let root = layers.root().to_owned();

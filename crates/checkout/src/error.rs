@@ -18,6 +18,9 @@ pub enum Error {
     /// Releasing would lose changes or local commits.
     #[error("{} holds work that has not landed", .0.display())]
     UnlandedWork(PathBuf),
+    /// Releasing would remove what is in another file system.
+    #[error("something else is mounted at {}", .0.display())]
+    HoldsMount(PathBuf),
     /// The files of an overlay checkout are out of sight until it is mounted again.
     #[error("{} is a checkout that is no longer mounted, as happens at a reboot", .0.display())]
     Dormant(PathBuf),

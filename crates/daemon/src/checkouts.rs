@@ -74,6 +74,7 @@ impl From<Error> for Failure {
             Error::Occupied(_) => "name a new folder, or `trunkline release` the one that is there",
             Error::NotAWorkingCopy(_) => "name the folder that was given to `checkout` or `mount`",
             Error::UnlandedWork(_) => "see it with `trunkline status`; land it, or pass --force",
+            Error::HoldsMount(_) => "unmount or release that first",
             Error::Dormant(_) => {
                 "bring it back with `trunkline checkout --resume`, or `trunkline release --force` it"
             }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use trunkline_checkout::{Checkouts, Method, Target};
 use trunkline_model::{Selection, Seq};
-use trunkline_mount::{Error, Mount, Source, TreeCache};
+use trunkline_mount::{Error, Mount, Source, TreeCache, Turns};
 use trunkline_protocol::Freshness;
 use trunkline_workspace::{Layout, Origin};
 
@@ -19,8 +19,8 @@ use crate::{Failure, Result};
 pub(crate) struct Mounts {
     /// By real path.
     serving: Mutex<HashMap<PathBuf, Arc<Mount>>>,
-    /// Keeps two commands from bringing one mount back at once.
-    returning: tokio::sync::Mutex<()>,
+    /// Keeps two commands from mounting one folder at once.
+    mounting: Turns<PathBuf>,
     trees: TreeCache,
 }
 
@@ -32,8 +32,8 @@ impl Mounts {
             contents: remote.contents.clone(),
             trees: self.trees.clone(),
         };
-        let returning = self.returning.lock().await;
         let root = block_in_place(|| real_path(folder));
+        let _turn = self.mounting.take(root.clone()).await;
         // One that somebody has detached lives on while it is in use, beside the next.
         if self.get(&root).is_ok() && !trunkline_mount::is_mounted(&root)? {
             block_in_place(|| self.unmount(&root))?;
@@ -43,7 +43,6 @@ impl Mounts {
             Err(_) => {
                 block_in_place(|| trunkline_mount::detach_if_dead(&root))?;
                 if !trunkline_workspace::origin(&root).is_ok_and(|it| it.layout == Layout::Mount) {
-                    drop(returning);
                     return self.create(source, folder, at).await;
                 }
                 self.start(&root, source).await?
@@ -119,9 +118,9 @@ impl Mounts {
     }
 }
 
-/// A mount whose daemon was killed cannot be asked whether it is a symlink.
-fn real_path(folder: &Path) -> PathBuf {
-    let through_parent = || Some(folder.parent()?.canonicalize().ok()?.join(folder.file_name()?));
+/// It may not exist yet; and a mount whose daemon was killed cannot be asked whether it is a symlink.
+pub(crate) fn real_path(folder: &Path) -> PathBuf {
+    let through_parent = || Some(real_path(folder.parent()?).join(folder.file_name()?));
     folder.canonicalize().ok().or_else(through_parent).unwrap_or_else(|| folder.to_owned())
 }
 

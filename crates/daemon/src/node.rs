@@ -8,11 +8,12 @@ use quick_cache::sync::Cache;
 use trunkline_checkout::Checkouts;
 use trunkline_client::{Client, Config};
 use trunkline_model::ObjectId;
+use trunkline_mount::Turns;
 use trunkline_nodecache::{Contents, NodeCache, Upstream};
 use trunkline_protocol::{Asker, PackedObject, Stream};
 
 use crate::home::Home;
-use crate::mounts::Mounts;
+use crate::mounts::{Mounts, real_path};
 use crate::{Access, Failure, Reply, Request, Result, checkouts, work};
 
 const CAPACITY_BYTES_DEFAULT: u64 = 8 << 30;
@@ -21,6 +22,8 @@ const CLIENTS_MAX: usize = 64;
 pub(crate) struct Node {
     cache: NodeCache,
     checkouts: Checkouts,
+    /// Keeps two commands from mounting one overlay at once.
+    resuming: Turns<PathBuf>,
     floor_folder: PathBuf,
     clients: Cache<Access, Client>,
     pub mounts: Arc<Mounts>,
@@ -49,6 +52,7 @@ impl Node {
         Ok(Node {
             cache: NodeCache::open(&home.join("segments"), capacity_bytes)?,
             checkouts: Checkouts::default(),
+            resuming: Turns::default(),
             floor_folder: cache_folder.join("heads"),
             clients: Cache::new(CLIENTS_MAX),
             mounts: Arc::default(),
@@ -66,6 +70,7 @@ impl Node {
                 checkouts::create(&self.checkouts, &remote, request).await.map(Reply::CheckedOut)
             }
             Request::Resume(access, folder) => {
+                let _turn = self.resuming.take(real_path(folder.as_ref())).await;
                 checkouts::resume(&self.checkouts, &self.remote(access)?, folder.as_ref()).await?;
                 Ok(Reply::Done)
             }

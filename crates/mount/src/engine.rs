@@ -22,7 +22,7 @@ use crate::error::{Stop, Try};
 use crate::linger::Linger;
 use crate::tree::Tree;
 use crate::upper::{Temporary, Upper};
-use crate::{Result, Source};
+use crate::{Result, Source, Turns};
 
 const COPY_PIECE_BYTES: usize = 8 << 20;
 const FETCHES_AHEAD_MAX: usize = 8;
@@ -41,6 +41,9 @@ pub(crate) struct Engine {
     /// Held while what is owed is being synced, so that no `fsync` returns before that is done.
     sync_turn: Mutex<()>,
     fetches_ahead: Arc<Semaphore>,
+    /// The kernel writes a mapped file back with many requests at once, and one copy serves them
+    /// all. So does one failure, which the flag records.
+    copying: Turns<FileEntry, bool>,
 }
 
 /// What has been fetched for one operation. It cannot be evicted between two tries.
@@ -74,6 +77,7 @@ impl Engine {
             linger: Mutex::new(None),
             sync_turn: Mutex::new(()),
             fetches_ahead: Arc::new(Semaphore::new(FETCHES_AHEAD_MAX)),
+            copying: Turns::default(),
         }
     }
 
@@ -118,7 +122,7 @@ impl Engine {
         &self,
         mut operation: impl FnMut(&mut Tree, &mut Supplies) -> Try<T>,
     ) -> Result<T> {
-        let mut supplies = self.supplies();
+        let (mut supplies, mut turn) = (self.supplies(), None);
         loop {
             let stop = match block_in_place(|| self.try_once(&mut supplies, &mut operation)) {
                 Ok(done) => return Ok(done),
@@ -127,9 +131,17 @@ impl Engine {
             match stop {
                 Stop::Failed(cause) => return Err(cause.into()),
                 Stop::NeedsTrees(ids) => supplies.trees.extend(supplies.source.fetch(ids).await?),
-                Stop::NeedsCopy(file) => {
-                    supplies.copies.insert(file, self.copy(&supplies.source, &file).await?);
-                }
+                Stop::NeedsCopy(file) => match turn.take().filter(|(held, _)| *held == file) {
+                    None => turn = Some((file, self.copying.take(file).await)),
+                    Some((_, has_failed)) if *has_failed => {
+                        return Err(io::Error::from(Errno::IO).into());
+                    }
+                    Some((_, mut has_failed)) => {
+                        let copy = self.copy(&supplies.source, &file).await;
+                        supplies.copies.insert(file, copy.inspect_err(|_| *has_failed = true)?);
+                        turn = Some((file, has_failed));
+                    }
+                },
             }
         }
     }

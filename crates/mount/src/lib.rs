@@ -28,6 +28,7 @@ mod refresh;
 mod source;
 mod stub;
 mod tree;
+mod turns;
 mod upper;
 mod write;
 
@@ -37,3 +38,4 @@ pub use hidden::hidden_by;
 pub use mount::Mount;
 pub use mount_point::{dead_mount_above, detach_if_dead, ensure_unmounted, is_mounted};
 pub use source::{Source, TreeCache};
+pub use turns::Turns;

@@ -1,12 +1,12 @@
 //! Telling whether a folder is mounted, and clearing up after a daemon that was killed.
 
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::Command;
 
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
+use trunkline_workspace::{Mounted, mounts_within};
 
 use crate::{Error, Result};
 
@@ -53,12 +53,8 @@ pub fn ensure_unmounted(root: &Path) -> Result<()> {
 
 /// Whether one of our mounts, dead or alive, is at the real path `root`.
 pub fn is_mounted(root: &Path) -> io::Result<bool> {
-    let escape = |byte: &u8| match byte {
-        b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
-        _ => vec![*byte],
+    let is_ours = |it: &Mounted| {
+        it.place == root && it.source == NAME.as_bytes() && it.kind.starts_with(b"fuse")
     };
-    let place: Vec<_> = root.as_os_str().as_bytes().iter().flat_map(escape).collect();
-    let start = [NAME.as_bytes(), b" ", &place, b" fuse"].concat();
-    let table = std::fs::read("/proc/self/mounts")?;
-    Ok(table.split(|byte| *byte == b'\n').any(|line| line.starts_with(&start)))
+    Ok(mounts_within(root)?.iter().any(is_ours))
 }

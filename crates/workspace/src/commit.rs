@@ -98,7 +98,9 @@ impl Workspace<'_> {
 
     /// The selected edits, and the deletion of any file that a selected folder has replaced.
     pub(crate) fn committable_edits(&self, selection: &Selection) -> Result<Vec<Edit>> {
-        let mut edits = self.edits(&Selection::everything())?;
+        let found = self.differences(&Selection::everything())?;
+        self.refuse_to_guess(&found, selection)?;
+        let mut edits = found.edits;
         let selected = edits.iter().filter(|edit| selection.covers(&edit.path));
         let written = Files::of_manifest(selected.map(Edit::outcome).collect());
         edits.retain(|edit| selection.covers(&edit.path) || written.has_folder(&edit.path));

@@ -33,6 +33,15 @@ pub enum Error {
     /// A file of the working copy's own state cannot be understood.
     #[error("{} is damaged, or was written by another version", .0.display())]
     Damaged(PathBuf),
+    /// The state was made by another user, and says which files to write and remove.
+    #[error("{} belongs to another user", .0.display())]
+    NotOurs(PathBuf),
+    /// A new file cannot be told from an ignored one.
+    #[error(
+        "cannot tell whether {0:?} is ignored: the `.gitignore` files above this checkout's paths \
+         cannot be fetched"
+    )]
+    RulesUnknown(RepoPath),
     /// Another command has held the working copy for a long time.
     #[error("another trunkline command is still at work in this working copy")]
     Busy,

@@ -31,7 +31,7 @@ impl Workspace<'_> {
         let settled = self.settle()?;
         self.take_resolutions()?;
         if let Some(message) = message {
-            self.commit_edits(message, self.edits(&Selection::everything())?)?;
+            self.commit_edits(message, self.committable_edits(&Selection::everything())?)?;
         }
         if self.state.stack.is_empty() {
             // Whoever was killed before hearing of a land must be able to ask again.

@@ -16,11 +16,15 @@ pub(crate) struct Differences {
     pub(crate) edits: Vec<Edit>,
     /// Submodule links whose folders hold something, which can neither be committed nor land.
     pub(crate) filled_links: Vec<RepoPath>,
+    /// The roots of other working copies, whose files are not this one's.
+    pub(crate) nested: Vec<RepoPath>,
+    /// Whether added files may in truth be ignored, by rules that could not be fetched.
+    pub(crate) lacks_rules: bool,
 }
 
 impl Differences {
     pub(crate) fn is_empty(&self) -> bool {
-        self.edits.is_empty() && self.filled_links.is_empty()
+        self.edits.is_empty() && self.filled_links.is_empty() && self.nested.is_empty()
     }
 }
 
@@ -33,6 +37,8 @@ pub(crate) struct Scan<'a> {
     files: Vec<(RepoPath, Stat)>,
     /// Submodule links whose folders are in place. What is in those is not ours.
     gitlinks: BTreeSet<RepoPath>,
+    /// Whether each folder that was asked about is the root of another working copy.
+    is_nested: BTreeMap<RepoPath, bool>,
 }
 
 impl<'a> Scan<'a> {
@@ -50,6 +56,7 @@ impl<'a> Scan<'a> {
             folders_left: Vec::new(),
             files: Vec::new(),
             gitlinks: BTreeSet::new(),
+            is_nested: BTreeMap::new(),
         }
     }
 
@@ -62,7 +69,7 @@ impl<'a> Scan<'a> {
     ) -> Result<Differences> {
         for root in roots.paths() {
             let mut above = std::iter::successors(root.parent(), RepoPath::parent);
-            if !above.any(|folder| self.is_link(&folder)) {
+            if !above.any(|folder| self.is_link(&folder) || self.is_nested(&folder)) {
                 self.visit(root.clone(), self.disk.look(root)?)?;
             }
         }
@@ -89,7 +96,8 @@ impl<'a> Scan<'a> {
         for link in self.gitlinks {
             filled_links.extend(self.disk.holds_anything(&link)?.then_some(link));
         }
-        Ok(Differences { edits, filled_links })
+        let nested = self.is_nested.into_iter().filter_map(|(path, is)| is.then_some(path));
+        Ok(Differences { edits, filled_links, nested: nested.collect(), lacks_rules: false })
     }
 
     /// A mount knows the landed files that were only moved. Reading those would fetch them.
@@ -113,6 +121,13 @@ impl<'a> Scan<'a> {
         self.tree.get(path).is_some_and(|file| file.mode == Mode::Gitlink)
     }
 
+    fn is_nested(&mut self, folder: &RepoPath) -> bool {
+        let look = || self.disk.is_working_copy(folder);
+        !folder.is_root()
+            && !self.has_tracked_files(folder)
+            && *self.is_nested.entry(folder.clone()).or_insert_with(look)
+    }
+
     fn has_tracked_files(&self, folder: &RepoPath) -> bool {
         let mut adopted = self.adopted.range(folder..).take_while(|path| folder.covers(path));
         self.tree.has_folder(folder) || adopted.any(|path| path != folder)
@@ -127,7 +142,8 @@ impl<'a> Scan<'a> {
             Some(OnDisk::Folder)
                 if self.has_tracked_files(&path) || !self.ignores.is_ignored(&path, true)? =>
             {
-                self.folders_left.push(path);
+                let is_ours = !self.is_nested(&path);
+                self.folders_left.extend(is_ours.then_some(path));
             }
             Some(OnDisk::File(stat)) if is_tracked || !self.ignores.is_ignored(&path, false)? => {
                 self.files.push((path, stat));

@@ -106,7 +106,8 @@ pub(crate) struct OuterIgnores<'a> {
     kept_at: PathBuf,
     origin: &'a Origin,
     host: Option<&'a dyn Host>,
-    texts: OnceCell<HashMap<RepoPath, Vec<u8>>>,
+    /// `None` inside if they could not be had.
+    texts: OnceCell<Option<HashMap<RepoPath, Vec<u8>>>>,
 }
 
 impl<'a> OuterIgnores<'a> {
@@ -125,8 +126,13 @@ impl<'a> OuterIgnores<'a> {
             return None;
         }
         let kept = || state::read(&self.kept_at).ok().flatten();
-        let load = || kept().or_else(|| self.fetch(self.host?).ok()).unwrap_or_default();
-        self.texts.get_or_init(load).get(path).cloned()
+        let load = || kept().or_else(|| self.fetch(self.host?).ok());
+        self.texts.get_or_init(load).as_ref()?.get(path).cloned()
+    }
+
+    /// Whether some file had to be judged without them.
+    pub(crate) fn were_lacking(&self) -> bool {
+        matches!(self.texts.get(), Some(None))
     }
 
     pub(crate) fn paths_if_kept(&self) -> Vec<RepoPath> {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
@@ -134,6 +135,10 @@ pub fn origin(root: &Path) -> Result<Origin> {
 impl State {
     pub(crate) fn load(folder: &Path) -> Result<Self> {
         let root = folder.parent().unwrap_or(folder);
+        let is_trusted = |owner| owner == 0 || owner == rustix::process::geteuid().as_raw();
+        if folder.symlink_metadata().is_ok_and(|it| !is_trusted(it.uid())) {
+            return Err(Error::NotOurs(shown(folder)));
+        }
         read(&folder.join("state"))?.ok_or_else(|| Error::NotAWorkingCopy(shown(root)))
     }
 

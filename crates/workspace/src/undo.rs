@@ -12,7 +12,9 @@ impl Workspace<'_> {
     /// Makes the selected files as they are at the tip, and names those that were not. Added files
     /// are deleted, and ignored ones left alone.
     pub fn revert(&mut self, selection: &Selection) -> Result<Vec<RepoPath>> {
-        let edits = self.edits(selection)?;
+        let found = self.differences(selection)?;
+        self.refuse_to_guess(&found, selection)?;
+        let edits = found.edits;
         let paths = edits.iter().map(|edit| edit.path.clone()).collect();
         for conflict in self.state.conflicts.iter_mut().filter(|it| selection.covers(&it.path)) {
             conflict.sign = Sign::Resolved;

@@ -46,6 +46,8 @@ pub struct Status {
     pub resolutions: Vec<RepoPath>,
     /// Submodule links whose folders hold something, which can neither be committed nor land.
     pub filled_links: Vec<RepoPath>,
+    /// The roots of other working copies, whose files are not this one's.
+    pub nested: Vec<RepoPath>,
 }
 
 /// The root of the working copy that holds the folder `start`.
@@ -82,7 +84,8 @@ impl State {
         let (tip, rules) = (base.with(self.stack_changes()), |path: &_| outer.text(path));
         let scan = Scan::new(disk, &tip, &self.adopted, Ignores::new(disk, &rules));
         let mount = contents.map(|it| it.host).filter(|_| self.origin.layout == Layout::Mount);
-        scan.run(roots, Recut::new(disk, contents), mount)
+        let found = scan.run(roots, Recut::new(disk, contents), mount)?;
+        Ok(Differences { lacks_rules: outer.were_lacking(), ..found })
     }
 
     fn has_unlanded_commits(&self) -> bool {
@@ -134,11 +137,11 @@ impl<'a> Workspace<'a> {
 
     /// What has not been committed among the selected files, and all conflicts.
     pub fn status(&self, selection: &Selection) -> Result<Status> {
-        let Differences { edits, filled_links } = self.differences(selection)?;
+        let Differences { edits, filled_links, nested, .. } = self.differences(selection)?;
         let (unresolved, awaited) = (self.troubles()?, self.resolutions_among(&edits)?);
         let awaited = awaited.into_iter().map(|edit| edit.path);
         let resolutions = awaited.filter(|path| !unresolved.contains_key(path)).collect();
-        Ok(Status { edits, unresolved, resolutions, filled_links })
+        Ok(Status { edits, unresolved, resolutions, filled_links, nested })
     }
 
     /// Whether there are local commits or changed files.
@@ -152,7 +155,23 @@ impl<'a> Workspace<'a> {
         Ok(self.differences(selection)?.edits)
     }
 
-    fn differences(&self, selection: &Selection) -> Result<Differences> {
+    /// Fails if a selected new file may be an ignored one, unless it is selected by its own name.
+    pub(crate) fn refuse_to_guess(&self, found: &Differences, selection: &Selection) -> Result<()> {
+        let is_in_doubt = |Edit { path, old, .. }: &&Edit| {
+            found.lacks_rules
+                && old.is_none()
+                && selection.covers(path)
+                && selection.paths().binary_search(path).is_err()
+                && !self.state.adopted.contains(path)
+        };
+        found
+            .edits
+            .iter()
+            .find(is_in_doubt)
+            .map_or(Ok(()), |it| Err(Error::RulesUnknown(it.path.clone())))
+    }
+
+    pub(crate) fn differences(&self, selection: &Selection) -> Result<Differences> {
         let touched = self.host.touched()?;
         let listed = self.listed_base()?;
         let roots = touched.roots(&self.disk, listed.as_ref().unwrap_or(&Files::default()))?;

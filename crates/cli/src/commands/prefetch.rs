@@ -1,13 +1,12 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use trunkline_model::FileEntry;
 use trunkline_workspace::Host;
 
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::count;
-use crate::working_copy::{WorkingCopy, select};
+use crate::working_copy::WorkingCopy;
 
 const BATCH_FILES: usize = 4096;
 
@@ -23,7 +22,9 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let copy = WorkingCopy::here(context)?;
-    let files: Vec<FileEntry> = copy.open()?.base_files(&select(&args.paths)?)?;
+    let workspace = copy.open()?;
+    let files = workspace.base_files(&copy.select_known(&workspace, &args.paths)?)?;
+    drop(workspace);
     let bar = context.ui.progress("Fetching", Some(files.len() as u64));
     for batch in files.chunks(BATCH_FILES) {
         copy.host.prefetch(batch)?;

@@ -26,7 +26,7 @@ pub struct Args {
 pub fn run(context: &Context, args: Args) -> Result {
     let (ui, copy) = (&context.ui, WorkingCopy::here(context)?);
     let workspace = copy.open()?;
-    let Status { edits, unresolved, resolutions, filled_links } =
+    let Status { edits, unresolved, resolutions, filled_links, nested } =
         workspace.status(&copy.select_known(&workspace, &args.paths)?)?;
     let base = workspace.origin().base;
     copy.note_displaced(workspace.displaced());
@@ -58,6 +58,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     section(ui, "Conflicts to resolve:", unresolved.iter().map(trouble_line))?;
     let title = "Submodule folders with files of yours, which cannot land:";
     section(ui, title, filled_links.iter().map(&shown))?;
+    section(ui, "Other working copies, which are left alone:", nested.iter().map(&shown))?;
     if is_cut_short {
         ui.line("A land of these commits was cut short. `trunkline land` finishes it.")?;
     } else if edits.is_empty() && unresolved.is_empty() {

@@ -93,6 +93,11 @@ impl From<Error> for CommandError {
                 "make one with `trunkline mount DIR` or `trunkline checkout DIR PATH...`"
             }
             Error::Damaged(_) => "your files are intact: copy your edits to a new working copy",
+            Error::NotOurs(_) => "work in it as that user; or, if you trust them, `chown -R` it",
+            Error::RulesUnknown(_) => {
+                return CommandError::from(trunkline_protocol::Error::unavailable(message))
+                    .hint("name each new file that you mean, or wait for the cluster");
+            }
             Error::Busy => "wait for it, and try again",
             Error::MountLost => {
                 return CommandError::from(trunkline_protocol::Error::unavailable(message))

@@ -139,6 +139,13 @@ impl Disk {
         }
     }
 
+    /// Whether a folder has a state of its own.
+    pub(crate) fn is_working_copy(&self, path: &RepoPath) -> bool {
+        let Ok(Some(folder)) = self.folder(path) else { return false };
+        let state = fs::statat(&folder.fd, crate::STATE_FOLDER, AtFlags::SYMLINK_NOFOLLOW);
+        state.is_ok_and(|it| FileType::from_raw_mode(it.st_mode) == FileType::Directory)
+    }
+
     /// Whether a folder holds anything, even a name that the trunk could not hold.
     pub(crate) fn holds_anything(&self, path: &RepoPath) -> Result<bool> {
         let Some(folder) = self.folder(path)? else { return Ok(false) };

@@ -6,6 +6,7 @@ mod interrupted;
 mod merging;
 mod model;
 mod mount;
+mod neighbours;
 mod nothing_lost;
 mod power;
 mod programs;

@@ -1,0 +1,169 @@
+//! What lies in or around a working copy and is not its own: other users' state, other mounts and
+//! working copies, other commands, and the ignore rules above it.
+
+use insta::assert_snapshot;
+
+use super::{Kind, elsewhere, in_every_kind, transcript};
+use crate::harness::{Cluster, needs};
+
+#[test]
+fn ignored_files_are_neither_deleted_nor_committed_while_the_rules_cannot_be_had() {
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "mkdir app; echo 1 > app/file; echo .env > .gitignore");
+    cluster.run("checkout work app").ok();
+    assert_snapshot!(transcript(&cluster, "work", r"
+        echo secret > app/.env; echo new > app/new
+        offline() { TRUNKLINE_TOKEN= trunkline $@; }
+        offline revert --all
+        echo 2 > app/file; offline commit -m All
+        offline commit -m Named app/file app/new
+        trunkline status; cat app/.env
+    "), @r#"
+    $ echo secret > app/.env; echo new > app/new
+    $ offline() { TRUNKLINE_TOKEN= trunkline $@; }
+    $ offline revert --all
+    Error: cannot tell whether "app/.env" is ignored: the `.gitignore` files above this checkout's paths cannot be fetched
+    Hint: name each new file that you mean, or wait for the cluster
+    [exit 75]
+    $ echo 2 > app/file; offline commit -m All
+    Error: cannot tell whether "app/.env" is ignored: the `.gitignore` files above this checkout's paths cannot be fetched
+    Hint: name each new file that you mean, or wait for the cluster
+    [exit 75]
+    $ offline commit -m Named app/file app/new
+    Committed <id> Named (2 files).
+    $ trunkline status; cat app/.env
+    Based on trunk 1.
+    Local commits, oldest first:
+      <id> Named (2 files)
+    Nothing to commit.
+    secret
+    "#);
+}
+
+/// Whoever can write to a folder above the current one, such as `/tmp`, can leave a state there.
+#[test]
+fn another_users_state_is_not_obeyed() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "echo 1 > file");
+    Kind::Plain.make(&cluster, "shared");
+    cluster.write("precious/file", "mine");
+    let trap = "ln -s $PWD/precious shared/.trunkline/tmp; chown -Rh 65534 shared/.trunkline";
+    cluster.shell(&format!("{trap}; mkdir shared/mine; echo 2 > shared/mine/file")).ok();
+    let commit = cluster.run_in("shared/mine", "commit -m Mine");
+    assert!(cluster.path("precious/file").exists());
+    assert!(commit.to_string().contains("belongs to another user"), "{commit}");
+    cluster.run("release --force shared").ok();
+}
+
+#[test]
+fn release_removes_nothing_that_is_mounted_inside() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "echo build > .gitignore");
+    Kind::Plain.make(&cluster, "work");
+    cluster.write("shared/file", "kept");
+    assert_snapshot!(transcript(&cluster, ".", r"
+        mkdir -p 'work/build/a b'; mount --bind shared 'work/build/a b'
+        trunkline release work
+        umount 'work/build/a b'; trunkline release work; ls shared
+    "), @"
+    $ mkdir -p 'work/build/a b'; mount --bind shared 'work/build/a b'
+    $ trunkline release work
+    Error: something else is mounted at $ROOT/work/build/a b
+    Hint: unmount or release that first
+    [exit 1]
+    $ umount 'work/build/a b'; trunkline release work; ls shared
+    Released work.
+    file
+    ");
+}
+
+#[test]
+fn a_working_copy_inside_another_is_no_part_of_it() {
+    assert_snapshot!(in_every_kind("echo 1 > file", r"
+        trunkline checkout --method plain inner; echo precious > inner/file; echo 2 > file
+        trunkline status; trunkline status inner/file
+        trunkline revert --all; cat inner/file
+        (cd ..; trunkline release work 2>&1 | grep -c 'has not landed')
+    "), @"
+    $ trunkline checkout --method plain inner; echo precious > inner/file; echo 2 > file
+    Checked out 1 file of trunk 1 into inner.
+    $ trunkline status; trunkline status inner/file
+    Based on trunk 1.
+    Not committed:
+      modified file
+    Other working copies, which are left alone:
+      inner
+    Based on trunk 1.
+    Other working copies, which are left alone:
+      inner
+    Nothing to commit.
+    $ trunkline revert --all; cat inner/file
+    Reverted 1 file.
+    precious
+    $ (cd ..; trunkline release work 2>&1 | grep -c 'has not landed')
+    1
+    [exit 1]
+    ");
+}
+
+#[test]
+fn commands_that_mount_one_folder_at_once_get_one_mount() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "echo 1 > file");
+    for round in 0..10 {
+        let script = format!(
+            "for n in $(seq 8); do trunkline mount work{round} > /dev/null & done; wait
+            grep -c \" $PWD/work{round} \" /proc/self/mounts; cat work{round}/file"
+        );
+        assert_eq!(cluster.shell(&script).to_string(), "1\n1\n");
+    }
+}
+
+#[test]
+fn commands_that_resume_one_overlay_at_once_get_one_mount() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "echo 1 > file");
+    Kind::Overlay.make(&cluster, "work");
+    let script = "umount work
+        for n in $(seq 8); do trunkline checkout --resume work > /dev/null & done; wait
+        grep -c \" $PWD/work \" /proc/self/mounts; cat work/file";
+    (0..5).for_each(|_| assert_eq!(cluster.shell(script).to_string(), "1\n1\n"));
+}
+
+/// The kernel writes a mapped file back with many requests at once.
+#[test]
+fn a_landed_file_is_copied_once_however_many_writes_wait_for_it() {
+    if !(needs::fuse() && needs::programs(&["python3"])) {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "head -c 16M /dev/urandom > large");
+    Kind::Mount.make(&cluster, "work");
+    let pid = cluster.run("daemon status --json").json()["pid"].clone();
+    let written = || cluster.shell(&format!("sed -n 's/^wchar: //p' /proc/{pid}/io")).ok();
+    let written_mib = || written().trim().parse::<u64>().unwrap() >> 20;
+    cluster.shell("cp work/large expected").ok();
+    let before_mib = written_mib();
+    let change = "import mmap, sys
+for name in sys.argv[1:]:
+    with open(name, 'r+b') as file, mmap.mmap(file.fileno(), 0) as mapped:
+        for at in range(0, 16 << 20, 1 << 19): mapped[at] = 1
+        mapped.flush()";
+    cluster.write("change.py", change);
+    cluster.shell("python3 change.py work/large expected").ok();
+    let spent_mib = written_mib() - before_mib;
+    assert!(spent_mib < 4 * 16, "{spent_mib} MiB were written");
+    cluster.shell("trunkline daemon stop; cmp work/large expected").ok();
+}

@@ -1,0 +1,39 @@
+//! What is mounted in a working copy's folder, as the kernel lists it.
+
+use std::ffi::OsString;
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+
+/// One line of the mount table.
+pub struct Mounted {
+    /// Where it is.
+    pub place: PathBuf,
+    /// The kind of file system, such as `fuse.trunkline`.
+    pub kind: Vec<u8>,
+    /// Its device, or the name that it was given.
+    pub source: Vec<u8>,
+}
+
+/// The mounts at or beneath the real path `root`. Dead ones count, and none is touched.
+pub fn mounts_within(root: &Path) -> io::Result<Vec<Mounted>> {
+    let parse = |line: &[u8]| {
+        let mut fields = line.split(|byte| *byte == b' ');
+        let (source, place, kind) = (fields.next()?, fields.next()?, fields.next()?);
+        let place = PathBuf::from(OsString::from_vec(unescape(place)?));
+        place.starts_with(root).then(|| Mounted { place, kind: kind.into(), source: source.into() })
+    };
+    Ok(std::fs::read("/proc/self/mounts")?.split(|byte| *byte == b'\n').filter_map(parse).collect())
+}
+
+/// White space and backslashes are written as a backslash and three octal digits.
+fn unescape(field: &[u8]) -> Option<Vec<u8>> {
+    let mut parts = field.split(|byte| *byte == b'\\');
+    let mut plain = parts.next()?.to_vec();
+    for part in parts {
+        let (digits, rest) = part.split_at_checked(3)?;
+        plain.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
+        plain.extend(rest);
+    }
+    Some(plain)
+}
