@@ -9,7 +9,7 @@
   history    Bases 1 and 100,000 lands old by turns, after each of --histories more lands.
   huge       `huge`; give it --files 3000000.
 
-Each starts a new cluster. Latencies are [p50, p99, worst] in milliseconds.
+Each starts a new cluster, unless --one-cluster is given. Latencies are [p50, p99, worst] in milliseconds.
 """
 import contextlib
 import json
@@ -157,6 +157,7 @@ class Suite:
     def __init__(self, args, work):
         self.args, self.work, self.seed, self.repo = args, work, args.seed, work / "repo.git"
         self.bench, self.program = (args.programs.resolve() / name for name in ("trunkline-bench", "trunkline"))
+        self.shared = None
         self.generate("lands", "--seed", self.seed, "--out", work)
 
     def generate(self, *workload):
@@ -168,6 +169,11 @@ class Suite:
 
     @contextlib.contextmanager
     def cluster(self, program=None):
+        if self.shared:
+            self.shared.drain()
+            sh("sync")
+            yield self.shared
+            return
         program = program or self.args.servers or self.program
         with scratch(self.work, self.args.keep) as dir:
             sh("sync")
@@ -217,7 +223,7 @@ class Suite:
         # Jobs share the large file through a mount. A hundred copies of it would measure the disk.
         os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "overlay"
         with self.cluster() as cluster:
-            for name, seconds in [("lands", 15), ("big-change", 12), ("big-file", 25)]:
+            for name, seconds in [("lands", 15), ("big-change", 12), ("big-file", 20)]:
                 cluster.drain()
                 result(test=name, **digest(cluster.replay(name, *self.seconds(seconds))))
 
@@ -240,6 +246,7 @@ def main():
     parser.add_argument("--baseline", type=Path, help="an older trunkline program")
     parser.add_argument("--servers", type=Path, help="the trunkline program to measure, if not this build's")
     parser.add_argument("--store-in-bulk", action="store_true", help="set that limit of the replicas")
+    parser.add_argument("--one-cluster", action="store_true", help="import once for all the tests")
     parser.add_argument("--keep", action="store_true", help="leave all data behind; deleting it can take minutes")
     parser.add_argument("--small-files", action="store_true", help="see `trunkline-bench generate --help`")
     parser.add_argument("--histories", type=int, nargs="+", default=[110_000, 1_000_000])
@@ -247,9 +254,11 @@ def main():
     parser.add_argument("--load-rates", type=int, nargs="+", default=[80, 500, 1_000, 2_000, 4_000, 8_000])
     parser.add_argument("--ceiling-rates", type=int, nargs="+", default=[10_000])
     args = parser.parse_args()
-    with scratch(args.work, args.keep) as work:
+    with scratch(args.work, args.keep) as work, contextlib.ExitStack() as stack:
         suite = Suite(args, Path(work).resolve())
         result(seed=args.seed, files=args.files)
+        if args.one_cluster:
+            suite.shared = stack.enter_context(suite.cluster())
         for test in args.tests:
             getattr(suite, test)()
 
