@@ -26,12 +26,15 @@ def flags(description):
 class Bed:
     """Scratch folders and a generated repository."""
 
-    def __init__(self, args, stack: contextlib.ExitStack):
-        def scratch(parent):
-            return Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="bench-", dir=parent))).resolve()
+    def __init__(self, args, stack: contextlib.ExitStack, keep=False):
+        def scratch(parent, keep=False):
+            folder = Path(tempfile.mkdtemp(prefix="bench-", dir=parent)).resolve()
+            if not keep:
+                stack.callback(sh, "rm", "-rf", folder)
+            return folder
 
         signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the servers are stopped
-        self.work, self.clients = scratch(args.work), scratch(args.clients or args.work)
+        self.work, self.clients = scratch(args.work, keep), scratch(args.clients or args.work)
         self.programs, self.source = args.programs.resolve(), self.work / "repo.git"
         self.bench = self.programs / "trunkline-bench"
         sh(self.bench, "generate", "cold", "--files", args.files, "--seed", args.seed, "--out", self.work)
@@ -42,7 +45,9 @@ class Bed:
                 self.paths.setdefault("/".join(path.split("/")[:2]), []).append(path)
         self.projects = sorted(self.paths)
         self.texts = [sh("git", "-C", self.source, "show", f"HEAD:{path}") for path in self.paths[self.projects[0]]]
-        commit = sh("git", "-C", Path(__file__).parent, "describe", "--always", "--dirty", "--exclude=*").strip()
+        commit = None
+        with contextlib.suppress(RuntimeError):  # the sources may have come without their history
+            commit = sh("git", "-C", Path(__file__).parent, "describe", "--always", "--dirty", "--exclude=*").strip()
         result(commit=commit, seed=args.seed, files=args.files, cores=len(os.sched_getaffinity(0)))
 
     def edit(self, rng, project):

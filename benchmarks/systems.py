@@ -6,6 +6,7 @@ on, and is driven by its own command line client.
 import contextlib
 import http.client
 import json
+import multiprocessing
 import os
 import socket
 import ssl
@@ -13,6 +14,7 @@ import subprocess
 import time
 import urllib.parse
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 os.environ.update(GIT_CONFIG_GLOBAL=os.devnull, GIT_CONFIG_NOSYSTEM="1", LC_ALL="C")
@@ -57,8 +59,8 @@ class Daemons:
     def release(self, where):
         sh("rm", "-rf", where)
 
-    def between_tests(self):
-        pass
+    def warm(self, projects, scratch):
+        """Fills whatever cache the server has, beyond the kernel's."""
 
 
 class Git(Daemons):
@@ -142,19 +144,24 @@ class Subversion(Daemons):
         self.repo = work / "served.svn"
         sh("svnadmin", "create", self.repo)
         (self.repo / "conf/svnserve.conf").write_text("[general]\nanon-access = write\n")
-        load = ["svnadmin", "load", "-q", "-M", "1024", "--no-flush-to-disk", self.repo]
-        with subprocess.Popen(load, stdin=subprocess.PIPE) as loader:
-            loader.stdin.writelines(self.dump(source))
-        assert loader.returncode == 0
+        tops = sh("git", "-C", source, "ls-tree", "--name-only", "HEAD").split()
+        with multiprocessing.get_context("spawn").Pool() as pool:
+            pool.starmap(self.load, [(source, top) for top in tops], chunksize=1)
         self.serve(1, lambda port: [
             "svnserve", "-d", "--foreground", "--listen-host=127.0.0.1", f"--listen-port={port}", "-r", self.repo,
             "--threads", "--min-threads=128", "--memory-cache-size=4096", "--compression=1", "--cache-txdeltas=yes",
             "--cache-fulltexts=yes", "--cache-revprops=yes", "--client-speed=10000"])
         self.url = f"svn://127.0.0.1:{self.ports[0]}"
 
+    def load(self, source, top):
+        command = ["svnadmin", "load", "-q", "-M", "256", "--no-flush-to-disk", self.repo]
+        with subprocess.Popen(command, stdin=subprocess.PIPE) as loader:
+            loader.stdin.writelines(self.dump(source, top))
+        assert loader.returncode == 0
+
     @staticmethod
-    def dump(source):
-        """The head of a Git repository as a dump file, with a revision for each project."""
+    def dump(source, top):
+        """One top folder of a Git repository's head as a dump file, with a revision for each project."""
         def section(headers, properties=b"", text=None):
             properties += b"PROPS-END\n"
             headers += b"Prop-content-length: %d\n" % len(properties)
@@ -165,7 +172,7 @@ class Subversion(Daemons):
         yield b"SVN-fs-dump-format-version: 2\n\n"
         revision, pipes = 0, dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         with subprocess.Popen(["git", "-C", source, "cat-file", "--batch"], **pipes) as blobs:
-            for line in sh("git", "-C", source, "ls-tree", "-rt", "HEAD").encode().splitlines():
+            for line in sh("git", "-C", source, "ls-tree", "-rt", "HEAD", top).encode().splitlines():
                 mode, kind, blob, path = line.split()
                 if revision == 0 or (kind == b"tree" and path.count(b"/") == 1):
                     revision += 1
@@ -185,6 +192,14 @@ class Subversion(Daemons):
 
     def between_tests(self):
         sh("svnadmin", "pack", "-q", self.repo)
+
+    def warm(self, projects, scratch):
+        def export(project):
+            self.checkout("export", 0, scratch, [project])
+            self.release(scratch / project)
+
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(export, projects))
 
     def checkout(self, how, client, where, folders):
         if how == "export":
@@ -216,7 +231,7 @@ class Subversion(Daemons):
 class Trunkline:
     """Three replicas and two regional caches, with TLS and a token, which neither peer pays for."""
     name, state_folder = "trunkline", ".trunkline"
-    checkouts = ["one-node-cache", "node-cache-each"]
+    checkouts = ["one-node-cache", "one-node-cache-plain", "node-cache-each"]
     landers = ["connection", "process"]
 
     def __init__(self, source, work, programs, clients):
@@ -249,12 +264,19 @@ class Trunkline:
 
     def between_tests(self):
         """Every test starts with no node cache, on disk or running."""
-        for cache in list(self.caches.glob("*")):
+        def remove(cache):
             self.cli(cache.name, "daemon", "stop")
             sh("rm", "-rf", cache)
 
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(remove, list(self.caches.glob("*"))))
+
+    def warm(self, projects, scratch):
+        """The regional caches were filled after the import."""
+
     def checkout(self, how, client, where, folders):
-        self.cli(self.cache_of(how, client), "checkout", where, *folders)
+        method = ["--method=plain"] if how.endswith("plain") else []
+        self.cli(self.cache_of(how, client), "checkout", *method, where, *folders)
 
     def update(self, how, client, where):
         self.cli(self.cache_of(how, client), "pull", cwd=where)
