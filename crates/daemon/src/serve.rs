@@ -20,8 +20,10 @@ use crate::message::{HEADER_BYTES, STOP, body_bytes, decode, encode};
 use crate::node::Node;
 use crate::{Failure, Reply, Result};
 
-/// The runtime's threads only move bytes; unpacking and file work have threads of their own.
-const WORKERS_MAX: usize = 4;
+/// The runtime's threads decrypt and read listings; unpacking and file work have threads of their
+/// own. So a large machine gives them half of its cores, within these bounds.
+const WORKERS_MIN: usize = 4;
+const WORKERS_MAX: usize = 16;
 /// Further commands wait in the socket's backlog.
 const CONNECTIONS_MAX: u32 = 4096;
 /// Each segment of the cache takes one.
@@ -47,7 +49,8 @@ pub fn serve(cache_folder: &Path, cache_bytes: Option<u64>) -> Result<()> {
 
     let home = Home::find_or_make(cache_folder)?;
     let _running = home.lock(RUNNING_LOCK)?;
-    let workers = std::thread::available_parallelism().map_or(1, NonZero::get).min(WORKERS_MAX);
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let workers = (cores / 2).clamp(WORKERS_MIN, WORKERS_MAX).min(cores);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     let outcome = runtime.block_on(async {
