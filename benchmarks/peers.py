@@ -204,7 +204,8 @@ class Contest:
 def main():
     parser = flags(__doc__)
     parser.add_argument("--jobs", type=int, default=100)
-    parser.add_argument("--writers", type=int, nargs="*", default=[16, 64])
+    parser.add_argument("--writers", type=int, nargs="+", default=[16, 64], help="that start a process for each land")
+    parser.add_argument("--connections", type=int, nargs="+", default=[64, 256], help="writers that keep theirs")
     parser.add_argument("--seconds", type=float, default=10, help="of each test of lands")
     parser.add_argument("--keep", action="store_true", help="leave the servers' data, which is slow to remove")
     args = parser.parse_args()
@@ -227,7 +228,7 @@ def main():
                 contest.checkouts(system, how)
         for system in systems:
             for how in system.landers:
-                for writers in args.writers:
+                for writers in args.connections if how == "connection" else args.writers:
                     contest.lands(system, how, writers)
         contest.ratios()
 

@@ -308,8 +308,13 @@ class Trunkline:
             nonlocal base
             changes = [{"path": path, "text": text} for path, text in files.items()]
             request = {"change_id": uuid.uuid4().hex, "base": base, "message": "Edit", "changes": changes}
-            link.request("POST", "/v1/land", json.dumps(request).encode(), headers)
-            answer = json.load(link.getresponse())
+            while True:
+                link.request("POST", "/v1/land", json.dumps(request).encode(), headers)
+                response = link.getresponse()
+                answer = json.load(response)
+                if response.status not in (429, 503):
+                    break
+                time.sleep(0.05)
             assert "error" not in answer, answer
             base = answer["seq"]
             return True
