@@ -46,3 +46,27 @@ The first era is 0, so no token and no disk format changed.
 - **Far-back watches** queued for a cache's 64 feeds in order of arrival, so 1,000 a second from one token outran the 4 s that others may wait.
   A token name now has one place in that queue. A cap on feeds for each name was the other way; it would leave feeds idle.
 - **The rule for sharing room** is `access::Room`. The two copies had differed by one: of 64 places, a lone token got 32 from the replica and 33 from the server.
+
+## Faults that had been tried on no cache, under load
+
+Not every kernel has netem, so `links_and_disks` runs itself in a network namespace and drops packets with nftables: all, one
+direction, 3% at random, or what exceeds 64 kB/s. Every process is on loopback, and a victim is known by its group id. A slow disk is an
+ext4 image that is frozen for 300 ms again and again. All figures are from debug builds on a busy machine. The first runs found two bugs.
+
+**One token's reads starved everyone else.** With 36,000 watches, or 4,000 reads of a megabyte, other tokens' lands failed: the cache
+did not answer probes, and took its replicas for silent. Its pools were shared fairly, but its threads were not. Each land woke 32,769 tasks,
+and everything else queued behind them. A limit for each connection would have been the easiest, but more connections get round it. A semaphore
+as wide as the cores is never contended, and so shortens no queue. Now a token with over 1,024 reads under way has 4 tasks a core in the runtime's
+queue, and each step first goes to the back of it. Without this the flood of watches fails again. The flood of reads did not, on a quieter machine.
+The cache peaked at 576 to 581 MiB under the reads and 579 to 720 MiB under the watches. What the extra step costs such a token was not measured.
+
+**A node that was dialled during a cut was slow to be given up at the next.** The client takes the time of its TCP connect for the round trip, and
+waits three of them for a probe. A connect whose first packet is lost takes a second, so for the life of that connection silence took 3.25 s to
+notice, past the 3 s of a land. Writers got a retryable error although another cache was well. The round trip is now the least of the connect
+and every answer. The test of one-way cuts failed 3 times in 8 without this and 0 in 8 with it; a second test is built to fail without it.
+
+**Wrong guesses.** That a full disk gives exit code 1: it is 75, retryable, and the new test was corrected. That a file's answer stopped counting
+before its bytes had left: over HTTP/2 the test shows no such thing. The share now goes with the bytes anyway.
+
+Each test failed against a planted bug: no fair share, a file charged at a quarter (2,128 MiB), a cache deaf to revocations, silence as a final
+error, one endpoint for the store, and a write error that is ignored. The last gave no wrong file even so: the node cache's own check caught it.

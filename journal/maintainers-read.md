@@ -58,7 +58,7 @@ through the loss of every disk; tokens checked with no replica to ask; the size 
 
 **Left as it is.** The rule that shares room between tokens is in the server's `budget` and again in the replica's `admission`. The
 second is configured, counts decoded bytes and runs in the simulation, which has no server. Tokens around `accept-data-loss` are in
-[security.md](../docs/security.md#what-is-not-defended).
+[security.md](../docs/security.md#what-is-not-defended). Both were [closed later](closing-gaps.md).
 
 **Wrong guesses.** That stalled feeds would use up the window of a cache's one connection to a replica and so stop its lands: 64 streams
 of 8 MiB are half of it. That a node a month behind would refuse new certificates: they are dated back by a year.
