@@ -1,7 +1,11 @@
 //! Reaching this machine's node cache.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
 use std::process::Command;
 
+use rustix::fs::Mode;
 use trunkline_daemon::{Access, Connection, Failure, Reply, Request};
 
 use crate::error::{CommandError, Result};
@@ -51,6 +55,19 @@ pub fn insist(
 pub fn access(settings: &Settings) -> Result<Access> {
     let trunkline_client::Config { urls, token, ca_file, .. } = settings.client_config()?;
     Ok(Access { urls, token, ca_file: ca_file.map(Into::into), cache_bytes: settings.cache_bytes })
+}
+
+/// Closes a folder that the daemon has made, with its own umask, to those whom this process's bars.
+pub fn apply_umask(folder: &Path) -> Result {
+    let umask = rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    rustix::process::umask(umask);
+    let failed = |cause| trunkline_workspace::Error::io(folder, cause);
+    let mode = folder.metadata().map_err(failed)?.mode();
+    if mode & umask.bits() != 0 {
+        fs::set_permissions(folder, Permissions::from_mode(mode & !umask.bits()))
+            .map_err(failed)?;
+    }
+    Ok(())
 }
 
 /// For a reply that does not fit its request.

@@ -133,7 +133,10 @@ impl From<Error> for Failure {
                  or fusermount3"
             }
             Error::CannotBypass(_) => "without root, send the build's output to a folder elsewhere",
-            Error::MountedElsewhere(_) => "set TRUNKLINE_CACHE_DIR as it was when it was mounted",
+            Error::MountedElsewhere(_) => {
+                "set TRUNKLINE_CACHE_DIR as it was when it was mounted; if it has been moved since, \
+                 run `trunkline daemon stop`"
+            }
             Error::Io(_) | Error::State(_) => "",
         };
         Failure::local(error, hint)

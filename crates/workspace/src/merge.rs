@@ -1,6 +1,7 @@
 //! The three-way merge of one file.
 
 use diffy::{ConflictStyle, IncompleteHunkStyle, MergeOptions};
+use imara_diff::{Algorithm, Diff, InternedInput};
 use trunkline_model::{FileEntry, Mode};
 
 use crate::disk::Syncing;
@@ -8,11 +9,14 @@ use crate::error::At;
 use crate::patch::{TEXT_BYTES_MAX, is_text};
 use crate::{Edit, Result, Workspace};
 
+/// The time that `diffy` takes grows with the square of this.
+const CHANGED_LINES_MAX: u32 = 100_000;
+
 /// The result, whose content can be read from the working copy's contents.
 pub(crate) enum Merged {
     Clean(Option<FileEntry>),
     Markers(FileEntry),
-    /// Not text, so the user must choose.
+    /// Not text, or changed too much, so the user must choose.
     Impossible,
 }
 
@@ -53,6 +57,9 @@ impl Workspace<'_> {
         if ![&old, &our, &their].into_iter().all(|bytes| is_text(bytes)) {
             return Ok(Merged::Impossible);
         }
+        if both_exist && [&our, &their].iter().any(|new| is_changed_too_much(&old, new)) {
+            return Ok(Merged::Impossible);
+        }
         let merged =
             if both_exist { merge_text(&old, &our, &their) } else { Err(opposed(&our, &their)) };
         let (Ok(text) | Err(text)) = &merged;
@@ -61,6 +68,11 @@ impl Workspace<'_> {
         self.contents.sync(&self.disk, Syncing::EachFile)?;
         Ok(if merged.is_ok() { Merged::Clean(Some(file)) } else { Merged::Markers(file) })
     }
+}
+
+fn is_changed_too_much(old: &[u8], new: &[u8]) -> bool {
+    let diff = Diff::compute(Algorithm::Myers, &InternedInput::new(old, new));
+    diff.count_additions() + diff.count_removals() > CHANGED_LINES_MAX
 }
 
 /// The error holds the text with markers.

@@ -1,12 +1,15 @@
 //! An edit as a unified diff that `git apply` and `patch -p1` understand.
 
-use diffy::{DiffOptions, PatchFormatter};
-use trunkline_model::{FileEntry, Mode};
+use std::ops::Range;
+
+use imara_diff::{Algorithm, Diff, Hunk, InternedInput, Token};
+use trunkline_model::{FileEntry, Mode, RepoPath};
 
 use crate::{Edit, Rename, Result};
 
 /// A larger file is neither merged nor shown line by line.
 pub const TEXT_BYTES_MAX: u64 = 16 << 20;
+const CONTEXT_LINES: u32 = 3;
 
 pub(crate) fn is_text(bytes: &[u8]) -> bool {
     !bytes.contains(&0)
@@ -18,8 +21,23 @@ pub fn patch(
     read_old: impl FnOnce(&FileEntry) -> Result<Vec<u8>>,
     read_new: impl FnOnce(&FileEntry) -> Result<Vec<u8>>,
 ) -> Result<Vec<u8>> {
-    let path = edit.path.as_bytes();
-    let mut text = [b"diff --git a/", path, b" b/", path, b"\n"].concat();
+    // A file does not become a link by a change of mode: the one goes, and the other comes.
+    let kind = |file: FileEntry| if file.mode == Mode::Exec { Mode::File } else { file.mode };
+    if edit.old.zip(edit.new).is_some_and(|(old, new)| kind(old) != kind(new)) {
+        let absent = |_: &FileEntry| Ok(Vec::new());
+        let deletion = of_one_kind(&Edit { new: None, ..edit.clone() }, read_old, absent)?;
+        let addition = of_one_kind(&Edit { old: None, ..edit.clone() }, absent, read_new)?;
+        return Ok([deletion, addition].concat());
+    }
+    of_one_kind(edit, read_old, read_new)
+}
+
+fn of_one_kind(
+    edit: &Edit,
+    read_old: impl FnOnce(&FileEntry) -> Result<Vec<u8>>,
+    read_new: impl FnOnce(&FileEntry) -> Result<Vec<u8>>,
+) -> Result<Vec<u8>> {
+    let mut text = title(&edit.path, &edit.path);
     text.extend(
         match (edit.old.map(git_mode), edit.new.map(git_mode)) {
             (None, Some(new)) => format!("new file mode {new}\n"),
@@ -40,28 +58,79 @@ pub fn patch(
     if !is_text(&old) || !is_text(&new) {
         return Ok([&text, &b"Binary files differ\n"[..]].concat());
     }
-    let patch = DiffOptions::new().create_patch_bytes(&old, &new);
-    let mut hunks = Vec::new();
-    let formatter = PatchFormatter::new().suppress_blank_empty(false);
-    formatter.write_patch_into(&patch, &mut hunks).expect("memory can be written to");
-    // The first two lines name the sides, and know only names that are text.
-    if let Some(hunks) = hunks.splitn(3, |byte| *byte == b'\n').nth(2).filter(|it| !it.is_empty()) {
-        let side = |prefix: &[u8], file: Option<_>| {
-            file.map_or(b"/dev/null".to_vec(), |_| [prefix, path].concat())
-        };
-        text.extend(
-            [b"--- ", &side(b"a/", edit.old)[..], b"\n+++ ", &side(b"b/", edit.new), b"\n", hunks]
-                .concat(),
-        );
+    if old != new {
+        for (mark, prefix, file) in [("--- ", "a/", edit.old), ("+++ ", "b/", edit.new)] {
+            let name = file.map_or(b"/dev/null".to_vec(), |_| quoted(prefix, &edit.path));
+            // Without the tab, `patch` takes a space for the name's end.
+            let end: &[u8] = if name.contains(&b' ') { b"\t\n" } else { b"\n" };
+            text.extend([mark.as_bytes(), &name, end].concat());
+        }
+        write_hunks(&mut text, &InternedInput::new(&old[..], &new[..]));
     }
     Ok(text)
 }
 
 /// The diff of a file that has only been renamed.
 pub fn rename_patch((from, to): &Rename) -> Vec<u8> {
-    let (from, to) = (from.as_bytes(), to.as_bytes());
-    let header = [b"diff --git a/", from, b" b/", to, b"\nsimilarity index 100%\n"].concat();
-    [&header[..], b"rename from ", from, b"\nrename to ", to, b"\n"].concat()
+    let (title, from, to) = (title(from, to), quoted("", from), quoted("", to));
+    [&title[..], b"similarity index 100%\nrename from ", &from, b"\nrename to ", &to, b"\n"]
+        .concat()
+}
+
+fn title(from: &RepoPath, to: &RepoPath) -> Vec<u8> {
+    [b"diff --git ", &quoted("a/", from)[..], b" ", &quoted("b/", to), b"\n"].concat()
+}
+
+/// As Git writes a name, so that none can pass for further lines of the diff.
+fn quoted(prefix: &str, path: &RepoPath) -> Vec<u8> {
+    let plain = [prefix.as_bytes(), path.as_bytes()].concat();
+    let is_special = |byte: &u8| byte.is_ascii_control() || b"\"\\".contains(byte);
+    if !plain.iter().any(is_special) {
+        return plain;
+    }
+    let escape =
+        |byte: &u8| if is_special(byte) { format!("\\{byte:03o}").into() } else { vec![*byte] };
+    [b"\"", &Vec::from_iter(plain.iter().flat_map(escape))[..], b"\""].concat()
+}
+
+/// `imara_diff` prints only text that is UTF-8.
+fn write_hunks(text: &mut Vec<u8>, input: &InternedInput<&[u8]>) {
+    let mut diff = Diff::compute(Algorithm::Myers, input);
+    diff.postprocess_lines(input);
+    let write = |text: &mut Vec<u8>, sign: u8, side: &[Token], lines: Range<u32>| {
+        for line in lines.map(|line| input.interner[side[line as usize]]) {
+            text.push(sign);
+            text.extend(line);
+            if !line.ends_with(b"\n") {
+                text.extend(b"\n\\ No newline at end of file\n");
+            }
+        }
+    };
+    let hunks = Vec::from_iter(diff.hunks());
+    for run in hunks.chunk_by(|one, next| next.before.start - one.before.end <= 2 * CONTEXT_LINES) {
+        let (first, last) = (&run[0], &run[run.len() - 1]);
+        let above = first.before.start.min(CONTEXT_LINES);
+        let below = (input.before.len() as u32 - last.before.end).min(CONTEXT_LINES);
+        let old = first.before.start - above..last.before.end + below;
+        let new = first.after.start - above..last.after.end + below;
+        text.extend(format!("@@ -{} +{} @@\n", numbers(&old), numbers(&new)).bytes());
+        let mut shown_to = old.start;
+        for Hunk { before, after } in run.iter().cloned() {
+            write(text, b' ', &input.before, shown_to..before.start);
+            shown_to = before.end;
+            write(text, b'-', &input.before, before);
+            write(text, b'+', &input.after, after);
+        }
+        write(text, b' ', &input.before, shown_to..old.end);
+    }
+}
+
+fn numbers(lines: &Range<u32>) -> String {
+    match lines.len() {
+        0 => format!("{},0", lines.start),
+        1 => lines.end.to_string(),
+        count => format!("{},{count}", lines.start + 1),
+    }
 }
 
 fn git_mode(file: FileEntry) -> &'static str {

@@ -57,9 +57,10 @@ pub fn run(context: &Context, args: Args) -> Result {
         None if paths.is_empty() => paths.push(RepoPath::root()),
         None => {}
     }
-    let folder = std::path::absolute(&dir)?.into();
+    let (folder, is_new) = (std::path::absolute(&dir)?.into(), !dir.exists());
     let request = CheckoutRequest { folder, at, selection: Selection::from(paths), method };
     let CheckedOut { seq, files, fetched_bytes, method, absent } = ask_daemon(context, request)?;
+    is_new.then(|| daemon::apply_umask(&dir)).transpose()?;
 
     for path in absent.iter().take(WARNINGS_MAX) {
         let path = path.to_string();

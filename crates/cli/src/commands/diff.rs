@@ -148,6 +148,8 @@ fn print(
 
 /// How many lines a file's diff adds, and how many it removes.
 fn line_counts(patch: &[u8]) -> [usize; 2] {
-    let hunks = patch.split(|byte| *byte == b'\n').skip_while(|line| !line.starts_with(b"@@"));
+    let lines = Vec::from_iter(patch.split(|byte| *byte == b'\n'));
+    let parts = lines.split(|line| line.starts_with(b"diff "));
+    let hunks = parts.flat_map(|part| part.iter().skip_while(|line| !line.starts_with(b"@@")));
     [b"+", b"-"].map(|sign| hunks.clone().filter(|line| line.starts_with(sign)).count())
 }

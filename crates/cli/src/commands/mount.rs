@@ -22,7 +22,13 @@ pub struct Args {
 }
 
 pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
+    let is_new = matches!(dir.try_exists(), Ok(false));
+    let is_here = dir.canonicalize().is_ok_and(|it| std::env::current_dir().ok() == Some(it));
     let (seq, fetched_bytes) = NodeHost::new(context).mount(&std::path::absolute(&dir)?, at)?;
+    is_new.then(|| crate::daemon::apply_umask(&dir)).transpose()?;
+    if is_here {
+        context.ui.note("A shell that is in it must `cd \"$PWD\"` to see the files.");
+    }
     context.ui.result(
         &json!({"seq": seq, "fetched_bytes": fetched_bytes}),
         format_args!("Mounted trunk {seq} at {}.", dir.display()),

@@ -45,7 +45,7 @@ pub fn print_patch(ui: &Ui, patch: &[u8]) -> Result {
     }
     let mut is_header = true;
     for line in String::from_utf8_lossy(patch).split_terminator('\n') {
-        is_header &= !line.starts_with("@@");
+        is_header = line.starts_with("diff ") || is_header && !line.starts_with("@@");
         let style = match line.as_bytes().first() {
             _ if is_header => Style::new().bold(),
             Some(b'@') => Style::new().cyan(),

@@ -132,6 +132,52 @@ fn git_applies_a_diff() {
 }
 
 #[test]
+fn git_and_patch_apply_a_diff_of_odd_names_and_of_changed_kinds() {
+    if !needs::programs(&["git", "patch"]) {
+        return;
+    }
+    let cluster = Cluster::small();
+    let append =
+        r#"for name in 'a b' 'q"\x' "$(printf 'new\nline\tx')"; do seq 20 >> "$name"; done"#;
+    elsewhere(&cluster, &format!("{append}; ln -s x link; echo m > 'm\"1'; seq 40 > near"));
+    elsewhere(
+        &cluster,
+        &format!(
+            "{append}; rm link; echo x > link; mv m?1 'm\"2'; sed -i '2d;9s/$/!/;17d;40d' near"
+        ),
+    );
+    cluster.run("checkout new").ok();
+    for tool in ["git apply", "patch -p1"] {
+        let script = format!(
+            "trunkline checkout old --at 1; trunkline diff --from 1 | (cd old; {tool})
+            diff -r --no-dereference -x .trunkline old new && trunkline release --force old"
+        );
+        cluster.shell(&script).ok();
+    }
+    assert_eq!(cluster.run("diff --from 1 --stat link").ok().trim(), "+1     -1  link");
+}
+
+/// Comparing them line against line would take a quarter of an hour.
+#[test]
+fn a_long_file_that_was_written_anew_is_shown_and_pulled() {
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "seq 300000 > list");
+    cluster.run("checkout work").ok();
+    elsewhere(&cluster, "sed -i s/^/x/ list");
+    assert_snapshot!(transcript(&cluster, "work", r"
+        trunkline diff --from 1 --stat
+        echo ours >> list; trunkline pull 2>&1 | grep -v Hint; tail -1 list
+    "), @"
+    $ trunkline diff --from 1 --stat
+    +300000-300000  list
+    $ echo ours >> list; trunkline pull 2>&1 | grep -v Hint; tail -1 list
+    Error: moved to trunk 2, but these files did not merge
+      list
+    ours
+    ");
+}
+
+#[test]
 fn paths_start_at_the_current_folder_in_a_working_copy_and_else_at_the_root() {
     let first = "mkdir -p src/in; echo top > f; echo inner > src/f; echo deep > src/in/g";
     assert_snapshot!(in_every_kind(first, r"

@@ -58,6 +58,18 @@ fn another_users_state_is_not_obeyed() {
     cluster.run("release --force shared").ok();
 }
 
+/// The node cache makes the folder, with the umask of whoever happened to start it.
+#[test]
+fn a_new_working_copy_is_as_private_as_its_makers_umask_asks() {
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "echo 1 > file");
+    for kind in Kind::all() {
+        let script =
+            format!("umask 027; {} {kind:?} > /dev/null; stat -c %a {kind:?}", kind.command());
+        assert_eq!(cluster.shell(&script).ok(), "750\n");
+    }
+}
+
 #[test]
 fn release_removes_nothing_that_is_mounted_inside() {
     if !needs::root() {
