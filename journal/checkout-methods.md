@@ -106,7 +106,7 @@ so they chose between ideas and prove little; [the quiet ones](../reports/job-ma
 | glibc keeping freed memory | CPU 143 against 144 | No |
 
 The read of 28.7 s was never reproduced. A first read noted its time on the upper disk, which every unmount floods with a sync; that is
-the only write that we found on a reader's own path, so overlays are now `noatime`. The kernel still notes the first read of a segment.
+the only kind of write that we found on a reader's own path, so overlays are now `noatime`. The kernel still notes the first read of a segment.
 
 ## Moving a checkout
 
