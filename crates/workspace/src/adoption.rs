@@ -41,24 +41,23 @@ impl Workspace<'_> {
 
     /// Whether nothing in a folder at `path` could count as a change.
     pub fn is_ignored_folder(&self, path: &RepoPath) -> Result<bool> {
-        Ok(self.with_ignores(|ignores| ignores.is_ignored(path, true))?
-            && self.tip(&vec![path.clone()].into())?.under(path).is_empty())
+        let (is_ignored, _) = self.with_ignores(|ignores| ignores.is_ignored(path, true))?;
+        Ok(is_ignored && self.tip(&vec![path.clone()].into())?.under(path).is_empty())
     }
 
-    /// Adopts those of these files that a rule would hide, and names them.
+    /// Adopts those of these files that a rule would hide, or may, and names them.
     pub(crate) fn adopt_ignored<'p>(
         &mut self,
         paths: impl Iterator<Item = &'p RepoPath>,
     ) -> Result<Vec<RepoPath>> {
-        let mut ignored = Vec::new();
-        self.with_ignores(|ignores| {
-            for path in paths {
-                ignored.extend(ignores.is_ignored(path, false)?.then(|| path.clone()));
-            }
-            Ok(())
+        let (verdicts, lacks_rules) = self.with_ignores(|ignores| {
+            let judge = |path: &RepoPath| Ok((path.clone(), ignores.is_ignored(path, false)?));
+            paths.map(judge).collect::<Result<Vec<_>>>()
         })?;
-        self.state.adopted.extend(ignored.iter().cloned());
-        Ok(ignored)
+        let hidden = verdicts.into_iter().filter(|(_, is_ignored)| *is_ignored || lacks_rules);
+        let hidden = Vec::from_iter(hidden.map(|(path, _)| path));
+        self.state.adopted.extend(hidden.iter().cloned());
+        Ok(hidden)
     }
 
     /// A file need not be adopted once it is committed, and must not be once it has gone.
@@ -68,8 +67,14 @@ impl Workspace<'_> {
         self.state.adopted.retain(|path| !is_committed(path) && !has_gone(path));
     }
 
-    fn with_ignores<T>(&self, ask: impl FnOnce(&mut Ignores<'_>) -> Result<T>) -> Result<T> {
+    /// Also says whether some rules could not be fetched.
+    fn with_ignores<T>(
+        &self,
+        ask: impl FnOnce(&mut Ignores<'_>) -> Result<T>,
+    ) -> Result<(T, bool)> {
         let outer = OuterIgnores::new(&self.disk, &self.state.origin, Some(self.host));
-        ask(&mut Ignores::new(&self.disk, &|path| outer.text(path)))
+        let rules = |path: &_| outer.text(path);
+        let mut ignores = Ignores::new(&self.disk, &rules);
+        Ok((ask(&mut ignores)?, ignores.is_incomplete || outer.were_lacking()))
     }
 }

@@ -37,10 +37,7 @@ pub enum Error {
     #[error("{} belongs to another user", .0.display())]
     NotOurs(PathBuf),
     /// A new file cannot be told from an ignored one.
-    #[error(
-        "cannot tell whether {0:?} is ignored: the `.gitignore` files above this checkout's paths \
-         cannot be fetched"
-    )]
+    #[error("cannot tell whether {0:?} is ignored, since a `.gitignore` cannot be fetched")]
     RulesUnknown(RepoPath),
     /// Another command has held the working copy for a long time.
     #[error("another trunkline command is still at work in this working copy")]

@@ -5,10 +5,11 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
+use rustix::io::Errno;
 use trunkline_model::{Mode, Name, RepoPath};
 
-use crate::Result;
 use crate::disk::{Disk, OnDisk};
+use crate::{Error, Result};
 
 /// Gives the text of a `.gitignore` that lies above a sparse checkout's paths, and so is not on disk.
 pub(crate) type OuterRules<'a> = dyn Fn(&RepoPath) -> Option<Vec<u8>> + 'a;
@@ -18,6 +19,8 @@ pub(crate) struct Ignores<'a> {
     outer: &'a OuterRules<'a>,
     by_folder: HashMap<RepoPath, Gitignore>,
     ignored_folders: HashMap<RepoPath, bool>,
+    /// Whether a mount could not fetch some rules. No more are read, as each would wait in turn.
+    pub(crate) is_incomplete: bool,
 }
 
 /// Where the rules of `folder` are kept.
@@ -27,7 +30,13 @@ pub(crate) fn rules_path(folder: &RepoPath) -> Option<RepoPath> {
 
 impl<'a> Ignores<'a> {
     pub(crate) fn new(disk: &'a Disk, outer: &'a OuterRules<'a>) -> Self {
-        Ignores { disk, outer, by_folder: HashMap::new(), ignored_folders: HashMap::new() }
+        Ignores {
+            disk,
+            outer,
+            by_folder: HashMap::new(),
+            ignored_folders: HashMap::new(),
+            is_incomplete: false,
+        }
     }
 
     /// As in Git: the nearest rule decides, and nothing in an ignored folder can be let back in.
@@ -61,7 +70,14 @@ impl<'a> Ignores<'a> {
 
     fn rules(&mut self, folder: RepoPath) -> Result<&Gitignore> {
         if !self.by_folder.contains_key(&folder) {
-            let text = rules_path(&folder).map(|path| self.read(&path)).transpose()?;
+            let path = rules_path(&folder).filter(|_| !self.is_incomplete);
+            let text = match path.map(|path| self.read(&path)).transpose() {
+                Err(Error::Io { cause, .. }) if Errno::from_io_error(&cause) == Some(Errno::IO) => {
+                    self.is_incomplete = true;
+                    None
+                }
+                other => other?,
+            };
             self.by_folder.insert(folder.clone(), parse(&text.unwrap_or_default()));
         }
         Ok(&self.by_folder[&folder])

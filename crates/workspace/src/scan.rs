@@ -97,7 +97,12 @@ impl<'a> Scan<'a> {
             filled_links.extend(self.disk.holds_anything(&link)?.then_some(link));
         }
         let nested = self.is_nested.into_iter().filter_map(|(path, is)| is.then_some(path));
-        Ok(Differences { edits, filled_links, nested: nested.collect(), lacks_rules: false })
+        Ok(Differences {
+            edits,
+            filled_links,
+            nested: nested.collect(),
+            lacks_rules: self.ignores.is_incomplete,
+        })
     }
 
     /// A mount knows the landed files that were only moved. Reading those would fetch them.

@@ -48,6 +48,8 @@ pub struct Status {
     pub filled_links: Vec<RepoPath>,
     /// The roots of other working copies, whose files are not this one's.
     pub nested: Vec<RepoPath>,
+    /// Whether added files may in truth be ignored, by rules that could not be fetched.
+    pub lacks_rules: bool,
 }
 
 /// The root of the working copy that holds the folder `start`.
@@ -85,7 +87,7 @@ impl State {
         let scan = Scan::new(disk, &tip, &self.adopted, Ignores::new(disk, &rules));
         let mount = contents.map(|it| it.host).filter(|_| self.origin.layout == Layout::Mount);
         let found = scan.run(roots, Recut::new(disk, contents), mount)?;
-        Ok(Differences { lacks_rules: outer.were_lacking(), ..found })
+        Ok(Differences { lacks_rules: found.lacks_rules || outer.were_lacking(), ..found })
     }
 
     fn has_unlanded_commits(&self) -> bool {
@@ -137,11 +139,12 @@ impl<'a> Workspace<'a> {
 
     /// What has not been committed among the selected files, and all conflicts.
     pub fn status(&self, selection: &Selection) -> Result<Status> {
-        let Differences { edits, filled_links, nested, .. } = self.differences(selection)?;
+        let Differences { edits, filled_links, nested, lacks_rules } =
+            self.differences(selection)?;
         let (unresolved, awaited) = (self.troubles()?, self.resolutions_among(&edits)?);
         let awaited = awaited.into_iter().map(|edit| edit.path);
         let resolutions = awaited.filter(|path| !unresolved.contains_key(path)).collect();
-        Ok(Status { edits, unresolved, resolutions, filled_links, nested })
+        Ok(Status { edits, unresolved, resolutions, filled_links, nested, lacks_rules })
     }
 
     /// Whether there are local commits or changed files.

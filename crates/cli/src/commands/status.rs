@@ -26,10 +26,13 @@ pub struct Args {
 pub fn run(context: &Context, args: Args) -> Result {
     let (ui, copy) = (&context.ui, WorkingCopy::here(context)?);
     let workspace = copy.open()?;
-    let Status { edits, unresolved, resolutions, filled_links, nested } =
+    let Status { edits, unresolved, resolutions, filled_links, nested, lacks_rules } =
         workspace.status(&copy.select_known(&workspace, &args.paths)?)?;
     let base = workspace.origin().base;
     copy.note_displaced(workspace.displaced());
+    if lacks_rules {
+        ui.note("warning: a `.gitignore` cannot be fetched, so ignored files may show as added");
+    }
     workspace.unlock()?;
     let is_cut_short =
         matches!(workspace.landing(), Landing::Unanswered | Landing::Acknowledged(_));

@@ -96,7 +96,7 @@ impl From<Error> for CommandError {
             Error::NotOurs(_) => "work in it as that user; or, if you trust them, `chown -R` it",
             Error::RulesUnknown(_) => {
                 return CommandError::from(trunkline_protocol::Error::unavailable(message))
-                    .hint("name each new file that you mean, or wait for the cluster");
+                    .hint("name or `trunkline track` the new files that you mean, or wait for the cluster");
             }
             Error::Busy => "wait for it, and try again",
             Error::MountLost => {

@@ -22,12 +22,12 @@ fn ignored_files_are_neither_deleted_nor_committed_while_the_rules_cannot_be_had
     $ echo secret > app/.env; echo new > app/new
     $ offline() { TRUNKLINE_TOKEN= trunkline $@; }
     $ offline revert --all
-    Error: cannot tell whether "app/.env" is ignored: the `.gitignore` files above this checkout's paths cannot be fetched
-    Hint: name each new file that you mean, or wait for the cluster
+    Error: cannot tell whether "app/.env" is ignored, since a `.gitignore` cannot be fetched
+    Hint: name or `trunkline track` the new files that you mean, or wait for the cluster
     [exit 75]
     $ echo 2 > app/file; offline commit -m All
-    Error: cannot tell whether "app/.env" is ignored: the `.gitignore` files above this checkout's paths cannot be fetched
-    Hint: name each new file that you mean, or wait for the cluster
+    Error: cannot tell whether "app/.env" is ignored, since a `.gitignore` cannot be fetched
+    Hint: name or `trunkline track` the new files that you mean, or wait for the cluster
     [exit 75]
     $ offline commit -m Named app/file app/new
     Committed <id> Named (2 files).
@@ -38,6 +38,31 @@ fn ignored_files_are_neither_deleted_nor_committed_while_the_rules_cannot_be_had
     Nothing to commit.
     secret
     "#);
+}
+
+#[test]
+fn work_goes_on_in_a_mount_that_cannot_fetch_its_rules() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "echo .env > .gitignore");
+    cluster.shell("rm -r cache/node/segments; trunkline daemon stop; trunkline mount work").ok();
+    cluster.run("down --dir cluster").ok();
+    assert_snapshot!(transcript(&cluster, "work", r"
+        echo secret > .env; echo new > new; trunkline commit -m New new
+        trunkline status
+    "), @"
+    $ echo secret > .env; echo new > new; trunkline commit -m New new
+    Committed <id> New (1 file).
+    $ trunkline status
+    warning: a `.gitignore` cannot be fetched, so ignored files may show as added
+    Based on trunk 1.
+    Local commits, oldest first:
+      <id> New (1 file)
+    Not committed:
+      added    .env
+    ");
 }
 
 /// Whoever can write to a folder above the current one, such as `/tmp`, can leave a state there.
