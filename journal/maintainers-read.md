@@ -62,3 +62,30 @@ second is configured, counts decoded bytes and runs in the simulation, which has
 
 **Wrong guesses.** That stalled feeds would use up the window of a cache's one connection to a replica and so stop its lands: 64 streams
 of 8 MiB are half of it. That a node a month behind would refuse new certificates: they are dated back by a year.
+
+## Checkouts, the node cache, its daemon, working copies, mounts
+
+A third reader, who then used all three kinds of working copy as root and as `nobody`. The random tests had worn smooth all that happens
+between a working copy and the trunk. What was left lay at its other edges: other users, other mounts, other working copies, and
+rules that live on a server that is away. The tests are in `working_copy/neighbours.rs` and `history.rs`.
+
+| Bug | Why no test had seen it | Fix |
+|---|---|---|
+| **With the cluster away, `revert --all` deleted ignored files and `commit` took them**, a `.env` for one. A sparse checkout fetches the `.gitignore` files above its paths when it first needs them, and took a failure for "no rules" | That is the safe guess for `status` and `release`, for which it was written | A new file is then committed or reverted only by name, and `status` warns |
+| In a mount the same lack made `status`, `diff` and `commit` fail outright | Found by hand. The test without a cluster had no `.gitignore` | The same rule |
+| **Another user's `.trunkline` in a folder above, such as `/tmp`, was obeyed.** With its `tmp` a symlink, root's `commit` emptied a folder of that user's choice | Symlinks were distrusted among the files, but not in the state | The state must be the caller's or root's, much as in Git |
+| **`release` of a plain checkout emptied whatever was mounted inside**, such as a shared build cache | `remove_dir_all` follows no symlink, but does enter mounts | Refused. An overlay's release does not read the mount table, so it costs what it did |
+| **A working copy inside another counted as its new files**, to be landed, or deleted by `revert --all` | Only the name `.trunkline` was skipped | It is left alone, and `status` names it |
+| A checkout was open to all although its maker's umask was 077: the daemon made it, with its own | Every test had one umask | The command closes a new root |
+| Writing to a landed file through a memory map copied it once for each write request: 128 MiB were written for a file of 16 | The result was right. `write` is serialised by the kernel, and write-back is not | Requests take turns, and the first makes the copy |
+| Of commands that mounted or resumed one folder at once, most failed | One lock covered bringing mounts back, but not making them | A turn for each folder |
+| `diff` took 4.5 s for 20,000 rewritten lines (debug build, busy machine), since `diffy` has no shortcuts and is quadratic | Tests had short files | `imara-diff`, which blame uses already. A merge still needs `diffy`, so beyond 100,000 changed lines the user chooses a side |
+| A name with a newline, tab or space, or a symlink that became a file, gave a diff that `git apply` or `patch` refused. A name could pass for lines of the diff | The test had plain names | Quoted as Git does; a change of kind is a deletion and an addition |
+
+Written eight times, and now once: the walk up a path's parents. `sparse.rs` did two jobs. No dependency is unused.
+
+**Left as it is.** The EROFS writer is by hand, because its inodes must point into other devices; no crate was sought again. The command's
+hunk printer is too, since `imara-diff` prints only UTF-8. Three small faults are in [status.md](../docs/status.md#known-faults).
+
+**Wrong guesses.** That an empty `TRUNKLINE_TOKEN` cuts a command off: with a configuration file it does not, and the first try by hand
+deleted nothing. That resuming an overlay twice at once would stack two mounts: the losers only failed.

@@ -119,6 +119,11 @@ impl RepoPath {
         (!self.is_root()).then(|| RepoPath(parent.into()))
     }
 
+    /// Its parent, that one's, and so on up to the root.
+    pub fn parents(&self) -> impl Iterator<Item = RepoPath> + use<> {
+        std::iter::successors(self.parent(), RepoPath::parent)
+    }
+
     /// The last element; `None` for the root.
     pub fn name(&self) -> Option<Name> {
         self.elements().next_back().map(Name::of_element)

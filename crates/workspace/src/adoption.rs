@@ -8,7 +8,7 @@ use trunkline_model::{RepoPath, Selection};
 
 use crate::disk::OnDisk;
 use crate::ignores::Ignores;
-use crate::sparse::OuterIgnores;
+use crate::outer_ignores::OuterIgnores;
 use crate::{Edit, Result, Workspace};
 
 impl Workspace<'_> {

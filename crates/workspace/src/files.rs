@@ -81,7 +81,7 @@ impl Files {
 
     /// Whether a file of this tree lies above or beneath `path`, so that it cannot be a file too.
     pub(crate) fn obstructs(&self, path: &RepoPath) -> bool {
-        let mut above = std::iter::successors(path.parent(), RepoPath::parent);
+        let mut above = path.parents();
         self.has_folder(path) || above.any(|folder| self.get(&folder).is_some())
     }
 

@@ -210,7 +210,7 @@ impl Router<'_> {
     fn is_contested(&self, name: &RepoPath, source: &RepoPath) -> bool {
         let beneath = self.routes.range(name..).next().is_some_and(|(path, _)| name.covers(path));
         beneath
-            || above(name).any(|it| self.routes.contains_key(&it))
+            || name.parents().any(|it| self.routes.contains_key(&it))
             || self.is_claimed(name, source)
     }
 
@@ -218,13 +218,9 @@ impl Router<'_> {
     /// it other than `source`.
     fn is_claimed(&self, name: &RepoPath, source: &RepoPath) -> bool {
         let beneath = self.committed.range(name..).take_while(|path| name.covers(path)).cloned();
-        let mut near = beneath.chain(above(name).filter(|path| self.committed.contains(path)));
+        let mut near = beneath.chain(name.parents().filter(|path| self.committed.contains(path)));
         self.claimed.contains(name) || near.any(|path| path != *name && path != *source)
     }
-}
-
-fn above(path: &RepoPath) -> impl Iterator<Item = RepoPath> {
-    std::iter::successors(path.parent(), RepoPath::parent)
 }
 
 fn change_at<'a>(changes: &'a [Change], path: &RepoPath) -> Option<&'a Change> {

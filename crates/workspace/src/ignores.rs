@@ -41,7 +41,7 @@ impl<'a> Ignores<'a> {
 
     /// As in Git: the nearest rule decides, and nothing in an ignored folder can be let back in.
     pub(crate) fn is_ignored(&mut self, path: &RepoPath, is_folder: bool) -> Result<bool> {
-        let mut above: Vec<_> = std::iter::successors(path.parent(), RepoPath::parent).collect();
+        let mut above: Vec<_> = path.parents().collect();
         above.pop();
         for folder in above.into_iter().rev() {
             let ignored = match self.ignored_folders.get(&folder) {
@@ -57,7 +57,7 @@ impl<'a> Ignores<'a> {
     }
 
     fn nearest_rule_ignores(&mut self, path: &RepoPath, is_folder: bool) -> Result<bool> {
-        for folder in std::iter::successors(path.parent(), RepoPath::parent) {
+        for folder in path.parents() {
             let start = if folder.is_root() { 0 } else { folder.as_bytes().len() + 1 };
             let within = OsStr::from_bytes(&path.as_bytes()[start..]);
             let verdict = self.rules(folder)?.matched(within, is_folder);

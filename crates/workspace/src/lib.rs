@@ -25,6 +25,7 @@ mod landing;
 mod markers;
 mod merge;
 mod mount_table;
+mod outer_ignores;
 mod parallel;
 mod patch;
 mod power_cut;

@@ -6,7 +6,7 @@ use trunkline_model::{FileChange, RepoPath, Seq};
 use trunkline_protocol::Freshness;
 
 use crate::follow::Route;
-use crate::sparse::OuterIgnores;
+use crate::outer_ignores::OuterIgnores;
 use crate::steps::{MountMove, Plan};
 use crate::{Edit, Landing, Layout, Rename, Result, Workspace};
 

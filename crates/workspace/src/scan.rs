@@ -68,7 +68,7 @@ impl<'a> Scan<'a> {
         mount: Option<&dyn Host>,
     ) -> Result<Differences> {
         for root in roots.paths() {
-            let mut above = std::iter::successors(root.parent(), RepoPath::parent);
+            let mut above = root.parents();
             if !above.any(|folder| self.is_link(&folder) || self.is_nested(&folder)) {
                 self.visit(root.clone(), self.disk.look(root)?)?;
             }

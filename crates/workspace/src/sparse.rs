@@ -1,16 +1,12 @@
-//! Checkouts of a part of the tree: changing the part, and the ignore rules above it.
+//! Checkouts of a part of the tree, and changing that part.
 
-use std::cell::OnceCell;
-use std::collections::{BTreeSet, HashMap};
-use std::fs;
-use std::path::PathBuf;
+use std::collections::BTreeSet;
 
 use trunkline_model::{RepoPath, Selection, Seq};
 
-use crate::disk::{Disk, folders_above};
-use crate::ignores::rules_path;
-use crate::merge::can_be_text;
-use crate::{Contents, Edit, Error, Host, Layout, Origin, Result, Workspace, state};
+use crate::disk::folders_above;
+use crate::outer_ignores::OuterIgnores;
+use crate::{Edit, Error, Layout, Origin, Result, Workspace};
 
 impl Workspace<'_> {
     /// Adds files and folders to a checkout. Gives the conflicts with local files of the same names.
@@ -97,67 +93,5 @@ impl Workspace<'_> {
     fn reselect(&mut self, selection: Selection) {
         OuterIgnores::new(&self.disk, &self.state.origin, None).forget();
         self.state.origin.selection = selection;
-    }
-}
-
-/// The `.gitignore` files of the folders above a checkout's paths. They are fetched when a file
-/// first has to be judged by them, which a CI job never asks for, and kept until one changes.
-pub(crate) struct OuterIgnores<'a> {
-    kept_at: PathBuf,
-    origin: &'a Origin,
-    host: Option<&'a dyn Host>,
-    /// `None` inside if they could not be had.
-    texts: OnceCell<Option<HashMap<RepoPath, Vec<u8>>>>,
-}
-
-impl<'a> OuterIgnores<'a> {
-    pub(crate) fn new(disk: &Disk, origin: &'a Origin, host: Option<&'a dyn Host>) -> Self {
-        OuterIgnores {
-            kept_at: disk.state_folder().join("ignores"),
-            origin,
-            host,
-            texts: OnceCell::new(),
-        }
-    }
-
-    /// Without the trunk and without a kept copy there are no rules, so nothing is overlooked.
-    pub(crate) fn text(&self, path: &RepoPath) -> Option<Vec<u8>> {
-        if self.origin.selection.covers(path) {
-            return None;
-        }
-        let kept = || state::read(&self.kept_at).ok().flatten();
-        let load = || kept().or_else(|| self.fetch(self.host?).ok());
-        self.texts.get_or_init(load).as_ref()?.get(path).cloned()
-    }
-
-    /// Whether some file had to be judged without them.
-    pub(crate) fn were_lacking(&self) -> bool {
-        matches!(self.texts.get(), Some(None))
-    }
-
-    pub(crate) fn paths_if_kept(&self) -> Vec<RepoPath> {
-        if self.kept_at.exists() { self.paths() } else { Vec::new() }
-    }
-
-    pub(crate) fn forget(&self) {
-        let _ = fs::remove_file(&self.kept_at);
-    }
-
-    fn paths(&self) -> Vec<RepoPath> {
-        let above = |path: &RepoPath| std::iter::successors(path.parent(), RepoPath::parent);
-        let folders: BTreeSet<_> = self.origin.selection.paths().iter().flat_map(above).collect();
-        folders.iter().filter_map(rules_path).collect()
-    }
-
-    fn fetch(&self, host: &dyn Host) -> Result<HashMap<RepoPath, Vec<u8>>> {
-        let found = host.manifest(self.origin.base, Seq::ZERO, &self.paths().into())?;
-        let files =
-            found.into_iter().filter_map(|it| Some((it.path, it.file.filter(can_be_text)?)));
-        let contents = Contents::landed(host);
-        let texts =
-            files.map(|(path, file)| Ok((path, contents.read(&file)?))).collect::<Result<_>>()?;
-        // A torn copy does not decode, and is fetched again.
-        let _ = fs::write(&self.kept_at, state::encode(&texts));
-        Ok(texts)
     }
 }

@@ -13,9 +13,9 @@ use crate::disk::Disk;
 use crate::error::At;
 use crate::files::Files;
 use crate::ignores::Ignores;
+use crate::outer_ignores::OuterIgnores;
 use crate::recut::Recut;
 use crate::scan::{Differences, Scan};
-use crate::sparse::OuterIgnores;
 use crate::state::State;
 use crate::{
     Contents, Edit, Error, Host, Landing, Layout, Origin, Recovered, Result, STATE_FOLDER, Touched,

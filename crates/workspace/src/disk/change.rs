@@ -179,5 +179,5 @@ impl Folder<'_> {
 }
 
 pub(crate) fn folders_above<'a>(paths: impl Iterator<Item = &'a RepoPath>) -> BTreeSet<RepoPath> {
-    paths.flat_map(|path| std::iter::successors(path.parent(), RepoPath::parent)).collect()
+    paths.flat_map(RepoPath::parents).collect()
 }
