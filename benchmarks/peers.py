@@ -212,7 +212,8 @@ def main():
     with contextlib.ExitStack() as stack:
         bed = Bed(args, stack, args.keep)
         with ThreadPoolExecutor() as pool:
-            loading = [pool.submit(Git, bed.source, bed.work), pool.submit(Subversion, bed.source, bed.work),
+            loading = [pool.submit(Git, bed.source, bed.work),
+                       pool.submit(Subversion, bed.source, bed.work, bed.clients),
                        pool.submit(Trunkline, bed.source, bed.work, bed.programs, bed.work)]
             preparing = pool.submit(Contest, bed, args)
         for loaded in loading:

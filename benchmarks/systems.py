@@ -8,6 +8,7 @@ import http.client
 import json
 import multiprocessing
 import os
+import shutil
 import socket
 import ssl
 import subprocess
@@ -140,13 +141,15 @@ class Subversion(Daemons):
     landers = ["process"]
     CLIENT = ["-q", "--non-interactive", "--config-option=config:working-copy:exclusive-locking=true"]
 
-    def __init__(self, source, work):
-        self.repo = work / "served.svn"
+    def __init__(self, source, work, scratch):
+        """It is loaded in `scratch`, which takes seconds in tmpfs and minutes on a disk, and served from `work`."""
+        self.repo = scratch / "loading.svn"
         sh("svnadmin", "create", self.repo)
         (self.repo / "conf/svnserve.conf").write_text("[general]\nanon-access = write\n")
         tops = sh("git", "-C", source, "ls-tree", "--name-only", "HEAD").split()
         with multiprocessing.get_context("spawn").Pool() as pool:
             pool.starmap(self.load, [(source, top) for top in tops], chunksize=1)
+        self.repo = Path(shutil.move(self.repo, work / "served.svn"))
         self.serve(1, lambda port: [
             "svnserve", "-d", "--foreground", "--listen-host=127.0.0.1", f"--listen-port={port}", "-r", self.repo,
             "--threads", "--min-threads=128", "--memory-cache-size=4096", "--compression=1", "--cache-txdeltas=yes",
