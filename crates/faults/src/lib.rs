@@ -1,7 +1,7 @@
 //! Attacks Trunkline's promises from the outside, on real processes.
 //!
-//! - [`load`] lands, reads, watches, checks out, works in working copies and backs up, and writes down a [`record`] of all that it sends
-//!   and gets back. It judges nothing.
+//! - [`load`] lands, reads, watches, checks out, works in working copies and backs up, and writes
+//!   down a [`record`] of all that it sends and gets back. It judges nothing.
 //! - [`check`] replays the records on a plain model of the trunk, and names each broken promise.
 //! - [`suite`] does both while it breaks a [`rig`], which is a cluster on this machine. On separate
 //!   machines, `load` and `check` run alone and something else does the breaking.

@@ -76,8 +76,9 @@ pub enum Call {
     View { work: Box<Work>, answer: Answer<Box<Shown>> },
     /// A `pull` over a file that both sides changed, and that file's text afterwards.
     Merge { ours: Content, theirs: Content, answer: Answer<String> },
-    /// A restore of a backup that had reached `backed_up`: the new head, and what an old token got.
-    Restore { backed_up: u64, answer: Answer<u64>, old_token: Answer<u64> },
+    /// A restore of a backup that had reached `backed_up`: the new head, and what an old token got
+    /// from a command and over HTTP.
+    Restore { backed_up: u64, answer: Answer<u64>, old_token: [Answer<u64>; 2] },
     /// Something was broken, and then repaired. `stuck` says what did not recover.
     Fault { name: String, stuck: Option<String> },
 }

@@ -1,6 +1,6 @@
 //! Rebuilds the trunk from the audit's changesets, and checks that each had the right to land.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use super::model::{Trunk, Verdict};
 use super::{Findings, Promise};
@@ -9,8 +9,8 @@ use crate::record::{Call, Event, Failure, Phase};
 
 pub fn rebuild(records: &[Vec<Event>], findings: &mut Findings) -> Trunk {
     let mut changesets = BTreeMap::new();
-    let mut unrefused: HashMap<&str, Vec<&Land>> = HashMap::new();
-    let mut stacked = HashSet::new();
+    // Each attempt, with how many commits were below it in its stack.
+    let mut unrefused: HashMap<&str, Vec<(&Land, u64)>> = HashMap::new();
     let mut head = None;
     for event in records.iter().flatten() {
         match (&event.call, event.phase) {
@@ -18,15 +18,14 @@ pub fn rebuild(records: &[Vec<Event>], findings: &mut Findings) -> Trunk {
             (Call::Stack { lands, answer }, _)
                 if answer.as_ref().err().is_none_or(Failure::is_open) =>
             {
-                for land in lands {
-                    unrefused.entry(&land.id).or_default().push(land);
-                    stacked.insert(&land.id);
+                for (land, below) in lands.iter().zip(0..) {
+                    unrefused.entry(&land.id).or_default().push((land, below));
                 }
             }
             (Call::Land { land, answer }, _)
                 if answer.as_ref().err().is_none_or(Failure::is_open) =>
             {
-                unrefused.entry(&land.id).or_default().push(land);
+                unrefused.entry(&land.id).or_default().push((land, 0));
             }
             (Call::Changeset { seq, answer: Ok(changeset) }, Phase::Healed) => {
                 changesets.insert(*seq, changeset);
@@ -48,13 +47,8 @@ pub fn rebuild(records: &[Vec<Event>], findings: &mut Findings) -> Trunk {
             continue;
         };
         let attempts = unrefused.get(id.as_str()).into_iter().flatten().copied();
-        let attempts: Vec<&Land> = attempts.filter(|land| land.listing() == *listing).collect();
-        // A commit does not conflict with those below it, so `stacks` judges its base.
-        let verdict = |land: &Land| match stacked.contains(id) {
-            true => trunk.verdict(&Land { base: seq - 1, ..land.clone() }, seq - 1),
-            false => trunk.verdict(land, seq - 1),
-        };
-        let rightful = attempts.iter().find(|land| verdict(land) == Verdict::Accepted);
+        let attempts: Vec<_> = attempts.filter(|(land, _)| land.listing() == *listing).collect();
+        let rightful = attempts.iter().find(|(land, below)| may_land(&trunk, land, *below));
         if let Some(first) = trunk.number_of(id) {
             findings.violate(Promise::AtMostOnce, format!("{id} landed as {first} and as {seq}"));
         } else if rightful.is_none() {
@@ -62,8 +56,21 @@ pub fn rebuild(records: &[Vec<Event>], findings: &mut Findings) -> Trunk {
             findings.violate(Promise::Verdicts, why);
         }
         trunk.push(
-            rightful.or(attempts.first()).map_or_else(|| unknown(id), |land| (*land).clone()),
+            rightful.or(attempts.first()).map_or_else(|| unknown(id), |(land, _)| (*land).clone()),
         );
     }
     trunk
+}
+
+/// Whether `land` may be the trunk's next. It does not conflict with the commits `below` it in its stack.
+fn may_land(trunk: &Trunk, land: &Land, below: u64) -> bool {
+    let head = trunk.head();
+    if below == 0 {
+        return trunk.verdict(land, head) == Verdict::Accepted;
+    }
+    let is_before_stack = |seq: u64| seq + below <= head;
+    let mut touches =
+        land.changes.iter().filter_map(|(path, _)| trunk.first_touch(path, land.base));
+    !touches.any(is_before_stack)
+        && trunk.verdict(&Land { base: head, ..land.clone() }, head) == Verdict::Accepted
 }

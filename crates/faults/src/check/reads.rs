@@ -52,8 +52,10 @@ pub fn judge(trunk: &Trunk, heads: Heads, call: &Call) -> Judgement {
             let is_whole =
                 answer.as_ref().is_ok_and(|seq| (*backed_up..=trunk.head()).contains(seq));
             require(is_whole, Promise::Restore, || "that is not what was backed up".into())?;
-            let is_new = old_token.as_ref().err().and_then(Failure::code) == Some("wrong_trunk");
-            require(is_new, Promise::Restore, || "an old token must get wrong_trunk".into())
+            let [by_command, over_http] = old_token.each_ref().map(|answer| answer.as_ref().err());
+            let is_new = by_command.and_then(Failure::code) == Some("wrong_trunk")
+                && matches!(over_http, Some(Failure::Refused(refusal)) if refusal.status == 401);
+            require(is_new, Promise::Restore, || "an old token must get wrong_trunk and 401".into())
         }
         _ => Ok(()),
     }

@@ -91,10 +91,11 @@ pub async fn restore(old: &Access, work_dir: &Path, record: &Path, replicas: usi
         let stranger = Access { token: old.token.clone(), ..shared.access.clone() };
         let sent_us = shared.recorder.now_us();
         let asked = trunkline(&stranger, &work_dir.join("stranger-cache"), &["head"]).await;
-        let old_token = asked.and_then(number).map_err(|error| match Exit::refusal(&error) {
+        let by_command = asked.and_then(number).map_err(|error| match Exit::refusal(&error) {
             Some(refusal) => Failure::Refused(Box::new(refusal)),
             None => failure(error),
         });
+        let old_token = [by_command, stranger.http1()?.head(url, 0, false).await];
         let call = Call::Restore { backed_up: backed_up.parse()?, answer: Ok(restored), old_token };
         shared.recorder.add(url, sent_us, Phase::Restored, call);
         audit::read_back(client, &work_dir.join("restored-clients"), Share::ALL).await?;

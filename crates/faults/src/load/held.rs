@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 use tokio_util::sync::CancellationToken;
 
-use super::machine::{Machine, failure, failure_inside, number};
+use super::machine::{Machine, failure, failure_inside, number, read};
 use super::{developer, files, paths};
 use crate::change::{Content, Mode};
 use crate::record::{Answer, Call, Phase, SeenFile};
@@ -91,7 +91,7 @@ impl Pair<'_> {
     }
 
     async fn read(&self, root: &Path, seq: Answer<u64>) -> Answer<(u64, Vec<SeenFile>)> {
-        Ok((seq?, files::read(root, &self.folders, self.method == "mount").await.map_err(failure)?))
+        read(root, self.method, &self.folders, seq).await
     }
 
     fn record(

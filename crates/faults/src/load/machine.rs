@@ -77,10 +77,9 @@ impl Machine {
         let (root, folders) = (self.new_root(), [folder.to_owned()]);
         let made = self.make(&root, method, at, &folders).await;
         let was_made = made.is_ok();
-        let read = async { Ok((made?, files::read(&root, &folders, method == "mount").await?)) };
-        let read = read.await;
+        let read = read(&root, method, &folders, made.map_err(failure)).await;
         self.release(&root, was_made).await;
-        read.map_err(failure)
+        read
     }
 
     /// Makes a working copy, and gives its number.
@@ -148,22 +147,34 @@ impl Machine {
     }
 }
 
+/// Reads a working copy, if it was made or moved to `seq`.
+pub async fn read(
+    root: &Path,
+    method: &str,
+    folders: &[String],
+    seq: Answer<u64>,
+) -> Answer<(u64, Vec<SeenFile>)> {
+    let (seq, is_mount) = (seq?, method == "mount");
+    let files = files::read(root, folders, is_mount).await;
+    Ok((seq, files.map_err(|error| failure_inside(error, is_mount))?))
+}
+
 /// The number in a command's answer.
 pub fn number(answer: Value) -> Result<u64> {
     answer["seq"].as_u64().context("it gave no number")
 }
 
-/// Faults may make a command say "try again", or a mount give I/O errors, and nothing else.
+/// Faults may make a command say "try again", and nothing else.
 pub fn failure(error: anyhow::Error) -> Failure {
     let message = format!("{error:#}");
-    let errno = error.downcast_ref().and_then(Errno::from_io_error);
-    if Exit::says_try_again(&error) || errno.is_some_and(|errno| IO_ERRORS.contains(&errno)) {
+    if Exit::says_try_again(&error) {
         return Failure::Lost(message);
     }
     Failure::Refused(Box::new(Refusal { error: "failed".into(), message, ..Refusal::default() }))
 }
 
-/// The same for a command inside a working copy, which passes on the I/O errors of a mount.
+/// The same inside a working copy. A mount may also give I/O errors, which commands pass on. A
+/// checkout may not: it needs neither the cluster nor its node cache.
 pub fn failure_inside(error: anyhow::Error, is_mount: bool) -> Failure {
     let message = format!("{error:#}");
     let is_named =

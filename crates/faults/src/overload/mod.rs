@@ -19,6 +19,7 @@ use flood::{Lines, Tally};
 pub use roads::{Road, flood_cluster};
 
 const MEMORY_BYTES_MAX: f64 = (2u64 << 30) as f64;
+const ELECTIONS: &str = "trunkline_elections_total";
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
 /// For each token and cache. A node allows only so many requests at once on one connection.
 const CONNECTIONS: usize = 64;
@@ -99,7 +100,8 @@ pub async fn run(rig: &mut Rig, setting: &Setting) -> Result<(String, bool)> {
     let many = connect(rig, &tokens[..4], CONNECTIONS).await?;
     let greedy = connect(rig, &tokens[4..5], 4 * CONNECTIONS).await?;
     let modest = connect(rig, &tokens[5..], 1).await?;
-    let elections = total(rig, "trunkline_elections_total").await?;
+    let elections = total(rig, ELECTIONS).await?;
+    ensure!(elections > 0.0, "{ELECTIONS} did not count the first election");
 
     let mut tallies = Vec::new();
     for writers in [256, 1024, 3072] {
@@ -135,7 +137,7 @@ pub async fn run(rig: &mut Rig, setting: &Setting) -> Result<(String, bool)> {
     tallies.push(tally);
 
     rig.wait_until_whole().await?;
-    let elections = total(rig, "trunkline_elections_total").await? - elections;
+    let elections = total(rig, ELECTIONS).await? - elections;
     report.judge(elections == 0.0, format!("{elections} elections"));
     for (name, peak) in metrics(rig, "process_peak_resident_bytes").await? {
         let line = format!("{name} peaked at {:.0} MiB (2 GiB is due)", peak / f64::from(1 << 20));

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::flood::{self, Lines};
-use super::{ANSWER_TIME_MAX, CONNECTIONS, MEMORY_BYTES_MAX, Report};
+use super::{ANSWER_TIME_MAX, CONNECTIONS, ELECTIONS, MEMORY_BYTES_MAX, Report};
 use crate::api::Access;
 use crate::rig::trunkline;
 
@@ -30,7 +30,11 @@ pub async fn flood_cluster(
     length: Duration,
 ) -> Result<(String, bool)> {
     let (mut report, count) = (Report::default(), road.http1.unwrap_or(8 * CONNECTIONS));
-    let elections = metrics(access, "trunkline_elections_total").await?;
+    let elections = metrics(access, ELECTIONS).await?;
+    ensure!(
+        elections.iter().any(|count| *count > 0.0),
+        "{ELECTIONS} did not count the first election"
+    );
     let many = road.connect(access, &["a", "b", "c", "d"], count).await?;
     let mut best_rate = 1.0;
     for writers in [256, 1024] {
@@ -50,7 +54,7 @@ pub async fn flood_cluster(
     let slowest = times[times.len() - 1];
     report.judge(slowest <= ANSWER_TIME_MAX, format!("  the other's slowest land {slowest:.2?}"));
 
-    let after = metrics(access, "trunkline_elections_total").await?;
+    let after = metrics(access, ELECTIONS).await?;
     report.judge(after == elections, format!("elections by node: {elections:?}, then {after:?}"));
     let peak =
         metrics(access, "process_peak_resident_bytes").await?.into_iter().fold(0.0, f64::max);

@@ -66,6 +66,7 @@ pub(super) async fn run(rig: &mut Rig, report: &mut Report) -> Result<()> {
     let line = format!(
         "  reads of the blob store: {during} in the outage, {in_all} in all (2 a file is due)"
     );
-    report.judge(in_all <= f64::from(2 * FILES), line);
+    // None would mean that they are not counted.
+    report.judge(in_all > 0.0 && in_all <= f64::from(2 * FILES), line);
     Ok(())
 }

@@ -14,7 +14,7 @@ mod regions;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -162,8 +162,15 @@ pub async fn run(
     }
     load.stop().await;
     // A cluster that is stuck would only try the audit's patience, once for each land.
-    if attack.recover().await.is_ok() {
+    let sent_us = shared.recorder.now_us();
+    let audited = async {
+        attack.recover().await?;
         audit(&shared, &work_dir, Share::ALL).await?;
+        attack.expect_no_panic()
+    };
+    if let Err(error) = audited.await {
+        let call = Call::Fault { name: "audit".into(), stuck: Some(format!("{error:#}")) };
+        shared.recorder.add("cluster", sent_us, Phase::Faulty, call);
     }
     shared.recorder.finish()?;
     let mut records = vec![record::read(&record)?];
@@ -234,12 +241,21 @@ impl Attack<'_> {
     async fn recover(&mut self) -> Result<()> {
         self.repair().await?;
         self.rig.wait_until_whole().await?;
-        // A build for tests goes on after a panic in one of its tasks.
-        for node in self.rig.nodes.iter().filter(|node| node.is_member) {
-            let log = std::fs::read_to_string(node.home.join("node.log")).unwrap_or_default();
-            anyhow::ensure!(!log.contains("panicked at"), "{} panicked", node.name);
-        }
+        self.expect_no_panic()?;
         self.expect_a_land().await
+    }
+
+    /// A build for tests goes on after a panic in one of its tasks.
+    fn expect_no_panic(&self) -> Result<()> {
+        for node in self.rig.nodes.iter().filter(|node| node.is_member) {
+            let log = std::fs::read(node.home.join("node.log"))?;
+            ensure!(
+                !String::from_utf8_lossy(&log).contains("panicked at"),
+                "{} panicked",
+                node.name
+            );
+        }
+        Ok(())
     }
 
     /// Lets the load meet the cluster as it is now.

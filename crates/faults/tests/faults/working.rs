@@ -49,12 +49,12 @@ fn merge(text: String) -> Call {
     Call::Merge { ours: content(13), theirs: content(10), answer: Ok(text) }
 }
 
-fn restore(answer: Answer<u64>, old_token: Answer<u64>) -> Call {
+fn restore(answer: Answer<u64>, old_token: [Answer<u64>; 2]) -> Call {
     Call::Restore { backed_up: 6, answer, old_token }
 }
 
-fn wrong_trunk() -> Answer<u64> {
-    refusal(409, "wrong_trunk", &[], None)
+fn wrong_trunk() -> [Answer<u64>; 2] {
+    [refusal(409, "wrong_trunk", &[], None), refusal(401, "unauthorized", &[], None)]
 }
 
 fn longer_record() -> Vec<Event> {
@@ -142,6 +142,14 @@ fn a_stack_with_the_wrong_verdict() {
     edit(Promise::Verdicts, &["killed stack", "stack"], |call| {
         *call = Call::Stack { lands: stack(3), answer: conflict(&["w/x"]) }
     });
+    // It landed in spite of its conflict, and its `land` was killed before it said so.
+    let mut in_upper_commit = stack(4);
+    in_upper_commit[1].base = 3;
+    for lands in [stack(3), in_upper_commit] {
+        edit(Promise::Verdicts, &["killed stack", "stack"], |call| {
+            *call = Call::Stack { lands: lands.clone(), answer: lost() }
+        });
+    }
     plant(Promise::Verdicts, "changeset 6", changeset(6, &land("upper", 4, &[("w/y", None)])));
 }
 
@@ -175,7 +183,11 @@ fn commands_that_are_behind_or_fail_for_good() {
 fn a_restore_that_differs_from_the_trunk() {
     plant(Promise::Restore, "restore", restore(Ok(5), wrong_trunk()));
     plant(Promise::Restore, "restore", restore(Ok(7), wrong_trunk()));
-    plant(Promise::Restore, "restore", restore(Ok(6), Ok(6)));
+    for road in 0..2 {
+        let mut old_token = wrong_trunk();
+        old_token[road] = Ok(6);
+        plant(Promise::Restore, "restore", restore(Ok(6), old_token));
+    }
     plant(Promise::Head, "restored head", Call::Head { min: 0, fresh: true, answer: Ok(5) });
     plant(Promise::Numbers, "restored changeset", changeset(4, &second()));
     plant(Promise::Available, "restored changeset", Call::Changeset { seq: 4, answer: lost() });
