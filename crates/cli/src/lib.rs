@@ -74,3 +74,10 @@ fn report_usage(error: &clap::Error) -> ExitCode {
     });
     Ui::new(&UiFlags { json, ..UiFlags::default() }).finish(Err(failure))
 }
+
+/// Reads the file as a cluster's description and as a user's settings, for the fuzzers.
+#[cfg(any(test, feature = "fuzzing"))]
+pub fn read_as_everything(file: &std::path::Path) {
+    let _ = plan::Description::read(file).map(|description| description.client_url());
+    let _ = settings::SettingsFile::read(file);
+}
