@@ -116,9 +116,11 @@ impl Host {
     /// Its destructors run, unlike a killed process's, so what they do to the disk is undone.
     pub fn kill(&mut self) {
         self.last_ledger = self.ledger();
-        let before = self.disk.contents().cached.clone();
+        let cached = self.disk.contents().cached.clone();
+        let durable = self.disk.contents().durable.clone();
         self.process = None;
-        self.disk.contents().cached = before;
+        let mut disk = self.disk.contents();
+        (disk.cached, disk.durable) = (cached, durable);
     }
 
     pub fn ledger(&self) -> Ledger {

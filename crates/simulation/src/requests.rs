@@ -76,8 +76,10 @@ pub(crate) async fn land(replica: Replica, mut request: LandRequest, delivery: D
 
 pub(crate) async fn read_head(replica: Replica, is_current: bool) -> Answer {
     let freshness = if is_current { Freshness::Confirmed } else { Freshness::Known };
-    let from = replica.head(Seq::ZERO, freshness).await.ok()?;
-    let newest = replica.log(LogRequest { from, path: RepoPath::root(), limit: 1 }).await.ok()?;
+    let retry = |error: &Error| assert!(error.is_retryable(), "reading the head: {error:?}");
+    let from = replica.head(Seq::ZERO, freshness).await.inspect_err(retry).ok()?;
+    let newest = replica.log(LogRequest { from, path: RepoPath::root(), limit: 1 });
+    let newest = newest.await.inspect_err(retry).ok()?;
     let id = newest.first().map_or(ChangesetId::ROOT, |summary| summary.id);
     Some(Fact::Head { seq: from.0, id, is_current })
 }

@@ -18,13 +18,15 @@ pub struct Summary {
     pub violations: BTreeMap<u64, Violation>,
     /// Lands that were acknowledged.
     pub acknowledged: u64,
+    /// Answers about the head.
+    pub reads: u64,
+    /// Files of acknowledged lands that were read back.
+    pub files_read: u64,
     /// Covers all that the clients saw, and when.
     pub fingerprint: [u8; 32],
     runs: u64,
     simulated: Duration,
     lands: u64,
-    reads: u64,
-    files_read: u64,
     backlogs_installed: u64,
     faults: BTreeMap<Fault, u64>,
 }

@@ -8,7 +8,10 @@ use crate::without_guard;
 fn the_promises_hold_on_three_hundred_seeds() {
     let summary = sweep(0..300, 4);
     assert!(summary.violations.is_empty(), "{summary}");
-    assert!(summary.acknowledged > 300 * 50, "{summary}");
+    // A cluster that refused them all would break no other promise.
+    for count in [summary.acknowledged, summary.reads, summary.files_read] {
+        assert!(count > 300 * 50, "{summary}");
+    }
 }
 
 #[test]
