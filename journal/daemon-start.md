@@ -30,7 +30,14 @@ still open, and lost that too. Working copies already allowed three attempts for
 The fault suite (3 replicas, seed 1) killed a daemon in the middle of `release --force` of a mount, and the next
 `release` refused the folder. The state folder went last, but its entries in any order, and the file that marks a working
 copy had gone first. That file now goes last, and `--force` also takes a folder with nothing in it but an empty state
-folder. `release_killed_anywhere_is_finished_by_the_next` kills the daemon before each removal in turn.
+folder. `release_is_finished_wherever_its_daemon_is_killed` kills the daemon before each removal in turn.
+
+The independent check on separate machines saw `release --force` say "try again" twice in a row after one kill, in 3 of 206 kills.
+`release`, `checkout --resume` and `daemon status` never started over, and the second command probably met the socket that was still open.
+Counting attempts had only hidden that. Now a call that loses its daemon returns only once the socket refuses connections or a
+successor answers on it, and every command starts over. The daemon's lock would not do as the sign, since it may be closed before
+the socket; nor the peer's process id, which is that of the command that made the socket (both reasoned, not tried).
+A `release` whose folder has gone meanwhile succeeds. `every_command_waits_until_a_dying_daemon_has_gone` hangs up ten times in a row.
 
 ## The head floor needs no fsync
 

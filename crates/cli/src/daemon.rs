@@ -11,12 +11,11 @@ use trunkline_daemon::{Access, Connection, Failure, Reply, Request};
 use crate::error::{CommandError, Result};
 use crate::settings::Settings;
 
-/// One death can cost two attempts: a killed daemon may close a connection before its socket, and so
-/// take the next one too.
-const ATTEMPTS_MAX: usize = 3;
+/// A command gives up once this many daemons have died under it, as when none can start.
+const DEATHS_MAX: usize = 3;
 
 /// Connects to the cache folder's daemon, which is started if none is running.
-pub fn connect(settings: &Settings) -> Result<Connection> {
+fn connect(settings: &Settings) -> Result<Connection> {
     let daemon = || {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["daemon", "serve", "--cache-dir"]).arg(&settings.cache_dir);
@@ -36,7 +35,7 @@ pub fn insist(
     request: &Request,
     undo: Option<&Request>,
 ) -> Result<trunkline_daemon::Result<Reply>> {
-    for attempt in 0..ATTEMPTS_MAX {
+    for attempt in 0..DEATHS_MAX {
         let mut connection = slot.take().map_or_else(|| connect(settings), Ok)?;
         if let (1.., Some(undo)) = (attempt, undo) {
             // This fails if nothing was left; and if it fails otherwise, the request says so.

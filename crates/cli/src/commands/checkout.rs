@@ -77,7 +77,8 @@ pub fn run(context: &Context, args: Args) -> Result {
 
 fn run_resume(context: &Context, dir: &Path) -> Result {
     let (settings, folder) = (context.settings()?, std::path::absolute(dir)?.into());
-    match daemon::connect(settings)?.call(&Request::Resume(daemon::access(settings)?, folder))? {
+    let request = Request::Resume(daemon::access(settings)?, folder);
+    match daemon::insist(settings, &mut None, &request, None)?? {
         Reply::Done => context.ui.result(
             &json!({"resumed": true}),
             format_args!("Resumed {}. A shell that is in it must `cd` there anew.", dir.display()),
@@ -103,12 +104,8 @@ fn ask_daemon(context: &Context, request: CheckoutRequest) -> Result<CheckedOut>
     let was_vacant = trunkline_checkout::is_vacant(Path::new(&folder));
     let request = Request::Checkout(daemon::access(settings)?, request);
     let _spinner = context.ui.progress("Checking out", None);
-    let reply = if was_vacant {
-        let undo = Request::Release { folder, force: true };
-        daemon::insist(settings, &mut None, &request, Some(&undo))?
-    } else {
-        daemon::connect(settings)?.call(&request)
-    };
+    let undo = was_vacant.then_some(Request::Release { folder, force: true });
+    let reply = daemon::insist(settings, &mut None, &request, undo.as_ref())?;
     match reply? {
         Reply::CheckedOut(done) => Ok(done),
         other => Err(daemon::unexpected(&other)),

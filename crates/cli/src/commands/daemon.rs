@@ -1,5 +1,5 @@
 use serde_json::json;
-use trunkline_daemon::{Connection, Reply, Request};
+use trunkline_daemon::{Connection, Failure, Reply, Request};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -31,10 +31,18 @@ pub fn run(context: &Context, args: Args) -> Result {
     let (settings, ui) = (context.settings()?, &context.ui);
     match args.action {
         Action::Status => {
-            let Some(mut connection) = Connection::existing(&settings.cache_dir)? else {
+            let ask = || {
+                let running = Connection::existing(&settings.cache_dir)?;
+                running.map(|mut it| it.call(&Request::Status)).transpose()
+            };
+            let reply = match ask() {
+                Err(Failure::Lost) => ask(),
+                other => other,
+            };
+            let Some(reply) = reply? else {
                 return ui.result(&json!({"running": false}), NOT_RUNNING);
             };
-            match connection.call(&Request::Status)? {
+            match reply {
                 Reply::Status { pid, metrics } => ui.result(
                     &json!({"running": true, "pid": pid, "metrics": metrics}),
                     format_args!("The node cache is running as process {pid}."),

@@ -24,9 +24,12 @@ pub fn run(context: &Context, args: Args) -> Result {
     let folder = std::path::absolute(&args.dir)?;
     let release = |force| {
         let request = Request::Release { folder: folder.clone().into(), force };
-        match daemon::connect(context.settings()?)?.call(&request)? {
-            Reply::Done => Ok(()),
-            other => Err(daemon::unexpected(&other)),
+        let was_there = !is_gone(&folder);
+        match daemon::insist(context.settings()?, &mut None, &request, None)? {
+            Ok(Reply::Done) => Ok(()),
+            // A daemon has removed it, and died before it could say so.
+            Err(_) if was_there && is_gone(&folder) => Ok(()),
+            other => Err(daemon::unexpected(&other?)),
         }
     };
     // The daemon refuses whenever it is in doubt: it asks the trunk nothing, and must not wait for
@@ -38,6 +41,12 @@ pub fn run(context: &Context, args: Args) -> Result {
         release(true)?;
     }
     context.ui.result(&json!({"released": true}), format_args!("Released {}.", args.dir.display()))
+}
+
+/// It does not look into the folder, which may be a mount whose daemon is dying.
+fn is_gone(folder: &Path) -> bool {
+    let missing = rustix::fs::readlink(folder, Vec::new()).err();
+    missing == Some(rustix::io::Errno::NOENT)
 }
 
 fn is_without_work(context: &Context, root: &Path) -> Result<bool> {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::net::UnixListener;
 use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -183,6 +184,27 @@ fn a_checkout_outlives_its_daemon_and_is_undone_if_its_caller_dies() {
     cluster.land("Second", &[("new", "file")]);
     assert!(job.wait().unwrap().success());
     expect_files(&cluster, "job");
+}
+
+/// A killed daemon's socket stays open until the kernel comes to it. This one goes on hanging up
+/// for longer than any command would try again.
+#[test]
+fn every_command_waits_until_a_dying_daemon_has_gone() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("file", "1")]);
+    let commands =
+        ["checkout work", "checkout --resume work", "daemon status", "release --force work"];
+    cluster.run("checkout other").ok();
+    let in_copies = [("other", "pull"), (".", "release other")];
+    for (folder, command) in commands.map(|it| (".", it)).into_iter().chain(in_copies) {
+        cluster.run("daemon stop").ok();
+        let socket = cluster.path("cache/node/socket");
+        fs::remove_file(&socket).unwrap();
+        let dying = UnixListener::bind(socket).unwrap();
+        std::thread::spawn(move || dying.incoming().take(10).for_each(drop));
+        cluster.run_in(folder, command).ok();
+    }
+    assert!(!cluster.path("work").exists() && !cluster.path("other").exists());
 }
 
 #[test]

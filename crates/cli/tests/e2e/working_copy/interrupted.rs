@@ -23,7 +23,7 @@ pub(super) fn killer(call: &str, count: u32) -> String {
 
 /// Calls `round` with a command prefix that kills at each of those calls in turn: the first
 /// `fsync`, the second, and so on until `round` says that the command outlived its count.
-fn at_every_point(mut round: impl FnMut(&str) -> bool) {
+pub(super) fn at_every_point(mut round: impl FnMut(&str) -> bool) {
     let mut kills = 0;
     for call in CALLS {
         kills += (1..).take_while(|count| round(&killer(call, *count))).count();
@@ -31,7 +31,7 @@ fn at_every_point(mut round: impl FnMut(&str) -> bool) {
     assert!(kills >= 10, "only {kills} points were found");
 }
 
-fn was_killed(cluster: &Cluster, killer: &str, command: &str) -> bool {
+pub(super) fn was_killed(cluster: &Cluster, killer: &str, command: &str) -> bool {
     let run = cluster.shell(&format!("cd work; {killer} trunkline {command} || exit"));
     assert!([0, 3, 137].contains(&run.code()), "{run}");
     run.code() == 137
@@ -224,30 +224,36 @@ fn an_overlay_comes_back_with_what_was_pulled_and_committed() {
     assert_eq!(after.ok(), "Landed as 3.\na:2\nc:3\nd:2\n");
 }
 
-/// The daemon is started under `strace`, which kills it before one removal after another.
+/// The first daemon is started under `strace`, which kills it before one removal after another.
 #[test]
-fn release_killed_anywhere_is_finished_by_the_next() {
+fn release_is_finished_wherever_its_daemon_is_killed() {
     if !needs::programs(&["strace"]) {
         return;
     }
     let cluster = Cluster::small();
     cluster.land("Start", &[("folder/file", "1")]);
+    let pid = || cluster.run("daemon status --json").json()["pid"].as_i64();
     for kind in Kind::all() {
         let mut kills = 0;
         for call in ["unlinkat", "?unlink", "?rmdir"] {
-            let was_cut_short = |count: &u32| {
+            for count in 1.. {
                 kind.make(&cluster, "work");
-                cluster.run("daemon stop").ok();
-                let release = "trunkline release --force work; trunkline daemon stop";
-                let _ = cluster.shell(&format!("{} sh -c '{release}'", killer(call, *count)));
-                let is_left = cluster.path("work").exists();
-                if is_left {
-                    cluster.run("release --force work").ok();
-                }
+                cluster.shell("trunkline daemon stop; rm -f started").ok();
+                let start = "trunkline release nothing 2> /dev/null; touch started";
+                let script = format!("exec {} sh -c '{start}'", killer(call, count));
+                let mut tracer = cluster.command("sh").args(["-c", &script]).spawn().unwrap();
+                wait_until("the daemon was started", || cluster.path("started").exists());
+                let first = pid();
+                cluster.run("release --force work").ok();
                 assert!(!cluster.path("work").exists(), "{call} {count}");
-                is_left
-            };
-            kills += (1..).take_while(was_cut_short).count();
+                let has_survived = first == pid();
+                cluster.run("daemon stop").ok();
+                tracer.wait().unwrap();
+                if has_survived {
+                    break;
+                }
+                kills += usize::from(first.is_some());
+            }
         }
         assert!(kills >= 4, "only {kills} points were found");
     }
