@@ -47,6 +47,26 @@ About 235 days of 120 to 250 steps were run, on a busy machine. One batch of 72 
 To see that it can fail, three fixes were undone in turn, for 15 days of 120 steps each. Without the copies 5 days failed, and
 without adoption 4. Without the check for markers none did, so the user now sometimes moves a conflicted file; then 5 failed.
 
+## A deletion that left no trace
+
+The independent check on separate machines saw a deleted file come back in a mount, once in 2,433 landed stacks. It needed no fault:
+add a file, commit, delete it, `land`. A mount records how it differs from its *base*, but work is measured against the *tip*. A file that
+was made and deleted leaves no record, so the move to the new base showed the landed one. The same held for files and folders that
+were renamed away, and for a file whose copy a pull had dropped because it equalled the new base. A pull alone is not affected: its
+steps start from the base, not from the tip.
+
+| Option (reasoned, not tried) | Why not |
+|---|---|
+| Delete the file again after the move | It shows for a moment, and one that is deleted between a killed `land` and the next command is missed |
+| Record every deletion | A build's temporary files would grow the journal without end |
+| Tell the move which paths to leave | A restarted mount begins at the new base, with no move |
+| **Pin the landed paths first** | Chosen. Before the new base is saved, each is durably hidden or given a stub, which changes nothing that shows. The move drops the pins where the file equals what landed. It costs a land in a mount up to three more syncs; not measured |
+
+The random day missed it because all its rules were about words that vanish, and this brings words back. `random.rs` missed it because
+it always landed with `-m`, so nothing was uncommitted. Both now check that a land leaves the working files alone, and the day's user
+more often deletes or moves a committed file. Before the fix, 3 of 12 days of 80 steps failed, as did the one run of `random.rs` and
+all five cases in `uncommitted.rs`. After it, 24 days of 200 steps in a mount and 12 runs of `random.rs` passed.
+
 ## Large files in other chunks
 
 A large file's id names its chunk list, and a custom client may cut anywhere. Replicas cannot check the cuts without

@@ -60,6 +60,8 @@ pub enum Work {
     Bypass(OsString, RepoPath, bool),
     /// Which of these files of a mount are landed ones. Answered by [`Worked::Entries`].
     LandedFiles(OsString, Vec<RepoPath>),
+    /// Keeps these paths of a mount as they are when it next moves. Answered by [`Worked::Done`].
+    Pin(OsString, Vec<RepoPath>),
 }
 
 /// The answer to a [`Work`].
@@ -116,6 +118,7 @@ pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> 
         Work::Bypass(root, folder, is_on) => {
             mount_at(&root)?.set_bypass(&folder, is_on).map(|()| Worked::Done)?
         }
+        Work::Pin(root, paths) => mount_at(&root)?.pin(&paths).await.map(|()| Worked::Done)?,
         Work::MoveMount(root, base, changes) => {
             let mount = mount_at(&root)?;
             to_the_end(async move { Ok(mount.move_base(base, &changes).await?) }).await?;

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use fuser::{Config, MountOption, Notifier, Session, SessionUnmounter};
+use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionUnmounter};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use trunkline_model::{
@@ -121,6 +121,14 @@ impl Mount {
     pub fn landed_files(&self, paths: &[RepoPath]) -> Vec<Option<FileEntry>> {
         let tree = self.engine.tree.lock();
         paths.iter().map(|it| tree.landed_file(OsStr::from_bytes(it.as_bytes()).as_ref())).collect()
+    }
+
+    /// Durably keeps these paths as they are, present or not, when the base next moves.
+    pub async fn pin(&self, paths: &[RepoPath]) -> Result<()> {
+        for path in paths {
+            self.engine.run(|tree, supplies| tree.pin(supplies, path)).await?;
+        }
+        Ok(block_in_place(|| self.engine.sync(INodeNo::ROOT))?)
     }
 
     /// Shows the base `seq`. `changes` holds every file that differs from the present one.

@@ -60,6 +60,9 @@ pub trait Host: Sync {
     /// Of a mount: for each of these files, its entry if that is known without reading it.
     fn landed_files(&self, paths: Vec<RepoPath>) -> Result<Vec<Option<FileEntry>>>;
 
+    /// Of a mount: durably makes these paths count as touched, and changes nothing that shows.
+    fn pin_in_mount(&self, paths: Vec<RepoPath>) -> Result<()>;
+
     /// Of a mount: shows `base` from now on, wherever it is not touched. `changes` holds every
     /// file that differs from its last base. Does nothing if it shows `base` already.
     fn move_mount(&self, base: Seq, changes: Vec<FileChange>) -> Result<()>;

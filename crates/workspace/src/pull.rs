@@ -52,6 +52,12 @@ impl Workspace<'_> {
 
     /// Only the changes that meet local work become steps. The mount makes the others itself.
     fn move_mount_base(&mut self, from: Seq, to: Seq) -> Result<(usize, Vec<Rename>)> {
+        if let Landing::Acknowledged(_) = self.state.landing {
+            // Where the user has undone a commit, the mount equals its base and may have no trace
+            // of that. It would show what has landed.
+            let landed = self.state.stack_changes().into_iter().map(|change| change.path);
+            self.host.pin_in_mount(landed.collect())?;
+        }
         let changes = self.host.touched_since(to, from)?;
         let (file_count, local) =
             (changes.len(), self.state.with_stack_paths(&self.touched_in_mount()?));

@@ -213,6 +213,10 @@ impl Host for NodeHost<'_> {
         ask!(self, Work::LandedFiles(self.root(), paths) => Worked::Entries(files) => files)
     }
 
+    fn pin_in_mount(&self, paths: Vec<RepoPath>) -> Result<()> {
+        ask!(self, Work::Pin(self.root(), paths) => Worked::Done => ())
+    }
+
     fn move_mount(&self, base: Seq, changes: Vec<FileChange>) -> Result<()> {
         ask!(self, Work::MoveMount(self.root(), base, changes) => Worked::Done => ())
     }

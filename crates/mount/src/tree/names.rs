@@ -138,7 +138,7 @@ impl Tree {
         Ok(())
     }
 
-    fn is_folder(&self, number: INodeNo) -> Result<bool, Errno> {
+    pub(super) fn is_folder(&self, number: INodeNo) -> Result<bool, Errno> {
         Ok(matches!(
             self.inodes.get(number)?.body,
             Body::BaseFolder | Body::Upper(FileType::Directory)

@@ -47,6 +47,29 @@ impl Tree {
         Ok(touched.into())
     }
 
+    /// Makes `path` touched without changing what it shows, so that a move of the base leaves it as
+    /// it is, or as the user makes it meanwhile. A file of the base gets a stub. Where the base has
+    /// nothing, the path is hidden, from the first folder that is missing.
+    pub fn pin(&mut self, supplies: &Supplies, path: &RepoPath) -> Try<()> {
+        let (mut reached, mut end) = (INodeNo::ROOT, PathBuf::new());
+        for name in path.elements().map(OsStr::from_bytes) {
+            end.push(name);
+            let Some(child) = self.child(supplies, reached, name)? else { break };
+            reached = child;
+            if !self.is_folder(child)? {
+                break;
+            }
+        }
+        match (self.in_base(supplies, &end)?, repo_path(&end)) {
+            (Some(Found::File(_)), _) => self.lift(supplies, reached)?,
+            (None, Some(end)) if self.hidden.covering(&end).is_none() => self.hidden.hide(end)?,
+            _ => {}
+        }
+        // Drops the inodes that were made only for this.
+        self.inodes.forget(reached, 0);
+        Ok(())
+    }
+
     /// `changes` holds every file that differs between the old base and `new`.
     ///
     /// A file that changed gets a new inode, so a program that has it open goes on reading the old

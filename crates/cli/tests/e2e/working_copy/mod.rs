@@ -13,6 +13,7 @@ mod programs;
 mod random;
 mod renames;
 mod tutorial;
+mod uncommitted;
 mod workflow;
 
 use crate::harness::{Cluster, needs};

@@ -176,6 +176,10 @@ fn every_kind_behaves_like_a_plain_folder_and_lands_what_it_shows() {
         }
         assert_same(&root, &model);
         [&root, &model].into_iter().for_each(|root| remove_empty_folders(root));
+        // Without a message only the commits land, and what has been done since must stay.
+        let land = cluster.run_in(&name, "land");
+        assert!(land.code() == 0 || land.to_string().contains("local commit"), "{land}");
+        assert_same(&root, &model);
         land_and_compare(&cluster, &name, &model, round);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! - no word that was in a file or a commit vanishes, or stops counting, unless that was asked for;
 //! - a land removes only words that the user has removed or still has;
+//! - a land changes no working file that it lands, so what was undone since a commit stays undone;
 //! - no commit holds markers, no land is empty, and what lands is what `show` and `diff` showed.
 //!
 //! `TRUNKLINE_STEPS` makes the day longer.
@@ -60,11 +61,12 @@ fn assert_all_among(words: &Words, places: &[&Words], complaint: &str) {
 impl Day {
     fn step(&mut self) {
         let random = &mut self.hands.random;
-        let (choice, folder) = (random.random_range(0..100), NAMES.choose(random).unwrap());
+        let (choice, folder) = (random.random_range(0..106), NAMES.choose(random).unwrap());
         let file = self.hands.file(&self.work).unwrap_or_else(|| folder.into());
         let some = [folder, file.to_str().unwrap()][choice % 2];
         match choice {
             0..=29 => self.by_hand(|day| day.hands.change(&day.work)),
+            100.. => self.second_thoughts(),
             30..=44 => self.colleague(3),
             45..=52 => self.command("commit -m Ours"),
             53..=56 => self.command(&format!("commit -m Some {some}")),
@@ -89,6 +91,26 @@ impl Day {
         let before = snapshot(&self.work);
         log(action(self));
         self.discarded.extend(removed_words(&before, &snapshot(&self.work)));
+    }
+
+    /// Deletes or moves a file that a commit has changed, and perhaps lands that commit.
+    fn second_thoughts(&mut self) {
+        self.by_hand(|day| day.hands.change(&day.work));
+        self.command("commit -m Ours");
+        let commits = Seen::now(&self.cluster).commits;
+        let paths = Vec::from_iter(commits.iter().flat_map(|(_, patches)| patches.keys()));
+        let Some(path) = paths.choose(&mut self.hands.random) else { return };
+        self.by_hand(|day| {
+            let (from, to) = (day.work.join(path), day.hands.path());
+            if day.hands.random.random() {
+                format!("rm {path}: {:?}", fs::remove_file(from))
+            } else {
+                format!("mv {path} {to:?}: {:?}", fs::rename(from, day.work.join(&to)))
+            }
+        });
+        if self.hands.random.random() {
+            self.command("land");
+        }
     }
 
     fn colleague(&mut self, change_count: usize) {
@@ -210,6 +232,11 @@ impl Day {
             };
             if Path::new(path).ancestors().any(is_met) {
                 continue;
+            }
+            if lands.iter().any(|land| land.contains_key(path)) {
+                let [was, is] = [before, after]
+                    .map(|seen| seen.files.get(Path::new(path)).filter(|held| held.0 != "folder"));
+                assert_eq!(was, is, "landing has changed the working file {path}");
             }
             let is_resolved = before.resolved.contains(path);
             if !is_resolved {
