@@ -76,6 +76,8 @@ rules that live on a server that is away. The tests are in `working_copy/neighbo
 | **Another user's `.trunkline` in a folder above, such as `/tmp`, was obeyed.** With its `tmp` a symlink, root's `commit` emptied a folder of that user's choice | Symlinks were distrusted among the files, but not in the state | The state must be the caller's or root's, much as in Git |
 | **`release` of a plain checkout emptied whatever was mounted inside**, such as a shared build cache | `remove_dir_all` follows no symlink, but does enter mounts | Refused. An overlay's release does not read the mount table, so it costs what it did |
 | **A working copy inside another counted as its new files**, to be landed, or deleted by `revert --all` | Only the name `.trunkline` was skipped | It is left alone, and `status` names it |
+| **In a deleted folder, `revert --all` could act on another working copy**: the one that a stale `PWD` named | Tests run in shells, which keep `PWD` true | The kernel is asked where the folder was. In a replaced mount, `PWD` must at least end as the kernel says |
+| Without root, `chmod -R a-w` failed in a mount: a file's copy could not be put in its read-only folder | Root ignores modes | The folder is opened up for that moment |
 | A checkout was open to all although its maker's umask was 077: the daemon made it, with its own | Every test had one umask | The command closes a new root |
 | Writing to a landed file through a memory map copied it once for each write request: 128 MiB were written for a file of 16 | The result was right. `write` is serialised by the kernel, and write-back is not | Requests take turns, and the first makes the copy |
 | Of commands that mounted or resumed one folder at once, most failed | One lock covered bringing mounts back, but not making them | A turn for each folder |
@@ -85,7 +87,7 @@ rules that live on a server that is away. The tests are in `working_copy/neighbo
 Written eight times, and now once: the walk up a path's parents. `sparse.rs` did two jobs. No dependency is unused.
 
 **Left as it is.** The EROFS writer is by hand, because its inodes must point into other devices; no crate was sought again. The command's
-hunk printer is too, since `imara-diff` prints only UTF-8. Three small faults are in [status.md](../docs/status.md#known-faults).
+hunk printer is too, since `imara-diff` prints only UTF-8. Two small faults are in [status.md](../docs/status.md#known-faults).
 
 **Wrong guesses.** That an empty `TRUNKLINE_TOKEN` cuts a command off: with a configuration file it does not, and the first try by hand
 deleted nothing. That resuming an overlay twice at once would stack two mounts: the losers only failed.

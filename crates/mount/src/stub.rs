@@ -24,7 +24,7 @@ fn decode(target: &[u8]) -> Option<FileEntry> {
 impl Upper {
     pub fn make_stub(&self, path: &Path, file: &FileEntry) -> io::Result<()> {
         let entry = BASE64.encode(postcard::to_stdvec(file).map_err(io::Error::other)?);
-        Ok(fs::symlinkat([PREFIX, entry.as_bytes()].concat(), self, path)?)
+        self.add_unseen(path, || fs::symlinkat([PREFIX, entry.as_bytes()].concat(), self, path))
     }
 
     /// A real symlink, which must not pass for a stub.

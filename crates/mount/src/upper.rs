@@ -105,13 +105,7 @@ impl Upper {
         let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let open = || fs::openat(self, path, flags, Mode::empty());
         match open() {
-            Err(Errno::ACCESS) => {
-                let mode = fs::statat(self, path, AtFlags::SYMLINK_NOFOLLOW)?.st_mode;
-                self.set_mode(path, mode | 0o600)?;
-                let opened = open();
-                self.set_mode(path, mode)?;
-                Ok(opened?.into())
-            }
+            Err(Errno::ACCESS) => Ok(self.with_mode(path, 0o600, open)?.into()),
             other => Ok(other?.into()),
         }
     }
@@ -121,8 +115,29 @@ impl Upper {
     }
 
     pub fn make_folder(&self, path: &Path, mode: u32) -> io::Result<()> {
-        fs::mkdirat(self, path, Mode::RWXU)?;
+        self.add_unseen(path, || fs::mkdirat(self, path, Mode::RWXU))?;
         self.set_mode(path, mode)
+    }
+
+    /// Adds a name that the mount shows already, even to a folder that has been made read-only.
+    pub fn add_unseen(&self, path: &Path, add: impl Fn() -> Result<(), Errno>) -> io::Result<()> {
+        match add() {
+            Err(Errno::ACCESS) => self.with_mode(path.parent().unwrap_or(path), 0o300, add),
+            other => Ok(other?),
+        }
+    }
+
+    fn with_mode<T>(
+        &self,
+        path: &Path,
+        bits: u32,
+        work: impl Fn() -> Result<T, Errno>,
+    ) -> io::Result<T> {
+        let mode = fs::statat(self, or_dot(path), AtFlags::SYMLINK_NOFOLLOW)?.st_mode;
+        self.set_mode(path, mode | bits)?;
+        let outcome = work();
+        self.set_mode(path, mode)?;
+        Ok(outcome?)
     }
 
     /// Only a name: the caller makes the file.

@@ -6,6 +6,7 @@
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use trunkline_model::{RepoPath, Selection};
@@ -36,9 +37,24 @@ pub(super) fn from_here(path: &Path, here: &Path) -> PathBuf {
     if way.as_os_str().is_empty() { ".".into() } else { way }
 }
 
-/// The kernel cannot name a folder in a mount that has been replaced, but the shell still can.
+/// Where it was, if it has been deleted, or lies in a mount that has been replaced.
 pub(super) fn current_folder() -> io::Result<PathBuf> {
-    std::env::current_dir().or_else(|cause| std::env::var_os("PWD").map(PathBuf::from).ok_or(cause))
+    std::env::current_dir().or_else(|cause| former_folder().ok_or(cause))
+}
+
+fn former_folder() -> Option<PathBuf> {
+    let link = std::fs::read_link("/proc/self/cwd").ok()?;
+    let link = link.as_os_str().as_bytes();
+    let named = Path::new(OsStr::from_bytes(link.strip_suffix(b" (deleted)").unwrap_or(link)));
+    let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
+    let is_in_sight = |ours| named.ancestors().skip(1).find_map(device) == Some(ours);
+    if device(Path::new(".")).is_some_and(is_in_sight) {
+        return Some(named.to_owned());
+    }
+    // The kernel knows only the path within the old mount. The shell knows the rest, but another
+    // program may have changed folder since.
+    let shells = PathBuf::from(std::env::var_os("PWD")?);
+    shells.ends_with(named.strip_prefix("/").ok()?).then_some(shells)
 }
 
 /// The current folder and the root of its working copy, if it is in one.

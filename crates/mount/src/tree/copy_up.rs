@@ -154,7 +154,7 @@ impl Tree {
         time: SystemTime,
     ) -> io::Result<FileType> {
         let kind = self.dress(copy, file, time)?;
-        fs::renameat(&self.upper, &copy.path, &self.upper, path)?;
+        self.upper.add_unseen(path, || fs::renameat(&self.upper, &copy.path, &self.upper, path))?;
         self.unsynced.add(path.parent().unwrap_or(path));
         Ok(kind)
     }

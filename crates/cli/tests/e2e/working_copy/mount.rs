@@ -267,6 +267,8 @@ fn it_mounts_without_root() {
     let cluster = Cluster::small();
     cluster.land("Start", &[("folder/file", "1\n")]);
     let as_nobody = "trap './trunkline daemon stop' EXIT; ./trunkline mount work; cd work; echo 2 >> folder/file
+        mkdir -p held/in; echo 1 > held/in/f; ../trunkline land -m Held; cd ..; ./trunkline mount other
+        chmod 555 other/held; chmod -R a-w other/held; test $(stat -c %a other/held) = 555; ./trunkline release other; cd work
         (umask 222; echo locked > locked); mv folder moved; ../trunkline land -m Unprivileged; cd ..; ./trunkline release work";
     cluster.write("user/script", as_nobody);
     let script = "chmod 755 .; cd user; mkdir dev; mount -t tmpfs none dev; mknod -m 666 dev/fuse c 10 229

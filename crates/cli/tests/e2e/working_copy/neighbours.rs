@@ -149,6 +149,18 @@ fn a_working_copy_inside_another_is_no_part_of_it() {
     ");
 }
 
+/// Only shells keep `PWD` true.
+#[test]
+fn a_command_in_a_deleted_folder_stays_in_its_own_working_copy() {
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "echo 1 > file");
+    let script =
+        "for copy in ours other; do trunkline checkout $copy; echo 2 > $copy/file; done >&2
+        top=$PWD; mkdir ours/gone; cd ours/gone; rmdir ../gone
+        env PWD=$top/other trunkline revert --all >&2; cat $top/ours/file $top/other/file";
+    assert_eq!(cluster.shell(script).ok(), "1\n2\n");
+}
+
 #[test]
 fn commands_that_mount_one_folder_at_once_get_one_mount() {
     if !needs::fuse() {
