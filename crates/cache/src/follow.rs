@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 use metrics::counter;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -54,11 +54,12 @@ struct Listener {
 impl Cache {
     /// Runs for as long as the cache does.
     pub(crate) async fn follow(self: Arc<Self>) {
-        let listener = persist("reach the replicas", || self.find_start()).await;
+        let note = |error: &Error| *self.obstacle.lock() = Some(error.message.clone());
+        let listener = persist("reach the replicas", || self.find_start().inspect_err(note)).await;
         let confirm = async {
             loop {
-                persist("confirm the head", || self.trunk.head(Seq::ZERO, Freshness::Confirmed))
-                    .await;
+                let head = || self.trunk.head(Seq::ZERO, Freshness::Confirmed).inspect_err(note);
+                persist("confirm the head", head).await;
                 listener.doubt.notified().await;
             }
         };

@@ -42,4 +42,6 @@ struct Cache {
     trees: Arc<trees::Trees>,
     flood: trunkline_protocol::Flood,
     ahead: ahead::Ahead,
+    /// Why the last try to get ready failed.
+    obstacle: parking_lot::Mutex<Option<String>>,
 }

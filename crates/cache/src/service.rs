@@ -27,15 +27,19 @@ impl TreeSource for Cache {
 #[async_trait]
 impl Service for Cache {
     fn status(&self) -> Status {
+        let ready = self.trunk.is_ready();
         Status {
             name: self.name.clone(),
             role: NodeRole::Cache,
             trunk: self.trunk_id,
-            ready: self.trunk.is_ready(),
+            ready,
             head: self.trunk.newest(),
             region: self.region.clone(),
             replicas: self.replicas.urls(),
-            waiting_for: None,
+            waiting_for: (!ready).then(|| match &*self.obstacle.lock() {
+                Some(obstacle) => format!("the replicas ({obstacle})"),
+                None => "the replicas".into(),
+            }),
         }
     }
 

@@ -92,6 +92,7 @@ async fn assemble(
         trunk: Arc::new(Trunk::new(replicas.clone(), sixteenth, run.clone())),
         trees: Arc::new(Trees::new(objects.clone(), 3 * sixteenth)),
         flood: Default::default(),
+        obstacle: Default::default(),
         ahead: Ahead::start(objects.clone(), tasks),
         replicas,
         objects,

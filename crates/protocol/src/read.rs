@@ -46,7 +46,7 @@ pub struct Status {
     pub region: Vec<String>,
     /// Of a cache: the URLs of the replicas.
     pub replicas: Vec<String>,
-    /// Of a replica that is not ready: what it waits for, in words for an operator.
+    /// Of a node that is not ready: what it waits for, in words for an operator.
     pub waiting_for: Option<String>,
 }
 

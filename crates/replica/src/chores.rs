@@ -33,13 +33,16 @@ async fn beat(replica: &Replica) {
 
 async fn measure(replica: &Replica) {
     loop {
-        let (ledger, derived) = (replica.state.ledger(), replica.derived.tip().milestone);
-        let lag = ledger.head.0.saturating_sub(derived.checkpoint.seq.0);
+        let (ledger, derived) = (replica.state.ledger(), replica.derived.tip());
+        let lag = ledger.head.0.saturating_sub(derived.milestone.checkpoint.seq.0);
+        let gap = derived.gap.map_or(0, |gap| gap.lands());
+        drop(derived);
         let role = replica.log.status().borrow().role;
         gauge!("trunkline_head").set(ledger.head.0 as f64);
         gauge!("trunkline_is_leader").set(u8::from(role == Role::Leader));
         gauge!("trunkline_write_behind_backlog").set(ledger.backlog.objects as f64);
         gauge!("trunkline_write_behind_backlog_bytes").set(ledger.backlog.bytes as f64);
+        gauge!("trunkline_derivation_gap_lands").set(gap as f64);
         gauge!("trunkline_derivation_lag_lands").set(lag as f64);
         gauge!("trunkline_lands_in_flight").set(replica.lands.in_flight().count as f64);
         sleep(GAUGE_INTERVAL).await;

@@ -58,14 +58,26 @@ pub async fn start(plan: &Plan, ui: &Ui) -> Result<Vec<Child>> {
             return Ok(children.into_iter().flatten().collect());
         }
         if began.elapsed() > QUORUM_WAIT {
-            let message = format!("the cluster has no quorum; not ready: {unready}");
+            let unready = nodes.iter().zip(&ready).filter(|(_, is_ready)| !**is_ready);
+            let reasons = join_all(unready.map(|(node, _)| why_unready(&client, node))).await;
+            let message = format!("the cluster runs, but is not ready: {}", reasons.join("; "));
             return Err(CommandError::from(trunkline_protocol::Error::unavailable(message)).hint(
-                format!("`trunkline cluster status --dir {}` says why", plan.dir.display()),
+                format!(
+                    "`trunkline cluster status --dir {}` shows how it goes on",
+                    plan.dir.display()
+                ),
             ));
         }
         progress.set_message(format!("waiting for {unready}"));
         sleep(POLL).await;
     }
+}
+
+/// In the node's own words, if it has any.
+async fn why_unready(client: &Client, node: &NodeFolder) -> String {
+    let status = timeout(PROBE_TIMEOUT, async { client.only(&node.url)?.status().await }).await;
+    let Ok(Ok(status)) = status else { return format!("{} does not answer", node.name) };
+    format!("{} is waiting for {}", node.name, status.waiting_for.as_deref().unwrap_or("a quorum"))
 }
 
 /// Fails if the node belongs on another machine, or one of its ports is taken.
@@ -111,7 +123,7 @@ pub async fn restart(plan: &Plan, node: &NodeFolder) -> Result {
             return Ok(());
         }
         if Instant::now() > deadline {
-            let message = format!("{} has started, but is not ready yet", node.name);
+            let message = format!("started, but not ready: {}", why_unready(&client, node).await);
             return Err(CommandError::from(trunkline_protocol::Error::unavailable(message))
                 .hint("see `trunkline cluster status`"));
         }

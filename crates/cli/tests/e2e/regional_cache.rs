@@ -217,6 +217,11 @@ fn a_cache_that_restarts_without_a_quorum_gives_no_head_that_it_cannot_vouch_for
     wait_until("it reads", || cluster.get("cache-1", &format!("/v1/tree/{head}/")).status == 200);
     cluster.expect_files("cache-1", head, 0..10);
     assert_eq!(cluster.get("cache-1", "/v1/head").status, 503);
+    wait_until("it says why", || {
+        let mut status = cluster.command(env!("CARGO_BIN_EXE_trunkline"));
+        status.args(["cluster", "status", "--dir", "cluster"]);
+        String::from_utf8_lossy(&status.output().unwrap().stdout).contains("for the replicas (")
+    });
 
     cluster.restart();
     wait_until("it gives a head", || cluster.get("cache-1", "/v1/head").status == 200);

@@ -7,14 +7,15 @@ use std::sync::Arc;
 use std::thread;
 
 use metrics::counter;
-use trunkline_model::{Change, Checkpoint, Seq, TreeId, TreeNode, TreeSource, derive, net_changes};
+use trunkline_model::{Change, FileChange, Seq, TreeId, TreeNode, TreeSource, derive, net_changes};
 use trunkline_trunk::Record;
 
+use super::spacing::LegEnd;
 use super::{Milestone, NodeCache, Shelf, load_node};
 use crate::database::damaged;
 use crate::state::Live;
 
-/// Derives and shelves the checkpoint at `record`, which is the next after `last`.
+/// Shelves all of the checkpoint at `record`, which is the next after `last`, but its own row.
 pub(super) fn derive_next(
     live: &Live,
     shelf: &Shelf,
@@ -32,29 +33,22 @@ pub(super) fn derive_next(
     // The two halves cost about the same, and one thread cannot keep up with the log at its fastest.
     let root = thread::scope(|scope| {
         let indexing = thread::Builder::new().spawn_scoped(scope, || index(&lands, shelf))?;
-        let root = grow_tree(&lands, shelf, cache, last.checkpoint.root);
+        let changes = net_changes(lands.iter().flat_map(|(_, changes)| changes));
+        let root = grow_tree(&changes, shelf, cache, last.checkpoint.root);
         indexing.join().map_err(|_| io::Error::other("indexing panicked"))?.and(root)
     })?;
-    let milestone = Milestone {
-        checkpoint: Checkpoint { seq, root },
-        changeset: record.summary.id,
-        change_total: record.change_total,
-    };
-    shelf.stock().finish(&milestone)?;
-    counter!("trunkline_checkpoints_total").increment(1);
-    Ok(milestone)
+    Ok(LegEnd::from(record).with_root(root))
 }
 
-/// Lays the lands over the tree at `root`, shelves the new nodes, and gives the new root.
-fn grow_tree(
-    lands: &[(Seq, Vec<Change>)],
+/// Lays the changes over the tree at `root`, shelves the new nodes, and gives the new root.
+pub(super) fn grow_tree(
+    changes: &[FileChange],
     shelf: &Shelf,
     cache: &NodeCache,
     root: Option<TreeId>,
 ) -> io::Result<Option<TreeId>> {
-    let changes = net_changes(lands.iter().flat_map(|(_, changes)| changes));
     let source = Source { shelf, cache, failure: RefCell::default() };
-    let tree = derive(&source, root, &changes).map_err(|missing| {
+    let tree = derive(&source, root, changes).map_err(|missing| {
         source.failure.take().unwrap_or_else(|| shelf.spoil(damaged(missing)))
     })?;
     let (mut stocking, mut tree_bytes) = (shelf.stock(), 0);

@@ -1,12 +1,15 @@
 //! Data that follows from history: checkpoint trees, path history and the sizes of landed contents.
 //!
 //! It has a database of its own, which the log never reads and no acknowledgement waits for. On any
-//! sign of loss or damage that database is dropped, and derivation starts again from trunk 0 while
-//! readers make do with the checkpoints that are back.
+//! sign of loss or damage that database is dropped, and derivation starts again. It then goes to
+//! the head in one stride, and fills the gap behind it whenever no new checkpoint is due.
 
 mod checkpoint;
 mod shelf;
 mod spacing;
+mod stride;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::Arc;
@@ -19,13 +22,16 @@ use quick_cache::sync::Cache;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use trunkline_model::{ChangesetId, Seq, TreeId, TreeNode};
-use trunkline_trunk::Record;
+use trunkline_trunk::{Ledger, Record};
 
+use checkpoint::derive_next;
 pub(crate) use shelf::{Milestone, Shelf};
-use spacing::LegEnd;
+use spacing::{LegEnd, next_checkpoint};
+pub(crate) use stride::Gap;
+use stride::Stride;
 
 use crate::database::{Folder, damaged};
-use crate::state::State;
+use crate::state::{Live, State};
 
 /// How soon a spoiled or deleted shelf is noticed while no checkpoint is due.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(250);
@@ -49,12 +55,21 @@ pub(crate) struct Tip {
     pub(crate) milestone: Milestone,
     /// No later checkpoint lies at or before this.
     pub(crate) looked_through: LegEnd,
+    /// What is missing behind the newest checkpoint.
+    pub(crate) gap: Option<Gap>,
 }
 
 impl Tip {
-    fn at(shelf: Arc<Shelf>, milestone: Milestone) -> Self {
-        Tip { shelf, milestone, looked_through: (&milestone).into() }
+    fn at(shelf: Arc<Shelf>, milestone: Milestone, gap: Option<Gap>) -> Self {
+        Tip { shelf, milestone, looked_through: (&milestone).into(), gap }
     }
+}
+
+/// What came of one turn of derivation.
+enum Step {
+    Taken,
+    NoneDue,
+    NoState,
 }
 
 /// The data that follows from history. Cloning is cheap.
@@ -74,7 +89,8 @@ impl Derived {
         let resume = |generation| {
             folder.remove_all_but(generation)?;
             let shelf = Shelf::open(&folder, generation)?;
-            shelf.milestone_through(Seq(u64::MAX)).map(|milestone| Tip::at(shelf, milestone))
+            let (milestone, gap) = (shelf.milestone_through(Seq(u64::MAX))?, shelf.gap()?);
+            io::Result::Ok(Tip::at(shelf, milestone, gap))
         };
         let tip = resume(newest).or_else(|cause| {
             tracing::warn!(%cause, "derived data cannot be opened, and will be recomputed");
@@ -130,53 +146,111 @@ impl Derived {
 
     /// Follows the state, for as long as it is polled. Polling blocks.
     pub(crate) async fn keep_deriving(self, state: State) {
+        let mut stride = None;
         loop {
-            let last = self.tip().looked_through;
-            let due = state.reach(|ledger| last.is_outgrown(ledger));
-            let _ = timeout(INSPECTION_INTERVAL, due).await;
-            if let Err(cause) = self.step(&state) {
-                tracing::warn!(%cause, "cannot derive the next checkpoint; trying again");
-                sleep(RETRY_PAUSE).await;
+            match self.step(&state, &mut stride) {
+                // With work always at hand, nothing else would let a shutdown in.
+                Ok(Step::Taken) => tokio::task::yield_now().await,
+                Ok(Step::NoneDue) => {
+                    let last = self.tip().looked_through;
+                    let due = state.reach(|ledger| last.is_outgrown(ledger));
+                    let _ = timeout(INSPECTION_INTERVAL, due).await;
+                }
+                Ok(Step::NoState) => sleep(INSPECTION_INTERVAL).await,
+                Err(cause) => {
+                    tracing::warn!(%cause, "cannot derive the next checkpoint; trying again");
+                    sleep(RETRY_PAUSE).await;
+                }
             }
-            // With checkpoints always due, nothing else would let a shutdown in.
-            tokio::task::yield_now().await;
         }
     }
 
-    /// Replaces the shelf if it is bad, or else derives a checkpoint if one is due.
-    fn step(&self, state: &State) -> io::Result<()> {
-        let Tip { shelf, milestone: last, looked_through } = self.tip();
+    /// Does a little of what is most urgent: a sound shelf, then the head, then the gap.
+    /// A stride lasts to the next step only if this one has gone on with it.
+    fn step(&self, state: &State, stride: &mut Option<Stride>) -> io::Result<Step> {
+        let (tip, under_way) = (self.tip(), stride.take());
+        let Tip { shelf, milestone: last, looked_through, gap } = &tip;
         if !shelf.database.is_on_disk() {
             shelf.spoil(io::Error::other("its folder was deleted"));
         }
         if shelf.is_spoiled() {
-            return self.replace(&shelf);
+            return self.replace(shelf).map(|()| Step::Taken);
         }
         let generation = state.generation();
-        let Ok(live) = state.live() else { return Ok(()) };
-        let is_due = looked_through.is_outgrown(&state.ledger());
+        let Ok(live) = state.live() else { return Ok(Step::NoState) };
+        let ledger = state.ledger();
         // After a crash the state may be behind the shelf for a while, and lack this record.
         let record = Record::read(&*live, last.checkpoint.seq)?;
         if record.as_ref().is_some_and(|record| record.summary.id != last.changeset) {
             return Err(shelf.spoil(damaged("it was derived from another history")));
         }
         if !looked_through.is_in(&live)? && record.is_some() {
-            self.tip.send_replace(Tip::at(shelf, last));
-            return Ok(());
-        }
-        if !is_due {
-            return Ok(());
-        }
-        let end = looked_through.next(&live)?;
-        if record.is_some_and(|last| looked_through.is_passed(&end, &last)) {
-            self.tip.send_modify(|tip| tip.looked_through = (&end).into());
-        } else {
-            let milestone = checkpoint::derive_next(&live, &shelf, &self.nodes, last, &end)?;
-            self.tip.send_replace(Tip::at(shelf, milestone));
-            if state.generation() != generation {
-                self.vetted_for.store(u64::MAX, Ordering::Release);
+            self.tip.send_modify(|tip| tip.looked_through = last.into());
+        } else if looked_through.is_far_behind(&ledger) {
+            *stride = self.stride_on(under_way, &tip, &live, &ledger)?;
+        } else if looked_through.is_outgrown(&ledger) {
+            let end = looked_through.next(&live)?;
+            if record.is_some_and(|last| looked_through.is_passed(&end, &last)) {
+                self.tip.send_modify(|tip| tip.looked_through = (&end).into());
+            } else {
+                self.publish(shelf, derive_next(&live, shelf, &self.nodes, *last, &end)?, *gap)?;
             }
+        } else if let (Some(gap), Some(_)) = (gap, record) {
+            return self.fill(*gap, shelf, &live, &ledger);
+        } else {
+            return Ok(Step::NoneDue);
         }
+        if state.generation() != generation {
+            self.vetted_for.store(u64::MAX, Ordering::Release);
+        }
+        Ok(Step::Taken)
+    }
+
+    /// Begins, continues or ends a stride, and gives it back unless it has ended.
+    fn stride_on(
+        &self,
+        under_way: Option<Stride>,
+        tip: &Tip,
+        live: &Live,
+        ledger: &Ledger,
+    ) -> io::Result<Option<Stride>> {
+        let mut stride = match under_way {
+            Some(stride) if stride.reached.is_in(live)? => stride,
+            _ => Stride::starting_at(&tip.milestone),
+        };
+        if stride.advance(live, ledger, &tip.shelf, &self.nodes)? {
+            return Ok(Some(stride));
+        }
+        let milestone = stride.finish(&tip.shelf, &self.nodes)?;
+        // A second gap swallows the first, and what lay between them is derived once more.
+        let filled = tip.gap.map_or(tip.milestone, |gap| gap.filled);
+        let gap = Gap { filled, end: milestone.checkpoint.seq };
+        self.publish(&tip.shelf, milestone, Some(gap))?;
+        tracing::info!(lands = gap.lands(), "the head's tree is derived; older ones will follow");
+        Ok(None)
+    }
+
+    /// Derives the oldest checkpoint that is missing.
+    fn fill(&self, gap: Gap, shelf: &Shelf, live: &Live, ledger: &Ledger) -> io::Result<Step> {
+        let Some(end) = next_checkpoint(live, (&gap.filled).into(), ledger)? else {
+            return Ok(Step::NoneDue);
+        };
+        let filled = derive_next(live, shelf, &self.nodes, gap.filled, &end)?;
+        let rest = (filled.checkpoint.seq < gap.end).then_some(Gap { filled, ..gap });
+        shelf.stock().finish(&filled, rest)?;
+        counter!("trunkline_checkpoints_total").increment(1);
+        self.tip.send_modify(|tip| tip.gap = rest);
+        if rest.is_none() {
+            tracing::info!("all older trees and path history are derived");
+        }
+        Ok(Step::Taken)
+    }
+
+    /// Makes a checkpoint the newest.
+    fn publish(&self, shelf: &Arc<Shelf>, newest: Milestone, gap: Option<Gap>) -> io::Result<()> {
+        shelf.stock().finish(&newest, gap)?;
+        counter!("trunkline_checkpoints_total").increment(1);
+        self.tip.send_replace(Tip::at(shelf.clone(), newest, gap));
         Ok(())
     }
 
@@ -186,7 +260,7 @@ impl Derived {
         // Also clears what an earlier try left, which on a full disk may be half a database.
         self.folder.remove_all_but(spoiled.generation())?;
         let shelf = Shelf::open(&self.folder, generation)?;
-        self.tip.send_replace(Tip::at(shelf, Milestone::START));
+        self.tip.send_replace(Tip::at(shelf, Milestone::START, None));
         counter!("trunkline_derived_rebuilds_total").increment(1);
         Ok(())
     }

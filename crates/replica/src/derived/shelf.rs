@@ -1,7 +1,8 @@
 //! Where derived data lies: tree nodes, checkpoints, path history and the sizes of landed contents.
 //!
-//! Nothing here is synced, and every row is a fact that never changes. A checkpoint's own row is
-//! written after all that belongs to it, so a crash can only leave an earlier checkpoint newest.
+//! Nothing here is synced, and every row but the gap's is a fact that never changes. A checkpoint's
+//! own row is written after all that belongs to it, and in one batch with the gap's. So a crash can
+//! only leave the shelf as it was at an earlier checkpoint.
 
 use std::io;
 use std::ops::Bound::Included;
@@ -15,10 +16,12 @@ use trunkline_model::{
     ChangesetId, Checkpoint, ContentId, FileEntry, Mode, Object, ObjectId, RepoPath, Seq,
 };
 
+use super::Gap;
 use crate::database::{Database, Durability, Folder, Rows, damaged};
 
 /// All rows are in one table.
 const TABLE: usize = 0;
+const GAP_KEY: &[u8] = b"g";
 const BATCH_ROWS: usize = 16_384;
 
 /// A checkpoint, and what ties it to history.
@@ -138,6 +141,11 @@ impl Shelf {
         }
     }
 
+    /// What strides have skipped, and is not filled yet.
+    pub(super) fn gap(&self) -> io::Result<Option<Gap>> {
+        self.get(GAP_KEY)?.map_or(Ok(None), |row| self.decode(&row))
+    }
+
     /// The newest `limit` lands at or before `from` that touched `path` or anything beneath it.
     pub(crate) fn history(&self, path: &RepoPath, from: Seq, limit: usize) -> io::Result<Vec<Seq>> {
         let [first, last] = [Seq::ZERO, from].map(|seq| history_key(path.as_bytes(), seq));
@@ -171,7 +179,8 @@ impl Stocking<'_> {
         self.push(history_key(path, lands[0]), encode(&lands))
     }
 
-    pub(super) fn finish(mut self, milestone: &Milestone) -> io::Result<()> {
+    pub(super) fn finish(mut self, milestone: &Milestone, gap: Option<Gap>) -> io::Result<()> {
+        self.rows.push((GAP_KEY.into(), encode(&gap)));
         self.rows.push((milestone_key(milestone.checkpoint.seq), encode(milestone)));
         self.commit()
     }

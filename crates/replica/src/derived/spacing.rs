@@ -9,7 +9,7 @@
 
 use std::io;
 
-use trunkline_model::{ChangesetId, Seq};
+use trunkline_model::{ChangesetId, Checkpoint, Seq, TreeId};
 use trunkline_protocol::FEED_CHANGES_MAX;
 use trunkline_trunk::{Ledger, Record};
 
@@ -23,6 +23,12 @@ const LEG_LANDS: u64 = 256;
 const RUSH_LANDS_MIN: u64 = 32;
 /// Views lay all changes since the last checkpoint over it, which bounds how many legs may pass.
 const LEGS_MAX: u64 = 16;
+/// A replica that is this many legs behind takes a stride, which is about where views get too large.
+const STRIDE_LEGS: u64 = 256;
+/// One that has no tree at all does so sooner.
+const FIRST_STRIDE_LEGS: u64 = 8;
+/// A few huge lands are many legs long, but have few checkpoints to skip.
+const STRIDE_LANDS_MIN: u64 = 64;
 
 // The feed promises a checkpoint at every land whose file list it leaves out.
 const _: () = assert!(LEG_CHANGES <= FEED_CHANGES_MAX);
@@ -30,7 +36,7 @@ const _: () = assert!(LEG_CHANGES <= FEED_CHANGES_MAX);
 /// Where a leg ends.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct LegEnd {
-    seq: Seq,
+    pub(super) seq: Seq,
     changeset: ChangesetId,
     change_total: u64,
 }
@@ -52,11 +58,44 @@ impl From<&Record> for LegEnd {
     }
 }
 
+impl From<&Ledger> for LegEnd {
+    fn from(ledger: &Ledger) -> Self {
+        LegEnd { seq: ledger.head, changeset: ledger.head_id, change_total: ledger.change_total }
+    }
+}
+
+/// The land of the checkpoint that follows the one at `last`, if there is one by the head.
+pub(super) fn next_checkpoint(
+    live: &Live,
+    last: LegEnd,
+    ledger: &Ledger,
+) -> io::Result<Option<Record>> {
+    let (record, mut leg) = (Record::read(live, last.seq)?, last);
+    while leg.is_outgrown(ledger) {
+        let end = leg.next(live)?;
+        if !record.as_ref().is_some_and(|last| leg.is_passed(&end, last)) {
+            return Ok(Some(end));
+        }
+        leg = (&end).into();
+    }
+    Ok(None)
+}
+
 impl LegEnd {
+    pub(super) fn with_root(self, root: Option<TreeId>) -> Milestone {
+        let LegEnd { seq, changeset, change_total } = self;
+        Milestone { checkpoint: Checkpoint { seq, root }, changeset, change_total }
+    }
+
+    /// Whether the head is too far to reach checkpoint by checkpoint.
+    pub(super) fn is_far_behind(&self, ledger: &Ledger) -> bool {
+        let legs = if self.seq == Seq::ZERO { FIRST_STRIDE_LEGS } else { STRIDE_LEGS };
+        self.legs_until(ledger.into()) >= legs && ledger.head.0 >= self.seq.0 + STRIDE_LANDS_MIN
+    }
+
     /// Whether another leg has ended by the head.
     pub(crate) fn is_outgrown(&self, ledger: &Ledger) -> bool {
-        let Ledger { head, head_id, change_total, .. } = *ledger;
-        self.legs_until(LegEnd { seq: head, changeset: head_id, change_total }) > 0
+        self.legs_until(ledger.into()) > 0
     }
 
     /// False once the state has gone back, or has another history.

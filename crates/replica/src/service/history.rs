@@ -8,7 +8,7 @@ use trunkline_protocol::{LogRequest, Result, Revision, Summary};
 
 use super::views::still_deriving;
 use super::{READ_PATIENCE, Replica, disk_error};
-use crate::derived::Tip;
+use crate::derived::{Gap, Tip};
 use crate::state::Live;
 
 const LOG_ENTRIES_MAX: usize = 1024;
@@ -23,9 +23,13 @@ pub(super) async fn log(replica: &Replica, request: LogRequest) -> Result<Vec<Su
     let near = |tip: &Tip| {
         path.is_root() || tip.milestone.checkpoint.seq.0 + UNINDEXED_LANDS_MAX >= from.0
     };
-    let tip = replica.derived.reach(READ_PATIENCE, near).await.ok_or_else(still_deriving)?;
-    let read = move |live: &Live| summaries(live, touching(live, &tip, &path, from, limit)?);
-    replica.compute(move |_, live| read(live).map_err(disk_error)).await
+    let tip = replica.derived.reach(READ_PATIENCE, near).await;
+    let tip = tip.ok_or_else(|| still_deriving(replica))?;
+    let read = move |replica: &Replica, live: &Live| {
+        let numbers = touching(live, &tip, &path, from, limit).map_err(disk_error)?;
+        summaries(live, numbers.ok_or_else(|| still_deriving(replica))?).map_err(disk_error)
+    };
+    replica.compute(read).await
 }
 
 pub(super) async fn revisions(replica: &Replica, request: LogRequest) -> Result<Vec<Revision>> {
@@ -62,16 +66,17 @@ fn source_folder(changes: &[Change], folder: &RepoPath) -> Option<RepoPath> {
     RepoPath::new(old).ok()
 }
 
-/// The newest lands at or before `from` that touched `path` or anything beneath it.
+/// The newest lands at or before `from` that touched `path` or anything beneath it; `None` if
+/// some of them may lie in the gap.
 fn touching(
     live: &Live,
     tip: &Tip,
     path: &RepoPath,
     from: Seq,
     limit: usize,
-) -> io::Result<Vec<Seq>> {
+) -> io::Result<Option<Vec<Seq>>> {
     if path.is_root() {
-        return Ok((1..=from.0).rev().take(limit).map(Seq).collect());
+        return Ok(Some((1..=from.0).rev().take(limit).map(Seq).collect()));
     }
     let (indexed, mut found) = (tip.milestone.checkpoint.seq.min(from), Vec::new());
     for seq in (indexed.0 + 1..=from.0).rev().map(Seq) {
@@ -80,7 +85,11 @@ fn touching(
         }
     }
     found.extend(tip.shelf.history(path, indexed, limit - found.len())?);
-    Ok(found)
+    let is_clear_of = |gap: Gap| {
+        from <= gap.filled.checkpoint.seq
+            || found.len() == limit && found.last().is_none_or(|oldest| *oldest > gap.end)
+    };
+    Ok(tip.gap.is_none_or(is_clear_of).then_some(found))
 }
 
 fn touches(live: &Live, seq: Seq, path: &RepoPath) -> io::Result<bool> {

@@ -32,6 +32,8 @@ struct Search {
     lacking: Vec<ObjectId>,
     store_failure: Option<Error>,
     is_second_look: bool,
+    /// At the second look, some older tree nodes were still to be derived.
+    has_gap: bool,
 }
 
 pub(super) fn objects(replica: Replica, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
@@ -43,6 +45,7 @@ pub(super) fn objects(replica: Replica, ids: Vec<ObjectId>) -> Stream<Vec<Packed
         lacking: Vec::new(),
         store_failure: None,
         is_second_look: false,
+        has_gap: false,
     };
     let batches = stream::try_unfold(search, |mut search| async move {
         while let Some(found) = search.step().await? {
@@ -74,6 +77,7 @@ impl Search {
                 self.catch_up().await.map(|()| Some(Vec::new()))
             }
             (Some(_), Some(failure)) => Err(failure),
+            (Some(_), None) if self.has_gap => Err(still_deriving(&self.replica)),
             (Some(id), None) => Err(Error::not_found(format!("there is no object {id}"))),
         }
     }
@@ -125,7 +129,8 @@ impl Search {
         self.replica.confirm().await?;
         let ledger = self.replica.state.ledger();
         let is_current = |tip: &Tip| !tip.looked_through.is_outgrown(&ledger);
-        self.replica.derived.reach(READ_PATIENCE, is_current).await.ok_or_else(still_deriving)?;
+        let tip = self.replica.derived.reach(READ_PATIENCE, is_current).await;
+        self.has_gap = tip.ok_or_else(|| still_deriving(&self.replica))?.gap.is_some();
         self.unseen = std::mem::take(&mut self.lacking).into();
         self.is_second_look = true;
         Ok(())

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use trunkline_model::{Seq, TreeId, TreeNode, View};
+use trunkline_model::{Checkpoint, Seq, TreeId, TreeNode, View};
 use trunkline_protocol::{Error, Result};
 
 use super::{READ_PATIENCE, Replica, disk_error};
 use crate::database::damaged;
-use crate::derived::{Milestone, Shelf, Tip};
+use crate::derived::{Gap, Milestone, Tip};
 use crate::state::Live;
 
 const CACHE_BYTES: u64 = 64 << 20;
@@ -48,23 +48,24 @@ pub(super) async fn view(replica: &Replica, at: Seq) -> Result<Arc<View>> {
             let lands = at.0.saturating_sub(from.checkpoint.seq.0);
             record.change_total.saturating_sub(from.change_total).max(lands)
         };
+        // The head is worth a wait. A gap takes long to fill, and another replica may have none.
         let near = |tip: &Tip| distance(&tip.milestone) <= OVERLAY_CHANGES_USUAL;
         let tip = replica.derived.reach(READ_PATIENCE, near).await;
-        let _turn = match tip {
-            Some(_) => None,
-            None => Some(replica.far_view_turn.try_lock().map_err(|_| still_deriving())?),
+        let shelf = tip.unwrap_or_else(|| replica.derived.tip()).shelf;
+        let base = replica.compute(move |_, _| shelf.milestone_through(at).map_err(disk_error));
+        let base = base.await?;
+        let _turn = match distance(&base) {
+            ..=OVERLAY_CHANGES_USUAL => None,
+            far if far > OVERLAY_CHANGES_MAX => return Err(still_deriving(replica)),
+            _ => Some(replica.far_view_turn.try_lock().map_err(|_| still_deriving(replica))?),
         };
-        let tip = tip.unwrap_or_else(|| replica.derived.tip());
-        if distance(&tip.milestone) > OVERLAY_CHANGES_MAX {
-            return Err(still_deriving());
-        }
-        replica.compute(move |_, live| lay_over(live, &tip.shelf, at).map_err(disk_error)).await
+        let lay = move |live: &Live| lay_over(live, base.checkpoint, at);
+        replica.compute(move |_, live| lay(live).map_err(disk_error)).await
     };
     replica.views.get_or_insert_async(&key, build).await
 }
 
-fn lay_over(live: &Live, shelf: &Shelf, at: Seq) -> io::Result<Arc<View>> {
-    let checkpoint = shelf.milestone_through(at)?.checkpoint;
+fn lay_over(live: &Live, checkpoint: Checkpoint, at: Seq) -> io::Result<Arc<View>> {
     let (mut lands, mut changes) = (Vec::new(), Vec::new());
     for seq in (checkpoint.seq.0 + 1..=at.0).map(Seq) {
         lands.push(live.land(seq)?);
@@ -93,7 +94,9 @@ pub(super) async fn trees(
         let load = |id| match replica.derived.node(&tip.shelf, id).map_err(disk_error)? {
             Some(node) => Ok((id, node)),
             // The view may be from before derivation started over.
-            None if tip.looked_through.is_outgrown(&ledger) => Err(still_deriving()),
+            None if tip.gap.is_some() || tip.looked_through.is_outgrown(&ledger) => {
+                Err(still_deriving(replica))
+            }
             None => Err(disk_error(tip.shelf.spoil(damaged(format!("tree node {id} is lost"))))),
         };
         ids.into_iter().map(load).collect()
@@ -101,6 +104,14 @@ pub(super) async fn trees(
     replica.compute(read).await
 }
 
-pub(super) fn still_deriving() -> Error {
-    Error::unavailable("this replica is still deriving that tree; retry shortly")
+pub(super) fn still_deriving(replica: &Replica) -> Error {
+    let (name, tip, ledger) = (&replica.name, replica.derived.tip(), replica.state.ledger());
+    Error::unavailable(match tip.gap {
+        Some(Gap { filled, end }) => format!(
+            "{name} is still deriving older trees and path history, and has reached {} of {end}; \
+             retry later",
+            filled.checkpoint.seq
+        ),
+        None => format!("{name} is still deriving the tree at {}; retry shortly", ledger.head),
+    })
 }

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use futures::{StreamExt, TryStreamExt};
-use trunkline_model::{Checkpoint, Seq, Timestamp};
-use trunkline_protocol::{Asker, Authorship, FeedEvent, LogRequest};
+use trunkline_model::{Change, Checkpoint, Seq, Timestamp};
+use trunkline_protocol::{Asker, Authorship, Draft, FeedEvent, LogRequest};
 
-use crate::harness::{Cluster, assert_tree, garble, many_files, path, request, settled, until};
+use crate::harness::{
+    Cluster, assert_tree, draft, garble, many_files, path, request, settled, until,
+};
 
 type Tree = BTreeMap<String, String>;
 
@@ -123,4 +125,87 @@ async fn a_rush_of_lands_has_one_checkpoint_for_each_of_its_seconds() {
     }
     let log = LogRequest { from: Seq(1100), path: path(&files[600].0), limit: 9 };
     assert_eq!(node.log(log).await.unwrap()[0].seq, Seq(601));
+}
+
+const LONG_LANDS: u64 = 12_000;
+
+/// Lands in stacks, with rushes, deletions, and a path that is a file and a folder by turns.
+/// Gives the tree at the end of each stack.
+async fn long_history(cluster: &Cluster) -> BTreeMap<u64, Tree> {
+    let (mut trees, mut tree) = (BTreeMap::new(), Tree::new());
+    for base in (0..LONG_LANDS).step_by(500) {
+        let mut stack = request("none", base, &[("none", "")]);
+        (stack.stack, stack.objects) = Default::default();
+        for seq in base + 1..=base + 500 {
+            let name = match seq % 100 {
+                0 if seq % 200 == 0 => "turns/inner".into(),
+                0 => "turns".into(),
+                _ => format!("src/d{}/f{}", seq % 7, seq % 331),
+            };
+            let (file, id) = ((name, format!("v{}", seq % 50)), seq.to_string());
+            let one = request(&id, base, std::slice::from_ref(&file));
+            let gone = match seq % 100 {
+                0 => tree.keys().find(|name| name.starts_with("turns")),
+                _ => tree.keys().next().filter(|first| seq % 9 == 0 && **first != file.0),
+            };
+            let mut changes = one.stack[0].changes.to_vec();
+            if let Some(gone) = gone.cloned() {
+                changes.push(Change::delete(path(&gone)));
+                tree.remove(&gone);
+            }
+            tree.extend([file]);
+            let authorship = Authorship { author: "ada".into(), time: Timestamp(seq as i64 / 650) };
+            stack.stack.push(Draft { authorship: Some(authorship), ..draft(&id, changes) });
+            stack.objects.extend(one.objects.into_iter().filter(|_| seq - base <= 50));
+        }
+        cluster.client.land(stack).await.unwrap();
+        trees.insert(base + 500, tree.clone());
+    }
+    trees
+}
+
+#[tokio::test]
+async fn after_a_loss_the_head_is_derived_first_and_the_rest_comes_back_the_same() {
+    let mut cluster = Cluster::start(1).await;
+    let (trees, node) = (long_history(&cluster).await, cluster.only(0));
+    let client = cluster.client.clone();
+    // The first checkpoint that the replica announces at or after a number.
+    let announced = async |from: u64| {
+        let mut feed = client.feed(Seq(LONG_LANDS + 1));
+        loop {
+            match feed.try_next().await.unwrap() {
+                Some(FeedEvent::Checkpoint(found)) if found.seq.0 >= from => return found,
+                _ => {}
+            }
+        }
+    };
+    let turns = LogRequest { from: Seq(LONG_LANDS), path: path("turns"), limit: 999 };
+    let all_turns = Vec::from_iter((1..=LONG_LANDS / 100).rev().map(|turn| turn * 100));
+    let assert_turns = async || {
+        let found = settled(async || node.log(turns.clone()).await).await.unwrap();
+        assert_eq!(Vec::from_iter(found.iter().map(|land| land.seq.0)), all_turns);
+    };
+    let newest = announced(LONG_LANDS - 256).await;
+    let mut checkpoints = BTreeMap::new();
+    for at in trees.keys() {
+        checkpoints.insert(Seq(*at), node.view(Seq(*at)).await.unwrap().checkpoint());
+    }
+
+    // The first question meets the open gap: for an old tree's root, or for a path's history.
+    for asks_for_a_root in [true, false] {
+        cluster.stop(0).await;
+        fs::remove_dir_all(cluster.data(0, "derived")).unwrap();
+        cluster.start_all().await;
+        assert_eq!(announced(1).await, newest);
+        if asks_for_a_root {
+            let root = checkpoints[&Seq(LONG_LANDS - 2000)].root.unwrap().into();
+            let root = || node.objects(vec![root], Asker::Client).try_concat();
+            settled(async || root().await).await.unwrap();
+        }
+        assert_turns().await;
+        for (at, tree) in &trees {
+            assert_eq!(node.view(Seq(*at)).await.unwrap().checkpoint(), checkpoints[&Seq(*at)]);
+            assert_tree(&node, *at, tree).await;
+        }
+    }
 }
