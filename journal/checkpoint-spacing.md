@@ -30,8 +30,24 @@ beside 16 KB of contents in the blob store. Nothing is ever pruned, so a million
 
 The spacing is a function of history alone, so all replicas derive the same nodes, and it is no part of the
 replicated state. The cost of that is that derivation cannot skip checkpoints when it is behind. A view then
-rests on an older one. Beyond 32,768 changes it first waits up to a second, and such views are built one at a
+rests on an older one. Beyond 65,536 changes it first waits up to a second, and such views are built one at a
 time; beyond 400,000 the read is `unavailable`. In practice that takes a replica that derives a long history anew.
+
+## In a rush, one a second
+
+At 2,500 lands a second of 5.5 evenly spread files, the three replicas wrote 17.7 KB of trees a land between them. The thread that
+derives took 0.14 ms a land, which allows about 7,000 a second. Each cache did the same work again.
+
+The table above stops too early. Bytes fall steeply only once a step changes most leaves, since no step can cost more than the whole
+tree. But views that large are wrong for everyday rates. So the spacing follows the rate, and since all replicas must agree, it takes the rate from the
+lands' own times: legs that end within the second of the last checkpoint are passed, up to 16 of them. At 6,000 such lands a second,
+trees came to 5.1 KB a land, and lands were readable in 173 ms (p99), where it had been 4.3 s.
+
+Skipping checkpoints whenever a replica is behind was rejected, as replicas would differ in their nodes. A fixed 4,096 in a rush,
+the most that the feed's promise allows without looking at each land, was written at the same time and dropped for this.
+
+The cost moved to the views: a quarter of a cache's CPU then went to sorting overlays of 30,000 changes, ten times a second. A view is now made
+from the one before it, by a merge.
 
 ## Damage
 
