@@ -1,4 +1,4 @@
-# Ignored build folders in a mount: ten designs, and a goal that is still missed
+# Ignored build folders in a mount: the rival designs, and a goal that is still missed
 
 **The goal** is disk speed in an ignored folder with no manual step. `bypass` reaches it, but needs root and a command.
 
@@ -36,7 +36,7 @@ Each was built as a switch, or set up by hand. Milliseconds on a quiet 32-core V
 - **An automatic bind mount** makes `rm -r target` and `mv target x` fail, since the kernel refuses a mount point before it asks us.
   The one earlier word that we get is a lookup, if the name is never cached; the caller's system call can then be read in `/proc`. The
   row shows what that costs, without the lifting itself: a trip for every path through the folder, for good, where a cached `stat` makes none.
-  And `rename` or `link` across the folder's edge fails with `EXDEV`. That is a bad trade for at most 6% of a real build.
+  And `rename` or `link` across the folder's edge fails with `EXDEV`. That is a bad trade for the 6 to 11% that a real build loses.
 - **A symlink to a folder elsewhere** needs no root, and is as fast as the disk. But `cd build; cmake ..` then leads out of the working
   copy, and the rule `build/` no longer matches. Not built.
 - **overlayfs on top** is the best lead: twice the disk's cost, for every folder, and nothing becomes a mount point. But changing its lower
