@@ -78,8 +78,9 @@ impl Workspace<'_> {
         if markers == Markers::Refuse && !marked.is_empty() {
             return Err(Error::Markers(marked));
         }
-        let meant = edits.iter().filter(|edit| marked.binary_search(&edit.path).is_ok());
-        self.state.meant_markers.extend(meant.filter_map(|edit| Some(edit.new?.content)));
+        if markers == Markers::Keep {
+            self.keep_markers(&edits)?;
+        }
         let mut resolved = BTreeSet::from_iter(marked);
         for conflict in self.state.conflicts.iter_mut().filter(|it| selection.covers(&it.path)) {
             conflict.sign = Sign::Resolved;

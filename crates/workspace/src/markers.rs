@@ -15,6 +15,17 @@ pub(crate) fn count(text: &[u8]) -> usize {
 }
 
 impl Workspace<'_> {
+    /// Notes that the markers in these files are meant. That includes those which only came along in
+    /// a rename, since its two halves may go into different commits.
+    pub(crate) fn keep_markers(&mut self, edits: &[Edit]) -> Result<()> {
+        let meant = parallel::map(edits, 16, |edit| {
+            let Some(new) = edit.new.filter(can_be_text) else { return Ok(None) };
+            Ok((count(&self.disk.read(&edit.path, new.mode)?) > 0).then_some(new.content))
+        })?;
+        self.state.meant_markers.extend(meant.into_iter().flatten());
+        Ok(())
+    }
+
     /// The edits that add markers which the user has not asked to keep. `read` gives a new side.
     pub(crate) fn adding_markers(
         &self,

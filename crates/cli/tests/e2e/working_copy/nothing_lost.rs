@@ -123,6 +123,21 @@ fn markers_do_not_land_under_any_name() {
     ");
 }
 
+/// The rename excuses the markers, but the resolution goes into its commit without the deletion.
+#[test]
+fn markers_can_be_kept_in_a_file_that_is_renamed_onto_a_conflict() {
+    let start = "seq 9 > list; echo '<<<<<<< ours' > guide; trunkline resolve --keep-markers guide";
+    let shown = in_every_kind(
+        start,
+        r"
+        sed -i s/5/ours/ list; trunkline commit -m Ours
+        elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
+        mv guide list; trunkline resolve --keep-markers .; trunkline land -m Moved
+        ",
+    );
+    assert!(shown.contains("Landed 2 commits as 3 to 4."), "{shown}");
+}
+
 #[test]
 fn a_backout_restores_a_file_that_is_now_ignored() {
     assert_snapshot!(in_every_kind("mkdir out; seq 3 | tee out/made > list", r"

@@ -1,6 +1,6 @@
 //! Random file operations, against a plain folder as the model.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
@@ -195,6 +195,13 @@ fn land_and_compare(cluster: &Cluster, name: &str, expected: &Path, round: usize
     cluster.run("release landed").ok();
 }
 
+/// Whether `merged` has each line that `ours` added to `old`.
+fn keeps_lines(old: &[u8], ours: &[u8], merged: &[u8]) -> bool {
+    let [old, ours, merged] =
+        [old, ours, merged].map(|text| BTreeSet::from_iter(text.split(|byte| *byte == b'\n')));
+    ours.difference(&old).all(|line| line.is_empty() || merged.contains(line))
+}
+
 /// Whatever two people do at once, a pull keeps every uncommitted file that it does not merge,
 /// ends the same in every kind, and leaves a stack that the trunk accepts.
 #[test]
@@ -232,15 +239,16 @@ fn any_work_can_be_pulled_over_and_landed() {
         }
         let after = snapshot(&plain);
         for (path, held) in before.iter().filter(|(path, held)| base.get(*path) != Some(held)) {
-            let is_renamed_here = |(from, old): (&PathBuf, _)| {
+            let is_merged =
+                theirs.get(path).is_some_and(|it| it.0 != "folder") || base.contains_key(path);
+            // The trunk's edit may follow our rename, and must then leave every line of ours.
+            let renamed = base.iter().find(|(from, old)| {
                 let followed = format!("Followed {} to {}.", from.display(), path.display());
-                said.contains(&followed) && theirs.get(from).is_some_and(|new| new != old)
-            };
-            let is_merged = theirs.get(path).is_some_and(|it| it.0 != "folder")
-                || base.contains_key(path)
-                || base.iter().any(is_renamed_here);
+                said.contains(&followed) && theirs.get(*from).is_some_and(|new| new != *old)
+            });
             let is_kept = |(now, it): (&PathBuf, &(&str, Vec<u8>))| {
-                it == held && (now == path || now.to_str().unwrap().contains("~local"))
+                (it == held || renamed.is_some_and(|(_, old)| keeps_lines(&old.1, &held.1, &it.1)))
+                    && (now == path || now.to_str().unwrap().contains("~local"))
             };
             assert!(
                 is_merged || after.iter().any(is_kept),
@@ -249,11 +257,7 @@ fn any_work_can_be_pulled_over_and_landed() {
         }
 
         let lander = &names[round % names.len()];
-        let marked = "grep -rl --exclude-dir=.trunkline '^<<<<<<<'";
-        cluster
-            .shell(&format!("cd {lander}; {{ {marked} || true; }} | xargs -r sed -i '/^[<=>]/d'"))
-            .ok();
-        cluster.run_in(lander, "resolve .").ok();
+        cluster.run_in(lander, "resolve --keep-markers .").ok();
         remove_empty_folders(&cluster.path(lander));
         land_and_compare(&cluster, lander, &cluster.path(lander), round);
         names.iter().for_each(|name| drop(cluster.run(&format!("release --force {name}")).ok()));
