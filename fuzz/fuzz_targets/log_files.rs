@@ -33,19 +33,22 @@ static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     })
 });
 
+/// Gives how many entries there are.
+async fn read(log: &DiskLog) -> std::io::Result<usize> {
+    let Some(stored) = log.open().await? else { return Ok(0) };
+    assert_eq!(stored.header, "header");
+    let entries = log.read(stored.held.clone(), u64::MAX).await?;
+    assert_eq!(entries, Vec::from_iter(stored.held.map(entry)));
+    Ok(entries.len())
+}
+
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let folder = SAMPLE.damaged(data);
     block_on(async {
         let log = DiskLog::new(folder.path().join("log"));
-        match log.open().await {
-            Ok(Some(stored)) => {
-                assert_eq!(stored.header, "header");
-                let entries = log.read(stored.held.clone(), u64::MAX).await.unwrap_or_default();
-                assert!(
-                    entries.into_iter().zip(stored.held).all(|(read, index)| read == entry(index))
-                );
-            }
-            Ok(None) => {}
+        match read(&log).await {
+            Ok(count) => assert!(count == 5 || !data.is_empty(), "the sample holds {count}"),
+            Err(cause) if data.is_empty() => panic!("the sample cannot be read: {cause}"),
             // Only this kind has the replica repair itself.
             Err(cause) => assert_eq!(cause.kind(), std::io::ErrorKind::InvalidData, "{cause}"),
         }

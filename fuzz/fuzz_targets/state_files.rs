@@ -31,19 +31,22 @@ static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     })
 });
 
-async fn read(state: State) -> io::Result<()> {
+/// Gives the head.
+async fn read(state: State) -> io::Result<u64> {
     assert!(state.meta().await?.is_none_or(|meta| meta == "meta"));
     let tables = state.tables()?;
     for seq in 1..=state.ledger().head.0 {
         let record = Record::read(&*tables, Seq(seq))?.expect("a land is missing in silence");
         assert_eq!(record.summary.header.change_id.as_str(), CHANGE_IDS[seq as usize - 1]);
     }
-    Ok(())
+    Ok(state.ledger().head.0)
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let folder = SAMPLE.damaged(data);
-    if let Err(cause) = block_on(read(state(folder.path()))) {
+    let head = block_on(read(state(folder.path())));
+    assert!(matches!(head, Ok(3)) || !data.is_empty(), "the sample gives {head:?}");
+    if let Err(cause) = head {
         // Only this kind has the replica repair itself.
         assert_eq!(cause.kind(), io::ErrorKind::InvalidData, "{cause}");
     }
