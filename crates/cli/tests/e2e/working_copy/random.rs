@@ -208,6 +208,8 @@ fn keeps_lines(old: &[u8], ours: &[u8], merged: &[u8]) -> bool {
 fn any_work_can_be_pulled_over_and_landed() {
     let (cluster, mut random, kinds) = (Cluster::small(), random(), Kind::all());
     let names: Vec<_> = kinds.iter().map(|kind| format!("{kind:?}")).collect();
+    // Markers land too, so that later rounds rename and merge files that hold some.
+    let keep_markers = |name: &str| drop(cluster.run_in(name, "resolve --keep-markers .").ok());
     Kind::Plain.make(&cluster, "theirs");
     for round in 0..12 {
         kinds.iter().zip(&names).for_each(|(kind, name)| kind.make(&cluster, name));
@@ -221,10 +223,15 @@ fn any_work_can_be_pulled_over_and_landed() {
         };
         work(&["theirs".to_owned()], 60);
         cluster.write("theirs/round", "theirs");
+        keep_markers("theirs");
         cluster.run_in("theirs", "land -m Theirs").ok();
         for _ in 0..2 {
             work(&names, 25);
-            names.iter().for_each(|name| drop(cluster.run_in(name, "commit -m Ours")));
+            for name in &names {
+                keep_markers(name);
+                let commit = cluster.run_in(name, "commit -m Ours");
+                assert!([0, 1].contains(&commit.code()), "{commit}");
+            }
         }
         work(&names, 25);
 
@@ -257,7 +264,7 @@ fn any_work_can_be_pulled_over_and_landed() {
         }
 
         let lander = &names[round % names.len()];
-        cluster.run_in(lander, "resolve --keep-markers .").ok();
+        keep_markers(lander);
         remove_empty_folders(&cluster.path(lander));
         land_and_compare(&cluster, lander, &cluster.path(lander), round);
         names.iter().for_each(|name| drop(cluster.run(&format!("release --force {name}")).ok()));
