@@ -27,8 +27,8 @@ numbers; the pipe to the highlighter; and three kinds of derived row, which are 
 edits to real ones, and the check is the promise: an error of the kind that starts a repair, or the right bytes. Where
 the checksum is ours, the fuzzer adds the right one, to reach the decoder behind it.
 
-Private decoders are opened by one function a crate, under the feature `fuzzing`. It is also compiled for tests,
-so it cannot go stale. The first eight fuzzers had: a changed type had broken their build, and nothing noticed.
+Private decoders are opened by one function a crate, under the feature `fuzzing`. The fuzzers' build was broken twice
+and nothing noticed, so CI now checks it.
 
 ## Findings
 

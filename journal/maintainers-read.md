@@ -91,3 +91,26 @@ hunk printer is too, since `imara-diff` prints only UTF-8. Two small faults are 
 
 **Wrong guesses.** That an empty `TRUNKLINE_TOKEN` cuts a command off: with a configuration file it does not, and the first try by hand
 deleted nothing. That resuming an overlay twice at once would stack two mounts: the losers only failed.
+
+## The testers themselves
+
+`crates/faults`, `crates/simulation` and `fuzz/` were read in full, above all for checks that cannot fail. No limit, timing, workload or seed changed.
+
+| What could not fail | Now |
+|---|---|
+| A stack that landed over a conflict, if its `land` was killed before it answered: only answers were judged against the base | Every commit on the trunk is, and a planted case shows it |
+| An I/O error from a plain or overlay checkout, which was excused like a mount's. Holders were there to show that a checkout needs no node cache | Only a mount may give one |
+| A panic during the audit, or in a log that is not UTF-8. Why the last recovery failed was dropped too | Both are violations, and the reason is in the record |
+| "No election" and "few reads of the store" in `overload`, had either metric been renamed: a missing one sums to 0 | Each must have counted something |
+| A simulated cluster that refused every read, or gave a final error for the head | The seeds require reads, and such an error is a violation |
+| A simulated kill undid what destructors wrote, but not what they synced | It undoes both |
+| `log_files` took any error while reading, and too few entries. It and `state_files` passed even if their undamaged sample was unreadable | The error must be the kind that starts a repair, and the sample must read whole |
+| Long runs of the simulation had assertions, but no overflow checks | They have both |
+
+The suite's third run and the 300 seeds passed with all that. `overload` was not run again; its report shows both metrics counting.
+
+**The fuzzers had stopped building again**, six minutes after they were mended: another change dropped one of their hooks, and a hook that is gone fails
+no test. CI now checks that they compile, which took 42 s after `clippy` on a busy machine.
+
+**Left as it is.** Holders never ask a healed cluster, so a run in which each of their commands said "try again" would pass; the counts in a report
+show whether it did. The suite does not search node caches' logs for panics.

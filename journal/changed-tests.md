@@ -1,0 +1,48 @@
+# Are the changed tests as strict as before?
+
+[A replaced test must be as strict as the old one](../CONTRIBUTING.md), in the judgement of someone who did not change it. This is that
+check, of every test, harness, limit, seed and workload that was changed after `47acb38`. No timeout was raised, and no test was removed
+without a successor.
+
+## Weaker, and restored
+
+| What | How it was weaker | Now |
+|---|---|---|
+| `random::any_work_…` stripped markers before it landed | Later rounds no longer renamed or merged files that hold markers | They land again, by `resolve --keep-markers`, and no commit may be refused |
+| It excused a file if `pull` said that it had followed a rename there | Whatever the file then held | Every line that we added must still be there |
+| `scripts/fuzz` took assertions from a profile instead of a flag | The flag turns on overflow checks too, and the profile does not: 255 + 1 gave 0 in a trial | The profile has both |
+| The fault suite's `Restore` was corrected to ask a command for `wrong_trunk` | Nothing then tried an old token over HTTP | It must also get 401 there |
+
+Restoring the first led to a small bug: `resolve --keep-markers` skipped markers that had come with a rename, and `land` then refused them.
+It was found by a wrong guess. The 2 failures in 24 seeds that prompted it were the test's own, whose other side did not yet say that it meant its
+markers. With both put right, 36 seeds pass, those two among them.
+
+## As strict
+
+| What | Why |
+|---|---|
+| `pull_killed_anywhere_…` takes its workload as a parameter | The old one is the same, word for word, and one is added |
+| `release_killed_anywhere_…` became `release_is_finished_wherever_…` | The same calls are killed, and now the first `release` must succeed, not the second |
+| The model of a day's work draws from 106 steps, not 100 | Its seeds are random; a step and a rule are added |
+| The simulation runs whole replicas, with contents | The old checks, seeds, times and bounds stand. With one more kind to draw from, each old fault is 2 to 11% rarer in 20,000 seeds, and there are 22% more in all. Long lands still go in pieces. The three old planted bugs are still caught |
+| `corrupt_state` applies a stray command | The state itself now differs, not only its digest, and the 4 s still run from the call |
+| The planted change-id bug moved into the database | The same lookup fails, and the same violation is due |
+| Simulated lands have times, for the spacing of checkpoints | With the fix taken out, `trees_that_were_derived_…` still fails: a wrong file at 261 |
+| The fault suite's first two runs; the split of `load/jobs.rs` and of `judge_flood` | The same draws in the same order, and the same bounds. Only the added `--http1` does not judge the load that is offered |
+| A resolved file may show as modified; `land` may exit 0 unmoved | The first excuses one label of one path, and still compares its bytes. The second is documented, holds only while `status` says so, and still requires every commit and edit |
+| `nodecache`'s `raw` and `disk_bytes` | They read the same bytes, and count more files against the same upper bounds |
+| The flood tests report with a cache's token | The same assertions, and one more: nobody else is believed |
+| `admission`: 32 became 33 | Still exact. The rule changed from "less than is free" to "no more than", and a modest token must still get in |
+| `another_trunk_or_wire_version_is_refused` | The same header, got another way, and the same error |
+| A node cache's full disk: exit code 75, not 1 | A new test, corrected to what every fault must give |
+| Transcripts; the harnesses of `replica`, `server` and `store`; the unit tests of `window` and `seal` | New wording or new interfaces. Each still compares all that it did |
+
+## Benchmarks
+
+The checker and the workloads of `trunkline-bench` are untouched, but that a damaged manifest is now an error. Its writers connect in
+parallel, before the clock starts. `peers.py` compares every working copy, not one in ten, and warms Subversion's cache. These could flatter a figure:
+
+- `job_cost.py` syncs the disk before it times moves, so they no longer pay for the checkout's write-back. Both commits of its report ran that way.
+- `peers.py` sets 64 or 256 lasting connections against Subversion's 16 or 64 processes, as the target does. It also prints one process a land.
+- `suite.py --store-in-bulk` is not the default, and `--small-files` is not the standard repository. A figure that uses either must say so.
+- `working_copy.py` runs three times on one cluster, so the later runs meet warm servers. Its report gives each run.
