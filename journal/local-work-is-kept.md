@@ -66,6 +66,8 @@ The random day missed it because all its rules were about words that vanish, and
 it always landed with `-m`, so nothing was uncommitted. Both now check that a land leaves the working files alone, and the day's user
 more often deletes or moves a committed file. Before the fix, 3 of 12 days of 80 steps failed, as did the one run of `random.rs` and
 all five cases in `uncommitted.rs`. After it, 24 days of 200 steps in a mount and 12 runs of `random.rs` passed.
+Of 48 more days, three (seeds 115 and 210) said that a word no longer counted. That was the test's fault: it took a file that had become a link,
+or the reverse, for a deleted one, since its patch deletes and adds. With that corrected, all 48 passed.
 
 ## Large files in other chunks
 

@@ -26,6 +26,15 @@ pub fn signed<'a>(patches: impl IntoIterator<Item = &'a String>, sign: char) -> 
         .collect()
 }
 
+/// A file that becomes a link, or the reverse, is both deleted and added.
+fn deletes(patch: &str) -> bool {
+    patch.contains("\ndeleted file mode")
+}
+
+fn adds(patch: &str) -> bool {
+    patch.contains("\nnew file mode")
+}
+
 fn text(value: &Value) -> String {
     value.as_str().unwrap().to_owned()
 }
@@ -91,11 +100,11 @@ impl Seen {
 
     /// An ignored file may be there all the same.
     pub fn is_deleted(&self, path: &str) -> bool {
-        self.since_base.get(path).is_some_and(|patch| patch.contains("\ndeleted file mode"))
+        self.since_base.get(path).is_some_and(|patch| deletes(patch) && !adds(patch))
     }
 
     /// Whether the tip lacks the file, so that an ignore rule may hide it.
     pub fn is_new(&self, path: &str) -> bool {
-        self.uncommitted.get(path).is_some_and(|patch| patch.contains("\nnew file mode"))
+        self.uncommitted.get(path).is_some_and(|patch| adds(patch) && !deletes(patch))
     }
 }
