@@ -1,5 +1,6 @@
 //! The working copy that a command runs in.
 
+mod current_folder;
 mod editor;
 mod host;
 mod paths;
@@ -13,6 +14,7 @@ use trunkline_daemon::Failure;
 use trunkline_model::{RepoPath, Selection};
 use trunkline_workspace::{Error as WorkspaceError, Landing, Layout, Recovered, Workspace};
 
+use self::current_folder::current_folder;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::{count, harmless};
@@ -33,14 +35,14 @@ pub struct WorkingCopy<'a> {
 impl<'a> WorkingCopy<'a> {
     /// The one that holds the current folder.
     pub fn here(context: &'a Context) -> Result<Self> {
-        let here = paths::current_folder()?;
-        if let Some(root) = trunkline_mount::dead_mount_above(&here) {
+        let here = current_folder()?;
+        if let Some(root) = trunkline_mount::dead_mount_above(here) {
             return WorkingCopy::at(context, root);
         }
-        let root = match trunkline_workspace::find_root(&here) {
+        let root = match trunkline_workspace::find_root(here) {
             Ok(root) => root,
             // It may have died just now.
-            Err(error) => trunkline_mount::dead_mount_above(&here).ok_or(error)?,
+            Err(error) => trunkline_mount::dead_mount_above(here).ok_or(error)?,
         };
         if trunkline_checkout::is_dormant(root) {
             return Err(Failure::from(trunkline_checkout::Error::Dormant(root.to_owned())).into());
@@ -111,7 +113,7 @@ impl<'a> WorkingCopy<'a> {
     /// Says where the versions are that commits have had to give up, if there are any.
     pub fn note_displaced(&self, folder: Option<PathBuf>) {
         if let Some(folder) = folder {
-            let folder = paths::from_here(&folder, &paths::current_folder().unwrap_or_default());
+            let folder = paths::from_here(&folder, current_folder().unwrap_or(Path::new("")));
             let folder = folder.display();
             self.context
                 .ui
@@ -132,9 +134,9 @@ impl<'a> WorkingCopy<'a> {
 
     /// Writes paths as they would be typed in the current folder, and safe to show on a terminal.
     pub fn path_writer(&self) -> Result<impl Fn(&RepoPath) -> String> {
-        let here = paths::current_folder()?;
+        let here = current_folder()?;
         Ok(move |path: &RepoPath| {
-            let path = paths::from_here(&self.on_disk(path), &here);
+            let path = paths::from_here(&self.on_disk(path), here);
             harmless(&path.to_string_lossy()).into_owned()
         })
     }

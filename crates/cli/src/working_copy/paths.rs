@@ -4,13 +4,12 @@
 //! starts at the root. Outside one it always starts at the root.
 
 use std::ffi::OsStr;
-use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use trunkline_model::{RepoPath, Selection};
 
+use super::current_folder::current_folder;
 use crate::error::{CommandError, Result};
 
 /// The selected paths; everything if there are none.
@@ -18,13 +17,13 @@ pub fn select(paths: &[PathBuf]) -> Result<Selection> {
     if paths.is_empty() {
         return Ok(Selection::everything());
     }
-    let place = Place::here();
+    let place = Place::here()?;
     paths.iter().map(|path| place.locate(path)).collect()
 }
 
 /// The path in the repository.
 pub fn locate(path: &Path) -> Result<RepoPath> {
-    Place::here().locate(path)
+    Place::here()?.locate(path)
 }
 
 /// The way to an absolute path from the folder `here`.
@@ -37,36 +36,14 @@ pub(super) fn from_here(path: &Path, here: &Path) -> PathBuf {
     if way.as_os_str().is_empty() { ".".into() } else { way }
 }
 
-/// Where it was, if it has been deleted, or lies in a mount that has been replaced.
-pub(super) fn current_folder() -> io::Result<PathBuf> {
-    std::env::current_dir().or_else(|cause| former_folder().ok_or(cause))
-}
-
-fn former_folder() -> Option<PathBuf> {
-    let link = std::fs::read_link("/proc/self/cwd").ok()?;
-    let link = link.as_os_str().as_bytes();
-    let named = Path::new(OsStr::from_bytes(link.strip_suffix(b" (deleted)").unwrap_or(link)));
-    let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
-    let is_in_sight = |ours| named.ancestors().skip(1).find_map(device) == Some(ours);
-    if device(Path::new(".")).is_some_and(is_in_sight) {
-        return Some(named.to_owned());
-    }
-    // The kernel knows only the path within the old mount. The shell knows the rest, but another
-    // program may have changed folder since.
-    let shells = PathBuf::from(std::env::var_os("PWD")?);
-    shells.ends_with(named.strip_prefix("/").ok()?).then_some(shells)
-}
-
 /// The current folder and the root of its working copy, if it is in one.
-struct Place(Option<(PathBuf, PathBuf)>);
+struct Place(Option<(&'static Path, &'static Path)>);
 
 impl Place {
-    fn here() -> Self {
-        Place(current_folder().ok().and_then(|here| {
-            let live = || trunkline_workspace::find_root(&here).ok();
-            let root = trunkline_mount::dead_mount_above(&here).or_else(live)?.to_owned();
-            Some((here, root))
-        }))
+    fn here() -> Result<Self> {
+        let here = current_folder()?;
+        let live = || trunkline_workspace::find_root(here).ok();
+        Ok(Place(trunkline_mount::dead_mount_above(here).or_else(live).map(|root| (here, root))))
     }
 
     fn locate(&self, path: &Path) -> Result<RepoPath> {
@@ -77,7 +54,7 @@ impl Place {
                 // An absolute path may reach the root through a symlink.
                 let is_root = |folder: &&Path| folder.canonicalize().is_ok_and(|it| it == *root);
                 let top = match absolute.starts_with(root) {
-                    true => Some(root.as_path()),
+                    true => Some(*root),
                     false => absolute.ancestors().filter(is_root).last(),
                 };
                 let inside = top.and_then(|top| absolute.strip_prefix(top).ok());

@@ -162,6 +162,42 @@ fn a_command_in_a_deleted_folder_stays_in_its_own_working_copy() {
 }
 
 #[test]
+fn a_command_in_a_deleted_working_copy_leaves_the_next_one_of_that_name_alone() {
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "mkdir app; echo 1 > app/file");
+    for folder in ["work", "work/app"] {
+        let script = format!(
+            "top=$PWD; trunkline checkout work >&2; cd {folder}
+            (cd $top; rm -r work; trunkline checkout work; echo 2 > work/app/file) >&2
+            trunkline revert --all >&2 || echo $?; cd $top; cat work/app/file; rm -r work"
+        );
+        assert_eq!(cluster.shell(&script).ok(), "1\n2\n", "in {folder}");
+    }
+}
+
+#[test]
+fn a_command_in_a_replaced_mount_is_refused_until_it_enters_the_new_one() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "mkdir app; echo 1 > app/file");
+    let script = r#"top=$PWD
+        for copy in ours other; do trunkline mount $copy; echo 2 > $copy/app/file; done >&2
+        sync */app/file; cd ours/app; trunkline daemon stop >&2
+        for copy in ours other; do trunkline mount $top/$copy; done >&2
+        env PWD=$top/other/app trunkline revert --all 2>&1 || echo $?
+        cd "$PWD"; trunkline revert --all >&2; cat $top/ours/app/file $top/other/app/file"#;
+    assert_snapshot!(cluster.shell(script).ok(), @r#"
+    Error: the current folder is in a mount that has stopped
+    Hint: enter it again with `cd "$PWD"`; if that fails, `trunkline mount DIR` brings the mount back
+    75
+    1
+    2
+    "#);
+}
+
+#[test]
 fn commands_that_mount_one_folder_at_once_get_one_mount() {
     if !needs::fuse() {
         return;
