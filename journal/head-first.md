@@ -17,16 +17,17 @@ A replica strides when it is 256 legs behind, or 8 if it has no tree. What it sk
 checkpoint. The gap is filled oldest first, a checkpoint at a time, whenever no new one is due. A kill costs the stride or one checkpoint. While
 there is a gap, a path's history that may reach into it, and an object that is not found, are retryable errors: either answer could be wrong.
 
-**Measured** once each, on a very busy machine (load over 100 on 32 cores): release builds, one replica and one cache, `derived` deleted, and the
+**Measured** once each, on a very busy machine (load 40 to 170 on 32 cores): release builds, one replica and one cache, `derived` deleted, and the
 time from `up` until a listing at the head, and until a file's whole log. The history came from a generated Git repository.
 
 | History | Head, before | Head, after | Log, before | Log, after |
 |---|---|---|---|---|
 | 200,001 lands of 4 neighbouring files in 100,000 | 8 s | 4 s | 10 s | 14 s |
 | 120,001 lands of 4 scattered files in 400,000 | 9 s | 5 s | 33 s | 37 s |
+| 420,001 lands of the same kind | 77 s, and `up` gave up at 60 s | 12 s | 95 s | 110 s |
 
 The first two histories were a wrong guess at what would show the problem: one derives at 20,000 lands a second, and in the other the head is
-within a view's reach almost from the start. Old history comes back later than before, by the time of the stride.
+within a view's reach almost from the start. Old history comes back later than before, by about the time of the stride.
 
 **Tests.** Each of these was planted, and failed a test: no stride; the gap's row not written; path history that ignores the gap; `not_found` while
 there is a gap. A first test of the row restarted a real replica and passed with the bug planted, presumably since the gap had closed by then; it
