@@ -43,10 +43,14 @@ and nothing noticed, so CI now checks it.
 4. **A damaged header of a log file ended the process at every start** (`log_files`, after 19,000 inputs). No checksum covers
    the header's alignment, and at a torn end `raft-engine` allocates that many bytes. 600 random cases of damage in an older
    test had missed it, as it takes two spots. It is always 0, so any other value now counts as damage.
-5. **Not fixed: `fjall` reserves whatever a length in its journal says**, up to 4 GiB (`state_files`, about one input in 600).
-   The room is not touched beyond the journal's end, so it should matter only on a machine with less memory than that. Checking it
-   would mean parsing the journal ourselves. The fuzzer still stops there; the run in the report went on past those
-   stops. By reading, a table's count of sections is trusted likewise, and could ask for far more.
+5. **`fjall` reserves whatever a length in its journal says**, up to 4 GiB (`state_files`, about one input in 600). By reading,
+   a table's count of sections was trusted likewise. A test confirmed it: 172 GB asked for, and the replica aborted.
+   We weighed counting the starts that die while opening, but a note on disk cannot tell an abort from a kill or a power cut,
+   and a few of those on every replica would condemn every copy. So we read both lengths first (`engine/lengths.rs`), and
+   give no verdict of our own, since crashes leave torn files too. The journal is cut where `fjall` would have cut it, and
+   the state's seal tells a torn end from lost writes. A table is moved aside, and `fjall` misses it only if it was in use.
+   The price is knowing two of its layouts, which tests pin, and one more pass over the journal at a start (not measured).
+   Still trusted: a value's length while a file of large values is compacted.
 
 `log_files` also reported a leak with no damage at all, in `raft-engine`'s recovery threads, which nothing waits
 for. The leak check is off for that fuzzer.

@@ -79,17 +79,35 @@ async fn a_replica_whose_state_is_garbled_repairs_itself_and_gives_no_wrong_answ
     }
 }
 
-/// The engine reads these files from their end, so an empty one fails in a seek, not in a read.
-#[tokio::test]
-async fn a_replica_whose_tables_were_emptied_repairs_itself() {
+async fn repairs_itself_after(damage_to_table: impl Fn(&mut Vec<u8>)) {
     let mut cluster = Cluster::start(3).await;
     let files = many_files(10, "v");
     cluster.client.land(request("c", 0, &files)).await.unwrap();
     cluster.stop(0).await;
     let tables = fs::read_dir(cluster.data(0, "state/0/keyspaces/0/tables")).unwrap();
-    assert!(tables.map(|table| fs::write(table.unwrap().path(), "").unwrap()).count() > 0);
+    let damage = |table: fs::DirEntry| {
+        let mut bytes = fs::read(table.path()).unwrap();
+        damage_to_table(&mut bytes);
+        fs::write(table.path(), bytes).unwrap();
+    };
+    assert!(tables.map(|table| damage(table.unwrap())).count() > 0);
     cluster.start_all().await;
     assert_tree(&cluster.only(0), 1, &files.into_iter().collect()).await;
+}
+
+/// The engine reads these files from their end, so an empty one fails in a seek, not in a read.
+#[tokio::test]
+async fn a_replica_whose_tables_were_emptied_repairs_itself() {
+    repairs_itself_after(Vec::clear).await;
+}
+
+#[tokio::test]
+async fn a_replica_whose_tables_claim_billions_of_sections_repairs_itself() {
+    repairs_itself_after(|table| {
+        let list = table.windows(4).rposition(|mark| mark == b"TOC!").unwrap();
+        table[list + 4..list + 8].fill(0xff);
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! Databases on a real disk: `fjall`, each in a folder named by its generation.
 
+mod lengths;
+
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write as _};
 use std::path::{Path, PathBuf};
@@ -63,6 +65,7 @@ impl Folder for DiskFolder {
     fn open(&self, generation: u64) -> io::Result<Box<dyn Engine>> {
         let path = self.path.join(generation.to_string());
         verify_file_lists(&path)?;
+        lengths::defuse(&path)?;
         let database = fjall::Database::builder(&path)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES_MAX)

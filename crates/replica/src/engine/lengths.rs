@@ -1,0 +1,225 @@
+//! `fjall` reserves whatever a length in its files says, before it has seen their checksum. A damaged
+//! one would end the process at every start, so those that it reads on opening are looked at first.
+//!
+//! Nothing here decides that a database is damaged, since a crash leaves torn files too. What
+//! `fjall` could only fail to read is taken out of its way, and it and the state's seal judge the
+//! rest as ever. So a start that is cut short here, however often, loses nothing.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, ErrorKind, Read, Seek};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+/// The kinds of entry in a journal.
+const START: u8 = 1;
+const ITEM: u8 = 2;
+const END: u8 = 3;
+const CLEAR: u8 = 4;
+/// An item's mark for LZ4, which makes nothing more than 255 times smaller.
+const LZ4: u8 = 1;
+const LZ4_RATIO_MAX: u64 = 255;
+/// What ends a table's file: a mark, two versions, a checksum, and its contents' place and size.
+const TRAILER_BYTES: u64 = 38;
+const SECTION_ENTRY_BYTES_MIN: u64 = 18;
+
+/// Leaves a database alone that does not exist, or is open.
+pub(super) fn defuse(database: &Path) -> io::Result<()> {
+    let Ok(lock) = File::open(database.join("lock")) else { return Ok(()) };
+    if lock.try_lock().is_err() {
+        return Ok(());
+    }
+    let defused = cut_journals(database).and_then(|()| set_tables_aside(database));
+    // Closing would not unlock it while a child process that is just starting has it too.
+    defused.and(lock.unlock())
+}
+
+/// `fjall` takes such an item for the torn end too, and cuts there, if it has the memory.
+fn cut_journals(database: &Path) -> io::Result<()> {
+    for journal in paths_in(database).filter(|path| path.extension() == Some("jnl".as_ref())) {
+        let file = File::options().read(true).write(true).open(&journal)?;
+        if let Some(at) = or_none_if_short(impossible_item(&file))? {
+            tracing::warn!(journal = %journal.display(), at, "a journal is torn or damaged");
+            file.set_len(at)?;
+        }
+    }
+    Ok(())
+}
+
+/// Where the first item starts that is longer than the journal could hold.
+fn impossible_item(journal: &File) -> io::Result<Option<u64>> {
+    let journal_bytes = journal.metadata()?.len();
+    let mut reader = BufReader::with_capacity(64 << 10, journal);
+    let mut at = reader.stream_position()?;
+    loop {
+        let (head_bytes, body_bytes) = match take(&mut reader)? {
+            [START | END] => (1, 12),
+            [CLEAR] => (1, 8),
+            [ITEM] => {
+                let [_kind, compression, _table @ ..] = take::<10>(&mut reader)?;
+                let key_bytes = u64::from(u16::from_le_bytes(take(&mut reader)?));
+                let value_bytes = u64::from(u32::from_le_bytes(take(&mut reader)?));
+                let stored_bytes = u64::from(u32::from_le_bytes(take(&mut reader)?));
+                if at + stored_bytes > journal_bytes
+                    || (compression == LZ4 && value_bytes > stored_bytes * LZ4_RATIO_MAX)
+                {
+                    return Ok(Some(at));
+                }
+                (21, key_bytes + stored_bytes)
+            }
+            _ => return Ok(None),
+        };
+        reader.seek_relative(body_bytes.cast_signed())?;
+        at += head_bytes + body_bytes;
+    }
+}
+
+/// `fjall` then reports the file as missing, unless it was a crash's leftover that no list names.
+fn set_tables_aside(database: &Path) -> io::Result<()> {
+    let tables = paths_in(&database.join("keyspaces"));
+    let folders = tables.flat_map(|table| ["tables", "blobs"].map(|kind| table.join(kind)));
+    for path in folders.flat_map(|folder| paths_in(&folder)).filter(|path| path.is_file()) {
+        if let Some(sections) = or_none_if_short(impossible_count(&File::open(&path)?))? {
+            tracing::warn!(path = %path.display(), sections, "setting a damaged file aside");
+            let name = path.strip_prefix(database).unwrap_or(&path).to_string_lossy();
+            fs::rename(&path, database.join(format!("damaged-{}", name.replace('/', "-"))))?;
+        }
+    }
+    Ok(())
+}
+
+/// The count of sections that a file gives, if it has no room to list so many.
+fn impossible_count(file: &File) -> io::Result<Option<u64>> {
+    let Some(trailer_at) = file.metadata()?.len().checked_sub(TRAILER_BYTES) else {
+        return Ok(None);
+    };
+    let mut place = [0; 8];
+    file.read_exact_at(&mut place, trailer_at + 22)?;
+    let list_at = u64::from_le_bytes(place);
+    let Some(list_bytes) = trailer_at.checked_sub(list_at) else { return Ok(None) };
+    let mut head = [0; 8];
+    file.read_exact_at(&mut head, list_at)?;
+    let [b'T', b'O', b'C', b'!', count @ ..] = head else { return Ok(None) };
+    let count = u64::from(u32::from_le_bytes(count));
+    Ok((count * SECTION_ENTRY_BYTES_MIN > list_bytes).then_some(count))
+}
+
+fn paths_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn take<const N: usize>(reader: &mut impl Read) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    reader.read_exact(&mut bytes).map(|()| bytes)
+}
+
+fn or_none_if_short(found: io::Result<Option<u64>>) -> io::Result<Option<u64>> {
+    found.or_else(
+        |cause| if cause.kind() == ErrorKind::UnexpectedEof { Ok(None) } else { Err(cause) },
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::database::{Durability, Engine};
+    use crate::engine::derived_folder;
+
+    fn open(root: &TempDir) -> io::Result<Box<dyn Engine>> {
+        derived_folder(root.path().into()).open(0)
+    }
+
+    /// Has one row in a table and a file of values, and then three commits in the journal.
+    async fn sample() -> TempDir {
+        let root = tempfile::tempdir().unwrap();
+        let engine = open(&root).unwrap();
+        engine
+            .fill(0, stream::iter([Ok(("filled".into(), vec![7; 999].into()))]).boxed())
+            .await
+            .unwrap();
+        let writes: [(_, &[u8], Option<&[u8]>); 3] = [
+            (0, b"early", Some(&[0xff; 70_000])),
+            (0, b"gone", None),
+            (0, b"late", Some(b"value")),
+        ];
+        for write in writes {
+            engine.commit(&mut [write].into_iter(), Durability::Synced).unwrap();
+        }
+        root
+    }
+
+    /// Overwrites bytes at a distance from the last place that holds `mark`.
+    fn overwrite(path: &Path, mark: &[u8], distance: isize, bytes: &[u8]) {
+        let content = fs::read(path).unwrap();
+        let at = content.windows(mark.len()).rposition(|found| found == mark).unwrap();
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(bytes, at.checked_add_signed(distance).unwrap() as u64).unwrap();
+    }
+
+    fn has(engine: &dyn Engine, key: &str) -> bool {
+        engine.get(0, key.as_bytes()).unwrap().is_some()
+    }
+
+    /// Whether reserving gigabytes fails depends on the machine, so this looks at what was reserved.
+    fn reserved_peak_bytes() -> u64 {
+        let status = fs::read_to_string("/proc/self/status").unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmPeak:")).unwrap();
+        peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
+    }
+
+    #[tokio::test]
+    async fn a_huge_length_in_the_journal_is_its_torn_end_and_reserves_nothing() {
+        for compression in [0, LZ4] {
+            let root = sample().await;
+            let journal = root.path().join("0/0.jnl");
+            overwrite(&journal, b"latevalue", -19, &[compression]);
+            overwrite(&journal, b"latevalue", if compression == LZ4 { -8 } else { -4 }, &[0xf0; 4]);
+            let before = reserved_peak_bytes();
+            let engine = open(&root).unwrap();
+            assert!(reserved_peak_bytes() - before < 3 << 30);
+            assert!(has(&*engine, "filled") && has(&*engine, "early") && !has(&*engine, "late"));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_huge_count_of_sections_is_damage_at_every_start_and_the_file_is_kept() {
+        for kind in ["tables", "blobs"] {
+            let root = sample().await;
+            let path = paths_in(&root.path().join("0/keyspaces/1").join(kind)).next().unwrap();
+            overwrite(&path, b"TOC!", 4, &[0xff; 4]);
+            let damaged = fs::read(&path).unwrap();
+            for _ in 0..2 {
+                assert_eq!(open(&root).err().unwrap().kind(), ErrorKind::InvalidData);
+            }
+            let mut kept = paths_in(&root.path().join("0"));
+            assert!(kept.any(|path| fs::read(path).is_ok_and(|found| found == damaged)));
+        }
+    }
+
+    #[tokio::test]
+    async fn what_crashes_and_broken_off_starts_leave_costs_nothing() {
+        let root = sample().await;
+        let database = root.path().join("0");
+        let tables = database.join("keyspaces/1/tables");
+        let whole = fs::read(paths_in(&tables).next().unwrap()).unwrap();
+        for length in 0..=whole.len() {
+            fs::write(tables.join((1000 + length).to_string()), &whole[..length]).unwrap();
+        }
+        overwrite(&tables.join((1000 + whole.len()).to_string()), b"TOC!", 4, &[0xff; 4]);
+        (0..5).for_each(|_| defuse(&database).unwrap());
+        let engine = open(&root).unwrap();
+        assert!(["filled", "early", "late"].iter().all(|key| has(&*engine, key)));
+    }
+
+    #[tokio::test]
+    async fn the_journal_of_an_open_database_is_not_cut() {
+        let root = sample().await;
+        let (_engine, journal) = (open(&root).unwrap(), root.path().join("0/0.jnl"));
+        overwrite(&journal, b"latevalue", -4, &[0xf0; 4]);
+        let before = fs::read(&journal).unwrap();
+        assert!(open(&root).is_err());
+        assert!(fs::read(&journal).unwrap() == before);
+    }
+}
