@@ -63,8 +63,8 @@ once then took 391 ms. It runs only for a job that lacked over a tenth of its fi
 - **Freeing a job's pages only when the next job starts**, so that the VM reuses them: 136 and 272 ms (steady, scattered)
   against 130 and 232. It was a few lines, and never committed to the main branch.
 
-Not built: shared unpacked trees, which pay plain's price on every miss, when half of a job's bytes miss; and an image for
-each selected folder, which would share more but needs a mount for each.
+Not built: shared unpacked trees, which pay plain's price on every miss, when half of a job's bytes miss. An image for each
+selected folder [came later](piles-of-jobs.md), and so did a better account of the slowest jobs.
 
 ## Durability has a price
 
