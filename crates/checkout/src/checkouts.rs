@@ -120,7 +120,7 @@ impl Checkouts {
             overlay::mount_prepared(&root, &this.bases, job, durability)?;
             let was_cold = held.missed() * PRELOAD_IF_ONE_MISSED_IN > files.len();
             this.remember(&root, held);
-            if was_cold && this.crowd.is_thin() {
+            if was_cold {
                 let crowd = this.crowd.clone();
                 this.chores.start_optional(move || overlay::preload(&root, &files, &crowd));
             }

@@ -54,9 +54,16 @@ impl Crowd {
         self.0.left.notify_all();
     }
 
-    /// Whether each job can have a second core.
-    pub fn is_thin(&self) -> bool {
-        cores_wanted(&mut self.0.jobs.lock()) <= self.0.cores
+    /// Waits until each job can have a second core. False if that is not so by the deadline.
+    pub fn wait_until_thin(&self, deadline: Instant) -> bool {
+        let mut jobs = self.0.jobs.lock();
+        while cores_wanted(&mut jobs) > self.0.cores {
+            if Instant::now() > deadline {
+                return false;
+            }
+            self.0.left.wait_for(&mut jobs, READING / 4);
+        }
+        true
     }
 
     /// Returns once the jobs leave a core free, or after a second.
@@ -90,11 +97,11 @@ mod tests {
     fn a_second_job_crowds_two_cores_and_no_wait_lasts_for_ever() {
         let crowd = Crowd::on(2);
         let _first = crowd.arrive("first".as_ref());
-        assert!(crowd.is_thin());
+        assert!(crowd.wait_until_thin(Instant::now()));
         let _second = crowd.arrive("second".as_ref());
-        assert!(!crowd.is_thin());
+        assert!(!crowd.wait_until_thin(Instant::now()));
         crowd.wait_for_a_core();
         crowd.leave("second".as_ref());
-        assert!(crowd.is_thin());
+        assert!(crowd.wait_until_thin(Instant::now()));
     }
 }

@@ -87,8 +87,9 @@ impl Job<'_> {
                 size.next_multiple_of(trunkline_nodecache::BLOCK_BYTES);
         }
         let is_own = |segment: usize| {
-            used_bytes[segment] > 0
-                && used_bytes[segment] >= self.held.segment_bytes(segment) / SEGMENT_USED_ONE_IN
+            let least = self.held.segment_bytes(segment) / SEGMENT_USED_ONE_IN;
+            // A whole job is seldom repeated, and in two layers most of its folders would be merged.
+            used_bytes[segment] > 0 && (used_bytes[segment] >= least || folder.is_root())
         };
         let (within, left_out): (Vec<_>, Vec<_>) =
             files.clone().partition(|index| is_own(segment_of(*index)));

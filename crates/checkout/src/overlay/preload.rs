@@ -2,7 +2,8 @@
 //!
 //! The first visit to a file costs about three times the second, and a job mostly makes those
 //! visits on one core while another is idle. This takes the listing from its far end, so as not to
-//! queue behind a job that reads in order; they meet in the middle.
+//! queue behind a job that reads in order. It passes over what the job has been to, which may be
+//! anywhere: a folder that is merged from several layers lists the lowest one's entries first.
 
 use std::num::NonZero;
 use std::os::fd::OwnedFd;
@@ -10,7 +11,6 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{self, Advice, AtFlags, OFlags, ResolveFlags};
-use rustix::time::{ClockId, clock_gettime};
 use trunkline_model::{FileEntry, Mode, RepoPath};
 
 use super::kernel::open_folder;
@@ -21,24 +21,19 @@ const FILE_BYTES_MIN: u64 = 4096;
 /// Beyond this, the kernel's own reading ahead does as well.
 const FILE_BYTES_MAX: u64 = 1 << 20;
 /// By then a job has either caught up, or is not reading everything.
-const TIME_MAX: Duration = Duration::from_millis(500);
-/// Having waited this long for a core, beyond a quarter of its work, it is only in the way.
-const WAIT_MAX: Duration = Duration::from_millis(15);
+const TIME_MAX: Duration = Duration::from_secs(1);
 
-/// Runs until it meets the job, its time is up, or the cores turn out to be busy.
+/// Runs until it is done or its time is up, and rests while other jobs want the cores.
 pub(crate) fn preload(root: &Path, files: &[(RepoPath, FileEntry)], crowd: &Crowd) {
     let Ok(root) = open_folder(root) else { return };
-    let (started, worked_before) = (Instant::now(), worked());
-    let mut was_overtaken = false;
+    let deadline = Instant::now() + TIME_MAX;
     for run in files.rchunks(32) {
-        // Twice in a row, so that a job which opens some file early is not taken to have come by.
-        let is_overtaken = is_looked_up(&root, &run[0].0);
-        let time_max = TIME_MAX.min(WAIT_MAX + (worked() - worked_before) * 5 / 4);
-        if was_overtaken && is_overtaken || started.elapsed() > time_max || !crowd.is_thin() {
+        if !crowd.wait_until_thin(deadline) || Instant::now() > deadline {
             return;
         }
-        was_overtaken = is_overtaken;
-        run.iter().rev().for_each(|file| visit(&root, file));
+        if !is_looked_up(&root, &run[0].0) {
+            run.iter().rev().for_each(|file| visit(&root, file));
+        }
     }
 }
 
@@ -59,9 +54,4 @@ fn visit(root: &OwnedFd, (path, file): &(RepoPath, FileEntry)) {
     if let Ok(opened) = fs::openat2(root, path.as_bytes(), flags, fs::Mode::empty(), resolve) {
         let _ = fs::fadvise(opened, 0, NonZero::new(FILE_BYTES_MAX), Advice::WillNeed);
     }
-}
-
-/// This thread's time on a core.
-fn worked() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
