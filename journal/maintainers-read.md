@@ -76,7 +76,7 @@ rules that live on a server that is away. The tests are in `working_copy/neighbo
 | **Another user's `.trunkline` in a folder above, such as `/tmp`, was obeyed.** With its `tmp` a symlink, root's `commit` emptied a folder of that user's choice | Symlinks were distrusted among the files, but not in the state | The state must be the caller's or root's, much as in Git |
 | **`release` of a plain checkout emptied whatever was mounted inside**, such as a shared build cache | `remove_dir_all` follows no symlink, but does enter mounts | Refused. An overlay's release does not read the mount table, so it costs what it did |
 | **A working copy inside another counted as its new files**, to be landed, or deleted by `revert --all` | Only the name `.trunkline` was skipped | It is left alone, and `status` names it |
-| **In a deleted folder, `revert --all` could act on another working copy**: the one that a stale `PWD` named | Tests run in shells, which keep `PWD` true | The kernel is asked where the folder was. At first `PWD` still counted in a replaced mount, if it ended as the kernel said. A test then reverted another mount's edit that way, and another that of a new checkout under the old one's name. Now `PWD` is never read, and the root that the name leads to must be the inode that `..` leads to. Otherwise the command is refused, as retryable in a stopped mount |
+| **In a deleted folder, `revert --all` could act on another working copy**: the one that a stale `PWD` named | Tests run in shells, which keep `PWD` true | The kernel is asked where the folder was. At first `PWD` still counted in a replaced mount, if it ended as the kernel said. A test then reverted another mount's edit that way, and another that of a new checkout under the old one's name. Trusting `..` failed too: in a released checkout inside another, it reverted the outer one. Now the command is refused, as retryable in a stopped mount. That showed that `pull` deleted and remade a folder whose files were all replaced, under any shell in it; it no longer does |
 | Without root, `chmod -R a-w` failed in a mount: a file's copy could not be put in its read-only folder | Root ignores modes | The folder is opened up for that moment |
 | A checkout was open to all although its maker's umask was 077: the daemon made it, with its own | Every test had one umask | The command closes a new root |
 | Writing to a landed file through a memory map copied it once for each write request: 128 MiB were written for a file of 16 | The result was right. `write` is serialised by the kernel, and write-back is not | Requests take turns, and the first makes the copy |

@@ -218,10 +218,13 @@ impl Workspace<'_> {
         if !all_done {
             return Ok(false);
         }
+        // A folder that is about to get a file stays, as a shell may be in it.
+        let refilled = folders_above(all.iter().filter(|it| it.new.is_some()).map(|it| &it.path));
+        let may_go = |folder: &RepoPath| !folder.is_root() && !refilled.contains(folder);
         // Of all steps, since a killed run may have removed a file and not yet its folder.
         for step in all.iter().rev().filter(|step| step.new.is_none()) {
             let mut above = step.path.parent();
-            while let Some(folder) = above.filter(|folder| !folder.is_root()) {
+            while let Some(folder) = above.filter(may_go) {
                 above = folder
                     .parent()
                     .filter(|_| self.disk.remove_empty_folder(&folder).unwrap_or(false));

@@ -1,11 +1,9 @@
 //! The folder that a command runs in, which may have been deleted or have lost its mount.
 //!
-//! `PWD` is never asked, as only shells keep it true, and a name alone proves nothing: it may
-//! belong to another working copy by now.
+//! Then nothing proves whose it was, and the command is refused. Only shells keep `PWD` true, the
+//! old name may belong to another working copy by now, and the folders above may belong to one
+//! that lay around it.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -16,19 +14,8 @@ use crate::error::{CommandError, Result};
 /// Found once, since the command itself may delete the folder or replace its mount.
 pub(super) fn current_folder() -> Result<&'static Path> {
     static FOUND: OnceLock<Option<PathBuf>> = OnceLock::new();
-    let found = FOUND.get_or_init(|| std::env::current_dir().ok().or_else(deleted_folder));
+    let found = FOUND.get_or_init(|| std::env::current_dir().ok());
     found.as_deref().ok_or_else(lost)
-}
-
-/// Where it was, provided that the working copy around that name is the one that `..` leads to.
-fn deleted_folder() -> Option<PathBuf> {
-    let link = std::fs::read_link("/proc/self/cwd").ok()?;
-    let link = link.as_os_str().as_bytes();
-    let named = Path::new(OsStr::from_bytes(link.strip_suffix(b" (deleted)")?));
-    let root = trunkline_workspace::find_root(named).ok()?;
-    let way_up: PathBuf = named.strip_prefix(root).ok()?.iter().map(|_| "..").collect();
-    let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
-    (identity(&Path::new(".").join(way_up))? == identity(root)?).then(|| named.to_owned())
 }
 
 fn lost() -> CommandError {

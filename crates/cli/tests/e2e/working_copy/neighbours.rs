@@ -151,13 +151,48 @@ fn a_working_copy_inside_another_is_no_part_of_it() {
 
 /// Only shells keep `PWD` true.
 #[test]
-fn a_command_in_a_deleted_folder_stays_in_its_own_working_copy() {
+fn a_command_in_a_deleted_folder_is_refused_and_touches_no_working_copy() {
     let cluster = Cluster::small();
     elsewhere(&cluster, "echo 1 > file");
     let script =
         "for copy in ours other; do trunkline checkout $copy; echo 2 > $copy/file; done >&2
         top=$PWD; mkdir ours/gone; cd ours/gone; rmdir ../gone
-        env PWD=$top/other trunkline revert --all >&2; cat $top/ours/file $top/other/file";
+        env PWD=$top/other trunkline revert --all 2>&1 || echo $?
+        cat $top/ours/file $top/other/file
+        cd ..; trunkline revert --all >&2; cat $top/ours/file $top/other/file";
+    assert_snapshot!(cluster.shell(script).ok(), @r#"
+    Error: the current folder has been deleted or replaced
+    Hint: enter it again with `cd "$PWD"`, or change to another
+    1
+    2
+    2
+    1
+    2
+    "#);
+}
+
+#[test]
+fn commands_go_on_in_a_folder_that_outlasts_lands_and_pulls() {
+    let shown = in_every_kind(
+        "mkdir -p app/src; echo 1 > app/src/a",
+        r"
+        cd app/src; elsewhere 'echo 2 > app/src/a; echo 1 > app/b'; trunkline pull
+        trunkline cat a; mkdir new; cd new; echo 3 > c; trunkline land -m New
+        trunkline cat c; elsewhere 'rm app/src/new/c; echo 4 > app/src/new/d'; trunkline pull
+        trunkline cat d; echo 5 > e; elsewhere 'rm -r app'; trunkline pull
+        trunkline status
+    ",
+    );
+    assert!(!shown.contains("[exit") && !shown.contains("Error"), "{shown}");
+}
+
+#[test]
+fn a_command_in_a_released_working_copy_leaves_the_one_around_it_alone() {
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "echo 1 > file");
+    let script = "top=$PWD; trunkline checkout outer >&2; echo 2 > outer/file
+        trunkline checkout outer/inner >&2; cd outer/inner; trunkline release $PWD >&2
+        trunkline revert --all >&2 || echo $?; cat $top/outer/file";
     assert_eq!(cluster.shell(script).ok(), "1\n2\n");
 }
 
