@@ -43,6 +43,12 @@ pub(crate) struct Shared {
     pub cores: Arc<Cores>,
 }
 
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.cores.close();
+    }
+}
+
 impl NodeCache {
     /// Takes over what an earlier process left in `folder`, or makes the folder.
     pub fn open(folder: &Path, capacity_bytes: u64) -> io::Result<Self> {

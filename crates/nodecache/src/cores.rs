@@ -24,6 +24,8 @@ struct Queue {
     work: VecDeque<Box<dyn FnOnce() + Send>>,
     /// One for each thread that may yet be started, with its core if it is to have one.
     vacancies: Vec<Option<usize>>,
+    /// No more work will come.
+    is_closed: bool,
 }
 
 pub(crate) struct Cores {
@@ -41,7 +43,7 @@ impl Cores {
             Some(set) => (0..CpuSet::MAX_CPU).filter(|core| set.is_set(*core)).map(Some).collect(),
             None => vec![None; count],
         };
-        let queue = Mutex::new(Queue { work: VecDeque::new(), vacancies });
+        let queue = Mutex::new(Queue { work: VecDeque::new(), vacancies, is_closed: false });
         Arc::new(Cores { queue, arrived: Condvar::new() })
     }
 
@@ -62,6 +64,12 @@ impl Cores {
         async { outcome.await.expect("all work is done").unwrap_or_else(|it| resume_unwind(it)) }
     }
 
+    /// Lets the threads end as soon as the queue is empty.
+    pub fn close(&self) {
+        self.queue.lock().is_closed = true;
+        self.arrived.notify_all();
+    }
+
     fn serve(&self, core: Option<usize>) {
         if let Some(core) = core {
             let mut set = CpuSet::new();
@@ -73,8 +81,9 @@ impl Cores {
         loop {
             if let Some(work) = queue.work.pop_front() {
                 MutexGuard::unlocked(&mut queue, work);
-            } else if self.arrived.wait_for(&mut queue, IDLE_TIMEOUT).timed_out()
-                && queue.work.is_empty()
+            } else if queue.is_closed
+                || (self.arrived.wait_for(&mut queue, IDLE_TIMEOUT).timed_out()
+                    && queue.work.is_empty())
             {
                 queue.vacancies.push(core);
                 return;
