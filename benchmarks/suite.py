@@ -6,6 +6,7 @@
   ceiling    `ceiling` at each of --ceiling-rates.
   peak       `peak`, with its 23,000 writers split over two replayers.
   big        `lands` alone, then beside a change of 50,000 files, then beside a file of 1 GiB. Needs root.
+  apart      The file of 1 GiB again, with the jobs on half of the cores and all else on the other half.
   history    Bases 1 and 100,000 lands old by turns, after each of --histories more lands.
   huge       `huge`; give it --files 3000000.
 
@@ -24,6 +25,8 @@ from pathlib import Path
 
 from common import flags, result
 from systems import sh
+
+CORES = sorted(os.sched_getaffinity(0))
 
 
 def spread(latency):
@@ -125,15 +128,14 @@ class Cluster:
         warm_up_ms = json.loads((self.dir / "workload.json").read_text())["warm_up_ms"]
         return self.checked("replay", *trace, *self.flags, "--warm-up-ms", warm_up_ms)
 
-    def replay_in_slices(self, count, *workload):
-        """For more writers than one process may open files."""
-        trace, start_at = self.trace(workload), time.time() + 10
-        records = [self.dir / f"record{part}" for part in range(count)]
-        slices = []
-        for part, record in enumerate(records):
-            command = [self.suite.bench, "slice", *trace, *self.flags, "--start-at", start_at, "--linger-s", 1,
-                       "--writers", f"{part}/{count}", "--record", record]
-            command += ["--audit", self.imported_head, "--machines", "0/1"] if part == 0 else []
+    def replay_in_slices(self, workload, lead_s, *parts):
+        """Each part is a replayer's cores and flags."""
+        trace, start_at = self.trace(workload), time.time() + lead_s
+        records, slices = [self.dir / f"record{number}" for number in range(len(parts))], []
+        for record, (cores, *own) in zip(records, parts):
+            command = ["taskset", "-c", ",".join(map(str, cores)), self.suite.bench, "slice", *trace, *self.flags,
+                       "--start-at", start_at, "--linger-s", 1, "--record", record, *own]
+            command += [] if slices else ["--audit", self.imported_head]
             slices.append(subprocess.Popen(map(str, command), stdout=subprocess.DEVNULL))
         assert not any([it.wait() for it in slices]), "a replayer failed"
         return self.checked("merge", *trace, *records)
@@ -217,7 +219,9 @@ class Suite:
 
     def peak(self):
         with self.cluster() as cluster:
-            result(test="peak", **digest(cluster.replay_in_slices(2, "peak", *self.seconds(60))))
+            # One process may not open enough files for all.
+            parts = [CORES, "--writers", "0/2", "--machines", "0/1"], [CORES, "--writers", "1/2"]
+            result(test="peak", **digest(cluster.replay_in_slices(["peak", *self.seconds(60)], 10, *parts)))
 
     def big(self):
         # Jobs share the large file through a mount. A hundred copies of it would measure the disk.
@@ -226,6 +230,15 @@ class Suite:
             for name, seconds in [("lands", 15), ("big-change", 12), ("big-file", 20)]:
                 cluster.drain()
                 result(test=name, **digest(cluster.replay(name, *self.seconds(seconds))))
+
+    def apart(self):
+        os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "overlay"
+        ours, theirs = CORES[:len(CORES) // 2], CORES[len(CORES) // 2:]
+        with self.cluster() as cluster:
+            for node in cluster.address["nodes"]:
+                sh("taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, ours)), node["pid"])
+            parts = [ours, "--writers", "0/1"], [theirs, "--machines", "0/1"]
+            result(test="apart", **digest(cluster.replay_in_slices(["big-file", *self.seconds(20)], 2, *parts)))
 
     def history(self):
         with self.cluster() as cluster:
@@ -242,7 +255,7 @@ class Suite:
 
 def main():
     parser = flags(__doc__)
-    parser.add_argument("tests", nargs="+", choices=["compare", "load", "ceiling", "peak", "big", "history", "huge"])
+    parser.add_argument("tests", nargs="+", choices=["compare", "load", "ceiling", "peak", "big", "apart", "history", "huge"])
     parser.add_argument("--baseline", type=Path, help="an older trunkline program")
     parser.add_argument("--servers", type=Path, help="the trunkline program to measure, if not this build's")
     parser.add_argument("--store-in-bulk", action="store_true", help="set that limit of the replicas")
