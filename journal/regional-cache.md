@@ -105,7 +105,7 @@ acknowledgements were 458 to 522 ms and once 828 ms; no writer saw an error. The
   hand. The cause was not confirmed. The likely one: 0.4 s of silence made a cache pass over a peer for all keys, and a cache that is
   itself starved finds every peer silent. Now a peer is passed over only when a fetch has failed twice.
 - **A silent blob store hung readers** for over 30 s. See [blob-store.md](blob-store.md).
-- **Caches kept lands that the operator had given up.** Found by reading the override's documentation against the brief. After
+- **Caches kept lands that the operator had given up.** Found by reading the override's documentation against the promises. After
   `accept-data-loss` a running cache went on serving the lost land 3, beside replicas with a new one. An epoch on every request would
   be exact, but changes every message for a case that almost never comes. Instead each new feed repeats the last land, whose id is a link
   of the hash chain, and a source that is behind makes the cache confirm the head. Either mismatch restarts the cache in place.

@@ -28,6 +28,11 @@ need_package() {
   command -v "$1" >/dev/null || install_package "$2"
 }
 
+# Some dependencies are in C, and jemalloc is built by make.
+need_c_tools() {
+  need_package cc build-essential && need_package make make
+}
+
 need_schemathesis() {
   local home=${schemathesis%/bin/*}
   "$schemathesis" --version >/dev/null 2>&1 && return
@@ -44,7 +49,7 @@ build_everything() {
 # beside_tools COMMAND...: runs it while scripts/tools installs what is missing.
 beside_tools() {
   local status=0
-  need_package cc build-essential
+  need_c_tools
   scripts/tools &
   "$@" || status=1
   wait $! && return $status

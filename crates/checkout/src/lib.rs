@@ -5,8 +5,9 @@
 //!
 //! - *Plain* writes every file. Creating and removing the inodes costs several times as much as
 //!   reading them, but it needs no privileges and leaves an ordinary folder.
-//! - *Overlay* creates none. It mounts a small image whose inodes point into the node cache's
-//!   segments, with overlayfs on top to take the writes. See `overlay`.
+//! - *Overlay* creates none. It mounts images whose inodes point into the node cache's segments,
+//!   with overlayfs on top to take the writes. Each large folder has an image that later jobs
+//!   share, and one more holds the rest. It needs root. See `overlay`.
 //!
 //! Either way the folder is writable, what is written there reaches neither the cache nor another
 //! checkout, and no symlink within it is ever followed.

@@ -2,7 +2,7 @@
 //!
 //! Each file in `commands` holds one command's flags, help text and handler. A handler gets a
 //! `Context`: the settings, the terminal, and an async runtime that starts only when it is first
-//! used, because `trunkline checkout` runs 1.5 million times a day and needs none.
+//! used, because every CI job runs `trunkline checkout`, which needs none.
 
 mod backup;
 mod commands;

@@ -4,7 +4,8 @@
 //! listing it and `stat` need tree nodes, but no content. The *upper* layer is the very folder that
 //! the mount covers: a file is copied into it when it is first changed, and new files are made
 //! there. A journal lists the base's paths that have been deleted, and a file that has only been
-//! moved is a `stub`. So local work is in the user's own folder, which no eviction, killed daemon or reboot can touch.
+//! moved is a `stub`. So local work is in the user's own folder, which no eviction, killed daemon
+//! or reboot can touch. A build folder can go around FUSE altogether (`bypass`).
 //!
 //! The kernel is told to cache everything for ever and never to report an `open`, so a file that
 //! has been read once is read again without this process. When the base moves, exactly the names

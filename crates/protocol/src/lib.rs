@@ -2,7 +2,8 @@
 //!
 //! [`Service`] is everything that a node can be asked. A replica implements it from its log and
 //! a regional cache from its upstream; the server offers either over HTTP, and the client calls
-//! that. The other types are its requests and answers.
+//! that. The other types are its requests and answers, and [`Flood`], by which the server tells a
+//! service to put off what can wait.
 
 mod admin;
 mod error;

@@ -1,7 +1,8 @@
 //! A replica: the land rule on the replicated log, and everything that a node can be asked.
 //!
-//! [`create`] prepares the data folder of each founder of a new cluster, once. [`run`] then serves
-//! from it; on an empty folder it joins the cluster that its [`Config`] names.
+//! [`create`] prepares the data folder of each founder of a new cluster, once: the blob store is
+//! its `witness`. [`run`] then serves from it; on an empty folder it joins the cluster that its
+//! [`Config`] names.
 //!
 //! The data folder has three parts:
 //!
@@ -9,6 +10,7 @@
 //! - `state`, what the log comes to: history, the path index, and the contents that rode in the log
 //!   until `write_behind` has put them in the blob store.
 //! - `derived`, trees and path history. It may be deleted at any time, even while the replica runs.
+//!   The head's tree then comes back first.
 //!
 //! `service` answers requests from these. All that a land needs before the log (`admission`,
 //! access, hashes) runs in parallel on whichever replica got it.

@@ -2,8 +2,9 @@
 //!
 //! Replicas and regional caches both listen through a [`Server`], so they share one public API
 //! (`api`), one set of binary routes for the tiers (`bulk`), and one gate in front of both (`gate`):
-//! token, revocation, role, size and time limits, and a fair share of the node (`budget`). What
-//! a node cannot take is refused cheaply (`door`), and who keeps asking is slowed down (`pace`).
+//! token, revocation, role, size and time limits, and a fair share of the node's room (`budget`)
+//! and threads (`turns`). What a node cannot take is refused cheaply (`door`), and who keeps asking
+//! is slowed down (`pace`).
 //!
 //! Files, listings and manifests are worked out here (`trunk`), from the service's views, tree
 //! nodes and objects. A handler is dropped when its client goes away, so every call of a service

@@ -8,7 +8,7 @@
 //!
 //! A command may be killed anywhere. What it is about to do goes into the state file first, in
 //! one atomic write, and the next command finishes it: see `landing` for lands and `steps` for
-//! changes to the files.
+//! changes to the files. `power_cut` keeps damaged files from landing as if they were edits.
 
 mod adoption;
 mod commit;

@@ -84,7 +84,13 @@ fn mount_tmpfs(folder: &Path, options: &str) -> bool {
     let is_mounted = mount.output().is_ok_and(|output| output.status.success());
     if !is_mounted {
         assert!(std::env::var("CI").as_deref() != Ok("true"), "this test needs root");
-        std::io::stderr().write_all(b"SKIPPED, for want of root\n").unwrap();
+        let test = std::thread::current().name().unwrap_or_default().to_owned();
+        // Not printed, which would be hidden when the test passes. `scripts/test` shows the file.
+        let mut list: Box<dyn Write> = match std::env::var_os("SKIPPED_TESTS_FILE") {
+            Some(path) => Box::new(fs::File::options().append(true).open(path).unwrap()),
+            None => Box::new(std::io::stderr()),
+        };
+        list.write_all(format!("SKIPPED {test}, for want of root\n").as_bytes()).unwrap();
     }
     is_mounted
 }
