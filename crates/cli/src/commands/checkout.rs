@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     paths_from: Option<PathBuf>,
     /// How the files get there. `auto` mounts an overlay if there are 256 or more and the system
-    /// allows it, which is several times faster; `plain` always gives an ordinary folder. `volatile`
+    /// allows it, which takes far less CPU; `plain` always gives an ordinary folder. `volatile`
     /// is `auto` for CI: an overlay ignores fsync, and releasing it does not sync the disk
     #[arg(long, env = "TRUNKLINE_CHECKOUT_METHOD", default_value = "auto", value_parser = method())]
     method: Method,

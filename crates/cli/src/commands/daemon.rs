@@ -18,7 +18,7 @@ pub struct Args {
 enum Action {
     /// Say whether it is running; with --json, also give its metrics
     Status,
-    /// Stop it, once the requests under way are done. Checkouts and cached contents stay
+    /// Stop it, once the requests under way are done. Checkouts stay; most cached contents go
     Stop,
     /// Be the node cache, on the socket that is standard input
     #[command(hide = true)]

@@ -12,7 +12,7 @@ const BATCH_FILES: usize = 4096;
 
 /// Fetch files and folders of a mount now, to read them quickly or without the cluster later
 ///
-/// They go into the node cache, and stay there for as long as it has room.
+/// They go into the node cache, and stay there for as long as it runs and has room.
 #[derive(clap::Args)]
 pub struct Args {
     /// Files and folders, from the current folder
