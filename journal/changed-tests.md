@@ -24,6 +24,8 @@ markers. With both put right, 36 seeds pass, those two among them.
 | `pull_killed_anywhere_…` takes its workload as a parameter | The old one is the same, word for word, and one is added |
 | `release_killed_anywhere_…` became `release_is_finished_wherever_…` | The same calls are killed, and now the first `release` must succeed, not the second |
 | The model of a day's work draws from 106 steps, not 100 | Its seeds are random; a step and a rule are added |
+| It no longer takes a file that became a link for a deleted or a new one | `diff` had begun to print that as a deletion and an addition. The two questions mean what they did before |
+| `a_replica_whose_tables_were_emptied_…` shares its body with a new test | The same damage and the same assertions |
 | The simulation runs whole replicas, with contents | The old checks, seeds, times and bounds stand. With one more kind to draw from, each old fault is 2 to 11% rarer in 20,000 seeds, and there are 22% more in all. Long lands still go in pieces. The three old planted bugs are still caught |
 | `corrupt_state` applies a stray command | The state itself now differs, not only its digest, and the 4 s still run from the call |
 | The planted change-id bug moved into the database | The same lookup fails, and the same violation is due |

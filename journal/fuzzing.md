@@ -54,3 +54,10 @@ and nothing noticed, so CI now checks it.
 
 `log_files` also reported a leak with no damage at all, in `raft-engine`'s recovery threads, which nothing waits
 for. The leak check is off for that fuzzer.
+
+**[With overflow checks back on](changed-tests.md)**, each fuzzer ran for 100 s more, and none overflowed. Two had been spoiled by later changes:
+
+- `bundle` ran out of memory, with thousands of threads: a node cache's stayed for a minute after it was dropped. They now end with it.
+- **Open:** `bundle` and `cache_files` stop on leak reports of a few kilobytes, after 800 to 6,000 inputs. Those looked at were a thread's own start-up data or
+  buffers, so they are probably threads caught as they begin or end; that is not proven. The check stays on. With `ASAN_OPTIONS=detect_leaks=0`, 35,737
+  and 18,075 inputs found nothing else.
