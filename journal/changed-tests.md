@@ -1,7 +1,7 @@
 # Are the changed tests as strict as before?
 
 [A replaced test must be as strict as the old one](../CONTRIBUTING.md), in the judgement of someone who did not change it. This is that
-check, of every test, harness, limit, seed and workload that was changed after `47acb38`. No timeout was raised, and no test was removed
+check, of every test, harness, limit, seed and workload that was changed from `47acb38` to `11d0163`. No timeout was raised, and no test was removed
 without a successor.
 
 ## Weaker, and restored
@@ -26,10 +26,11 @@ markers. With both put right, 36 seeds pass, those two among them.
 | The model of a day's work draws from 106 steps, not 100 | Its seeds are random; a step and a rule are added |
 | It no longer takes a file that became a link for a deleted or a new one | `diff` had begun to print that as a deletion and an addition. The two questions mean what they did before |
 | `a_replica_whose_tables_were_emptied_…` shares its body with a new test | The same damage and the same assertions |
+| `a_command_in_a_deleted_folder_…` expects a refusal | The behaviour changed. Both working copies must be untouched, and after `cd` the old outcome is still due |
 | The simulation runs whole replicas, with contents | The old checks, seeds, times and bounds stand. With one more kind to draw from, each old fault is 2 to 11% rarer in 20,000 seeds, and there are 22% more in all. Long lands still go in pieces. The three old planted bugs are still caught |
 | `corrupt_state` applies a stray command | The state itself now differs, not only its digest, and the 4 s still run from the call |
 | The planted change-id bug moved into the database | The same lookup fails, and the same violation is due |
-| Simulated lands have times, for the spacing of checkpoints | With the fix taken out, `trees_that_were_derived_…` still fails: a wrong file at 261 |
+| Simulated lands have times, for the spacing of checkpoints | With the fix taken out, `trees_that_were_derived_…` still fails: a wrong file at 261, and at 268 on the last commits |
 | The fault suite's first two runs; the split of `load/jobs.rs` and of `judge_flood` | The same draws in the same order, and the same bounds. Only the added `--http1` does not judge the load that is offered |
 | A resolved file may show as modified; `land` may exit 0 unmoved | The first excuses one label of one path, and still compares its bytes. The second is documented, holds only while `status` says so, and still requires every commit and edit |
 | `nodecache`'s `raw` and `disk_bytes` | They read the same bytes, and count more files against the same upper bounds |
@@ -37,7 +38,7 @@ markers. With both put right, 36 seeds pass, those two among them.
 | `admission`: 32 became 33 | Still exact. The rule changed from "less than is free" to "no more than", and a modest token must still get in |
 | `another_trunk_or_wire_version_is_refused` | The same header, got another way, and the same error |
 | A node cache's full disk: exit code 75, not 1 | A new test, corrected to what every fault must give |
-| Transcripts; the harnesses of `replica`, `server` and `store`; the unit tests of `window` and `seal` | New wording or new interfaces. Each still compares all that it did |
+| Transcripts; the harnesses of `replica`, `server` and `store`; the unit tests of `window`, `seal` and `crowd` | New wording or new interfaces. Each still compares all that it did |
 
 ## Benchmarks
 
@@ -47,4 +48,5 @@ parallel, before the clock starts. `peers.py` compares every working copy, not o
 - `job_cost.py` syncs the disk before it times moves, so they no longer pay for the checkout's write-back. Both commits of its report ran that way.
 - `peers.py` sets 64 or 256 lasting connections against Subversion's 16 or 64 processes, as the target does. It also prints one process a land.
 - `suite.py --store-in-bulk` is not the default, and `--small-files` is not the standard repository. A figure that uses either must say so.
+- `suite.py apart` gives the large file's jobs cores of their own. It stands beside `big`, which does not.
 - `working_copy.py` runs three times on one cluster, so the later runs meet warm servers. Its report gives each run.
