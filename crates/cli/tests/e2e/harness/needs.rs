@@ -6,10 +6,15 @@ use std::io::Write;
 /// Whether the test can go on. It must return if not.
 #[track_caller]
 pub fn have(what: &str, is_there: bool) -> bool {
+    have_for("all or part of", what, is_there)
+}
+
+#[track_caller]
+fn have_for(part: &str, what: &str, is_there: bool) -> bool {
     if !is_there {
         assert!(std::env::var("CI").as_deref() != Ok("true"), "this test needs {what}");
         let test = std::thread::current().name().unwrap_or_default().to_owned();
-        let line = format!("SKIPPED all or part of {test}, for want of {what}\n");
+        let line = format!("SKIPPED {part} {test}, for want of {what}\n");
         // Not printed, which would be hidden when the test passes. `scripts/test` shows the file.
         let mut list: Box<dyn Write> = match std::env::var_os("SKIPPED_TESTS_FILE") {
             Some(path) => Box::new(std::fs::File::options().append(true).open(path).unwrap()),
@@ -22,6 +27,11 @@ pub fn have(what: &str, is_there: bool) -> bool {
 
 pub fn root() -> bool {
     have("root", rustix::process::geteuid().is_root())
+}
+
+/// For a test that goes on with the other kinds of working copy.
+pub fn overlays() -> bool {
+    have_for("overlays in", "root", rustix::process::geteuid().is_root())
 }
 
 pub fn fuse() -> bool {

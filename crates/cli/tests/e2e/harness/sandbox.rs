@@ -1,9 +1,11 @@
 //! A folder, an environment and a block of ports that belong to one test.
 
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::net::TcpListener;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -21,7 +23,7 @@ pub struct Sandbox {
     root: PathBuf,
     variables: Vec<(String, String)>,
     first_port: u16,
-    _ports_lock: File,
+    _ports_lock: UnixListener,
     janitor: Child,
 }
 
@@ -131,17 +133,15 @@ impl Drop for Sandbox {
     }
 }
 
-/// A block of ports below those of outgoing connections, locked against all other tests.
-fn reserve_ports() -> (u16, File) {
-    let user = rustix::process::getuid().as_raw();
-    let locks = std::env::temp_dir().join(format!("trunkline-test-ports-{user}"));
-    fs::create_dir_all(&locks).unwrap();
+/// A block of ports below those of outgoing connections, locked against all other tests. The lock
+/// is an abstract socket, which like a port is the same for every user of the machine.
+fn reserve_ports() -> (u16, UnixListener) {
     let try_block = |block: u16| {
         let first = PORTS_FIRST + block * PORTS_IN_BLOCK;
-        let lock = File::create(locks.join(first.to_string())).unwrap();
+        let name = SocketAddr::from_abstract_name(format!("trunkline-test-ports-{first}")).unwrap();
+        let lock = UnixListener::bind_addr(&name).ok()?;
         let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-        (lock.try_lock().is_ok() && (first..first + PORTS_IN_BLOCK).all(is_free))
-            .then_some((first, lock))
+        (first..first + PORTS_IN_BLOCK).all(is_free).then_some((first, lock))
     };
-    (0..BLOCK_COUNT).find_map(try_block).expect("a free block of ports")
+    (0..BLOCK_COUNT).rev().find_map(try_block).expect("a free block of ports")
 }

@@ -29,9 +29,16 @@ enum Kind {
 impl Kind {
     /// Those that this machine can make.
     fn all() -> Vec<Kind> {
-        let all =
-            [(Kind::Plain, true), (Kind::Overlay, needs::root()), (Kind::Mount, needs::fuse())];
-        all.into_iter().filter_map(|(kind, is_possible)| is_possible.then_some(kind)).collect()
+        let all = [Kind::Plain, Kind::Overlay, Kind::Mount];
+        all.into_iter().filter(|kind| kind.is_possible()).collect()
+    }
+
+    fn is_possible(self) -> bool {
+        match self {
+            Kind::Plain => true,
+            Kind::Overlay => needs::overlays(),
+            Kind::Mount => needs::fuse(),
+        }
     }
 
     /// The shell command that makes one of the whole tree, but for its folder.

@@ -317,7 +317,7 @@ impl Day {
 }
 
 fn work_for_a_day(kind: Kind) {
-    if !Kind::all().contains(&kind) {
+    if !kind.is_possible() {
         return;
     }
     let (cluster, hands) = (Cluster::small(), Hands { random: random(), word_count: 0 });
