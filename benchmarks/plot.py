@@ -40,7 +40,7 @@ def burst():
 
 def scaling():
     machines = [24, 48, 95]
-    runs = [report(f"fleet/{name}") for name in ["machines-24", "machines-48", "burst-1"]]
+    runs = [report(f"fleet/828af61/{name}") for name in ["machines-24", "machines-48", "burst-1"]]
     jobs = lambda key: (key[:3], machines, [run["jobs"][key] for run in runs])
 
     def cores(label, key):

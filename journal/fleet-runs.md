@@ -30,6 +30,21 @@ three replicas and three Garage nodes. Each round found something that one machi
 - One standard burst started almost a minute after its start time, because launching it on 110 machines took that long. The
   open-loop clock rightly counted the wait, and 1,889 lands and jobs as failed. No answer was wrong. Later runs were launched well ahead.
 
+## A second fleet, and runs that went wrong
+
+The same layout on other machines, where the same CI code was about 1.5 times slower. [What it showed](piles-of-jobs.md#on-the-fleet) is elsewhere.
+Of 26 runs, seven were spoilt by our scripts and are not in `reports/fleet`, and one more needed repair:
+
+- **Three cold-region runs.** The script started a killed cache again before the old process had let go of its port, so the region had no cache
+  at all for some or all of each run, and 325 to 1,651 events failed. No answer was wrong. One run with a mended script followed.
+- **Four runs whose auditing slice began 20 to 40 s late**, still busy with the run before: one on 24 machines, and three standard ones. That slice also
+  plays a region's writers, so their p99s were up to 23 s. The checker took the head at its late start for the run's beginning, and so called the
+  lands before that lost, and those on older bases missed conflicts: 263 to 1,833 a run. All 20 examples in each report are of those two kinds; we did not
+  go through the rest.
+- **Run 1** of the reported three began while 125 lands of a late run were still arriving, and the checker counted 5,633 wrong answers. We moved
+  those lands into the record's starting state, hashed from their own trace, and checked again. Eleven remain, all on bases from before the start, where the checker
+  knows only that a path was touched at some time. Against the two runs' logs, each of the eleven verdicts is right.
+
 ## What will limit 950 machines
 
 An estimate. A job costs the regional caches about 28 ms of CPU, the lands' share included, and 6.6 MB. At 1,000 jobs a second

@@ -52,6 +52,36 @@ The disk, which we had suspected, is not where the time goes.
   one's segment, and 39% of a job's folders then had to be merged from two layers.
 - Jobs that start together find each other's images before those are mounted, and wait for them.
 
+## On the fleet
+
+**The gain vanished.** On 95 machines, in turn with 47acb38, the p99 was 871, 729 and 785 ms against 786, 733 and 759. The node cache used a fifth less
+CPU and warm jobs were quicker, but the jobs' own reading had become dearer. A profile of one machine showed the preloader doing almost nothing. There were three suspects:
+
+- It stopped where it met the job. A folder that is merged from layers lists the lowest layer's entries first, so by our reading a job began at the far end, where the preloader begins.
+- It stopped for good when a second job arrived, though that one often left long before a scattered job was through.
+- A scattered job now lay in two layers, with most of its folders merged.
+
+So the preloader now passes over what the job has seen, and a whole job is one layer again. For the crowd we tried four rules on 32 of the machines, with
+17 jobs each: piles of three and of four, and piles around a scattered job.
+
+| | CPU a job, ms | Reading, alone | Piles with a scattered job, mean | The slowest tenth of all piles, mean |
+|---|---|---|---|---|
+| 47acb38 | 420 | 106 | 424 | 653 |
+| afe2c68 | 397 | 110 | 411 | 641 |
+| The preloader never yields | 420 | 93 | 424 | 631 |
+| It stops when it is starved | 412 | 95 | 423 | 676 |
+| It stops at that, or in a crowd | 409 | 98 | 411 | 679 |
+| **It rests in a crowd, and goes on (a9be91a)** | 401 | 93 | **383** | **599** |
+| The same, unmounting at once; without pinned threads | 413; 410 | 97; 96 | 410; 405 | 631; 637 |
+| The same, sharing whole jobs only | 411 | 104 | 396 | 597 |
+
+On the fleet a9be91a then had 591, 624 and 606 ms. 47acb38, run once between them, had 679, so the machines had become faster too, and **the gain that we
+can claim is about a tenth**. The last row says that with more lands between jobs, folder images save far less CPU than the eighth above, and do
+nothing for the tail. They are kept for lone and warm jobs. They are the likely reason why a job that repeats 150 folders exactly costs 12% more. Empty machines were worse off too (880 to 1,399 ms at p99, against 639 to 836).
+
+What is left is mostly the kernel's: with 80 lands a second, two thirds of a job's lookups are in folders that have changed and are merged. An image that
+is rebuilt with the few landed files copied into it would end that, and is not built.
+
 ## Also tried, or not
 
 - The regional cache found each of 4,000 scattered paths from the root, which was two fifths of its 33 ms for such a job. It now goes on from the last path.
