@@ -23,12 +23,14 @@ those of a5389bd, whose third was cut off. [The report](../reports/one-machine.m
 So the baseline missed the memory limit in two runs of three, and the land limit in one. At everyday rates
 lands have not become measurably faster since. The import's memory, the caches' CPU and a cold job have improved.
 
-## What did not work
+## A burst on one machine
 
-A burst small enough for one machine was meant to be compared too. Even `burst --scale 0.015` (150 jobs in 10 s)
-saturated the machine under the baseline: job p50 2.2 s, p99 5.8 s, load average 72, in the one run whose
-figures were kept. That measures the shared machine and not the design, and there is no matching run of a later commit.
-Bursts are compared on separate machines.
+Three runs each of 301a281 and 87fc67f, by turns, at a hundredth of the fleet ([the report](../reports/baseline-burst.md)):
+land-to-checkout p99 was 6,500, 6,855 and 4,785 ms at the baseline, and is 232, 248 and 284 ms now.
+
+We wanted a scale at which neither commit queues, and did not find it. `--scale 0.015` had saturated the machine under the baseline (p99 5.8 s, load
+average 72), and so does 0.01: ten jobs a second, each writing and removing 4,000 files on one disk. So the ratio shows that a machine
+now holds more jobs, and not that one job is twenty times faster. The next section is the fairer view of that.
 
 ## On separate machines
 
