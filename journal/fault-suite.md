@@ -98,7 +98,7 @@ cache dies after the acknowledgement may exit 0 on its old base, if `status` the
 
 ## The wider suite on separate machines
 
-At 3c86af1, with Garage: on five replicas 214 faults on servers and 986,079 lands, which **failed** (`reports/faults-machines-5.txt`); on
+At 3c86af1, with Garage: on five replicas 214 faults on servers and 986,079 lands, which **failed** (`reports/faults-machines-5-failed.txt`); on
 three, 59 faults and 101,958 lands with a restore, and no violation. No replica or cache gave a wrong answer in either.
 
 - **A replica with a damaged log exited at its start** ("ftruncate"), after 4 of 9 such faults, mostly at every later start too. Its log had
