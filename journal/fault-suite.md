@@ -113,3 +113,24 @@ three, 59 faults and 101,958 lands with a restore, and no violation. No replica 
 
 One audit read only 1,500 lands a second, and five at once about 3,400, so audits can now share a trunk. They were built for that during the run, from
 the same checks. On one core, a cache served only 160 to 400 old lands a second; the cause was not looked for.
+
+## Repeated on the final code
+
+At **11d0163**, with the workload, faults and seeds of the run that failed, and with checks that had become stricter since (4c43763). It was
+run once, and **found no violation**:
+
+| | Faults on servers | On clients | Lands | Report |
+|---|---|---|---|---|
+| 5 replicas | 231 | 7,923 | 1,303,156 | `reports/faults-machines-5.txt` |
+| 3 replicas, and a restore | 58 | 1,335 | 101,805 | `reports/faults-machines-3-audited.txt` |
+
+The three failures did not come back. On five replicas, all 11 with a damaged log started again, 3,478 landed stacks left every working copy right, and
+no release failed twice in a row after 285 kills of a node cache. No server panicked. The list of promises was compared with the documents again, without the
+product's code; most of those added since are marked as not checked by this suite.
+
+The long run's backup now restores to a cluster that serves, but slowly: 146 s for `restore`, and 159 s more until the head. Of those, 139 s were
+[the stride](head-first.md) on one core, or 9,300 lands a second, where its own trial had 35,000. The cause of the difference was not looked for. Older
+trees followed at 2,000 lands a second, which would take 11 minutes in all, so only the oldest 183,475 lands were read back. They were right.
+
+What this run does not show: a replica's disk was put back to an older copy only once, and not at all on three replicas; no client's machine lost
+power; and a power cut ends the processes and drops unsynced writes, but does not reboot the kernel.
