@@ -31,6 +31,24 @@ copies of `big-file` filled its disk (the 1 GiB land itself took 2.6 s). On a ma
 - **Memory under the highest rates.** A replica reached 4.4 GiB at 6,000 lands a second. We suspect views built far from
   their checkpoint while derivation lagged, and now build those one at a time; the effect is not measured.
 
-## Not measured
+## The second round
 
-Latency, memory and restart time after a million lands; old bases against new ones; a changeset of 3 million files.
+[The report](../reports/trunk.md) has the figures. Following the bottleneck with `perf`, at 2,500 to 6,000 small lands a second:
+
+1. **Derivation**, on one thread, bounded the rate and made lands unreadable for seconds: [checkpoint-spacing.md](checkpoint-spacing.md).
+2. **Handshakes** took a fifth of a cache's CPU while writers connected. Our certificates were on P-384, a library's default. They are on P-256 now.
+3. **Write-behind's fsyncs**: [storing-in-bulk.md](storing-in-bulk.md).
+4. **Fetching ahead** 33,000 files a second that nobody read. A cache now takes at most 16,384 a second; its CPU a land went from
+   1.4-1.5 ms to 0.9-1.2, in runs that differed in other ways too.
+5. **What is left** is spread thin: at 6,000 a second the cores were 70 to 80% busy, half of that in the kernel, and the disk wrote its
+   600 MB/s. The largest items were fresh pages, of heaps and of the page cache. A follower writes 23 KB for a land with 4.4 KB of contents,
+   which pass through the log, the engine's journal and its files. Serving the backlog from the log itself would save two of those three,
+   and a disk for each node would end the sharing. Neither was tried.
+
+**Wrong guesses.** The first run with 23,000 writers had a p99 of 9 s, and we blamed the disk. A later run's timeline fell by one
+second a second: the replayer made all its handshakes on one core, and started late. For small lands beside a file of 1 GiB we blamed the upload,
+and bounded the bytes under way to a folder; then the jobs' disk, and gave them another; then their cores, and gave them others. The p99 is still
+157 ms or more. On a busy machine the slow seconds were those of the jobs and not of the upload. Lands pass through the caches that are
+then sending 10 GiB, which we would look at next.
+
+At 2,400 lands a second on a small trunk, none of this shows in latency against the round's first commit.
