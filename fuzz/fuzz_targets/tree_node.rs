@@ -14,7 +14,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
 
     let (id, root) = (TreeId(object.id.0), RepoPath::root());
     let trees = HashMap::from([(id, Arc::new(node))]);
-    let view = View::new(Seq(1), Checkpoint { seq: Seq(1), root: Some(id) }, []);
+    let view =
+        View::new(Seq(1), Default::default(), Checkpoint { seq: Seq(1), root: Some(id) }, []);
     let _ = view.find(&trees, &"a/b".parse().unwrap());
     let _ = view.list(&trees, &root, None, 3);
     let _ = view.changes_since(&trees, &View::default(), &Selection::everything(), &root, 3);

@@ -21,8 +21,13 @@ static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     Sample::of(|root| {
         let paths = ["b/c", "b/d"].map(|path| path.parse::<RepoPath>().unwrap());
         let selection = Selection::from_iter(["b".parse().unwrap()]);
-        let origin =
-            Origin { trunk: TrunkId([1; 16]), base: Seq(1), selection, layout: Layout::Checkout };
+        let origin = Origin {
+            trunk: TrunkId([1; 16]),
+            base: Seq(1),
+            selection,
+            layout: Layout::Checkout,
+            base_id: Default::default(),
+        };
         let file = pack_content(b"text", Mode::File).0;
         create(root, origin, paths.iter().map(|path| (path, &file))).unwrap();
         fs::create_dir(root.join("b")).unwrap();

@@ -67,7 +67,7 @@ pub fn sample_land(id: &str, base: u64, paths: &[&str]) -> LandRequest {
         changes: Changes::new(changes.collect()).unwrap(),
     };
     let objects = objects.into_iter().map(PackedObject::from).collect();
-    LandRequest { base: Seq(base), stack: vec![draft], objects }
+    LandRequest { base: Seq(base), base_id: None, stack: vec![draft], objects }
 }
 
 /// The log's entries for a land, each of about `entry_bytes`; `None` if it is malformed.

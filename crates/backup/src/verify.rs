@@ -158,7 +158,7 @@ async fn compare_trees(
     at: Seq,
     expected: Vec<FileChange>,
 ) -> Result<(), Error> {
-    let derived = client.manifest(at, since, &Selection::everything()).await?;
+    let derived = client.manifest(at, since, &Selection::everything()).await?.items;
     let pairs = (0..derived.len().max(expected.len())).map(|n| (derived.get(n), expected.get(n)));
     let Some((one, other)) = pairs.into_iter().find(|(one, other)| one != other) else {
         return Ok(());

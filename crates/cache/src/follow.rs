@@ -76,7 +76,7 @@ impl Cache {
         let checkpoint = view.checkpoint();
         let request = LogRequest { from: checkpoint.seq, path: RepoPath::root(), limit: 1 };
         let id = client.log(request).await?.first().map_or(ChangesetId::ROOT, |land| land.id);
-        self.trunk.start_at(checkpoint);
+        self.trunk.start_at(checkpoint, id);
         self.trunk.saw(view.seq());
         Ok(Listener {
             started_at: view.seq(),

@@ -1,12 +1,12 @@
 //! The calls that have one answer.
 
-use trunkline_model::{Change, ChangeId, FileChange, Page, RepoPath, Selection, Seq, View};
+use trunkline_model::{Change, ChangeId, Page, RepoPath, Selection, Seq, View};
 use trunkline_protocol::wire::{
     ChangesCall, FindChangeCall, HeadCall, RevisionsCall, StatusCall, UploadCall, ViewCall,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Blame, BlameRequest, Freshness, LandRequest, LogRequest, Manifest,
-    ManifestRequest, PackedObject, Result, Revision, Status, Summary,
+    AdminReply, AdminRequest, Blame, BlameRequest, Error, Freshness, LandRequest, LogRequest,
+    Manifest, ManifestRequest, PackedObject, Result, Revision, Status, Summary,
 };
 
 use crate::Client;
@@ -39,6 +39,21 @@ impl Client {
         self.asking_for(confirmed).call(HeadCall(Seq::ZERO, confirmed)).await
     }
 
+    /// The head for a working copy that holds `base`, or a refusal if the trunk now ends before that.
+    ///
+    /// It is not held to the floor, which may name lost lands that this working copy never saw.
+    pub async fn head_above(&self, base: Seq, freshness: Freshness) -> Result<Seq> {
+        if freshness == Freshness::Known {
+            let head = self.call(HeadCall(Seq::ZERO, freshness)).await?;
+            if head >= base {
+                return self.saw(head, Ok(head));
+            }
+        }
+        let head = self.quorum_head().await?;
+        self.floor().confirm(head);
+        if head < base { Err(Error::lost_base(base)) } else { Ok(head) }
+    }
+
     /// The tree at a number.
     pub async fn view(&self, at: Seq) -> Result<View> {
         self.saw(at, self.call(ViewCall(at)).await)
@@ -51,16 +66,20 @@ impl Client {
 
     /// All selected files that differ between `since` and `at`, as they are at `at`, in path order.
     /// Since [`Seq::ZERO`], that is every selected file.
-    pub async fn manifest(
-        &self,
-        at: Seq,
-        since: Seq,
-        selection: &Selection,
-    ) -> Result<Vec<FileChange>> {
-        all_pages(|after| {
+    pub async fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Manifest> {
+        let page_after = |after| {
             self.manifest_page(ManifestRequest { at, since, selection: selection.clone(), after })
-        })
-        .await
+        };
+        let mut whole = page_after(RepoPath::root()).await?;
+        while let Some(after) = whole.next {
+            let page = page_after(after).await?;
+            if (page.at_id, page.since_id) != (whole.at_id, whole.since_id) {
+                return Err(Error::unavailable("lands were lost while they were read; try again"));
+            }
+            whole.items.extend(page.items);
+            whole.next = page.next;
+        }
+        Ok(whole)
     }
 
     /// Landed changesets without their files, newest first. Only an empty answer ends the history.
@@ -86,7 +105,13 @@ impl Client {
 
     /// All changes of one land, in path order.
     pub async fn changes(&self, seq: Seq) -> Result<Vec<Change>> {
-        all_pages(|after| self.changes_page(seq, after)).await
+        let Page { mut items, mut next } = self.changes_page(seq, RepoPath::root()).await?;
+        while let Some(after) = next {
+            let page = self.changes_page(seq, after).await?;
+            items.extend(page.items);
+            next = page.next;
+        }
+        Ok(items)
     }
 
     /// The number that a change id landed as.
@@ -118,17 +143,4 @@ impl Client {
             self.floor().raise(seq);
         })
     }
-}
-
-async fn all_pages<T, F>(page_after: impl Fn(RepoPath) -> F) -> Result<Vec<T>>
-where
-    F: Future<Output = Result<Page<T, RepoPath>>>,
-{
-    let Page { mut items, mut next } = page_after(RepoPath::root()).await?;
-    while let Some(after) = next {
-        let page = page_after(after).await?;
-        items.extend(page.items);
-        next = page.next;
-    }
-    Ok(items)
 }

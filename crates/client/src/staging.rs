@@ -148,7 +148,7 @@ impl Staging {
     /// Lands a stack whose new contents have all been added, and gives its last number.
     pub async fn land(self, base: Seq, stack: Vec<Draft>) -> Result<Seq> {
         let client = self.client.clone();
-        client.land(LandRequest { base, stack, objects: self.finish().await? }).await
+        client.land(LandRequest { base, base_id: None, stack, objects: self.finish().await? }).await
     }
 
     async fn upload(&mut self, object: Object) -> Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trunkline_checkout::{Checkouts, Error, Layers, Listing, Target};
 use trunkline_model::{FileChange, RepoPath, Selection, Seq};
-use trunkline_protocol::{ErrorCode, Freshness};
+use trunkline_protocol::{ErrorCode, Freshness, Manifest};
 use trunkline_workspace::{Layout, Origin};
 
 use crate::node::Remote;
@@ -25,8 +25,10 @@ pub(crate) async fn create(
         Some(seq) => seq,
         None => remote.client.head(Freshness::Confirmed).await?,
     };
-    let origin = Origin { trunk: remote.client.trunk(), base, selection, layout: Layout::Checkout };
-    let listing = list(remote, &origin).await?;
+    let manifest = remote.client.manifest(base, Seq::ZERO, &selection).await?;
+    let (trunk, base_id) = (remote.client.trunk(), manifest.at_id);
+    let origin = Origin { trunk, base, selection, layout: Layout::Checkout, base_id };
+    let listing = list(manifest);
     let (files, absent) = (listing.len() as u64, absent(&origin.selection, &listing));
     let method = checkouts.fill(target, origin, listing, &remote.contents, method).await?;
     Ok(CheckedOut { seq: base, files, fetched_bytes: remote.fetched_bytes(), method, absent })
@@ -39,24 +41,29 @@ pub(crate) async fn resume(checkouts: &Checkouts, remote: &Remote, root: &Path) 
         _ => return trunkline_workspace::origin(root).map(drop).map_err(|_| no_checkout(root)),
     };
     let origin = layers.origin()?;
+    let refuse = |what: &str| {
+        let root = root.display();
+        let message =
+            format!("{root} is a checkout of {what}; its README says where its changed files are");
+        Err(trunkline_protocol::Error::new(ErrorCode::WrongTrunk, message).into())
+    };
     if origin.trunk != remote.client.trunk() {
-        let message = format!(
-            "{} is a checkout of another trunk; its README says where its changed files are",
-            root.display()
-        );
-        return Err(trunkline_protocol::Error::new(ErrorCode::WrongTrunk, message).into());
+        return refuse("another trunk");
     }
-    Ok(checkouts.resume(layers, list(remote, &origin).await?, &remote.contents).await?)
+    let manifest = remote.client.manifest(origin.base, Seq::ZERO, &origin.selection).await?;
+    if manifest.at_id != origin.base_id {
+        return refuse("a land that the trunk has lost");
+    }
+    Ok(checkouts.resume(layers, list(manifest), &remote.contents).await?)
 }
 
 fn no_checkout(root: &Path) -> Failure {
     Error::NotAWorkingCopy(root.to_owned()).into()
 }
 
-async fn list(remote: &Remote, origin: &Origin) -> Result<Listing> {
-    let manifest = remote.client.manifest(origin.base, Seq::ZERO, &origin.selection).await?;
+fn list(manifest: Manifest) -> Listing {
     let present = |change: FileChange| Some((change.path, change.file?));
-    Ok(manifest.into_iter().filter_map(present).collect())
+    manifest.items.into_iter().filter_map(present).collect()
 }
 
 fn absent(selection: &Selection, files: &Listing) -> Vec<RepoPath> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use trunkline_checkout::{Checkouts, Method, Target};
-use trunkline_model::{Selection, Seq};
+use trunkline_model::{Selection, Seq, View};
 use trunkline_mount::{Error, Mount, Source, TreeCache, Turns};
 use trunkline_protocol::Freshness;
 use trunkline_workspace::{Layout, Origin};
@@ -45,7 +45,7 @@ impl Mounts {
                 if !trunkline_workspace::origin(&root).is_ok_and(|it| it.layout == Layout::Mount) {
                     return self.create(source, folder, at).await;
                 }
-                self.start(&root, source).await?
+                self.start(&root, source, None).await?
             }
         };
         match at {
@@ -66,10 +66,11 @@ impl Mounts {
             None => source.client.head(Freshness::Confirmed).await?,
         };
         let (trunk, selection) = (source.client.trunk(), Selection::everything());
-        let origin = Origin { trunk, base, selection, layout: Layout::Mount };
+        let view = source.client.view(base).await?;
+        let origin = Origin { trunk, base, selection, layout: Layout::Mount, base_id: view.id() };
         let folders = Checkouts::default();
         folders.fill(target, origin, Arc::new([]), &source.contents, Method::Plain).await?;
-        if let Err(failure) = self.start(&root, source).await {
+        if let Err(failure) = self.start(&root, source, Some(view)).await {
             folders.release(root.clone(), true).await?;
             if existed {
                 std::fs::create_dir_all(&root)?;
@@ -79,8 +80,8 @@ impl Mounts {
         Ok(base)
     }
 
-    async fn start(&self, root: &Path, source: Source) -> Result<Arc<Mount>> {
-        let mount = Arc::new(Mount::start(root, source).await?);
+    async fn start(&self, root: &Path, source: Source, view: Option<View>) -> Result<Arc<Mount>> {
+        let mount = Arc::new(Mount::start(root, source, view).await?);
         self.serving.lock().insert(root.to_owned(), mount.clone());
         Ok(mount)
     }

@@ -11,8 +11,8 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use trunkline_client::Client;
-use trunkline_model::{FileChange, FileEntry, RepoPath, Selection, Seq, net_changes};
-use trunkline_protocol::{FeedEvent, Freshness, Stream};
+use trunkline_model::{ChangesetId, FileChange, FileEntry, RepoPath, Selection, Seq, net_changes};
+use trunkline_protocol::{FeedEvent, Freshness, Manifest, Stream};
 
 use crate::mounts::Mounts;
 use crate::node::Remote;
@@ -25,9 +25,9 @@ const LAND_TIMEOUT: Duration = Duration::from_secs(2);
 /// One step of a working copy's command. The roots of mounts are real paths.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Work {
-    /// A head that is at least this. Answered by [`Worked::Seq`].
+    /// The head, for a working copy with this base. Answered by [`Worked::Seq`].
     Head(Seq, Freshness),
-    /// Answered by [`Worked::Files`].
+    /// Answered by [`Worked::Manifest`].
     Manifest {
         /// The number to read.
         at: Seq,
@@ -36,7 +36,7 @@ pub enum Work {
         /// The files and folders of interest.
         selection: Selection,
     },
-    /// What differs in the whole tree, and perhaps more. Answered by [`Worked::Files`].
+    /// What differs in the whole tree, and perhaps more. Answered by [`Worked::Manifest`].
     TouchedSince {
         /// The number to read.
         at: Seq,
@@ -55,7 +55,7 @@ pub enum Work {
     /// The selected files of a mount's base. Answered by [`Worked::Files`].
     MountedFiles(OsString, Selection),
     /// Moves a mount to a base that differs by these files. Answered by [`Worked::Done`].
-    MoveMount(OsString, Seq, Vec<FileChange>),
+    MoveMount(OsString, Seq, ChangesetId, Vec<FileChange>),
     /// Whether a folder of a mount goes around FUSE. Answered by [`Worked::Done`].
     Bypass(OsString, RepoPath, bool),
     /// Which of these files of a mount are landed ones. Answered by [`Worked::Entries`].
@@ -75,6 +75,8 @@ pub enum Worked {
     Mounted(Seq, u64),
     /// In path order.
     Files(Vec<FileChange>),
+    /// All of one.
+    Manifest(Manifest),
     /// A part of a file.
     Bytes(Bytes),
     /// Files and folders.
@@ -86,15 +88,13 @@ pub enum Worked {
 pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> Result<Worked> {
     let mount_at = |root: &OsString| mounts.get(Path::new(root));
     Ok(match work {
-        Work::Head(min, freshness) => {
-            Worked::Seq(remote.client.head_at_least(min, freshness).await?)
-        }
+        Work::Head(min, freshness) => Worked::Seq(remote.client.head_above(min, freshness).await?),
         Work::Manifest { at, since, selection } => {
-            Worked::Files(remote.client.manifest(at, since, &selection).await?)
+            Worked::Manifest(remote.client.manifest(at, since, &selection).await?)
         }
         Work::TouchedSince { at, since } => {
-            Worked::Files(match replay(&remote.client, at, since).await? {
-                Some(changes) => changes,
+            Worked::Manifest(match replay(&remote.client, at, since).await? {
+                Some(manifest) => manifest,
                 None => remote.client.manifest(at, since, &Selection::everything()).await?,
             })
         }
@@ -119,9 +119,9 @@ pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> 
             mount_at(&root)?.set_bypass(&folder, is_on).map(|()| Worked::Done)?
         }
         Work::Pin(root, paths) => mount_at(&root)?.pin(&paths).await.map(|()| Worked::Done)?,
-        Work::MoveMount(root, base, changes) => {
+        Work::MoveMount(root, base, id, changes) => {
             let mount = mount_at(&root)?;
-            to_the_end(async move { Ok(mount.move_base(base, &changes).await?) }).await?;
+            to_the_end(async move { Ok(mount.move_base(base, id, &changes).await?) }).await?;
             Worked::Done
         }
     })
@@ -129,11 +129,12 @@ pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> 
 
 /// The last word on each path of the lands after `since` up to `at`, unless they are too many.
 /// Comparing the two trees instead reads a dozen nodes for each scattered change, often cold ones.
-async fn replay(client: &Client, at: Seq, since: Seq) -> Result<Option<Vec<FileChange>>> {
+async fn replay(client: &Client, at: Seq, since: Seq) -> Result<Option<Manifest>> {
     if !(1..=REPLAYED_LANDS_MAX).contains(&at.0.saturating_sub(since.0)) {
         return Ok(None);
     }
-    let (mut feed, mut changes) = (client.feed(since.next()), Vec::new());
+    // From `since` itself, for its id.
+    let (mut feed, mut changes, mut since_id) = (client.feed(since), Vec::new(), ChangesetId::ROOT);
     let next_land = async |feed: &mut Stream<FeedEvent>| loop {
         match feed.try_next().await? {
             Some(FeedEvent::Landed(land)) => return Ok::<_, Failure>(Some(land)),
@@ -144,12 +145,17 @@ async fn replay(client: &Client, at: Seq, since: Seq) -> Result<Option<Vec<FileC
     // A node that lags sends heartbeats for ever, whereas a manifest fails in time.
     while let Ok(land) = timeout(LAND_TIMEOUT, next_land(&mut feed)).await
         && let Some(land) = land?
-        && let Some(listed) =
-            land.changes.as_deref().filter(|_| changes.len() < REPLAYED_CHANGES_MAX)
     {
-        changes.extend_from_slice(listed);
+        match &land.changes {
+            _ if land.summary.seq == since => since_id = land.summary.id,
+            Some(listed) if changes.len() < REPLAYED_CHANGES_MAX => {
+                changes.extend_from_slice(listed)
+            }
+            _ => break,
+        }
         if land.summary.seq == at {
-            return Ok(Some(net_changes(&changes)));
+            let (at_id, items) = (land.summary.id, net_changes(&changes));
+            return Ok(Some(Manifest { at_id, since_id, items, next: None }));
         }
     }
     Ok(None)

@@ -36,7 +36,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             .into_iter()
             .map(|(object, node)| (TreeId(object.id().0), (node, object.packed().len())));
         let source = Metered { nodes: nodes.collect(), read_bytes: Cell::new(0) };
-        let view = View::new(Seq(1), Checkpoint { seq: Seq(1), root }, []);
+        let view = View::new(Seq(1), Default::default(), Checkpoint { seq: Seq(1), root }, []);
 
         let mut samples = ["edit", "add", "delete", "read"].map(|what| (what, Vec::new()));
         for number in (0..2 * ENTRIES).step_by(20) {

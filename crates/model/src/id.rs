@@ -168,6 +168,12 @@ impl ChangesetId {
     pub const ROOT: ChangesetId = ChangesetId([0; 32]);
 }
 
+impl Default for ChangesetId {
+    fn default() -> Self {
+        ChangesetId::ROOT
+    }
+}
+
 impl From<ContentId> for ObjectId {
     fn from(id: ContentId) -> Self {
         ObjectId(id.0)

@@ -12,8 +12,8 @@ use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionUnmounter};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use trunkline_model::{
-    FileChange, FileEntry, RepoPath, Selection, Seq, TreeFetcher, TreeSource, TrunkId, View,
-    resolve,
+    ChangesetId, FileChange, FileEntry, RepoPath, Selection, Seq, TreeFetcher, TreeSource, TrunkId,
+    View, resolve,
 };
 use trunkline_protocol::ErrorCode;
 use trunkline_workspace::Origin;
@@ -39,18 +39,25 @@ pub struct Mount {
 }
 
 impl Mount {
-    /// Serves the working copy whose state is in the folder with the real path `root`.
-    pub async fn start(root: &Path, source: Source) -> Result<Mount> {
+    /// Serves the working copy whose state is in the folder with the real path `root`. Whoever has
+    /// just fetched the `view` of its base can save it a round trip.
+    pub async fn start(root: &Path, source: Source, view: Option<View>) -> Result<Mount> {
         if is_mounted(root)? {
             return Err(Error::MountedElsewhere(root.to_owned()));
         }
-        let Origin { trunk, base: seq, .. } = trunkline_workspace::origin(root)?;
+        let Origin { trunk, base: seq, base_id, .. } = trunkline_workspace::origin(root)?;
         check_trunk(trunk, &source)?;
         block_in_place(|| trunkline_workspace::make_durable(root))?;
         let upper = Upper::open(root)?;
-        let base = match kept_base(&upper).filter(|base| base.view.seq() == seq) {
+        let base = match kept_base(&upper).filter(|base| base.view.id() == base_id) {
             Some(base) => base,
-            None => fetch_base(&upper, &source, seq).await?,
+            None => {
+                let view = match view {
+                    Some(view) => view,
+                    None => source.client.view(seq).await?,
+                };
+                take_base(&upper, &source, view, base_id).await?
+            }
         };
         let engine = Arc::new(Engine::new(root.to_owned(), Tree::new(upper, base)?, source));
 
@@ -134,7 +141,7 @@ impl Mount {
     /// Shows the base `seq`. `changes` holds every file that differs from the present one.
     ///
     /// It must be run to its end, or the kernel may go on showing old files.
-    pub async fn move_base(&self, seq: Seq, changes: &[FileChange]) -> Result<()> {
+    pub async fn move_base(&self, seq: Seq, id: ChangesetId, changes: &[FileChange]) -> Result<()> {
         let _moving = self.moving.lock().await;
         // An earlier number comes from a command that has outlived an earlier mount.
         if self.base() >= seq {
@@ -142,7 +149,8 @@ impl Mount {
         }
         block_in_place(|| self.end_bypass_where_files_come(changes))?;
         let source = self.engine.source.read().clone();
-        let base = fetch_base(&self.engine.upper, &source, seq).await?;
+        let base =
+            take_base(&self.engine.upper, &source, source.client.view(seq).await?, id).await?;
         let moved =
             self.engine.run(|tree, supplies| tree.move_base(supplies, &base, changes)).await?;
         block_in_place(|| self.tell_kernel(&moved));
@@ -185,12 +193,15 @@ fn kept_base(upper: &Upper) -> Option<Base> {
     Some(Base { view, time })
 }
 
-async fn fetch_base(upper: &Upper, source: &Source, seq: Seq) -> Result<Base> {
-    let view = Arc::new(source.client.view(seq).await?);
+/// Keeps the view, if it is that of the land `id`.
+async fn take_base(upper: &Upper, source: &Source, view: View, id: ChangesetId) -> Result<Base> {
+    if view.id() != id {
+        return Err(trunkline_protocol::Error::lost_base(view.seq()).into());
+    }
     if let Some(root) = view.checkpoint().root.filter(|root| source.node(*root).is_none()) {
         source.fetch(vec![root]).await?;
     }
-    let base = Base { view, time: SystemTime::now() };
+    let base = Base { view: Arc::new(view), time: SystemTime::now() };
     let bytes = postcard::to_stdvec(&(&base.view, base.time)).map_err(io::Error::other)?;
     block_in_place(|| upper.replace_private(BASE_FILE, &bytes))?;
     Ok(base)

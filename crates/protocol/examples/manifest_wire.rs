@@ -18,7 +18,7 @@ fn main() {
     let paths = std::io::stdin().lines().filter_map(|line| line.ok()?.parse().ok());
     let mut items: Vec<_> = paths.map(file).collect();
     items.sort_by(|a, b| a.path.cmp(&b.path));
-    let (count, manifest) = (items.len(), Manifest { items, next: None });
+    let (count, manifest) = (items.len(), Manifest { items, ..Manifest::default() });
     let best_ns = |work: &dyn Fn()| {
         let once = |_| {
             let began = Instant::now();

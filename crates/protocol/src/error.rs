@@ -116,6 +116,15 @@ impl Error {
         Error::new(ErrorCode::Unavailable, message)
     }
 
+    /// The asker builds on a land that `cluster accept-data-loss` gave up.
+    pub fn lost_base(base: Seq) -> Self {
+        let message = format!(
+            "this working copy is based on a land {base} that the trunk has lost; your files are \
+             as you left them: copy your edits to a new working copy"
+        );
+        Error::new(ErrorCode::WrongTrunk, message)
+    }
+
     /// A conflict on these paths, each with the newest land that touched it.
     pub fn conflict(conflicts: impl IntoIterator<Item = (RepoPath, Seq)>) -> Self {
         let (paths, touched_by) = conflicts.into_iter().unzip();

@@ -1,7 +1,7 @@
 //! What a writer sends to land.
 
 use serde::{Deserialize, Serialize};
-use trunkline_model::{ChangeId, Changes, Seq, Timestamp};
+use trunkline_model::{ChangeId, Changes, ChangesetId, Seq, Timestamp};
 
 use crate::PackedObject;
 
@@ -10,6 +10,8 @@ use crate::PackedObject;
 pub struct LandRequest {
     /// The number that the first draft was written against.
     pub base: Seq,
+    /// The land that the writer knows by that number. If the trunk has another, it refuses.
+    pub base_id: Option<ChangesetId>,
     /// Oldest first, and not empty. Each is written against the one before.
     pub stack: Vec<Draft>,
     /// Contents that ride along. Any other that the stack names must have been uploaded or landed.

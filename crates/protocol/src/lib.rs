@@ -33,4 +33,4 @@ pub use request_id::RequestId;
 pub use service::{Service, Stream};
 
 /// The version of the encodings between tiers. Peers that differ refuse each other, and say so.
-pub const WIRE_VERSION: u32 = 2;
+pub const WIRE_VERSION: u32 = 3;

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
-    DamagedObject, FileChange, Object, ObjectId, Page, RepoPath, Selection, Seq, TrunkId, Unpacked,
+    ChangesetId, DamagedObject, FileChange, Object, ObjectId, RepoPath, Selection, Seq, TrunkId,
+    Unpacked,
 };
 
 /// How new a head must be.
@@ -64,7 +65,17 @@ pub struct ManifestRequest {
 }
 
 /// The files that differ, in path order. One page is enough for all but the largest checkouts.
-pub type Manifest = Page<FileChange, RepoPath>;
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The land that the answering node has under the number `at`.
+    pub at_id: ChangesetId,
+    /// Likewise for `since`. An asker that holds another has a land that was lost.
+    pub since_id: ChangesetId,
+    /// There may be none although more follow.
+    pub items: Vec<FileChange>,
+    /// Ask for what comes after this to go on; `None` at the end.
+    pub next: Option<RepoPath>,
+}
 
 /// Asks for history, newest first.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

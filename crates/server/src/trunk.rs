@@ -6,10 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{
-    Content, FileEntry, Missing, ObjectId, Seq, TreeFetcher, TreeId, TreeNode, TreeSource, Unpacked,
+    Content, FileEntry, Missing, ObjectId, Page, Seq, TreeFetcher, TreeId, TreeNode, TreeSource,
+    Unpacked,
 };
 use trunkline_protocol::wire::Wire;
-use trunkline_protocol::{Asker, Error, ErrorCode, ManifestRequest, Result, Service, Stream};
+use trunkline_protocol::{
+    Asker, Error, ErrorCode, Manifest, ManifestRequest, Result, Service, Stream,
+};
 
 use crate::budget::Pool;
 use crate::gate::Pass;
@@ -68,7 +71,10 @@ impl Pass {
             let walk = move || {
                 let ((new, old), ManifestRequest { selection, after, .. }) = &*question;
                 let page = new.changes_since(&trees, old, selection, after, MANIFEST_PAGE_FILES);
-                Ok((page.map(|page| page.encode()), trees))
+                let (at_id, since_id) = (new.id(), old.id());
+                let encode =
+                    |Page { items, next }| Manifest { at_id, since_id, items, next }.encode();
+                Ok((page.map(encode), trees))
             };
             let page;
             (page, trees) = self.account.compute(walk).await?;

@@ -54,7 +54,7 @@ pub(crate) fn request(index: usize, land: &Land, delivery: Delivery) -> LandRequ
     };
     let old = if let Delivery::NewOnly = delivery { &[] } else { &land.old_contents[..] };
     let objects = land.new_contents.iter().chain(old).cloned().map(PackedObject::from).collect();
-    LandRequest { base: Seq(land.base), stack: vec![draft], objects }
+    LandRequest { base: Seq(land.base), base_id: None, stack: vec![draft], objects }
 }
 
 pub(crate) async fn land(replica: Replica, mut request: LandRequest, delivery: Delivery) -> Answer {

@@ -37,11 +37,11 @@ pub fn edits_between(
     new: Seq,
     selection: &Selection,
 ) -> Result<Vec<Edit>> {
-    let forward = host.manifest(new, old, selection)?;
+    let forward = host.manifest(new, old, selection)?.items;
     if forward.is_empty() {
         return Ok(Vec::new());
     }
-    Ok(Files::of_manifest(host.manifest(old, new, selection)?).edits_by(forward))
+    Ok(Files::of_manifest(host.manifest(old, new, selection)?.items).edits_by(forward))
 }
 
 /// Files, sorted by path.

@@ -175,7 +175,8 @@ impl Router<'_> {
             Some(route) => route.edit.new.filter(|_| route.edit.old.is_none()),
             // A checkout has not heard of it, as it is outside its paths; a mount, as it is untouched.
             None => {
-                let found = workspace.host.manifest(base, Seq::ZERO, &vec![to.clone()].into())?;
+                let found =
+                    workspace.state.origin.fetch_base(workspace.host, &vec![to.clone()].into())?;
                 Files::of_manifest(found).get(&to)
             }
         };

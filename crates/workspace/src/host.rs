@@ -1,8 +1,10 @@
 //! What a working copy needs from outside its folder.
 
 use bytes::Bytes;
-use trunkline_model::{Change, ChangeId, FileChange, FileEntry, Object, RepoPath, Selection, Seq};
-use trunkline_protocol::{Freshness, LandRequest, PackedObject};
+use trunkline_model::{
+    Change, ChangeId, ChangesetId, FileChange, FileEntry, Object, RepoPath, Selection, Seq,
+};
+use trunkline_protocol::{Freshness, LandRequest, Manifest, PackedObject};
 
 use crate::{Result, Touched};
 
@@ -17,15 +19,15 @@ pub enum Piece {
 
 /// The trunk, and whatever puts the base's files in the folder. Every call ends in bounded time.
 pub trait Host: Sync {
-    /// A head that is at least `min`.
-    fn head(&self, min: Seq, freshness: Freshness) -> Result<Seq>;
+    /// The head. It fails if the trunk now ends before `base`.
+    fn head(&self, base: Seq, freshness: Freshness) -> Result<Seq>;
 
     /// The selected files that differ between two numbers, as they are at `at`, in path order.
-    fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Vec<FileChange>>;
+    fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Manifest>;
 
     /// Every file that differs between `since` and the later `at`, as it is at `at`, in path order;
     /// and perhaps some that were changed and changed back.
-    fn touched_since(&self, at: Seq, since: Seq) -> Result<Vec<FileChange>>;
+    fn touched_since(&self, at: Seq, since: Seq) -> Result<Manifest>;
 
     /// Whether `path` is a file at this number. A manifest would list all of a folder there.
     fn is_file(&self, at: Seq, path: &RepoPath) -> Result<bool>;
@@ -65,7 +67,7 @@ pub trait Host: Sync {
 
     /// Of a mount: shows `base` from now on, wherever it is not touched. `changes` holds every
     /// file that differs from its last base. Does nothing if it shows `base` already.
-    fn move_mount(&self, base: Seq, changes: Vec<FileChange>) -> Result<()>;
+    fn move_mount(&self, base: Seq, id: ChangesetId, changes: Vec<FileChange>) -> Result<()>;
 
     /// One more of `total` items of long work has been done.
     fn progress(&self, label: &'static str, total: usize);

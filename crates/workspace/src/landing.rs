@@ -69,7 +69,13 @@ impl Workspace<'_> {
     pub fn settle(&mut self) -> Result<Option<Seq>> {
         let seq = match self.state.landing {
             Landing::Idle | Landing::Finished(_) => return Ok(None),
-            Landing::Acknowledged(seq) => seq,
+            // It may have been lost since, and its number given to another.
+            Landing::Acknowledged(_) => {
+                let found = self.find_stack()?;
+                self.state.landing = found.map_or(Landing::Idle, Landing::Acknowledged);
+                let Some(seq) = found else { return self.save().map(|()| None) };
+                seq
+            }
             Landing::Unanswered => match self.send(self.stage()?) {
                 Err(_) if self.state.landing == Landing::Idle => return Ok(None),
                 sent => sent?,
@@ -81,9 +87,9 @@ impl Workspace<'_> {
 
     /// Sends the stack, and records the verdict if one comes.
     fn send(&mut self, objects: Vec<PackedObject>) -> Result<Seq> {
-        let (base, stack) =
-            (self.state.origin.base, self.state.commits_to_land().cloned().collect());
-        let verdict = match self.host.land(LandRequest { base, stack, objects }) {
+        let (base, base_id) = (self.state.origin.base, Some(self.state.origin.base_id));
+        let stack = self.state.commits_to_land().cloned().collect();
+        let verdict = match self.host.land(LandRequest { base, base_id, stack, objects }) {
             Ok(seq) => Ok(seq),
             Err(Error::Trunk(refusal)) if !refusal.is_retryable() => self.confirm(refusal)?,
             Err(unanswered) => return Err(unanswered),
@@ -103,8 +109,13 @@ impl Workspace<'_> {
         if matches!(refusal.code, ErrorCode::Conflict | ErrorCode::ChangeIdReused) {
             return Ok(Err(refusal));
         }
+        Ok(self.find_stack()?.ok_or(refusal))
+    }
+
+    /// The number that the stack has landed as.
+    fn find_stack(&self) -> Result<Option<Seq>> {
         let last = self.state.commits_to_land().last().ok_or(Error::NoCommit)?;
-        Ok(self.host.find_change(&last.change_id)?.ok_or(refusal))
+        self.host.find_change(&last.change_id)
     }
 
     /// Uploads the stack's large contents, and gives the small ones to ride along.

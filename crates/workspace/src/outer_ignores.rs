@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::fs;
 use std::path::PathBuf;
 
-use trunkline_model::{RepoPath, Seq};
+use trunkline_model::RepoPath;
 
 use crate::disk::{Disk, folders_above};
 use crate::ignores::rules_path;
@@ -60,7 +60,7 @@ impl<'a> OuterIgnores<'a> {
     }
 
     fn fetch(&self, host: &dyn Host) -> Result<HashMap<RepoPath, Vec<u8>>> {
-        let found = host.manifest(self.origin.base, Seq::ZERO, &self.paths().into())?;
+        let found = self.origin.fetch_base(host, &self.paths().into())?;
         let files =
             found.into_iter().filter_map(|it| Some((it.path, it.file.filter(can_be_text)?)));
         let contents = Contents::landed(host);

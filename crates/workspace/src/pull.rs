@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use trunkline_model::{FileChange, RepoPath, Seq};
-use trunkline_protocol::Freshness;
+use trunkline_protocol::{Freshness, Manifest};
 
 use crate::follow::Route;
 use crate::outer_ignores::OuterIgnores;
@@ -32,6 +32,7 @@ impl Workspace<'_> {
         if seq > self.state.origin.base {
             self.move_base(seq)
         } else {
+            self.state.origin.confirm_base(self.host)?;
             Ok(Pulled { seq, ..Pulled::default() })
         }
     }
@@ -40,31 +41,34 @@ impl Workspace<'_> {
         let from = self.state.origin.base;
         let (file_count, followed) = match self.state.origin.layout {
             Layout::Checkout => {
-                let changes = self.selected_changes(to)?;
-                let incoming = self.state.base_edits(&self.disk.state_folder(), changes)?;
-                self.state.origin.base = to;
+                let Manifest { at_id, items, .. } = self.selected_changes(to)?;
+                let incoming = self.state.base_edits(&self.disk.state_folder(), items)?;
+                (self.state.origin.base, self.state.origin.base_id) = (to, at_id);
                 (incoming.len(), self.take_in(incoming, from)?)
             }
-            Layout::Mount => self.move_mount_base(from, to)?,
+            Layout::Mount => self.move_mount_base(to)?,
         };
         Ok(Pulled { seq: to, file_count, followed, unresolved: self.unresolved()? })
     }
 
     /// Only the changes that meet local work become steps. The mount makes the others itself.
-    fn move_mount_base(&mut self, from: Seq, to: Seq) -> Result<(usize, Vec<Rename>)> {
+    fn move_mount_base(&mut self, to: Seq) -> Result<(usize, Vec<Rename>)> {
         if let Landing::Acknowledged(_) = self.state.landing {
             // Where the user has undone a commit, the mount equals its base and may have no trace
             // of that. It would show what has landed.
             let landed = self.state.stack_changes().into_iter().map(|change| change.path);
             self.host.pin_in_mount(landed.collect())?;
         }
-        let changes = self.host.touched_since(to, from)?;
+        let from = self.state.origin.clone();
+        let Manifest { at_id, since_id, items: changes, .. } =
+            self.host.touched_since(to, from.base)?;
+        from.check_base(since_id)?;
         let (file_count, local) =
             (changes.len(), self.state.with_stack_paths(&self.touched_in_mount()?));
         let near: Vec<_> = changes.iter().filter(|it| local.overlaps(&it.path)).cloned().collect();
         let incoming = self.base(&near.iter().map(|it| it.path.clone()).collect())?.edits_by(near);
-        self.state.origin.base = to;
-        let routes = self.routes_for(incoming, from)?;
+        (self.state.origin.base, self.state.origin.base_id) = (to, at_id);
+        let routes = self.routes_for(incoming, from.base)?;
         let followed = routes.iter().filter_map(Route::rename).collect();
         let steps = self.rebase(routes)?;
         self.state.plan = Some(Plan { steps, mount_move: Some(MountMove { from, changes }) });
@@ -129,6 +133,11 @@ impl Workspace<'_> {
             incoming.into_iter().map(|edit| (edit.path.clone(), edit)).collect();
         for FileChange { path, file } in landed {
             let new = steps.get(&path).map_or_else(|| old_base.get(&path), |edit| edit.new);
+            // Only if the land has just been lost. The next command finds that out, in `settle`.
+            if new != file {
+                let message = "the trunk no longer has what was landed; run the command again";
+                return Err(trunkline_protocol::Error::unavailable(message).into());
+            }
             steps.insert(path.clone(), Edit { path, old: file, new });
         }
         Ok(steps.into_values().collect())
@@ -136,14 +145,15 @@ impl Workspace<'_> {
 
     /// What has changed in a checkout's paths. The same request tells whether the ignore rules
     /// above them have.
-    fn selected_changes(&self, to: Seq) -> Result<Vec<FileChange>> {
+    fn selected_changes(&self, to: Seq) -> Result<Manifest> {
         let (origin, selection) = (&self.state.origin, &self.state.origin.selection);
         let outer = OuterIgnores::new(&self.disk, origin, None);
         let asked = selection.paths().iter().cloned().chain(outer.paths_if_kept()).collect();
-        let mut changes = self.host.manifest(to, origin.base, &asked)?;
-        if changes.extract_if(.., |change| !selection.covers(&change.path)).count() > 0 {
+        let mut manifest = self.host.manifest(to, origin.base, &asked)?;
+        origin.check_base(manifest.since_id)?;
+        if manifest.items.extract_if(.., |change| !selection.covers(&change.path)).count() > 0 {
             outer.forget();
         }
-        Ok(changes)
+        Ok(manifest)
     }
 }

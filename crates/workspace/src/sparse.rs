@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use trunkline_model::{RepoPath, Selection, Seq};
+use trunkline_model::{RepoPath, Selection};
 
 use crate::disk::folders_above;
 use crate::outer_ignores::OuterIgnores;
@@ -64,13 +64,13 @@ impl Workspace<'_> {
     }
 
     pub(crate) fn select(&mut self, paths: &Selection) -> Result<()> {
-        let Origin { base: at, selection: old, .. } = &self.state.origin;
+        let old = &self.state.origin.selection;
         let new: Selection = paths.paths().iter().filter(|it| !old.covers(it)).cloned().collect();
         if new.paths().is_empty() {
             return Ok(());
         }
         let base = self.base(&new)?;
-        let incoming = base.edits_by(self.host.manifest(*at, Seq::ZERO, &new)?);
+        let incoming = base.edits_by(self.state.origin.fetch_base(self.host, &new)?);
         self.add_to_selection(&new);
         self.take_in(incoming, self.state.origin.base).map(drop)
     }

@@ -9,7 +9,7 @@ use std::path::Path;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
-    ContentId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId, net_changes,
+    ChangesetId, ContentId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId, net_changes,
 };
 use trunkline_protocol::Draft;
 use xxhash_rust::xxh3::xxh3_64;
@@ -18,13 +18,13 @@ use crate::conflict::Conflict;
 use crate::error::{At, shown};
 use crate::files::Files;
 use crate::steps::Plan;
-use crate::{Edit, Error, Result};
+use crate::{Edit, Error, Host, Result};
 
 /// The folder at a working copy's root that holds its own state.
 pub const STATE_FOLDER: &str = ".trunkline";
 
 /// Opens every state file. The last byte is the version of the encoding. A checksum ends the file.
-const MAGIC: &[u8] = b"trunkline\x04";
+const MAGIC: &[u8] = b"trunkline\x05";
 /// With more changes than this in the state, the base is listed anew.
 const BASE_CHANGES_MAX: usize = 1000;
 
@@ -48,6 +48,27 @@ pub struct Origin {
     pub selection: Selection,
     /// How it holds them.
     pub layout: Layout,
+    /// The land that had the number `base`. After a loss of data another may have it.
+    pub base_id: ChangesetId,
+}
+
+impl Origin {
+    /// Fails unless `id`, which the trunk has just given for the base's number, is the base.
+    pub(crate) fn check_base(&self, id: ChangesetId) -> Result<()> {
+        let lost = || trunkline_protocol::Error::lost_base(self.base).into();
+        (id == self.base_id).then_some(()).ok_or_else(lost)
+    }
+
+    /// The base's files at these paths, as the trunk lists them.
+    pub(crate) fn fetch_base(&self, host: &dyn Host, paths: &Selection) -> Result<Vec<FileChange>> {
+        let manifest = host.manifest(self.base, Seq::ZERO, paths)?;
+        self.check_base(manifest.at_id).map(|()| manifest.items)
+    }
+
+    /// Fails if the trunk has another land under the base's number.
+    pub(crate) fn confirm_base(&self, host: &dyn Host) -> Result<()> {
+        self.fetch_base(host, &Vec::new().into()).map(drop)
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -269,7 +290,13 @@ mod tests {
     fn no_flipped_bit_gives_another_state_or_another_base() {
         let root = tempfile::tempdir().unwrap();
         let (selection, layout) = (Selection::everything(), Layout::Checkout);
-        let origin = Origin { trunk: TrunkId([1; 16]), base: Seq(5), selection, layout };
+        let origin = Origin {
+            trunk: TrunkId([1; 16]),
+            base: Seq(5),
+            selection,
+            layout,
+            base_id: ChangesetId::ROOT,
+        };
         let (path, file) = ("a".parse().unwrap(), pack_content(b"text", Mode::File).0);
         create(root.path(), origin, [(&path, &file)]).unwrap();
         let folder = root.path().join(STATE_FOLDER);
@@ -295,7 +322,13 @@ mod tests {
         let file = |number: usize| pack_content(&number.to_le_bytes(), Mode::File).0;
         let mut model: BTreeMap<_, _> = (0..1500).map(|at| (path(at), file(at))).collect();
         let (selection, layout) = (Selection::everything(), Layout::Checkout);
-        let origin = Origin { trunk: TrunkId([1; 16]), base: Seq(1), selection, layout };
+        let origin = Origin {
+            trunk: TrunkId([1; 16]),
+            base: Seq(1),
+            selection,
+            layout,
+            base_id: ChangesetId::ROOT,
+        };
         create(root.path(), origin, &model).unwrap();
         for round in 0..12 {
             let change = |at: usize| FileChange {

@@ -8,14 +8,14 @@
 use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
-use trunkline_model::{FileChange, FileEntry, Mode, Name, RepoPath, Selection, Seq};
+use trunkline_model::{FileChange, FileEntry, Mode, Name, RepoPath, Selection};
 
 use crate::conflict::Sign;
 use crate::disk::{OnDisk, Stat, Syncing, folders_above};
 use crate::files::Files;
 use crate::merge::Merged;
 use crate::recut::Recut;
-use crate::{Edit, Error, Result, Workspace, parallel};
+use crate::{Edit, Error, Origin, Result, Workspace, parallel};
 
 /// A file that changes under this many attempts in a row is being written all the time.
 const ATTEMPTS_MAX: usize = 5;
@@ -31,7 +31,7 @@ pub(crate) struct Plan {
 /// The move of a mount to the state's base, which it makes itself wherever it is not touched.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct MountMove {
-    pub(crate) from: Seq,
+    pub(crate) from: Origin,
     pub(crate) changes: Vec<FileChange>,
 }
 
@@ -74,7 +74,7 @@ impl Workspace<'_> {
         MountMove { from, mut changes }: MountMove,
         mut steps: Vec<Edit>,
     ) -> Result<Vec<Edit>> {
-        self.host.move_mount(self.state.origin.base, changes.clone())?;
+        self.host.move_mount(self.state.origin.base, self.state.origin.base_id, changes.clone())?;
         let touched = self.touched_in_mount()?;
         let mut shown = Vec::new();
         changes.retain(|change| {
@@ -97,9 +97,7 @@ impl Workspace<'_> {
             changes.extract_if(.., |change| touched.overlaps(&change.path)).collect();
         if !late.is_empty() {
             let paths = late.iter().map(|change| change.path.clone()).collect();
-            steps.extend(
-                Files::of_manifest(self.host.manifest(from, Seq::ZERO, &paths)?).edits_by(late),
-            );
+            steps.extend(Files::of_manifest(from.fetch_base(self.host, &paths)?).edits_by(late));
         }
         // The trunk may have deleted the last file of a folder in which we had deleted the others.
         let with_step =

@@ -32,6 +32,7 @@ impl Workspace<'_> {
         if seq == Seq::ZERO || seq > base {
             return Err(Error::NotInBase { seq, base });
         }
+        self.state.origin.confirm_base(self.host)?;
         let steps = edits_between(self.host, seq, Seq(seq.0 - 1), &Selection::everything())?;
         let paths = steps.iter().map(|step| step.path.clone()).collect();
         let edited = self.edits(&paths)?;

@@ -42,7 +42,10 @@ fn main() {
     seed("object", objects[0].packed());
     let items =
         ["a/b", "a/c"].map(|path| FileChange { path: path.parse().unwrap(), file: Some(file) });
-    seed("message", &[&[0], &Manifest { items: items.into(), next: None }.encode()[..]].concat());
+    seed(
+        "message",
+        &[&[0], &Manifest { items: items.into(), ..Manifest::default() }.encode()[..]].concat(),
+    );
     seed("message", &[&[2], &UploadCall(land.objects.clone()).encode()[..]].concat());
     let frames = [Frame::Objects(land.objects), Frame::Failed(Error::unavailable("no"))];
     seed("frames", &frames.map(|frame| frame.encode()).concat());

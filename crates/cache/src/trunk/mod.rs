@@ -21,7 +21,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use trunkline_model::{Change, ChangeId, Checkpoint, Page, RepoPath, Seq, View};
+use trunkline_model::{Change, ChangeId, ChangesetId, Checkpoint, Page, RepoPath, Seq, View};
 use trunkline_protocol::{
     Error, FeedEvent, Freshness, Landed, LogRequest, Result, Revocations, Summary,
 };
@@ -69,7 +69,11 @@ impl Trunk {
         let half = memory_bytes / 2;
         Trunk {
             replicas,
-            window: RwLock::new(Window::new(Checkpoint::default(), half as usize)),
+            window: RwLock::new(Window::new(
+                Checkpoint::default(),
+                ChangesetId::ROOT,
+                half as usize,
+            )),
             window_bytes: half as usize,
             views: crate::memory::bounded(half, 100 << 10, ViewWeight),
             last_built: RwLock::default(),
@@ -83,8 +87,8 @@ impl Trunk {
     }
 
     /// Begins the window at a checkpoint. The feed must go on from the number after it.
-    pub(crate) fn start_at(&self, checkpoint: Checkpoint) {
-        *self.window.write() = Window::new(checkpoint, self.window_bytes);
+    pub(crate) fn start_at(&self, checkpoint: Checkpoint, id: ChangesetId) {
+        *self.window.write() = Window::new(checkpoint, id, self.window_bytes);
         self.saw(checkpoint.seq);
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
-use trunkline_model::{ChangeId, Checkpoint, Seq, View};
+use trunkline_model::{ChangeId, ChangesetId, Checkpoint, Seq, View};
 use trunkline_protocol::Landed;
 
 /// A view lays at most this many changes over its checkpoint. Beyond that a replica's is better.
@@ -13,6 +13,8 @@ const NEAR_CHANGES_MAX: usize = 4096;
 /// Consecutive lands up to the newest, within a bound on memory, and the checkpoints among them.
 pub(super) struct Window {
     newest: Seq,
+    /// Of the land at [`Self::edge`].
+    edge_id: ChangesetId,
     lands: VecDeque<Arc<Landed>>,
     by_change_id: HashMap<ChangeId, Seq>,
     bytes: usize,
@@ -30,6 +32,7 @@ pub(crate) enum Nodes {
 /// What a view is made of. It is taken under the window's lock, and built outside it.
 pub(super) struct Recipe {
     at: Seq,
+    id: ChangesetId,
     checkpoint: Checkpoint,
     lands: Vec<Arc<Landed>>,
 }
@@ -42,17 +45,18 @@ impl Recipe {
             lands.iter().flat_map(|land| land.changes.as_deref()).flatten()
         };
         if earlier.checkpoint() == self.checkpoint && earlier.seq() <= self.at {
-            return earlier.advanced(self.at, after(earlier.seq()));
+            return earlier.advanced(self.at, self.id, after(earlier.seq()));
         }
-        View::new(self.at, self.checkpoint, after(self.checkpoint.seq))
+        View::new(self.at, self.id, self.checkpoint, after(self.checkpoint.seq))
     }
 }
 
 impl Window {
     /// An empty window, whose first land will be the one after `start`.
-    pub(super) fn new(start: Checkpoint, bytes_max: usize) -> Self {
+    pub(super) fn new(start: Checkpoint, start_id: ChangesetId, bytes_max: usize) -> Self {
         Window {
             newest: start.seq,
+            edge_id: start_id,
             lands: VecDeque::new(),
             by_change_id: HashMap::new(),
             bytes: 0,
@@ -79,6 +83,7 @@ impl Window {
         while self.bytes > self.bytes_max
             && let Some(oldest) = self.lands.pop_front()
         {
+            self.edge_id = oldest.summary.id;
             self.bytes -= oldest.memory_bytes();
             self.by_change_id.remove(&oldest.summary.header.change_id);
         }
@@ -132,15 +137,17 @@ impl Window {
     pub(super) fn recipe_on(&self, at: Seq, nodes: Nodes) -> Option<Recipe> {
         let checkpoint = self.checkpoint(at, nodes).filter(|_| at <= self.newest)?;
         let lands = self.lands(checkpoint.seq, at)?;
+        let newest = self.lands(self.edge(), at)?.next_back();
+        let id = newest.map_or(self.edge_id, |land| land.summary.id);
         let overlaid: u64 = lands.clone().map(|land| land.summary.change_count).sum();
         (overlaid <= OVERLAY_CHANGES_MAX && lands.clone().all(|land| land.changes.is_some()))
-            .then(|| Recipe { at, checkpoint, lands: lands.cloned().collect() })
+            .then(|| Recipe { at, id, checkpoint, lands: lands.cloned().collect() })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use trunkline_model::{Change, Changes, ChangesetId, Header, Mode, TreeId, pack_content};
+    use trunkline_model::{Change, Changes, Header, Mode, TreeId, pack_content};
     use trunkline_protocol::Summary;
 
     use super::*;
@@ -155,7 +162,8 @@ mod tests {
             time: Default::default(),
             message: String::new(),
         };
-        let summary = Summary { seq: Seq(seq), id: ChangesetId::ROOT, header, change_count: 1 };
+        let summary =
+            Summary { seq: Seq(seq), id: ChangesetId([seq as u8; 32]), header, change_count: 1 };
         Arc::new(Landed { summary, changes: is_listed.then(|| changes.unwrap()) })
     }
 
@@ -167,12 +175,13 @@ mod tests {
     fn view(window: &Window, at: u64) -> Option<(u64, usize)> {
         let before = window.recipe(Seq(at - 1)).map(|recipe| recipe.build(&View::default()));
         let view = window.recipe(Seq(at))?.build(&before.unwrap_or_default());
+        assert_eq!(view.id(), ChangesetId([at as u8; 32]));
         Some((view.checkpoint().seq.0, view.overlay().len()))
     }
 
     #[test]
     fn a_view_moves_to_a_new_checkpoint_only_once_its_nodes_are_here() {
-        let mut window = Window::new(checkpoint(10), usize::MAX);
+        let mut window = Window::new(checkpoint(10), ChangesetId([10; 32]), usize::MAX);
         (11..=20).for_each(|seq| window.push(land(seq, true)));
         window.note_checkpoint(checkpoint(10), Nodes::Here);
         window.note_checkpoint(checkpoint(15), Nodes::Upstream);
@@ -186,7 +195,7 @@ mod tests {
 
     #[test]
     fn no_view_reaches_across_a_land_whose_files_were_left_out() {
-        let mut window = Window::new(checkpoint(10), usize::MAX);
+        let mut window = Window::new(checkpoint(10), ChangesetId([10; 32]), usize::MAX);
         window.note_checkpoint(checkpoint(10), Nodes::Here);
         (11..=13).for_each(|seq| window.push(land(seq, seq != 12)));
         assert_eq!([11, 12, 13].map(|at| view(&window, at)), [Some((10, 1)), None, None]);
@@ -197,7 +206,8 @@ mod tests {
 
     #[test]
     fn the_oldest_lands_leave_and_take_their_views_along() {
-        let mut window = Window::new(checkpoint(10), 5 * land(11, true).memory_bytes());
+        let mut window =
+            Window::new(checkpoint(10), ChangesetId([10; 32]), 5 * land(11, true).memory_bytes());
         window.note_checkpoint(checkpoint(16), Nodes::Upstream);
         (11..=20).for_each(|seq| window.push(land(seq, true)));
 

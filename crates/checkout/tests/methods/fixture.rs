@@ -111,7 +111,13 @@ impl Machine {
         method: Method,
     ) -> Result<Method> {
         self.roots.lock().push(root.to_owned());
-        let origin = Origin { trunk: TRUNK, base: Seq(1), selection, layout: Layout::Checkout };
+        let origin = Origin {
+            trunk: TRUNK,
+            base: Seq(1),
+            selection,
+            layout: Layout::Checkout,
+            base_id: Default::default(),
+        };
         let (target, files) = (Target::claim(root)?, self.list(tree));
         self.checkouts.fill(target, origin, files, &self.contents, method).await
     }

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use trunkline_model::{FileEntry, RepoPath, Seq};
 use trunkline_protocol::Freshness;
 use trunkline_workspace::{
-    Contents, Edit, Host, TEXT_BYTES_MAX, edits_between, exact_renames, patch, rename_patch,
+    Contents, Edit, TEXT_BYTES_MAX, edits_between, exact_renames, patch, rename_patch,
 };
 
 use super::status::edit_json;
@@ -43,7 +43,10 @@ pub struct Args {
 pub fn run(context: &Context, args: Args) -> Result {
     let changes = if let Some(from) = args.from {
         let host = NodeHost::new(context);
-        let to = args.to.map_or_else(|| host.head(Seq::ZERO, Freshness::Confirmed), Ok)?;
+        let to = match args.to {
+            Some(to) => to,
+            None => context.block_on(context.client()?.head(Freshness::Confirmed))?,
+        };
         let edits = edits_between(&host, from, to, &select(&args.paths)?)?;
         print_stored(context, &edits, &Contents::landed(&host), args.detail())?
     } else {

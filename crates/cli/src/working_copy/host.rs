@@ -9,8 +9,10 @@ use indicatif::ProgressBar;
 use trunkline_checkout::Layers;
 use trunkline_client::Client;
 use trunkline_daemon::{Connection, Failure, Reply, Request, Work, Worked};
-use trunkline_model::{Change, ChangeId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId};
-use trunkline_protocol::{ErrorCode, Freshness, LandRequest, LogRequest, PackedObject};
+use trunkline_model::{
+    Change, ChangeId, ChangesetId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId,
+};
+use trunkline_protocol::{ErrorCode, Freshness, LandRequest, LogRequest, Manifest, PackedObject};
 use trunkline_workspace::{Error, Host, Layout, Origin, Piece, Result, Touched};
 
 use crate::context::Context;
@@ -130,16 +132,16 @@ fn local(error: CommandError) -> Error {
 }
 
 impl Host for NodeHost<'_> {
-    fn head(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
-        ask!(self, Work::Head(min, freshness) => Worked::Seq(head) => head)
+    fn head(&self, base: Seq, freshness: Freshness) -> Result<Seq> {
+        ask!(self, Work::Head(base, freshness) => Worked::Seq(head) => head)
     }
 
-    fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Vec<FileChange>> {
-        ask!(self, Work::Manifest { at, since, selection: selection.clone() } => Worked::Files(files) => files)
+    fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Manifest> {
+        ask!(self, Work::Manifest { at, since, selection: selection.clone() } => Worked::Manifest(it) => it)
     }
 
-    fn touched_since(&self, at: Seq, since: Seq) -> Result<Vec<FileChange>> {
-        ask!(self, Work::TouchedSince { at, since } => Worked::Files(files) => files)
+    fn touched_since(&self, at: Seq, since: Seq) -> Result<Manifest> {
+        ask!(self, Work::TouchedSince { at, since } => Worked::Manifest(it) => it)
     }
 
     fn is_file(&self, at: Seq, path: &RepoPath) -> Result<bool> {
@@ -217,8 +219,8 @@ impl Host for NodeHost<'_> {
         ask!(self, Work::Pin(self.root(), paths) => Worked::Done => ())
     }
 
-    fn move_mount(&self, base: Seq, changes: Vec<FileChange>) -> Result<()> {
-        ask!(self, Work::MoveMount(self.root(), base, changes) => Worked::Done => ())
+    fn move_mount(&self, base: Seq, id: ChangesetId, changes: Vec<FileChange>) -> Result<()> {
+        ask!(self, Work::MoveMount(self.root(), base, id, changes) => Worked::Done => ())
     }
 
     fn progress(&self, label: &'static str, total: usize) {

@@ -103,7 +103,7 @@ impl<'a> WorkingCopy<'a> {
             self.context.ui.note(
                 match workspace.settle().map_err(|error| CommandError::from(error).hint(why))? {
                     Some(seq) => format!("The land that was cut short has landed as {seq}."),
-                    None => "The land that was cut short was refused.".to_owned(),
+                    None => "The land that was cut short has not landed.".to_owned(),
                 },
             );
         }

@@ -164,7 +164,7 @@ async fn a_writer_cannot_pass_off_false_contents_or_authors() {
         let changes = Changes::new(vec![Change::write("a".parse().unwrap(), file)]).unwrap();
         let change_id = ChangeId::new("id").unwrap();
         let stack = vec![Draft { change_id, message: String::new(), authorship, changes }];
-        client.land(LandRequest { base: Seq::ZERO, stack, objects })
+        client.land(LandRequest { base: Seq::ZERO, base_id: None, stack, objects })
     };
     let (file, mut objects) = pack_content(b"the real thing", Mode::File);
     let real = PackedObject::from(objects.remove(0));

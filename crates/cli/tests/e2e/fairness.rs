@@ -29,7 +29,10 @@ async fn cache_that_lacks_early_lands() -> Cluster {
     };
     let stack = (0..LANDS).map(draft).collect();
     let client = Client::new(Config::new(&url, &token)).unwrap();
-    client.land(LandRequest { base: Seq::ZERO, stack, objects: Vec::new() }).await.unwrap();
+    client
+        .land(LandRequest { base: Seq::ZERO, base_id: None, stack, objects: Vec::new() })
+        .await
+        .unwrap();
     cluster.land_numbered(0..5000);
     wait_until("the last land is a checkpoint", || {
         cluster.metric("replica-1", "trunkline_head") > LANDS

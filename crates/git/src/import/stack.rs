@@ -88,7 +88,12 @@ impl<'a> Stacker<'a> {
             .zip(&self.history[base..])
             .map(|(commit, id)| draft(id, commit, &contents));
         let stack = drafts.collect::<Result<_, _>>()?;
-        Ok(Some(LandRequest { base: Seq(base as u64), stack, objects: staging.finish().await? }))
+        Ok(Some(LandRequest {
+            base: Seq(base as u64),
+            base_id: None,
+            stack,
+            objects: staging.finish().await?,
+        }))
     }
 
     fn read_commits(&mut self) -> Result<Vec<Commit>, Error> {

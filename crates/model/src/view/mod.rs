@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::tree::Walk;
-use crate::{Change, FileEntry, Item, Missing, RepoPath, Selection, Seq, TreeId, TreeSource};
+use crate::{
+    Change, ChangesetId, FileEntry, Item, Missing, RepoPath, Selection, Seq, TreeId, TreeSource,
+};
 
 /// A number whose tree has been derived. The default is trunk 0.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +75,7 @@ pub struct Page<T, Cursor> {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct View {
     seq: Seq,
+    id: ChangesetId,
     checkpoint: Checkpoint,
     /// Sorted by path.
     overlay: Vec<FileChange>,
@@ -82,15 +85,21 @@ impl View {
     /// The view at `seq`, from all changes after the checkpoint up to `seq`, oldest first.
     pub fn new<'a>(
         seq: Seq,
+        id: ChangesetId,
         checkpoint: Checkpoint,
         since: impl IntoIterator<Item = &'a Change>,
     ) -> Self {
-        View { seq, checkpoint, overlay: net_changes(since) }
+        View { seq, id, checkpoint, overlay: net_changes(since) }
     }
 
     /// The view at a later number on the same checkpoint, from the changes in between, oldest first.
     /// It copies this overlay, which costs far less than sorting it again.
-    pub fn advanced<'a>(&self, seq: Seq, since: impl IntoIterator<Item = &'a Change>) -> Self {
+    pub fn advanced<'a>(
+        &self,
+        seq: Seq,
+        id: ChangesetId,
+        since: impl IntoIterator<Item = &'a Change>,
+    ) -> Self {
         let (newer, mut older) = (net_changes(since), &self.overlay[..]);
         let mut overlay = Vec::with_capacity(older.len() + newer.len());
         for change in newer {
@@ -100,12 +109,17 @@ impl View {
             overlay.push(change);
         }
         overlay.extend_from_slice(older);
-        View { seq, checkpoint: self.checkpoint, overlay }
+        View { seq, id, checkpoint: self.checkpoint, overlay }
     }
 
     /// The number that it shows.
     pub fn seq(&self) -> Seq {
         self.seq
+    }
+
+    /// The land that has that number, which names all history up to it.
+    pub fn id(&self) -> ChangesetId {
+        self.id
     }
 
     /// The tree that it rests on.

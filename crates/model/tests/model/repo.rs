@@ -40,7 +40,7 @@ impl Trees {
 
     pub fn view_of(&mut self, files: &Files) -> View {
         let root = self.apply(None, &writes(files)).0;
-        View::new(Seq(1), Checkpoint { seq: Seq(1), root }, [])
+        View::new(Seq(1), Default::default(), Checkpoint { seq: Seq(1), root }, [])
     }
 
     /// Runs a walk with nothing at hand, and also gives how many nodes each round fetched.

@@ -29,7 +29,7 @@ proptest! {
             root = trees.apply(root, &changes).0;
             prop_assert_eq!(root, Trees::default().apply(None, &writes(&files)).0);
 
-            let view = |root| View::new(Seq(1), Checkpoint { seq: Seq(1), root }, []);
+            let view = |root| View::new(Seq(1), Default::default(), Checkpoint { seq: Seq(1), root }, []);
             let mut expected = net_changes(&changes);
             expected.retain(|change| before.get(&change.path) != change.file.as_ref());
             let found = crate::views::all_changes(&trees, &view(old_root), &view(root), &Selection::everything(), 700);

@@ -83,13 +83,13 @@ proptest! {
             let seq = Seq(history.len() as u64);
             let changes = land(&mut files, &path, version);
             since.extend(changes.iter().cloned());
-            let (advanced, whole) = (history.last().unwrap().0.advanced(seq, &changes), View::new(seq, checkpoint, &since));
+            let (advanced, whole) = (history.last().unwrap().0.advanced(seq, Default::default(), &changes), View::new(seq, Default::default(), checkpoint, &since));
             prop_assert_eq!(advanced.overlay(), whole.overlay());
             if is_checkpoint {
                 checkpoint = Checkpoint { seq, root: trees.apply(checkpoint.root, &std::mem::take(&mut since)).0 };
                 prop_assert_eq!(checkpoint.root, Trees::default().view_of(&files).checkpoint().root);
             }
-            history.push((View::new(seq, checkpoint, &since), files.clone()));
+            history.push((View::new(seq, Default::default(), checkpoint, &since), files.clone()));
         }
 
         let (old_view, old_files) = other.get(&history);

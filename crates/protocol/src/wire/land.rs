@@ -1,7 +1,7 @@
 //! A land request on the wire.
 
 use bytes::Bytes;
-use trunkline_model::{Changes, FileEntry, ObjectId, Seq, Timestamp};
+use trunkline_model::{Changes, ChangesetId, FileEntry, ObjectId, Seq, Timestamp};
 
 use super::Wire;
 use super::reader::{Reader, put, put_objects};
@@ -15,14 +15,14 @@ const DRAFTS_MAX: usize = 100_000;
 impl Wire for LandRequest {
     fn encode(&self) -> Bytes {
         let mut out = Vec::new();
-        put(&mut out, &(self.base, &self.stack));
+        put(&mut out, &(self.base, self.base_id, &self.stack));
         put_objects(&mut out, &self.objects);
         out.into()
     }
 
     fn decode(bytes: Bytes) -> Result<Self> {
         Reader::all(&bytes, |reader| {
-            let base = reader.take()?;
+            let (base, base_id) = reader.take()?;
             let mut changes_left = CHANGES_MAX;
             let stack = reader.list("changesets", DRAFTS_MAX, |reader| {
                 let (change_id, message, authorship) = reader.take()?;
@@ -30,7 +30,7 @@ impl Wire for LandRequest {
                 changes_left -= changes.len();
                 Ok(Draft { change_id, message, authorship, changes: Changes::new(changes)? })
             })?;
-            Ok(LandRequest { base, stack, objects: reader.objects()? })
+            Ok(LandRequest { base, base_id, stack, objects: reader.objects()? })
         })
     }
 
@@ -38,7 +38,7 @@ impl Wire for LandRequest {
         type Head<'a> = (&'a [u8], &'a [u8], Option<(&'a [u8], Timestamp)>);
         type Change<'a> = (&'a [u8], Option<FileEntry>, Option<&'a [u8]>);
         Reader::all(bytes, |reader| {
-            reader.take::<Seq>()?;
+            reader.take::<(Seq, Option<ChangesetId>)>()?;
             let mut changes = 0;
             let drafts = reader.list("changesets", DRAFTS_MAX, |reader| {
                 reader.take::<Head<'_>>()?;

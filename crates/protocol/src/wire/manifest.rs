@@ -30,7 +30,7 @@ impl Wire for ManifestRequest {
 impl Wire for Manifest {
     fn encode(&self) -> Bytes {
         let mut out = Vec::with_capacity(self.items.len() * USUAL_ITEM_BYTES);
-        put(&mut out, &(&self.next, self.items.len()));
+        put(&mut out, &(self.at_id, self.since_id, &self.next, self.items.len()));
         let mut previous: &[u8] = &[];
         for item in &self.items {
             let path = item.path.as_bytes();
@@ -45,7 +45,7 @@ impl Wire for Manifest {
 
     fn decode(bytes: Bytes) -> Result<Self> {
         Reader::all(&bytes, |reader| {
-            let next = reader.take()?;
+            let (at_id, since_id, next) = reader.take()?;
             let mut path = Vec::new();
             let items = reader.list("files", PATHS_MAX, |reader| {
                 let (shared, rest, file): (usize, &[u8], _) = reader.take()?;
@@ -56,7 +56,7 @@ impl Wire for Manifest {
                 path.extend_from_slice(rest);
                 Ok(FileChange { path: RepoPath::new(&path)?, file })
             })?;
-            Ok(Manifest { items, next })
+            Ok(Manifest { at_id, since_id, items, next })
         })
     }
 }

@@ -5,7 +5,8 @@ mod pinned;
 use bytes::Bytes;
 use proptest::prelude::*;
 use trunkline_model::{
-    Change, ChangeId, Changes, ContentId, FileChange, FileEntry, Mode, ObjectId, RepoPath, Seq,
+    Change, ChangeId, Changes, ChangesetId, ContentId, FileChange, FileEntry, Mode, ObjectId,
+    RepoPath, Seq,
 };
 use trunkline_protocol::wire::{Frame, FrameReader, Wire, encode_objects};
 use trunkline_protocol::{
@@ -48,7 +49,7 @@ proptest! {
         let request = ManifestRequest { at: Seq(9), since: Seq(2), selection, after: RepoPath::root() };
         prop_assert_eq!(round_trip(&request), request);
         let items = files.into_iter().map(|(path, file)| FileChange { path, file }).collect();
-        let manifest = Manifest { items, next };
+        let manifest = Manifest { at_id: ChangesetId([1; 32]), since_id: ChangesetId([2; 32]), items, next };
         prop_assert_eq!(round_trip(&manifest), manifest);
     }
 
@@ -60,7 +61,7 @@ proptest! {
             authorship: None,
             changes: Changes::new(vec![Change::write(path, file)]).unwrap(),
         };
-        let sent = LandRequest { base: Seq(3), stack: vec![draft; 2], objects };
+        let sent = LandRequest { base: Seq(3), base_id: Some(ChangesetId([3; 32])), stack: vec![draft; 2], objects };
         let got = round_trip(&sent);
         prop_assert_eq!((got.base, got.stack, got.objects), (sent.base, sent.stack, sent.objects));
     }

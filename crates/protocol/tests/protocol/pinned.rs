@@ -19,7 +19,8 @@ fn messages_change_only_with_the_wire_version() {
         time: Timestamp(3),
         message: "why".into(),
     };
-    let summary = Summary { seq: Seq(1), id: ChangesetId([4; 32]), header, change_count: 1 };
+    let id = ChangesetId([4; 32]);
+    let summary = Summary { seq: Seq(1), id, header, change_count: 1 };
     let status = Status {
         name: "cache-1".into(),
         role: NodeRole::Cache,
@@ -40,19 +41,30 @@ fn messages_change_only_with_the_wire_version() {
         AdminRequest::CreateToken { grant, lifetime_s: 7 }.encode(),
         Blame { file, lines: vec![Seq(1)], lands: vec![summary.clone()] }.encode(),
         Frame::Event(FeedEvent::Landed(Arc::new(landed))).encode(),
-        LandRequest { base: Seq(8), stack: vec![draft], objects: vec![objects[0].clone().into()] }
-            .encode(),
+        LandRequest {
+            base: Seq(8),
+            base_id: Some(id),
+            stack: vec![draft],
+            objects: vec![objects[0].clone().into()],
+        }
+        .encode(),
         LogRequest { from: Seq(9), path: path.clone(), limit: 10 }.encode(),
-        Manifest { items: net_changes(changes.iter()), next: None }.encode(),
+        Manifest {
+            at_id: id,
+            since_id: ChangesetId::ROOT,
+            items: net_changes(changes.iter()),
+            next: None,
+        }
+        .encode(),
         ManifestRequest { at: Seq(2), since: Seq(1), selection, after: path }.encode(),
         ObjectsCall(vec![file.content.into()], Asker::Borrower).encode(),
         vec![Revision { summary, file: Some(file), source: None }].encode(),
-        View::new(Seq(1), Checkpoint::default(), changes.iter()).encode(),
+        View::new(Seq(1), id, Checkpoint::default(), changes.iter()).encode(),
     ];
     let digest = ObjectKind::Blob.id_of(&messages.concat()).to_string();
     assert_eq!(
         (WIRE_VERSION, &digest[..16]),
-        (2, "f3f15cf37b0e576a"),
+        (3, "37ed2d4ef19390f4"),
         "raise WIRE_VERSION, then pin both anew"
     );
 }

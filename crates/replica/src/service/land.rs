@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::{counter, histogram};
 use tokio::time::timeout;
-use trunkline_model::{Header, Seq};
+use trunkline_model::{ChangesetId, Header, Seq};
 use trunkline_protocol::{
     Authorship, Caller, Draft, Error, ErrorCode, Grant, LandRequest, PackedObject, Result, Role,
 };
@@ -25,6 +25,8 @@ const PIECE_WORK: Duration = Duration::from_millis(100);
 /// A land that has passed the checks of form and access.
 struct Candidate {
     proposal: Proposal,
+    /// The base, and the land that the writer knows by that number.
+    known_base: Option<(Seq, ChangesetId)>,
     contents: Contents,
 }
 
@@ -74,6 +76,8 @@ async fn decide(replica: &Replica, caller: &Caller, request: LandRequest) -> Res
         let mut doubt = candidate.proposal.check_base(replica.state.ledger().head);
         if doubt.is_ok() {
             doubt = candidate.contents.find_in_store(replica).await?;
+        } else if candidate.known_base.is_some() {
+            doubt = Err(Error::lost_base(base));
         }
         // What this replica lacks may have landed elsewhere a moment ago, as may the land itself.
         if let Err(refusal) = doubt {
@@ -88,11 +92,12 @@ async fn decide(replica: &Replica, caller: &Caller, request: LandRequest) -> Res
 }
 
 fn check(caller: &Caller, request: LandRequest) -> Result<Candidate> {
-    let LandRequest { base, mut stack, objects } = request;
+    let LandRequest { base, base_id, mut stack, objects } = request;
     stack.iter().try_for_each(|draft| check_access(&caller.grant, draft))?;
     let contents = Contents::new(&stack, objects)?;
     let drafts = stack.iter_mut().map(|draft| (header(&caller.grant, draft), &draft.changes));
-    Ok(Candidate { proposal: Proposal::new(caller.into(), base, drafts)?, contents })
+    let known_base = base_id.filter(|_| base > Seq::ZERO).map(|id| (base, id));
+    Ok(Candidate { proposal: Proposal::new(caller.into(), base, drafts)?, known_base, contents })
 }
 
 fn check_access(grant: &Grant, draft: &Draft) -> Result<()> {
@@ -130,8 +135,13 @@ fn advance(replica: &Replica, live: &Live, mut candidate: Candidate) -> Result<S
         Some(Err(_)) => return Ok(ready(candidate.proposal, Vec::new())),
         None => {}
     }
-    let has_all = candidate.contents.find_nearby(replica, live)?;
-    if has_all && candidate.proposal.check_base(replica.state.ledger().head).is_ok() {
+    let has_base = candidate.proposal.check_base(replica.state.ledger().head).is_ok();
+    if let Some((base, id)) = candidate.known_base.filter(|_| has_base)
+        && live.record(base).map_err(disk_error)?.summary.id != id
+    {
+        return Err(Error::lost_base(base));
+    }
+    if candidate.contents.find_nearby(replica, live)? && has_base {
         return Ok(ready(candidate.proposal, candidate.contents.into_riders()));
     }
     Ok(Step::Unsure(Box::new(candidate)))

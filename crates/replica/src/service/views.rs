@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use trunkline_model::{Checkpoint, Seq, TreeId, TreeNode, View};
+use trunkline_model::{ChangesetId, Checkpoint, Seq, TreeId, TreeNode, View};
 use trunkline_protocol::{Error, Result};
 
 use super::{READ_PATIENCE, Replica, disk_error};
@@ -43,6 +43,7 @@ pub(super) async fn view(replica: &Replica, at: Seq) -> Result<Arc<View>> {
     let key = (replica.state.generation(), replica.derived.tip().shelf.generation(), at);
     let build = async {
         let record = replica.compute(move |_, live| live.record(at).map_err(disk_error)).await?;
+        let id = record.summary.id;
         // An empty land costs a read too.
         let distance = move |from: &Milestone| {
             let lands = at.0.saturating_sub(from.checkpoint.seq.0);
@@ -59,13 +60,18 @@ pub(super) async fn view(replica: &Replica, at: Seq) -> Result<Arc<View>> {
             far if far > OVERLAY_CHANGES_MAX => return Err(still_deriving(replica)),
             _ => Some(replica.far_view_turn.try_lock().map_err(|_| still_deriving(replica))?),
         };
-        let lay = move |live: &Live| lay_over(live, base.checkpoint, at);
+        let lay = move |live: &Live| lay_over(live, base.checkpoint, at, id);
         replica.compute(move |_, live| lay(live).map_err(disk_error)).await
     };
     replica.views.get_or_insert_async(&key, build).await
 }
 
-fn lay_over(live: &Live, checkpoint: Checkpoint, at: Seq) -> io::Result<Arc<View>> {
+fn lay_over(
+    live: &Live,
+    checkpoint: Checkpoint,
+    at: Seq,
+    id: ChangesetId,
+) -> io::Result<Arc<View>> {
     let (mut lands, mut changes) = (Vec::new(), Vec::new());
     for seq in (checkpoint.seq.0 + 1..=at.0).map(Seq) {
         lands.push(live.land(seq)?);
@@ -80,7 +86,7 @@ fn lay_over(live: &Live, checkpoint: Checkpoint, at: Seq) -> io::Result<Arc<View
             }
         }
     }
-    Ok(Arc::new(View::new(at, checkpoint, &changes)))
+    Ok(Arc::new(View::new(at, id, checkpoint, &changes)))
 }
 
 /// The ids come from a walk over one of this replica's views, so each has been derived here.

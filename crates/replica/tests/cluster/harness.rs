@@ -244,7 +244,7 @@ pub fn request(id: &str, base: u64, files: &[(impl AsRef<str>, impl AsRef<[u8]>)
         changes.push(Change::write(path(name.as_ref()), file));
         objects.extend(packed.into_iter().map(PackedObject::from));
     }
-    LandRequest { base: Seq(base), stack: vec![draft(id, changes)], objects }
+    LandRequest { base: Seq(base), base_id: None, stack: vec![draft(id, changes)], objects }
 }
 
 pub fn draft(id: &str, changes: Vec<Change>) -> Draft {

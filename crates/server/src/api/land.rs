@@ -117,7 +117,7 @@ pub fn parse_json_land(body: &[u8]) -> Result<LandRequest> {
     let mut seen = std::collections::HashSet::new();
     objects.retain(|object| seen.insert(object.id));
     let draft = Draft { change_id, message: land.message, authorship: None, changes };
-    Ok(LandRequest { base: Seq(land.base), stack: vec![draft], objects })
+    Ok(LandRequest { base: Seq(land.base), base_id: None, stack: vec![draft], objects })
 }
 
 /// Land a change

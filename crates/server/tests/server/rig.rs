@@ -126,7 +126,7 @@ pub fn summary(seq: u64) -> Summary {
 }
 
 pub fn empty_land() -> LandRequest {
-    LandRequest { base: HEAD, stack: vec![draft(Vec::new())], objects: Vec::new() }
+    LandRequest { base: HEAD, base_id: None, stack: vec![draft(Vec::new())], objects: Vec::new() }
 }
 
 impl Node {

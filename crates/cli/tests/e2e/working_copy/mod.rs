@@ -3,6 +3,7 @@
 mod habits;
 mod history;
 mod interrupted;
+mod lost_lands;
 mod merging;
 mod model;
 mod mount;

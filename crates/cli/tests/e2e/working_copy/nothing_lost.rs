@@ -348,7 +348,10 @@ fn land_in_other_chunks(cluster: &Cluster, bytes: &[u8]) {
         }
         staging.add_object(list).await.unwrap();
         let objects = staging.finish().await.unwrap();
-        client.land(LandRequest { base: Seq::ZERO, stack: vec![draft], objects }).await.unwrap();
+        client
+            .land(LandRequest { base: Seq::ZERO, base_id: None, stack: vec![draft], objects })
+            .await
+            .unwrap();
     });
 }
 
