@@ -11,6 +11,9 @@ from pathlib import Path
 
 from systems import sh
 
+# The reader's allocator would clear a huge page for the few kilobytes that it needs.
+READER_ENV = os.environ | {"MIMALLOC_ALLOW_THP": "0"}
+
 
 def flags(description):
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -57,7 +60,7 @@ class Bed:
 
     def read(self, where, state_folder=".trunkline"):
         """Reads every byte in a separate process, and returns their fingerprint."""
-        return sh(self.bench, "read", where, "--skip", state_folder)
+        return sh(self.bench, "read", where, "--skip", state_folder, env=READER_ENV)
 
 
 def percentiles(seconds):

@@ -124,7 +124,8 @@ impl Jobs {
         let checkout = machine.checkout(dir, at, &job.paths).await?;
         let checked_out_at_us = now_us();
         let mut reader = Command::new(&self.reader);
-        reader.arg("read").arg(dir);
+        // The allocator would clear a huge page for the few kilobytes that the reader needs.
+        reader.arg("read").arg(dir).env("MIMALLOC_ALLOW_THP", "0");
         Ok(JobRead {
             seq: checkout.seq,
             fetched_bytes: checkout.fetched_bytes,
