@@ -1,6 +1,6 @@
 //! Founding, starting and stopping a replica.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -15,7 +15,7 @@ use trunkline_consensus::{
     self as consensus, Anchor, Consensus, DiskLog, Machine, TcpTransport, Transport, create_cluster,
 };
 use trunkline_model::Changeset;
-use trunkline_server::Server;
+use trunkline_server::{Server, take_over};
 use trunkline_store::BlobStore;
 use trunkline_trunk::ENTRY_BYTES;
 
@@ -159,10 +159,12 @@ async fn loss_of(folder: Anchor) -> io::Error {
 fn lock(data_dir: &Path) -> io::Result<File> {
     fs::create_dir_all(data_dir)?;
     let folder = File::open(data_dir)?;
-    match folder.try_lock() {
+    match take_over("the data folder", || Ok(folder.try_lock()?)) {
         Ok(()) => check_format(data_dir).map(|()| folder),
-        Err(TryLockError::WouldBlock) => Err(io::Error::other("another replica is using it")),
-        Err(TryLockError::Error(cause)) => Err(cause),
+        Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => {
+            Err(io::Error::other("another replica is using it"))
+        }
+        Err(cause) => Err(cause),
     }
 }
 
@@ -231,7 +233,7 @@ fn open_transport(config: &Config) -> Result<Arc<dyn Transport>, Error> {
         )));
     }
     let listen = || {
-        let listener = TcpListener::bind(address)?;
+        let listener = take_over("the peers' port", || TcpListener::bind(address))?;
         listener.set_nonblocking(true)?;
         tokio::net::TcpListener::from_std(listener)
     };

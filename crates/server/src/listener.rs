@@ -76,7 +76,8 @@ impl Server {
             return Err(StartError::NeedsTls(wanted));
         }
         let tls = config.tls.as_ref().map(TlsFiles::listener).transpose()?.map(TlsAcceptor::from);
-        let (address, listener) = listen(wanted).map_err(|cause| match cause.kind() {
+        let listening = crate::take_over("the port", || listen(wanted));
+        let (address, listener) = listening.map_err(|cause| match cause.kind() {
             io::ErrorKind::AddrInUse => StartError::PortTaken(wanted),
             _ => StartError::Listen(wanted, cause),
         })?;

@@ -103,6 +103,35 @@ fn a_node_started_by_hand_is_found_and_a_stale_pid_is_left_alone() {
     assert!(bystander.child.try_wait().unwrap().is_none());
 }
 
+/// A process that was killed keeps its ports and its lock until the kernel has freed its memory.
+#[test]
+fn a_node_waits_for_its_predecessor_to_let_go() {
+    let cluster = Cluster::small();
+    let node = cluster.node("replica-1");
+    cluster.stop("replica-1", Signal::KILL);
+    let take = |index| {
+        let mut listener = None;
+        wait_until("the port is free", || {
+            listener = TcpListener::bind(("127.0.0.1", cluster.port(index))).ok();
+            listener.is_some()
+        });
+        listener
+    };
+    let (port, peer_port, folder) = (take(0), take(2), fs::File::open(&node.data_dir).unwrap());
+    folder.lock().unwrap();
+    let mut command = cluster.command("sh");
+    let running =
+        Running::start(command.args(["-c", "exec \"$@\" 2>&1", "sh"]).args(&node.command));
+    let wait_for = |text| while !running.next_line().contains(text) {};
+    wait_for("waiting for the port");
+    drop(port);
+    wait_for("waiting for the data folder");
+    drop(folder);
+    wait_for("waiting for the peers' port");
+    drop(peer_port);
+    assert_eq!(cluster.land("After", &[("a", "a")]), 1);
+}
+
 #[test]
 fn a_taken_port_changes_nothing() {
     let sandbox = Sandbox::new();
