@@ -41,3 +41,15 @@ A file is surely damaged if its ctime is no later than the checkout and it is cu
 
 It kills the daemon under commands. They failed with exit 1, which is now 75. And `land`, killed between the trunk's answer and the move,
 left the working copy behind with a warning; it now mounts again and finishes.
+
+## Volatile overlays, empty states and half a release
+
+Each of these was known by reading, and each has a test that failed first.
+
+- **A `volatile` overlay landed an emptied file** after a power cut. It ignores our own `fsync` too, so it can lose a pull's files and keep the
+  state, and no look at a file tells damage from work. `--resume` now sees the mark that overlayfs itself leaves in the work folder, and the next command makes
+  every difference a conflict. A checkout pays nothing; the price is the same questions after a clean reboot.
+- **A state that never reached the disk** was met with "your files are intact", while they were empty too. The message is now right, but there is no repair. That needs the
+  selection, which may be megabytes, and without a flush only a name or a symlink's 4 KiB is kept with its folder. It would give back what a new checkout gives.
+- **A `release` that was cut short** left a working copy with files missing, and `land -m` deleted those on the trunk. A removal now begins
+  by renaming the state, after which the folder is no working copy and can only be released.

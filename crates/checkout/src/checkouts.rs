@@ -159,12 +159,15 @@ impl Checkouts {
             false => Ok(()),
         };
         let Some(layers) = Layers::find(path)? else {
-            if force && remove::husk(path).at(path)? {
+            let has_begun = remove::has_begun(path);
+            if (force || has_begun) && remove::husk(path).at(path)? {
                 return Ok(());
             }
             let root = target::working_copy_at(path)?;
             self.crowd.leave(&root);
-            refuse_to_lose(&root, Touched::Anywhere)?;
+            if !has_begun {
+                refuse_to_lose(&root, Touched::Anywhere)?;
+            }
             // Removing would go on into them. Those in an overlay go out of sight with it.
             let mounts = trunkline_workspace::mounts_within(&root).at(&root)?;
             if let Some(inner) = mounts.into_iter().find(|mount| mount.place != root) {

@@ -7,12 +7,22 @@ use std::path::Path;
 
 use trunkline_workspace::STATE_FOLDER;
 
-use crate::target::PROOFS;
+use crate::target::{PROOFS, RELEASED};
 
 /// Removes a working copy. A root that someone else has mounted, such as a volume, is left empty.
 pub(crate) fn working_copy(root: &Path) -> io::Result<()> {
+    // From here on no command takes it for one, and so the files that are gone for deletions.
+    let state = root.join(STATE_FOLDER);
+    let _ = fs::rename(state.join("state"), state.join(RELEASED))
+        .or_else(|_| fs::rename(root.join(crate::overlay::LAYERS), state.join(RELEASED)));
     contents(root)?;
     empty_root(root)
+}
+
+/// Whether a removal of the working copy at `root` was cut short.
+pub(crate) fn has_begun(root: &Path) -> bool {
+    let state = root.join(STATE_FOLDER);
+    state.join(RELEASED).exists() || fs::read_dir(state).is_ok_and(|mut it| it.next().is_none())
 }
 
 /// Removes a root that holds nothing, or only an empty state folder, and gives whether it was one.

@@ -13,8 +13,10 @@ use crate::{Error, Result, remove};
 
 /// In the state folder while a checkout is being made, so that one cut short can be released.
 const UNFINISHED: &str = "unfinished";
+/// What a working copy's state is renamed to as its removal begins.
+pub(crate) const RELEASED: &str = "released";
 /// Any of these in the state folder shows that it is a working copy's, and not a namesake.
-pub(crate) const PROOFS: [&str; 2] = ["state", UNFINISHED];
+pub(crate) const PROOFS: [&str; 3] = ["state", UNFINISHED, RELEASED];
 
 /// An empty folder that one checkout has claimed. Unless it is kept, dropping it undoes all.
 #[derive(Debug)]

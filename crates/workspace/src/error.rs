@@ -33,6 +33,9 @@ pub enum Error {
     /// A file of the working copy's own state cannot be understood.
     #[error("{} is damaged, or was written by another version", .0.display())]
     Damaged(PathBuf),
+    /// A file of the state has its name, but none of its bytes.
+    #[error("{} is empty, as happens if the power fails just after a checkout", .0.display())]
+    Unwritten(PathBuf),
     /// The state was made by another user, and says which files to write and remove.
     #[error("{} belongs to another user", .0.display())]
     NotOurs(PathBuf),
@@ -83,6 +86,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// A file of the state holds these bytes, which make no sense.
+    pub fn unreadable(path: &Path, bytes: &[u8]) -> Self {
+        if bytes.is_empty() { Error::Unwritten(shown(path)) } else { Error::Damaged(shown(path)) }
+    }
+
     /// A failure to use `path`.
     pub fn io(path: &Path, cause: io::Error) -> Self {
         match cause.kind() {

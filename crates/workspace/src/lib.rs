@@ -50,7 +50,7 @@ pub use host::{Host, Piece};
 pub use landing::Landed;
 pub use mount_table::{Mounted, mounts_within};
 pub use patch::{TEXT_BYTES_MAX, patch, rename_patch};
-pub use power_cut::{Recovered, mark_unsynced};
+pub use power_cut::{Recovered, mark_unsynced, mark_untrusted};
 pub use pull::Pulled;
 pub use renames::{Rename, exact_renames};
 pub use state::{Landing, Layout, Origin, STATE_FOLDER, Unsynced, create, make_durable, origin};

@@ -1,9 +1,12 @@
-//! Keeping what a power cut does to a plain checkout from landing as if it were the user's work.
+//! Keeping what a power cut does to a checkout from landing as if it were the user's work.
 //!
 //! Syncing a checkout's files would cost every CI job dearly, so a mark names the boot in which
 //! they were written. The first command of another boot looks at what differs. A file that is torn
 //! and has not been touched since the checkout is written again. What may as well be the user's
 //! doing, such as a missing file, becomes a conflict, and so lands only on their word.
+//!
+//! A volatile overlay ignores every `fsync`, ours too. It may have lost a whole pull while the state
+//! has kept it, so there every difference becomes a conflict.
 
 use std::fs;
 use std::io;
@@ -20,6 +23,8 @@ use crate::{Edit, Result, STATE_FOLDER, Workspace, stat_cache, state};
 
 /// A symlink, whose short target is in its inode and so cannot be lost apart from its name.
 const MARK: &str = "unsynced";
+/// In the mark, instead of a boot.
+const UNTRUSTED: &str = "untrusted";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// A disk keeps or loses whole sectors.
 const SECTOR_BYTES: u64 = 512;
@@ -40,6 +45,15 @@ pub fn mark_unsynced(root: &Path) -> io::Result<()> {
     symlink(boot_id()?, root.join(STATE_FOLDER).join(MARK))
 }
 
+/// Durably notes that any write in `root` may have been lost, synced or not.
+pub fn mark_untrusted(root: &Path) -> Result<()> {
+    let folder = root.join(STATE_FOLDER);
+    match symlink(UNTRUSTED, folder.join(MARK)) {
+        Err(cause) if cause.kind() != io::ErrorKind::AlreadyExists => Err(cause).at(&folder),
+        _ => state::sync(&folder),
+    }
+}
+
 fn boot_id() -> io::Result<PathBuf> {
     Ok(fs::read_to_string(BOOT_ID)?.trim().into())
 }
@@ -47,10 +61,10 @@ fn boot_id() -> io::Result<PathBuf> {
 impl Workspace<'_> {
     pub(crate) fn recover_from_power_cut(&mut self) -> Result<Recovered> {
         let (mark, mut recovered) = (self.disk.state_folder().join(MARK), Recovered::default());
-        match fs::read_link(&mark) {
+        let is_untrusted = match fs::read_link(&mark) {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(recovered),
             Ok(boot) if boot == boot_id().at(BOOT_ID)? => return Ok(recovered),
-            other => other.at(&mark)?,
+            other => other.at(&mark)? == Path::new(UNTRUSTED),
         };
         let written = mark.symlink_metadata().and_then(|it| it.modified()).at(&mark)?;
         let written_ns = written.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i128;
@@ -60,7 +74,7 @@ impl Workspace<'_> {
             if self.state.conflict_at(&edit.path).is_some() {
                 continue;
             }
-            match self.disk.look(&edit.path)? {
+            match self.disk.look(&edit.path)?.filter(|_| !is_untrusted) {
                 Some(OnDisk::File(stat)) if !self.looks_torn(&edit, stat, written_ns)? => {}
                 Some(OnDisk::File(stat)) if edit.old.is_some() && stat.ctime_ns <= written_ns => {
                     recovered.repaired.push(edit.path.clone());

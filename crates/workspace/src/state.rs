@@ -194,7 +194,7 @@ impl State {
             }
             Some(Files::from_sorted(picked))
         };
-        let picked = pick().ok_or_else(|| Error::Damaged(shown(&path)))?;
+        let picked = pick().ok_or_else(|| Error::unreadable(&path, &bytes))?;
         Ok(picked.with(self.base_changes.clone()).edits_by(changes))
     }
 
@@ -270,7 +270,7 @@ pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
         other => other.at(path)?,
     };
     let value = checked(&bytes).and_then(|value| postcard::from_bytes(value).ok());
-    value.map(Some).ok_or_else(|| Error::Damaged(shown(path)))
+    value.map(Some).ok_or_else(|| Error::unreadable(path, &bytes))
 }
 
 /// The encoded value in a file's bytes, if they are undamaged and of this version.

@@ -39,7 +39,7 @@ pub(crate) use self::preload::preload;
 use crate::error::At;
 use crate::{Error, Listing, Result};
 
-const LAYERS: &str = ".trunkline/layers";
+pub(crate) const LAYERS: &str = ".trunkline/layers";
 const README: &str = "\
 This is a Trunkline checkout that is not mounted, as happens at a reboot. Nothing is lost.
 To bring it back, run `trunkline checkout --resume` with this folder, and enter the folder anew.
@@ -100,14 +100,18 @@ impl Layers {
     /// What the lower layer holds. Pulls since then are in the upper.
     pub fn origin(&self) -> Result<Origin> {
         let path = self.folder.join("origin");
-        let origin = postcard::from_bytes(&fs::read(&path).at(&path)?);
-        Ok(origin.map_err(|_| trunkline_workspace::Error::Damaged(path))?)
+        let bytes = fs::read(&path).at(&path)?;
+        Ok(postcard::from_bytes(&bytes)
+            .map_err(|_| trunkline_workspace::Error::unreadable(&path, &bytes))?)
     }
 
     /// Mounts a dormant checkout.
     pub(crate) fn mount_again(&self, bases: &Bases, job: Job) -> Result<()> {
         // It holds only scraps, and the mark with which a volatile overlay bars the next.
         let work = self.folder.join("work");
+        if work.join("work/incompat/volatile").exists() {
+            trunkline_workspace::mark_untrusted(&self.upper())?;
+        }
         fs::remove_dir_all(&work).and_then(|()| fs::create_dir(&work)).at(&work)?;
         self.mount(bases, job, Durability::Synced)
     }

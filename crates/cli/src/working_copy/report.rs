@@ -93,6 +93,9 @@ impl From<Error> for CommandError {
                 "make one with `trunkline mount DIR` or `trunkline checkout DIR PATH...`"
             }
             Error::Damaged(_) => "your files are intact: copy your edits to a new working copy",
+            Error::Unwritten(_) => {
+                "the files may be damaged too: save only those that you wrote, `trunkline release --force` it, and check out again"
+            }
             Error::NotOurs(_) => "work in it as that user; or, if you trust them, `chown -R` it",
             Error::RulesUnknown(_) => {
                 return CommandError::from(trunkline_protocol::Error::unavailable(message))

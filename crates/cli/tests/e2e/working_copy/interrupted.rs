@@ -335,3 +335,22 @@ fn pull_goes_through_while_the_kernel_keeps_forgetting_the_files() {
     let expected = "At trunk 2; 1 file changed.\none 2 3 4 5 6 7 8 nine\n";
     assert_eq!(cluster.shell(&script).ok(), expected);
 }
+
+#[test]
+fn a_release_whose_node_caches_die_leaves_no_work_and_can_be_run_again() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "echo '*.o' > .gitignore; mkdir d; touch d/{1..20}");
+    for kind in Kind::all() {
+        kind.make(&cluster, "work");
+        cluster.shell("touch work/d/{1..20}.o; trunkline daemon stop").ok();
+        // Each daemon that the command starts removes five files, and is killed.
+        let release = "trunkline release work; echo exit $?; trunkline daemon stop";
+        let first = cluster.shell(&format!("{} sh -c '{release}'", killer("unlinkat", 6)));
+        assert_ne!(cluster.run_in("work", "land -m Remains").code(), 0, "{kind:?}: {first}");
+        cluster.run("release work").ok();
+        assert!(!cluster.path("work").exists());
+    }
+}

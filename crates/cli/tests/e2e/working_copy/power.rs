@@ -102,3 +102,49 @@ fn what_may_be_either_damage_or_an_edit_lands_only_when_the_user_says_so() {
     a:old d/1:old d/2:old e/1:old p:old
     ");
 }
+
+/// The state reaches the disk by the kernel's own doing, and the files that came later do not.
+#[test]
+fn nothing_that_a_volatile_overlay_has_lost_lands_unless_the_user_says_so() {
+    let script =
+        "cd $top; trunkline release disk/work > /dev/null; elsewhere 'seq 300 | xargs touch'
+        trunkline checkout disk/work --method volatile > /dev/null; cd disk/work
+        elsewhere 'echo pulled > p'; trunkline pull > /dev/null; echo kept >> a; sync -f ..
+        echo lost >> b; echo synced > ../other; sync ../other
+        reboot; come_back; trunkline land -m After 2>&1 || echo exit $?
+        trunkline revert b; trunkline resolve a; trunkline land -m After";
+    let Some(shown) = needs::overlays().then(|| with_power_cuts(Kind::Plain, script)).flatten()
+    else {
+        return;
+    };
+    assert_snapshot!(shown, @"
+    The machine went down before this checkout was synced, which may be why 2 files changed. `trunkline revert` restores one, and `trunkline resolve` keeps the change.
+    Error: these files have conflicts that are not resolved
+      a
+      b
+    Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
+    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH`
+    exit 3
+    Reverted 1 file.
+    Resolved 1 conflict.
+    Landed as 4.
+    a:kept a:old b:old c:old d/1:old d/2:old e/1:old p:pulled
+    ");
+}
+
+/// `volatile` holds the moment open in which another checkout's state is not synced yet.
+#[test]
+fn a_checkout_whose_state_never_reached_the_disk_says_that_its_files_did_not_either() {
+    let script = "cd $top; trunkline checkout disk/job --method volatile > /dev/null
+        echo synced > disk/other; sync disk/other; reboot; test ! -s disk/job/a
+        (cd disk/job; trunkline land -m After 2>&1 || echo exit $?) | sed s,$top/,,
+        trunkline release --force disk/job";
+    let Some(shown) = with_power_cuts(Kind::Plain, script) else { return };
+    assert_snapshot!(shown, @"
+    Error: disk/job/.trunkline/state is empty, as happens if the power fails just after a checkout
+    Hint: the files may be damaged too: save only those that you wrote, `trunkline release --force` it, and check out again
+    exit 1
+    Released disk/job.
+    a:old b:old c:old d/1:old d/2:old e/1:old p:old
+    ");
+}
