@@ -12,11 +12,13 @@ use trunkline_workspace::{Layout, Origin, Touched, Unsynced};
 use crate::chores::{Chores, blocking};
 use crate::crowd::Crowd;
 use crate::error::At;
-use crate::overlay::{self, Bases, Drafter, Durability, Layers};
+use crate::overlay::{self, Bases, Durability, Job, Layers, Piece};
 use crate::{Error, Listing, Result, Target, plain, remove, target};
 
 /// Fewer files are written in a few milliseconds, which does not make up for being a mount.
 const OVERLAY_FILES_MIN: usize = 256;
+/// Preloading spends CPU to save time. A job that lacked fewer of its files is quick enough.
+const PRELOAD_IF_ONE_MISSED_IN: usize = 10;
 
 /// How files reach the folder.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,24 +107,23 @@ impl Checkouts {
             let cause = std::io::Error::other("the node cache may not open enough files for it");
             return Err(Error::CannotMount { root: target.root().to_owned(), cause });
         }
-        let layers = Arc::new(Layers::of_target(target));
-        let create = {
-            let (layers, origin, files) = (layers.clone(), origin.clone(), files.clone());
-            blocking(move || layers.create(&origin, &files))
+        let prepare = {
+            let (target, origin, files) = (target.clone(), origin.clone(), files.clone());
+            blocking(move || overlay::prepare(target.root(), &origin, &files))
         };
-        let wanted = (&origin.selection, files);
-        let drafted = self.drafter().draft(&layers, wanted, contents, durability, create).await;
-        let (this, target) = (self.clone(), target.clone());
+        let (unsynced, holding) = futures::join!(prepare, hold(origin, files, contents));
+        let ((pieces, held), unsynced) = (holding?, unsynced?);
+        let (this, target, files) = (self.clone(), target.clone(), files.clone());
         blocking(move || {
-            let attached = drafted.and_then(|(draft, held, unsynced)| {
-                draft.attach(&layers)?;
-                Ok((held, unsynced))
-            });
-            if let Err(Error::CannotMount { .. }) = attached {
-                layers.remove()?;
+            let root = target.root().to_owned();
+            let job = Job { files: &files, pieces: &pieces, held: &held };
+            overlay::mount_prepared(&root, &this.bases, job, durability)?;
+            let was_cold = held.missed() * PRELOAD_IF_ONE_MISSED_IN > files.len();
+            this.remember(&root, held);
+            if was_cold {
+                let crowd = this.crowd.clone();
+                this.chores.start_optional(move || overlay::preload(&root, &files, &crowd));
             }
-            let (held, unsynced) = attached?;
-            this.remember(target.root(), held);
             if durability == Durability::Synced {
                 this.sync_soon(unsynced);
             }
@@ -131,21 +132,13 @@ impl Checkouts {
         .await
     }
 
-    fn drafter(&self) -> Drafter<'_> {
-        let Checkouts { bases, chores, crowd, .. } = self;
-        Drafter { bases, chores, crowd }
-    }
-
     /// Mounts a dormant checkout again, with all its local work. `files` are those of
     /// [`Layers::origin`].
     pub async fn resume(&self, layers: Layers, files: Listing, contents: &Contents) -> Result<()> {
-        let (this, origin, layers) = (self.clone(), layers.origin()?, Arc::new(layers));
-        let (dormant, wanted) = (layers.clone(), (&origin.selection, &files));
-        let wake = blocking(move || dormant.wake());
-        let (draft, held, ()) =
-            self.drafter().draft(&layers, wanted, contents, Durability::Synced, wake).await?;
+        let (this, (pieces, held)) =
+            (self.clone(), hold(&layers.origin()?, &files, contents).await?);
         blocking(move || {
-            draft.attach(&layers)?;
+            layers.mount_again(&this.bases, Job { files: &files, pieces: &pieces, held: &held })?;
             this.remember(layers.root(), held);
             Ok(())
         })
@@ -196,10 +189,10 @@ impl Checkouts {
         let held = self.mounted.lock().remove(&root);
         let removed = remove::working_copy(&root).at(&root);
         // Evicting comes first, or unmounting would sync segments that are about to be removed.
-        let this = self.clone();
+        let bases = self.bases.clone();
         let evict = move || drop(held);
         self.unmounts.start_in_turn(&self.crowd, evict, move || {
-            this.bases.prune();
+            bases.prune();
             drop((layers, mount));
         });
         removed
@@ -207,15 +200,13 @@ impl Checkouts {
 
     /// Lets go of stale images, and of the segments of checkouts that somebody else has unmounted.
     pub fn tidy(&self) {
-        let (mounted, this) = (self.mounted.clone(), self.clone());
+        let (mounted, bases) = (self.mounted.clone(), self.bases.clone());
         let forget_unmounted = move || {
             let is_gone = |root: &PathBuf, _: &mut Held| !overlay::is_mounted(root);
             let gone: Vec<_> = mounted.lock().extract_if(is_gone).collect();
             drop(gone);
         };
-        self.unmounts.start_in_turn(&self.crowd, forget_unmounted, move || {
-            this.bases.prune();
-        });
+        self.unmounts.start_in_turn(&self.crowd, forget_unmounted, move || bases.prune());
     }
 
     fn sync_soon(&self, unsynced: Unsynced) {
@@ -231,4 +222,11 @@ impl Checkouts {
         let replaced = self.mounted.lock().insert(root.to_owned(), held);
         self.chores.start(move || drop((spare, replaced)));
     }
+}
+
+async fn hold(origin: &Origin, files: &Listing, contents: &Contents) -> Result<(Vec<Piece>, Held)> {
+    let pieces = overlay::cut(&origin.selection, files);
+    let starts: Vec<_> = pieces.iter().skip(1).map(|piece| piece.files.start).collect();
+    let entries: Vec<_> = files.iter().map(|(_, file)| *file).collect();
+    Ok((pieces, contents.hold_in_groups(&entries, &starts).await?))
 }

@@ -3,14 +3,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use trunkline_model::{Content, FileEntry, ObjectId, TrunkId, Unpacked};
+use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, Unpacked};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
-use crate::holding::TRIES_MAX;
+use crate::fill::Sources;
 use crate::inventory::{Key, SEGMENT_BYTES};
+use crate::segment::{Segment, damaged};
 use crate::shelf::Reader;
-use crate::{BLOCK_BYTES, Held, Holding, NodeCache};
+use crate::{BLOCK_BYTES, Held, NodeCache, fill};
 
+/// A try fails without being the caller's fault if a file turns out to be damaged, or if
+/// another caller's fetch, which it had joined, fails.
+const TRIES_MAX: usize = 4;
 /// For laying out objects whose size nobody has said.
 const SIZE_GUESS_BYTES: u64 = 8 << 10;
 
@@ -52,15 +56,30 @@ impl Contents {
     /// Brings these files onto the disk, each in one piece, and keeps them there while the answer
     /// lives. All that is missing is asked for at once.
     pub async fn hold(&self, files: &[FileEntry]) -> Result<Held> {
-        self.start_holding(files, &[]).finish().await
+        self.hold_in_groups(files, &[]).await
     }
 
-    /// The first half of [`Self::hold`], which starts the fetch.
-    ///
-    /// Later jobs may want these files in groups, which start at these rising indices. What is
-    /// fetched for one shares no segment with another, so each is evicted alone.
-    pub fn start_holding<'a>(&'a self, files: &'a [FileEntry], starts: &'a [usize]) -> Holding<'a> {
-        Holding::of_files(self, files, starts)
+    /// Like [`Self::hold`], for files that later jobs may want in groups, which start at these
+    /// rising indices. What is fetched for one shares no segment with another, so each is evicted alone.
+    pub async fn hold_in_groups(&self, files: &[FileEntry], starts: &[usize]) -> Result<Held> {
+        let key_of = |file: &FileEntry| match file.is_chunked() {
+            true => Key::Whole(file.content),
+            false => Key::Object(file.content.into()),
+        };
+        let wanted: Vec<_> = files.iter().map(|file| (key_of(file), file.size)).collect();
+        let held = self.hold_keys(&wanted, starts).await?;
+        let fits = |(index, file): &(usize, &FileEntry)| {
+            let slots = held.slots(*index);
+            slots.iter().all(|slot| slot.kind == ObjectKind::Blob)
+                && slots.iter().map(|slot| u64::from(slot.size)).sum::<u64>() == file.size
+        };
+        match files.iter().enumerate().find(|file| !fits(file)) {
+            Some((_, file)) => Err(Error::invalid(format!(
+                "content {} is not a file of {} bytes, as the trunk says; run `trunkline verify`",
+                file.content, file.size
+            ))),
+            None => Ok(held),
+        }
     }
 
     /// Objects of any kind, in the order asked for. They are all in memory at once.
@@ -73,7 +92,7 @@ impl Contents {
             if wanted.is_empty() {
                 return Ok(found.into_iter().flatten().collect());
             }
-            let _held = Holding::of_keys(self, wanted, &[]).finish().await?;
+            let _held = self.hold_keys(&wanted, &[]).await?;
             for (id, object) in ids.iter().zip(&mut found).filter(|(_, object)| object.is_none()) {
                 *object = self.read_back(*id);
             }
@@ -123,7 +142,7 @@ impl Contents {
         };
         let body = place.segment.body()?;
         let (slot, mut plain) = (body.slots[place.slot as usize], Vec::new());
-        let read = place.segment.read(&slot, &mut plain);
+        let read = slot.read(&body.file, &mut plain);
         read.inspect_err(|cause| self.cache.discard_damaged(&place.segment, cause)).ok()?;
         Some(Unpacked { id, kind: slot.kind, plain: plain.into() })
     }
@@ -138,7 +157,45 @@ impl Contents {
         object
     }
 
-    pub(crate) fn keeps_failing(&self) -> Error {
+    async fn hold_keys(&self, wanted: &[(Key, u64)], starts: &[usize]) -> Result<Held> {
+        // Kept until the next try has its own pins, so that what did arrive is not evicted.
+        let mut last_try: Option<Held> = None;
+        for tries in 0..TRIES_MAX {
+            let claim = self.cache.0.inventory.lock().claim(self.trunk, wanted, starts);
+            let mut held = Held::new(self.cache.clone(), claim.pins, claim.places);
+            held.fetched_bytes = last_try.take().map_or(0, |last| last.fetched_bytes);
+            let planned: usize = claim.plans.iter().map(|plan| plan.keys.len()).sum();
+            metrics::counter!("trunkline_cache_hits_total")
+                .increment((wanted.len() - planned) as u64);
+
+            // However bad the folder is, the last tries do not depend on it.
+            let sources = if tries < TRIES_MAX / 2 { Sources::Any } else { Sources::Upstream };
+            held.fetched_bytes += fill::start(self, claim.plans, sources).await?;
+            let checks = held.pinned().map(|segment| self.is_sound(segment));
+            if !futures::future::join_all(checks).await.contains(&false) {
+                return Ok(held);
+            }
+            last_try = Some(held);
+        }
+        Err(self.keeps_failing())
+    }
+
+    /// Waits for a segment to be written. If this gives `false`, the inventory has forgotten it.
+    async fn is_sound(&self, segment: &Arc<Segment>) -> bool {
+        let Some(body) = segment.outcome.wait().await else { return false };
+        if let Some(bundle) = body.bundle.as_ref().filter(|bundle| bundle.is_tampered_with()) {
+            self.cache.discard_bundle(bundle);
+            self.cache.discard(segment);
+            return false;
+        }
+        let is_untouched = segment.is_untouched();
+        if !is_untouched {
+            self.cache.discard_damaged(segment, &damaged());
+        }
+        is_untouched
+    }
+
+    fn keeps_failing(&self) -> Error {
         let folder = self.cache.0.folder.display();
         Error::unavailable(format!(
             "contents keep getting lost on their way into {folder}; try again, and check that disk"

@@ -108,7 +108,7 @@ pub(crate) fn start(
         return std::future::ready(Ok(0)).boxed();
     }
     let (mut requests, mut wholes) = (Vec::<Request>::new(), Vec::<(ContentId, Duty)>::new());
-    for Plan { segment, keys, bytes, .. } in plans {
+    for Plan { segment, keys, bytes } in plans {
         let duty = Duty { cache: contents.cache.clone(), segment };
         let mut ids = Vec::with_capacity(keys.len());
         for key in &keys {
@@ -208,10 +208,10 @@ fn write(contents: &Contents, Part { duty, ids, packed, .. }: Part) -> Result<()
         let bundle = cache.shelve(contents.trunk, &arrived, scratch).or(source);
         if slots.len() == count {
             let disk_error = |cause| cache.disk_error(&cause);
-            let mut file = duty.segment.open(cache).map_err(disk_error)?;
+            let mut file = cache.nameless_file().map_err(disk_error)?;
             file.write_all(plain).map_err(disk_error)?;
             let stamp = file.metadata().map_err(disk_error)?.into();
-            duty.complete(Body { stamp, whole: None, slots, bundle });
+            duty.complete(Body { file, stamp, whole: None, slots, bundle });
         }
         Ok(())
     })

@@ -1,11 +1,12 @@
 //! Files that are on the disk, verified, and safe from eviction.
 
+use std::fs::File;
 use std::io::{self, Write};
 use std::sync::Arc;
 
+use crate::NodeCache;
 use crate::inventory::{Pin, Place};
 use crate::segment::{Body, Segment, Slot};
-use crate::{NodeCache, Placement};
 
 /// The answer to [`Contents::hold`](crate::Contents::hold). Files are named by their index there.
 ///
@@ -15,11 +16,24 @@ pub struct Held {
     pins: Vec<Pin>,
     places: Vec<Place<u32>>,
     pub(crate) fetched_bytes: u64,
+    missed: usize,
+}
+
+/// Where a file's bytes start. They are followed by zeros up to the next block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Extent {
+    /// An index into [`Held::segments`].
+    pub segment: usize,
+    /// A multiple of [`BLOCK_BYTES`](crate::BLOCK_BYTES).
+    pub offset: u64,
 }
 
 impl Held {
     pub(crate) fn new(cache: NodeCache, pins: Vec<Pin>, places: Vec<Place<u32>>) -> Self {
-        Held { cache, pins, places, fetched_bytes: 0 }
+        let is_unwritten =
+            |place: &&Place<u32>| pins[place.segment as usize].segment.body().is_none();
+        let missed = places.iter().filter(is_unwritten).count();
+        Held { cache, pins, places, fetched_bytes: 0, missed }
     }
 
     /// What crossed the wire for this caller, leaving out the fetches of others that it joined.
@@ -27,9 +41,35 @@ impl Held {
         self.fetched_bytes
     }
 
-    /// Where the files lie.
-    pub fn placement(&self) -> Placement {
-        Placement::new(self.cache.clone(), self.pinned(), &self.places)
+    /// How many of the files had to be waited for, whoever fetched them.
+    pub fn missed(&self) -> usize {
+        self.missed
+    }
+
+    /// A new file beside the segments, which no path reaches either.
+    pub fn nameless_file(&self) -> io::Result<File> {
+        self.cache.nameless_file()
+    }
+
+    /// The files that hold the bytes. They must not be written.
+    pub fn segments(&self) -> impl ExactSizeIterator<Item = &File> {
+        self.pins.iter().map(|pin| &body(&pin.segment).file)
+    }
+
+    /// Where the file lies.
+    pub fn extent(&self, index: usize) -> Extent {
+        let offset = self.slots(index).first().map_or(0, |slot| slot.offset);
+        Extent { segment: self.places[index].segment as usize, offset }
+    }
+
+    /// The size of one of [`Self::segments`].
+    pub fn segment_bytes(&self, segment: usize) -> u64 {
+        body(&self.pins[segment].segment).stamp.size
+    }
+
+    /// Remembers some of [`Self::segments`] as they are, without holding them.
+    pub fn witness(&self, segments: impl Iterator<Item = usize>) -> Witness {
+        Witness(segments.map(|segment| self.pins[segment].segment.clone()).collect())
     }
 
     /// For reading files out, on one thread.
@@ -75,6 +115,16 @@ fn body(segment: &Segment) -> &Body {
     segment.body().expect("a hold is handed out only once its segments are written")
 }
 
+/// Some segments as they were when they were held.
+pub struct Witness(Vec<Arc<Segment>>);
+
+impl Witness {
+    /// Whether none of them has been evicted or touched since.
+    pub fn is_intact(&self) -> bool {
+        self.0.iter().all(|segment| segment.is_kept() && segment.is_untouched())
+    }
+}
+
 /// Reads held files.
 pub struct Copier<'a> {
     held: &'a Held,
@@ -95,7 +145,7 @@ impl Copier<'_> {
             io::Error::new(io::ErrorKind::InvalidData, message)
         };
         for slot in held.slots(index) {
-            segment.read(slot, &mut self.buffer).map_err(damaged)?;
+            slot.read(&body(segment).file, &mut self.buffer).map_err(damaged)?;
             target.write_all(&self.buffer)?;
         }
         Ok(())

@@ -52,7 +52,6 @@ pub(crate) struct Plan {
     pub segment: Arc<Segment>,
     pub keys: Vec<Key>,
     pub bytes: u64,
-    offsets: Vec<u64>,
 }
 
 /// The answer to [`Inventory::claim`].
@@ -149,9 +148,7 @@ impl Inventory {
             claim.pins[pin].used_bytes += bytes;
             claim.places.push(Place { segment: pin as u32, slot: place.slot });
         }
-        for plan in &mut claim.plans {
-            plan.offsets.push(plan.bytes);
-            plan.segment.planned_offsets.get_or_init(|| std::mem::take(&mut plan.offsets));
+        for plan in &claim.plans {
             self.update(plan.segment.number, |account| {
                 (account.keys, account.bytes) = (plan.keys.clone(), plan.bytes);
             });
@@ -181,7 +178,7 @@ impl Inventory {
             self.next_number += 1;
             let segment = Arc::new(Segment::planned(number));
             self.open_account(trunk, &segment);
-            plans.push(Plan { segment, keys: Vec::new(), bytes: 0, offsets: Vec::new() });
+            plans.push(Plan { segment, keys: Vec::new(), bytes: 0 });
             plans.len() - 1
         });
         if is_shared {
@@ -190,7 +187,6 @@ impl Inventory {
         let plan = &mut plans[index];
         let place = Place { segment: plan.segment.number, slot: plan.keys.len() as u32 };
         plan.keys.push(key);
-        plan.offsets.push(plan.bytes);
         plan.bytes += bytes;
         self.places.insert((trunk, key), place);
         place

@@ -47,7 +47,7 @@ async fn fill_one(
     }
     let bytes = slots.last().map_or(0, Slot::end).next_multiple_of(BLOCK_BYTES);
     let disk_error = |cause| contents.cache.disk_error(&cause);
-    let file = duty.segment.open(&contents.cache).map_err(disk_error)?;
+    let file = contents.cache.nameless_file().map_err(disk_error)?;
     file.set_len(bytes).map_err(disk_error)?;
     // One that fills the shelf would only push all else off it, and then its own first chunks.
     let is_shelved = bytes < contents.cache.shelf_capacity_bytes();
@@ -56,7 +56,7 @@ async fn fill_one(
     let fills = runs.map(|slots| fill_run(contents, &target, slots, is_shelved).boxed());
     let wire_bytes = sum(fills.collect(), REQUESTS_AT_ONCE).await?;
     let stamp = file.metadata().map_err(disk_error)?.into();
-    duty.complete(Body { stamp, whole: Some(content), slots, bundle: None });
+    duty.complete(Body { file, stamp, whole: Some(content), slots, bundle: None });
     Ok(wire_bytes)
 }
 

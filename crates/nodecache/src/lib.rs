@@ -22,16 +22,12 @@ mod contents;
 mod cores;
 mod fill;
 mod held;
-mod holding;
 mod inventory;
 mod large;
-mod placement;
 mod segment;
 mod shelf;
 
 pub use cache::NodeCache;
 pub use contents::{Contents, Upstream};
-pub use held::{Copier, Held};
-pub use holding::Holding;
-pub use placement::{Extent, Placement, Witness};
+pub use held::{Copier, Extent, Held, Witness};
 pub use segment::BLOCK_BYTES;

@@ -6,13 +6,12 @@
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use tokio::sync::SetOnce;
 use trunkline_model::{ContentId, ObjectId, ObjectKind};
 
-use crate::NodeCache;
 use crate::bundle::Bundle;
 
 /// Files start at multiples of this in their segment, and are padded with zeros to the next.
@@ -32,6 +31,13 @@ impl Slot {
     pub fn end(&self) -> u64 {
         self.offset + u64::from(self.size)
     }
+
+    /// Replaces `buffer` with the object's bytes, checked against its id.
+    pub fn read(&self, segment: &File, buffer: &mut Vec<u8>) -> io::Result<()> {
+        buffer.resize(self.size as usize, 0);
+        segment.read_exact_at(buffer, self.offset)?;
+        if self.kind.id_of(buffer) == self.id { Ok(()) } else { Err(damaged()) }
+    }
 }
 
 /// What changes whenever anyone writes to a file or replaces it.
@@ -48,9 +54,10 @@ impl From<Metadata> for Stamp {
     }
 }
 
-/// What a complete segment holds.
+/// A segment's file, and what it holds.
 #[derive(Debug)]
 pub(crate) struct Body {
+    pub file: File,
     pub stamp: Stamp,
     /// Set if the slots are the chunks of this large file, in order and with no padding between.
     pub whole: Option<ContentId>,
@@ -64,34 +71,15 @@ pub(crate) struct Body {
 #[derive(Debug)]
 pub(crate) struct Segment {
     pub number: u64,
-    /// Where each object will start, and the last will end, if their sizes are as they were claimed.
-    pub planned_offsets: OnceLock<Vec<u64>>,
     /// Set once the file is complete, or to `None` once its fetch has failed.
     pub outcome: SetOnce<Option<Body>>,
-    file: OnceLock<File>,
     is_forgotten: AtomicBool,
 }
 
 impl Segment {
     /// One that is yet to be written.
     pub fn planned(number: u64) -> Self {
-        let (planned_offsets, outcome, file) = Default::default();
-        Segment { number, planned_offsets, outcome, file, is_forgotten: false.into() }
-    }
-
-    /// Its file, which the first to ask makes.
-    pub fn open(&self, cache: &NodeCache) -> io::Result<&File> {
-        match self.file.get() {
-            Some(file) => Ok(file),
-            None => cache.nameless_file().map(|made| self.file.get_or_init(|| made)),
-        }
-    }
-
-    /// Replaces `buffer` with an object's bytes, checked against its id.
-    pub fn read(&self, slot: &Slot, buffer: &mut Vec<u8>) -> io::Result<()> {
-        buffer.resize(slot.size as usize, 0);
-        self.file.get().ok_or_else(damaged)?.read_exact_at(buffer, slot.offset)?;
-        if slot.kind.id_of(buffer) == slot.id { Ok(()) } else { Err(damaged()) }
+        Segment { number, outcome: SetOnce::new(), is_forgotten: false.into() }
     }
 
     /// `None` until the file is complete.
@@ -111,8 +99,7 @@ impl Segment {
 
     /// Whether it is complete, and nothing has written to it since, as root could through `/proc`.
     pub fn is_untouched(&self) -> bool {
-        let (Some(body), Some(file)) = (self.body(), self.file.get()) else { return false };
-        file.metadata().is_ok_and(|now| body.stamp == now.into())
+        self.body().is_some_and(|it| it.file.metadata().is_ok_and(|now| it.stamp == now.into()))
     }
 }
 

@@ -38,11 +38,15 @@ pub(crate) fn is_allowed() -> bool {
 }
 
 /// Mounts an image nowhere, by way of an empty `file`. The kernel keeps it and its segments open, so none needs a name.
-pub(super) fn mount_image(image: &[u8], mut file: File, segments: &[&File]) -> io::Result<OwnedFd> {
+pub(super) fn mount_image<'a>(
+    image: &[u8],
+    mut file: File,
+    segments: impl Iterator<Item = &'a File>,
+) -> io::Result<OwnedFd> {
     let context = fsopen("erofs", FsOpenFlags::FSOPEN_CLOEXEC)?;
     file.write_all(image)?;
     fsconfig_set_string(&context, "source", path_of(&file))?;
-    for &segment in segments {
+    for segment in segments {
         fsconfig_set_string(&context, "device", path_of(segment))?;
     }
     fsconfig_set_flag(&context, "ro")?;
@@ -50,13 +54,14 @@ pub(super) fn mount_image(image: &[u8], mut file: File, segments: &[&File]) -> i
     Ok(fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_RDONLY)?)
 }
 
-/// Mounts `upper` over `lower`, whose topmost layer comes first, nowhere.
+/// Mounts `upper` over `lower`, whose topmost layer comes first, at `root`.
 pub(super) fn mount_overlay(
     lower: &[Arc<OwnedFd>],
     upper: &Path,
     work: &Path,
+    root: &Path,
     durability: Durability,
-) -> io::Result<OwnedFd> {
+) -> io::Result<()> {
     let context = fsopen("overlay", FsOpenFlags::FSOPEN_CLOEXEC)?;
     fsconfig_set_string(&context, "source", "trunkline")?;
     lower.iter().try_for_each(|layer| fsconfig_set_fd(&context, "lowerdir+", layer))?;
@@ -75,11 +80,7 @@ pub(super) fn mount_overlay(
     fsconfig_create(&context)?;
     // So reading never waits for the disk to take a note of it.
     let attributes = MountAttrFlags::MOUNT_ATTR_NOATIME;
-    Ok(fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?)
-}
-
-/// Puts a mount in sight.
-pub(super) fn attach(mount: &OwnedFd, root: &Path) -> io::Result<()> {
+    let mount = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
     Ok(rustix::mount::move_mount(mount, "", CWD, root, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
 }
 

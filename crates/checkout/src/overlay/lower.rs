@@ -6,9 +6,8 @@ use std::os::fd::OwnedFd;
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
-use futures::future::join_all;
 use rustix::process::{getegid, geteuid};
-use trunkline_nodecache::{Extent, Placement, Witness};
+use trunkline_nodecache::{Extent, Held};
 
 use super::bases::{Base, Bases};
 use super::difference::Step;
@@ -20,30 +19,12 @@ use crate::Listing;
 /// A base lasts only while all its segments do, so it leaves out files that lie in others' segments.
 const SEGMENT_USED_ONE_IN: u64 = 4;
 
-/// A job's files, and where their bytes are or will be.
-pub(crate) struct Job {
-    pub files: Listing,
-    pub pieces: Arc<[Piece]>,
-    pub placement: Placement,
-}
-
-/// What shows exactly a job's files.
-pub(super) struct Lower {
-    /// The topmost first.
-    pub mounts: Vec<Arc<OwnedFd>>,
-    /// For each file, whether its image is new, so that no earlier job has loaded its pages.
-    pub is_unloaded: Vec<bool>,
-    bases: Vec<Arc<Base>>,
-    segments: Witness,
-}
-
-impl Lower {
-    /// Waits for all segments that the images point into, and says whether they may be read.
-    /// The kernel would keep what it read before, and serve that to every job that shares the image.
-    pub async fn is_readable(&self) -> bool {
-        let all = self.bases.iter().map(|base| &base.segments).chain([&self.segments]);
-        !join_all(all.map(Witness::confirms)).await.contains(&false)
-    }
+/// A job's files, and where their bytes are.
+#[derive(Clone, Copy)]
+pub(crate) struct Job<'a> {
+    pub files: &'a Listing,
+    pub pieces: &'a [Piece],
+    pub held: &'a Held,
 }
 
 /// How one piece is made.
@@ -54,8 +35,9 @@ struct Recipe {
     steps: Vec<Step>,
 }
 
-impl Job {
-    pub(super) fn lower(&self, bases: &Bases) -> io::Result<Lower> {
+impl Job<'_> {
+    /// Mounts, the topmost first, that together show exactly the job's files.
+    pub fn lower_layers(&self, bases: &Bases) -> io::Result<Vec<Arc<OwnedFd>>> {
         let recipes = self.recipes(bases);
         self.mount_new_bases(&recipes)?;
         let (mut own, mut done) = (Vec::new(), 0);
@@ -77,32 +59,13 @@ impl Job {
             base.mount.wait().clone().ok_or_else(refused)
         });
         let has_own = !own.is_empty() || recipes.iter().all(|recipe| recipe.base.is_none());
-        let mounts = has_own.then(|| self.mount(own)).into_iter().chain(shared);
-        Ok(Lower {
-            mounts: mounts.collect::<io::Result<_>>()?,
-            is_unloaded: self.unloaded(&recipes),
-            bases: recipes.into_iter().filter_map(|recipe| recipe.base).collect(),
-            segments: self.placement.witness(0..self.placement.segment_count()),
-        })
-    }
-
-    fn unloaded(&self, recipes: &[Recipe]) -> Vec<bool> {
-        let mut is_unloaded = vec![true; self.files.len()];
-        for (Piece { files, .. }, Recipe { new, steps, .. }) in self.pieces.iter().zip(recipes) {
-            is_unloaded[files.clone()].fill(new.is_some());
-            for step in steps {
-                if let Step::Show(index) = step {
-                    is_unloaded[files.start + index] = true;
-                }
-            }
-        }
-        is_unloaded
+        has_own.then(|| self.mount(own)).into_iter().chain(shared).collect()
     }
 
     /// New bases are entered before they are mounted, so that jobs which start together share them.
     fn recipes(&self, bases: &Bases) -> Vec<Recipe> {
         let mut shelf = bases.0.lock();
-        shelf.note_versions(&self.files);
+        shelf.note_versions(self.files);
         let mut recipe = |piece: &Piece| {
             let found = shelf.closest(&piece.folder, &self.files[piece.files.clone()]);
             if let Some((base, steps)) = found {
@@ -116,15 +79,15 @@ impl Job {
     }
 
     fn start_base(&self, Piece { folder, files }: &Piece) -> Recipe {
-        let segment_of = |index: usize| self.placement.extent(index).segment;
-        let mut used_bytes = vec![0; self.placement.segment_count()];
+        let segment_of = |index: usize| self.held.extent(index).segment;
+        let mut used_bytes = vec![0; self.held.segments().len()];
         for index in files.clone() {
             let size = self.files[index].1.size;
             used_bytes[segment_of(index)] +=
                 size.next_multiple_of(trunkline_nodecache::BLOCK_BYTES);
         }
         let is_own = |segment: usize| {
-            let least = self.placement.segment_bytes(segment) / SEGMENT_USED_ONE_IN;
+            let least = self.held.segment_bytes(segment) / SEGMENT_USED_ONE_IN;
             // A whole job is seldom repeated, and in two layers most of its folders would be merged.
             used_bytes[segment] > 0 && (used_bytes[segment] >= least || folder.is_root())
         };
@@ -138,9 +101,7 @@ impl Job {
             folder: folder.clone(),
             files: within.iter().map(|index| self.files[*index].clone()).collect(),
             mount: OnceLock::new(),
-            segments: self
-                .placement
-                .witness((0..used_bytes.len()).filter(|segment| is_own(*segment))),
+            segments: self.held.witness((0..used_bytes.len()).filter(|segment| is_own(*segment))),
         };
         let steps = left_out.into_iter().map(show).collect();
         Recipe { base: Some(Arc::new(base)), new: Some(within), steps }
@@ -160,18 +121,16 @@ impl Job {
 
     fn item(&self, index: usize) -> Item<'_> {
         let (path, file) = &self.files[index];
-        Item {
-            path: path.as_bytes(),
-            file: Some((file.mode, file.size, self.placement.extent(index))),
-        }
+        Item { path: path.as_bytes(), file: Some((file.mode, file.size, self.held.extent(index))) }
     }
 
     /// The image opens only the segments that its own items lie in.
     fn mount(&self, mut items: Vec<Item>) -> io::Result<Arc<OwnedFd>> {
-        let (mut device_of, mut devices) = (vec![None; self.placement.segment_count()], Vec::new());
+        let all: Vec<_> = self.held.segments().collect();
+        let (mut device_of, mut devices) = (vec![None; all.len()], Vec::new());
         for (.., Extent { segment, .. }) in items.iter_mut().filter_map(|item| item.file.as_mut()) {
             *segment = *device_of[*segment].get_or_insert_with(|| {
-                devices.push(*segment);
+                devices.push(all[*segment]);
                 devices.len() - 1
             });
         }
@@ -186,8 +145,6 @@ impl Job {
         };
         let image = image::build(&items, devices.len(), attributes)
             .ok_or_else(|| io::Error::other("its list of files names a path twice"))?;
-        let devices = devices.into_iter().map(|segment| self.placement.open_segment(segment));
-        let devices = devices.collect::<io::Result<Vec<_>>>()?;
-        kernel::mount_image(&image, self.placement.nameless_file()?, &devices).map(Arc::new)
+        kernel::mount_image(&image, self.held.nameless_file()?, devices.into_iter()).map(Arc::new)
     }
 }

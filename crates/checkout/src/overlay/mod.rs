@@ -16,7 +16,6 @@
 
 mod bases;
 mod difference;
-mod draft;
 mod image;
 mod kernel;
 mod lower;
@@ -28,16 +27,17 @@ use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use trunkline_model::{FileEntry, RepoPath};
 use trunkline_workspace::{Origin, Unsynced};
 
 pub(crate) use self::bases::Bases;
-pub(crate) use self::draft::Drafter;
 pub(crate) use self::kernel::{Durability, is_allowed, is_overlay as is_mounted};
+pub(crate) use self::lower::Job;
+pub(crate) use self::pieces::{Piece, cut};
+pub(crate) use self::preload::preload;
 use crate::error::At;
-use crate::{Listing, Result, Target};
+use crate::{Error, Listing, Result};
 
 pub(crate) const LAYERS: &str = ".trunkline/layers";
 const README: &str = "\
@@ -57,8 +57,6 @@ pub struct Layers {
     folder: PathBuf,
     /// While the checkout is mounted, `folder` can be reached only through this.
     uncovered_parent: Option<OwnedFd>,
-    /// Keeps a new checkout from being undone while a thread works in its folder.
-    _target: Option<Arc<Target>>,
 }
 
 impl Layers {
@@ -77,21 +75,11 @@ impl Layers {
         };
         let beneath = kernel::path_of(&parent).join(root.file_name().unwrap_or_default());
         let folder = beneath.join(LAYERS);
-        Ok(folder.is_dir().then_some(Layers {
-            root,
-            folder,
-            uncovered_parent: Some(parent),
-            _target: None,
-        }))
+        Ok(folder.is_dir().then_some(Layers { root, folder, uncovered_parent: Some(parent) }))
     }
 
     fn of_unmounted(root: PathBuf) -> Self {
-        Layers { folder: root.join(LAYERS), root, uncovered_parent: None, _target: None }
-    }
-
-    /// Those of a new checkout, which [`Self::create`] makes.
-    pub(crate) fn of_target(target: &Arc<Target>) -> Self {
-        Layers { _target: Some(target.clone()), ..Layers::of_unmounted(target.root().to_owned()) }
+        Layers { folder: root.join(LAYERS), root, uncovered_parent: None }
     }
 
     /// The checkout's real path.
@@ -117,22 +105,22 @@ impl Layers {
             .map_err(|_| trunkline_workspace::Error::unreadable(&path, &bytes))?)
     }
 
-    /// Readies a dormant checkout for being mounted.
-    pub(crate) fn wake(&self) -> Result<()> {
-        if self.work().join("work/incompat/volatile").exists() {
+    /// Mounts a dormant checkout.
+    pub(crate) fn mount_again(&self, bases: &Bases, job: Job) -> Result<()> {
+        // It holds only scraps, and the mark with which a volatile overlay bars the next.
+        let work = self.folder.join("work");
+        if work.join("work/incompat/volatile").exists() {
             trunkline_workspace::mark_untrusted(&self.upper())?;
         }
-        self.clear_work()
+        fs::remove_dir_all(&work).and_then(|()| fs::create_dir(&work)).at(&work)?;
+        self.mount(bases, job, Durability::Synced)
     }
 
-    fn work(&self) -> PathBuf {
-        self.folder.join("work")
-    }
-
-    /// It holds only scraps, and the mark with which a volatile overlay bars the next.
-    fn clear_work(&self) -> Result<()> {
-        let work = self.work();
-        fs::remove_dir_all(&work).and_then(|()| fs::create_dir(&work)).at(&work)
+    fn mount(&self, bases: &Bases, job: Job, durability: Durability) -> Result<()> {
+        let (upper, work) = (self.upper(), self.folder.join("work"));
+        job.lower_layers(bases)
+            .and_then(|lower| kernel::mount_overlay(&lower, &upper, &work, &self.root, durability))
+            .map_err(|cause| Error::CannotMount { root: self.root.clone(), cause })
     }
 
     pub(crate) fn detach(&self) -> Result<OwnedFd> {
@@ -140,19 +128,9 @@ impl Layers {
     }
 
     /// Makes all that lies beneath the mount.
-    pub(crate) fn create(&self, origin: &Origin, files: &Listing) -> Result<Unsynced> {
-        self.write(origin, files).at(&self.root)
-    }
-
-    /// Undoes [`Self::create`].
-    pub(crate) fn remove(&self) -> Result<()> {
-        fs::remove_dir_all(&self.folder).at(&self.root)?;
-        fs::remove_file(self.root.join("README")).at(&self.root)
-    }
-
     fn write(&self, origin: &Origin, files: &[(RepoPath, FileEntry)]) -> io::Result<Unsynced> {
         let upper = self.upper();
-        for folder in [&self.folder, &upper, &self.work()] {
+        for folder in [&self.folder, &upper, &self.folder.join("work")] {
             fs::create_dir(folder)?;
         }
         // The mount's root looks like the upper folder, which must thus look like the one it hides.
@@ -168,4 +146,25 @@ impl Layers {
         unsynced.0.insert(0, record);
         Ok(unsynced)
     }
+}
+
+/// Makes all that needs no contents, so it can be done while those are fetched.
+pub(crate) fn prepare(root: &Path, origin: &Origin, files: &Listing) -> Result<Unsynced> {
+    Layers::of_unmounted(root.to_owned()).write(origin, files).at(root)
+}
+
+/// If it cannot mount the layers, it undoes [`prepare`].
+pub(crate) fn mount_prepared(
+    root: &Path,
+    bases: &Bases,
+    job: Job,
+    durability: Durability,
+) -> Result<()> {
+    let layers = Layers::of_unmounted(root.to_owned());
+    if let Err(error) = layers.mount(bases, job, durability) {
+        fs::remove_dir_all(&layers.folder).at(root)?;
+        fs::remove_file(root.join("README")).at(root)?;
+        return Err(error);
+    }
+    Ok(())
 }

@@ -7,10 +7,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tokio::sync::SetOnce;
 use trunkline_checkout::{Checkouts, Error, Listing, Method, Result, Target};
 use trunkline_model::{Mode, ObjectId, RepoPath, Selection, Seq, TrunkId, pack_content};
 use trunkline_nodecache::{Contents, NodeCache, Upstream};
@@ -31,23 +30,9 @@ impl Upstream for Region {
     }
 }
 
-/// Answers once it is told whether to send the objects or an error.
-struct SlowRegion(Arc<Region>, Arc<SetOnce<bool>>);
-
-impl Upstream for SlowRegion {
-    fn objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
-        let (objects, succeeds) = (self.0.objects(ids), self.1.clone());
-        let refusal = futures::stream::iter([Err(trunkline_protocol::Error::not_found("lost"))]);
-        async move { if *succeeds.wait().await { objects } else { refusal.boxed() } }
-            .flatten_stream()
-            .boxed()
-    }
-}
-
 pub struct Machine {
     pub checkouts: Checkouts,
     pub contents: Contents,
-    cache: NodeCache,
     region: Arc<Region>,
     roots: Mutex<Vec<PathBuf>>,
     folder: TempDir,
@@ -62,22 +47,14 @@ impl Machine {
         let (folder, region) = (TempDir::new_in(parent).unwrap(), Arc::<Region>::default());
         let cache = NodeCache::open(&folder.path().join("cache"), capacity_bytes).unwrap();
         let contents = cache.contents(TRUNK, region.clone());
-        let (checkouts, roots) = Default::default();
-        Machine { checkouts, contents, cache, region, roots, folder }
+        Machine { checkouts: Checkouts::default(), contents, region, roots: <_>::default(), folder }
     }
 
     /// Loses all that a daemon has in memory.
     pub fn restart(&mut self, capacity_bytes: u64) {
-        self.cache = NodeCache::open(&self.path("cache"), capacity_bytes).unwrap();
-        self.contents = self.cache.contents(TRUNK, self.region.clone());
+        let cache = NodeCache::open(&self.path("cache"), capacity_bytes).unwrap();
+        self.contents = cache.contents(TRUNK, self.region.clone());
         self.checkouts = Checkouts::default();
-    }
-
-    /// The same cache, for a caller whose fetches wait until it is set whether they succeed.
-    pub fn slow_contents(&self) -> (Contents, Arc<SetOnce<bool>>) {
-        let succeeds = Arc::<SetOnce<bool>>::default();
-        let region = Arc::new(SlowRegion(self.region.clone(), succeeds.clone()));
-        (self.cache.contents(TRUNK, region), succeeds)
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -2,7 +2,6 @@
 //! cleanly, and `Auto` must give a plain folder. The tests then say what they skipped, and fail in CI.
 
 mod damage;
-mod drafts;
 mod fixture;
 mod sharing;
 

@@ -90,9 +90,8 @@ fn disk_bytes(folder: &TempDir) -> u64 {
 
 /// Reads as the kernel would: straight from the extent, with no check.
 fn raw(held: &Held, index: usize, size: usize) -> Vec<u8> {
-    let (placement, mut bytes) = (held.placement(), vec![0; size]);
-    let extent = placement.extent(index);
-    let segment = placement.open_segment(extent.segment).unwrap();
+    let (extent, mut bytes) = (held.extent(index), vec![0; size]);
+    let segment = held.segments().nth(extent.segment).unwrap();
     segment.read_exact_at(&mut bytes, extent.offset).unwrap();
     bytes
 }
