@@ -243,7 +243,7 @@ class Suite:
     def history(self):
         with self.cluster() as cluster:
             for count in self.args.histories:
-                filling = ["old-bases", "--rate", 10_000, "--seconds", count / 10_000]
+                filling = ["old-bases", "--rate", self.args.fill_rate, "--seconds", count / self.args.fill_rate]
                 report = cluster.replay_after(filling, "old-bases", "--rate", 500, *self.seconds(10))
                 by_age = {age: spread(it) for age, it in report["lands"]["by_base_age"].items() if it["count"] > 100}
                 result(test="history", after=count, by_base_age=by_age, **digest(report))
@@ -263,6 +263,7 @@ def main():
     parser.add_argument("--keep", action="store_true", help="leave all data behind; deleting it can take minutes")
     parser.add_argument("--small-files", action="store_true", help="see `trunkline-bench generate --help`")
     parser.add_argument("--histories", type=int, nargs="+", default=[110_000, 1_000_000])
+    parser.add_argument("--fill-rate", type=int, default=10_000, help="lands a second that make those histories")
     parser.add_argument("--seconds", type=float, help="of lands, in place of each test's own")
     parser.add_argument("--load-rates", type=int, nargs="+", default=[80, 500, 1_000, 2_000, 4_000, 8_000])
     parser.add_argument("--ceiling-rates", type=int, nargs="+", default=[10_000])
