@@ -1,6 +1,7 @@
 //! Objects on a local disk, within a bound. The oldest go first.
 
 mod queue;
+mod trickle;
 mod writer;
 
 use std::io;

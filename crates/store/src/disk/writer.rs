@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use trunkline_model::Object;
 
 use super::queue::{Edit, QUEUE_BYTES_MAX};
+use super::trickle::Trickle;
 use super::{Files, Key, Shared, count_errors};
 
 /// The disk is reclaimed a block at a time. Each is an open file, and no larger object is kept.
@@ -59,18 +60,19 @@ impl Writer {
     /// Returns once the files are open.
     pub(super) async fn start(self) -> io::Result<()> {
         let (opened, outcome) = oneshot::channel();
+        let trickle = Trickle::start(self.folder.clone())?;
         let run = move || match self.open() {
             Err(error) => drop(opened.send(Err(error))),
             Ok(runtime) => {
                 opened.send(Ok(())).ok();
-                self.run(runtime);
+                self.run(runtime, trickle);
             }
         };
         std::thread::Builder::new().name("disk-cache".into()).spawn(run)?;
         outcome.await.map_err(io::Error::other)?
     }
 
-    fn run(&self, runtime: Runtime) {
+    fn run(&self, runtime: Runtime, mut trickle: Trickle) {
         let (mut opened, mut rest) = (Ok(runtime), Duration::ZERO);
         loop {
             let cause = match opened {
@@ -82,7 +84,8 @@ impl Writer {
                     cause
                 }
                 Ok(runtime) => {
-                    runtime.block_on(self.stop.run_until_cancelled(self.write(&mut rest)));
+                    let writing = self.write(&mut rest, &mut trickle);
+                    runtime.block_on(self.stop.run_until_cancelled(writing));
                     *self.shared.files.blocking_write() = None;
                     io::Error::other("a write failed")
                 }
@@ -120,7 +123,7 @@ impl Writer {
     }
 
     /// Returns when a write has failed.
-    async fn write(&self, rest: &mut Duration) {
+    async fn write(&self, rest: &mut Duration, trickle: &mut Trickle) {
         let files = self.shared.files.read().await.clone().expect("they have just been opened");
         let rested = Instant::now() + *rest;
         loop {
@@ -143,6 +146,7 @@ impl Writer {
                 return count_errors(lost);
             }
             if !objects.is_empty() {
+                trickle.note_written(objects.iter().copied().map(bytes_on_disk).sum());
                 *rest = Duration::ZERO;
             }
         }
