@@ -38,7 +38,8 @@ struct DiskFolder {
 }
 
 fn values_apart() -> KvSeparationOptions {
-    KvSeparationOptions::default().compression(CompressionType::None)
+    // By default values under 1 KiB stay with their keys, as most packed source files are.
+    KvSeparationOptions::default().compression(CompressionType::None).separation_threshold(256)
 }
 
 /// The replicated state's folder on a real disk.
@@ -51,7 +52,7 @@ pub fn state_folder(path: PathBuf) -> Arc<dyn Folder> {
 /// For derived data.
 pub(crate) fn derived_folder(path: PathBuf) -> Arc<dyn Folder> {
     // Tree nodes are never deleted, so they are written once and compaction moves only keys.
-    let rows = ("rows".into(), Some(values_apart().separation_threshold(256)));
+    let rows = ("rows".into(), Some(values_apart()));
     Arc::new(DiskFolder { path, tables: vec![rows] })
 }
 
