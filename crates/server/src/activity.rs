@@ -54,6 +54,10 @@ impl Activity {
         }
     }
 
+    pub(crate) fn is_http1(&self) -> bool {
+        self.0.lock().is_http2 == Some(false)
+    }
+
     /// `is_paced` tells whether refusing this request may slow the connection down.
     pub(crate) fn begin_request(&self, is_paced: bool) -> Busy {
         let mut state = self.0.lock();

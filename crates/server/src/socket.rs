@@ -11,6 +11,10 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use crate::activity::Activity;
 use crate::pace::sit_out;
 
+/// hyper doubles an HTTP/1 connection's buffer whenever a read fills its 8 KiB, and keeps it while
+/// the connection is idle. With thousands of writers that came to more than a cache is given.
+const HTTP1_READ_BYTES_MAX: usize = (8 << 10) - 1;
+
 pub(crate) struct Watched<S> {
     socket: S,
     activity: Activity,
@@ -40,7 +44,15 @@ impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
             self.activity.resume();
         }
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        if self.activity.is_http1() {
+            let room = buffer.remaining().min(HTTP1_READ_BYTES_MAX);
+            let mut part = ReadBuf::new(buffer.initialize_unfilled_to(room));
+            ready!(Pin::new(&mut self.socket).poll_read(context, &mut part))?;
+            let count = part.filled().len();
+            buffer.advance(count);
+        } else {
+            ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        }
         self.activity.note_read(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
