@@ -21,6 +21,7 @@ use crate::objects::{Duty, Holder, Objects};
 const LAND_FILES_MAX: usize = 2048;
 const LAND_BYTES_MAX: u64 = 32 << 20;
 /// Some 3,000 usual lands. When more come, few are ever read, and fetching them would slow the rest.
+/// So after a second with more, that many fewer are fetched, and none at twice the rate.
 const FILES_A_SECOND_MAX: usize = 16_384;
 const QUEUED_IDS_MAX: usize = 1 << 17;
 const BATCH_IDS_MAX: usize = 512;
@@ -33,8 +34,29 @@ pub(crate) struct Ahead {
     /// New contents have a queue of their own, so that they never wait behind a cold region's copies.
     owned: mpsc::Sender<ObjectId>,
     copies: mpsc::Sender<ObjectId>,
-    /// When the current second began, and how many files have landed in it.
-    second: Mutex<(Instant, usize)>,
+    second: Mutex<Second>,
+}
+
+/// The current second, and how many of its files may be fetched.
+struct Second {
+    began: Instant,
+    landed: usize,
+    allowed: usize,
+}
+
+impl Second {
+    fn new() -> Self {
+        Second { began: Instant::now(), landed: 0, allowed: FILES_A_SECOND_MAX }
+    }
+
+    fn has_room_for(&mut self, files: usize) -> bool {
+        if let seconds @ 1.. = self.began.elapsed().as_secs() as usize {
+            let excess = self.landed.saturating_sub(seconds * FILES_A_SECOND_MAX);
+            *self = Second { allowed: FILES_A_SECOND_MAX.saturating_sub(excess), ..Second::new() };
+        }
+        self.landed += files;
+        self.landed <= self.allowed
+    }
 }
 
 impl Ahead {
@@ -44,7 +66,7 @@ impl Ahead {
             tasks.spawn(work(objects.clone(), ids, duty));
             sender
         };
-        let second = Mutex::new((Instant::now(), 0));
+        let second = Mutex::new(Second::new());
         Ahead { owned: queue(Duty::Owner), copies: queue(Duty::Standby), objects, second }
     }
 
@@ -57,7 +79,7 @@ impl Ahead {
         let ids = files.iter().map(|file| file.content.into());
         self.objects.note_fresh(ids.clone());
         let bytes: u64 = files.iter().map(|file| file.size).sum();
-        if flood.is_on() || !self.has_room_for(files.len().min(LAND_FILES_MAX)) {
+        if flood.is_on() || !self.second.lock().has_room_for(files.len().min(LAND_FILES_MAX)) {
             counter!("trunkline_cache_ahead_dropped_total").increment(files.len() as u64);
         } else if files.len() <= LAND_FILES_MAX && bytes <= LAND_BYTES_MAX {
             let share =
@@ -65,15 +87,6 @@ impl Ahead {
             enqueue(&self.owned, share(Duty::Owner));
             enqueue(&self.copies, share(Duty::Standby));
         }
-    }
-
-    fn has_room_for(&self, files: usize) -> bool {
-        let mut second = self.second.lock();
-        if second.0.elapsed() >= Duration::from_secs(1) {
-            *second = (Instant::now(), 0);
-        }
-        second.1 += files;
-        second.1 <= FILES_A_SECOND_MAX
     }
 
     /// Fetches copies of objects that their owner has just got.
@@ -108,5 +121,24 @@ async fn work(objects: Arc<Objects>, mut queue: mpsc::Receiver<ObjectId>, duty: 
             }
             drop(slot);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rush_is_not_fetched_ahead_and_what_follows_a_pause_is() {
+        let (mut second, most) = (Second::new(), FILES_A_SECOND_MAX);
+        let mut fetched_of = |files, pause_s| {
+            second.began = Instant::now() - Duration::from_secs(pause_s);
+            (0..files).filter(|_| second.has_room_for(1)).count()
+        };
+        assert_eq!(fetched_of(most, 0), most);
+        assert_eq!(fetched_of(most + 100, 1), most);
+        assert_eq!(fetched_of(3 * most, 1), most - 100);
+        assert_eq!(fetched_of(3 * most, 1), 0);
+        assert_eq!(fetched_of(5, 3), 5);
     }
 }
