@@ -4,6 +4,8 @@
 //!
 //! The lands are those of the `ceiling` workload. The digest must not change with an optimisation.
 
+#![allow(clippy::print_stdout, reason = "the report is this program's output")]
+
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
