@@ -27,6 +27,7 @@ from common import flags, result
 from systems import sh
 
 CORES = sorted(os.sched_getaffinity(0))
+SETTLE_MS = 5000  # for write-behind, between the lands that make a history and those that are timed
 
 
 def spread(latency):
@@ -147,7 +148,7 @@ class Cluster:
         pause_ms = json.loads(first[-1])["at_ms"] + 1
         file = self.trace(workload)[1]
         second = [json.loads(line) for line in file.read_text().splitlines()]
-        second = [json.dumps(event | {"at_ms": event["at_ms"] + pause_ms}) for event in second]
+        second = [json.dumps(event | {"at_ms": event["at_ms"] + pause_ms + SETTLE_MS}) for event in second]
         file.write_text("\n".join(first + second))
         (self.dir / "workload.json").unlink()
         return self.checked("replay", "--trace", file, *self.flags, "--warm-up-ms", pause_ms)
@@ -243,6 +244,7 @@ class Suite:
     def history(self):
         with self.cluster() as cluster:
             for count in self.args.histories:
+                cluster.drain()
                 filling = ["old-bases", "--rate", self.args.fill_rate, "--seconds", count / self.args.fill_rate]
                 report = cluster.replay_after(filling, "old-bases", "--rate", 500, *self.seconds(10))
                 by_age = {age: spread(it) for age, it in report["lands"]["by_base_age"].items() if it["count"] > 100}
