@@ -204,17 +204,18 @@ class Contest:
 def main():
     parser = flags(__doc__)
     parser.add_argument("--jobs", type=int, default=100)
-    parser.add_argument("--writers", type=int, nargs="+", default=[16, 64], help="that start a process for each land")
-    parser.add_argument("--connections", type=int, nargs="+", default=[64, 256], help="writers that keep theirs")
+    parser.add_argument("--writers", type=int, nargs="*", default=[16, 64], help="that start a process for each land")
+    parser.add_argument("--connections", type=int, nargs="*", default=[64, 256], help="writers that keep theirs")
     parser.add_argument("--seconds", type=float, default=10, help="of each test of lands")
+    parser.add_argument("--peers", nargs="*", choices=["git", "svn"], default=["git", "svn"])
     parser.add_argument("--keep", action="store_true", help="leave the servers' data, which is slow to remove")
     args = parser.parse_args()
     with contextlib.ExitStack() as stack:
         bed = Bed(args, stack, args.keep)
         with ThreadPoolExecutor() as pool:
-            loading = [pool.submit(Git, bed.source, bed.work),
-                       pool.submit(Subversion, bed.source, bed.work, bed.clients),
-                       pool.submit(Trunkline, bed.source, bed.work, bed.programs, bed.work)]
+            peers = dict(git=(Git, bed.source, bed.work), svn=(Subversion, bed.source, bed.work, bed.clients))
+            loading = [pool.submit(*peers[name]) for name in args.peers]
+            loading.append(pool.submit(Trunkline, bed.source, bed.work, bed.programs, bed.work))
             preparing = pool.submit(Contest, bed, args)
         for loaded in loading:
             if not loaded.exception():

@@ -64,7 +64,9 @@ impl Checkouts {
             Method::Plain => false,
             Method::Overlay => true,
             Method::Auto | Method::Volatile => {
-                files.len() >= OVERLAY_FILES_MIN && overlay::is_allowed()
+                files.len() >= OVERLAY_FILES_MIN
+                    && !self.crowd.throng().wants_plain(|| plain::room_in_memory(&target, &files))
+                    && overlay::is_allowed()
             }
         };
         if tries_overlay {
@@ -78,7 +80,7 @@ impl Checkouts {
                 Err(error) => return Err(error),
             }
         }
-        plain::write(&target, &files, contents).await?;
+        plain::write(&target, &files, contents, &self.crowd).await?;
         let this = self.clone();
         blocking(move || {
             let (root, is_checkout) = (target.root(), origin.layout == Layout::Checkout);

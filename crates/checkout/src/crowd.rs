@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::throng::Throng;
+
 /// How long a job is taken to be reading once it has its files, unless it releases them.
 const READING: Duration = Duration::from_millis(300);
 /// One that is getting its files has a core unpacking beside it; one that reads, a core preloading.
@@ -52,6 +54,16 @@ impl Crowd {
     pub fn leave(&self, root: &Path) {
         self.0.jobs.lock().remove(root);
         self.0.left.notify_all();
+    }
+
+    /// A job's share of the cores, and at least one.
+    pub fn cores_for_each(&self) -> usize {
+        let getting_files = self.0.jobs.lock().values().filter(|filled| filled.is_none()).count();
+        self.0.cores.div_ceil(getting_files.max(1))
+    }
+
+    pub fn throng(&self) -> Throng {
+        Throng { jobs: cores_wanted(&mut self.0.jobs.lock()) / CORES_A_JOB, cores: self.0.cores }
     }
 
     /// Waits until each job can have a second core. False if that is not so by the deadline.

@@ -20,6 +20,7 @@ mod overlay;
 mod plain;
 mod remove;
 mod target;
+mod throng;
 
 use std::sync::Arc;
 

@@ -1,10 +1,13 @@
 //! The folder that a checkout goes into, and undoing a checkout that does not finish.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, io};
 
 use rustix::fs::AtFlags;
+use trunkline_model::RepoPath;
 use trunkline_workspace::STATE_FOLDER;
 
 use crate::error::At;
@@ -17,6 +20,7 @@ const UNFINISHED: &str = "unfinished";
 pub(crate) const RELEASED: &str = "released";
 /// Any of these in the state folder shows that it is a working copy's, and not a namesake.
 pub(crate) const PROOFS: [&str; 3] = ["state", UNFINISHED, RELEASED];
+const TMPFS_MAGIC: u32 = 0x0102_1994;
 
 /// An empty folder that one checkout has claimed. Unless it is kept, dropping it undoes all.
 #[derive(Debug)]
@@ -78,6 +82,17 @@ impl Target {
     /// The folder's real path.
     pub fn root(&self) -> &Path {
         &self.root
+    }
+
+    /// How much more its file system takes, if that is in memory.
+    pub(crate) fn spare_tmpfs_bytes(&self) -> Option<u64> {
+        let system = rustix::fs::statfs(&self.root).ok()?;
+        (system.f_type as u32 == TMPFS_MAGIC).then(|| system.f_bavail * system.f_bsize as u64)
+    }
+
+    /// For a file that cannot be written.
+    pub(crate) fn error_at(&self, path: &RepoPath, cause: io::Error) -> Error {
+        Error::Io { path: self.root.join(OsStr::from_bytes(path.as_bytes())), cause }
     }
 
     /// Declares the checkout finished.

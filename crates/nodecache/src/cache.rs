@@ -38,6 +38,8 @@ pub(crate) struct Shared {
     /// How many files the process may have open.
     pub descriptors: u64,
     pub inventory: Mutex<Inventory>,
+    /// Large claims wait here, and not at the inventory, where they would block the runtime's threads.
+    pub large_claims: tokio::sync::Mutex<()>,
     pub shelf: Mutex<Shelf>,
     pub in_flight_kib: Arc<Semaphore>,
     pub cores: Arc<Cores>,
@@ -71,6 +73,7 @@ impl NodeCache {
             folder: folder.to_owned(),
             descriptors,
             inventory: Mutex::new(Inventory::new(capacity_bytes, segments_max)),
+            large_claims: <_>::default(),
             shelf: Mutex::new(shelf),
             in_flight_kib: Arc::new(Semaphore::new(IN_FLIGHT_KIB_MAX as usize)),
             cores: Cores::new(),

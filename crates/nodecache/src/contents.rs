@@ -1,5 +1,7 @@
 //! The cache as seen from one trunk: files, ranges and objects, fetched if they are missing.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,16 +9,19 @@ use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, Unpacke
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
 use crate::fill::Sources;
-use crate::inventory::{Key, SEGMENT_BYTES};
+use crate::inventory::{Claim, Key, SEGMENT_BYTES};
 use crate::segment::{Segment, damaged};
 use crate::shelf::Reader;
-use crate::{BLOCK_BYTES, Held, NodeCache, fill};
+use crate::{BLOCK_BYTES, Held, NodeCache, Taker, fill, taker};
 
 /// A try fails without being the caller's fault if a file turns out to be damaged, or if
 /// another caller's fetch, which it had joined, fails.
 const TRIES_MAX: usize = 4;
 /// For laying out objects whose size nobody has said.
 const SIZE_GUESS_BYTES: u64 = 8 << 10;
+
+/// Claiming this many keys takes about as long as waking a thread.
+const LARGE_CLAIM_KEYS: usize = 256;
 
 /// Where misses go.
 pub trait Upstream: Send + Sync + 'static {
@@ -62,12 +67,33 @@ impl Contents {
     /// Like [`Self::hold`], for files that later jobs may want in groups, which start at these
     /// rising indices. What is fetched for one shares no segment with another, so each is evicted alone.
     pub async fn hold_in_groups(&self, files: &[FileEntry], starts: &[usize]) -> Result<Held> {
+        self.hold_files(files, starts, None).await
+    }
+
+    /// Like [`Self::hold`], but most files that are not here yet also go to `taker`, each at most once.
+    /// It gets none after this has succeeded, but may after it has failed or been cancelled.
+    pub async fn hold_for(&self, files: &[FileEntry], taker: Arc<dyn Taker>) -> Result<Held> {
+        self.hold_files(files, &[], Some(taker)).await
+    }
+
+    /// Whether `folder` is on the same file system as the cache.
+    pub fn shares_disk_with(&self, folder: &Path) -> bool {
+        let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
+        device(folder).is_some_and(|theirs| device(&self.cache.0.folder) == Some(theirs))
+    }
+
+    async fn hold_files(
+        &self,
+        files: &[FileEntry],
+        starts: &[usize],
+        taker: Option<Arc<dyn Taker>>,
+    ) -> Result<Held> {
         let key_of = |file: &FileEntry| match file.is_chunked() {
             true => Key::Whole(file.content),
             false => Key::Object(file.content.into()),
         };
         let wanted: Vec<_> = files.iter().map(|file| (key_of(file), file.size)).collect();
-        let held = self.hold_keys(&wanted, starts).await?;
+        let held = self.hold_keys(&wanted, starts, taker).await?;
         let fits = |(index, file): &(usize, &FileEntry)| {
             let slots = held.slots(*index);
             slots.iter().all(|slot| slot.kind == ObjectKind::Blob)
@@ -92,7 +118,7 @@ impl Contents {
             if wanted.is_empty() {
                 return Ok(found.into_iter().flatten().collect());
             }
-            let _held = self.hold_keys(&wanted, &[]).await?;
+            let _held = self.hold_keys(&wanted, &[], None).await?;
             for (id, object) in ids.iter().zip(&mut found).filter(|(_, object)| object.is_none()) {
                 *object = self.read_back(*id);
             }
@@ -157,11 +183,19 @@ impl Contents {
         object
     }
 
-    async fn hold_keys(&self, wanted: &[(Key, u64)], starts: &[usize]) -> Result<Held> {
+    async fn hold_keys(
+        &self,
+        wanted: &[(Key, u64)],
+        starts: &[usize],
+        mut taker: Option<Arc<dyn Taker>>,
+    ) -> Result<Held> {
         // Kept until the next try has its own pins, so that what did arrive is not evicted.
         let mut last_try: Option<Held> = None;
         for tries in 0..TRIES_MAX {
-            let claim = self.cache.0.inventory.lock().claim(self.trunk, wanted, starts);
+            let claim = self.claim(wanted, starts).await;
+            if let Some(taker) = taker.take() {
+                taker::order(&claim, &taker);
+            }
             let mut held = Held::new(self.cache.clone(), claim.pins, claim.places);
             held.fetched_bytes = last_try.take().map_or(0, |last| last.fetched_bytes);
             let planned: usize = claim.plans.iter().map(|plan| plan.keys.len()).sum();
@@ -178,6 +212,14 @@ impl Contents {
             last_try = Some(held);
         }
         Err(self.keeps_failing())
+    }
+
+    async fn claim(&self, wanted: &[(Key, u64)], starts: &[usize]) -> Claim {
+        let _turn = match wanted.len() {
+            LARGE_CLAIM_KEYS.. => Some(self.cache.0.large_claims.lock().await),
+            _ => None,
+        };
+        self.cache.0.inventory.lock().claim(self.trunk, wanted, starts)
     }
 
     /// Waits for a segment to be written. If this gives `false`, the inventory has forgotten it.

@@ -55,6 +55,7 @@ impl Duty {
 
 impl Drop for Duty {
     fn drop(&mut self) {
+        self.segment.orders.close();
         if !self.segment.outcome.initialized() {
             self.cache.discard(&self.segment);
             let _ = self.segment.outcome.set(None);
@@ -211,6 +212,7 @@ fn write(contents: &Contents, Part { duty, ids, packed, .. }: Part) -> Result<()
             let mut file = cache.nameless_file().map_err(disk_error)?;
             file.write_all(plain).map_err(disk_error)?;
             let stamp = file.metadata().map_err(disk_error)?.into();
+            duty.segment.orders.serve(&slots, plain);
             duty.complete(Body { file, stamp, whole: None, slots, bundle });
         }
         Ok(())

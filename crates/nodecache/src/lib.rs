@@ -26,8 +26,10 @@ mod inventory;
 mod large;
 mod segment;
 mod shelf;
+mod taker;
 
 pub use cache::NodeCache;
 pub use contents::{Contents, Upstream};
 pub use held::{Copier, Extent, Held, Witness};
 pub use segment::BLOCK_BYTES;
+pub use taker::Taker;

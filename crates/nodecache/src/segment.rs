@@ -13,6 +13,7 @@ use tokio::sync::SetOnce;
 use trunkline_model::{ContentId, ObjectId, ObjectKind};
 
 use crate::bundle::Bundle;
+use crate::taker::Orders;
 
 /// Files start at multiples of this in their segment, and are padded with zeros to the next.
 pub const BLOCK_BYTES: u64 = 512;
@@ -73,13 +74,19 @@ pub(crate) struct Segment {
     pub number: u64,
     /// Set once the file is complete, or to `None` once its fetch has failed.
     pub outcome: SetOnce<Option<Body>>,
+    pub orders: Orders,
     is_forgotten: AtomicBool,
 }
 
 impl Segment {
     /// One that is yet to be written.
     pub fn planned(number: u64) -> Self {
-        Segment { number, outcome: SetOnce::new(), is_forgotten: false.into() }
+        Segment {
+            number,
+            outcome: SetOnce::new(),
+            orders: Orders::default(),
+            is_forgotten: false.into(),
+        }
     }
 
     /// `None` until the file is complete.

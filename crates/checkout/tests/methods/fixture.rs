@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use trunkline_checkout::{Checkouts, Error, Listing, Method, Result, Target};
@@ -21,19 +21,24 @@ const TRUNK: TrunkId = TrunkId([1; 16]);
 pub type Tree = BTreeMap<Vec<u8>, (Mode, Vec<u8>)>;
 
 #[derive(Default)]
-struct Region(Mutex<HashMap<ObjectId, PackedObject>>);
+pub struct Region {
+    pub objects: Mutex<HashMap<ObjectId, PackedObject>>,
+    /// Answers wait while somebody writes to this.
+    pub gate: Arc<tokio::sync::RwLock<()>>,
+}
 
 impl Upstream for Region {
     fn objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
-        let objects = self.0.lock();
-        futures::stream::iter([Ok(ids.iter().map(|id| objects[id].clone()).collect())]).boxed()
+        let (objects, gate) = (self.objects.lock(), self.gate.clone());
+        let batch = ids.iter().map(|id| objects[id].clone()).collect();
+        futures::stream::once(gate.read_owned().map(|_| Ok(batch))).boxed()
     }
 }
 
 pub struct Machine {
     pub checkouts: Checkouts,
     pub contents: Contents,
-    region: Arc<Region>,
+    pub region: Arc<Region>,
     roots: Mutex<Vec<PathBuf>>,
     folder: TempDir,
 }
@@ -90,7 +95,10 @@ impl Machine {
     pub fn list(&self, tree: &Tree) -> Listing {
         let pack = |(path, (mode, bytes)): (&Vec<u8>, &(Mode, Vec<u8>))| {
             let (file, objects) = pack_content(bytes, *mode);
-            self.region.0.lock().extend(objects.into_iter().map(|one| (one.id(), one.into())));
+            self.region
+                .objects
+                .lock()
+                .extend(objects.into_iter().map(|one| (one.id(), one.into())));
             (RepoPath::new(path).unwrap(), file)
         };
         let mut files: Vec<_> = tree.iter().map(pack).collect();
@@ -110,6 +118,16 @@ impl Machine {
         selection: Selection,
         method: Method,
     ) -> Result<Method> {
+        self.fill(root, self.list(tree), selection, method).await
+    }
+
+    pub async fn fill(
+        &self,
+        root: &Path,
+        files: Listing,
+        selection: Selection,
+        method: Method,
+    ) -> Result<Method> {
         self.roots.lock().push(root.to_owned());
         let origin = Origin {
             trunk: TRUNK,
@@ -118,8 +136,7 @@ impl Machine {
             layout: Layout::Checkout,
             base_id: Default::default(),
         };
-        let (target, files) = (Target::claim(root)?, self.list(tree));
-        self.checkouts.fill(target, origin, files, &self.contents, method).await
+        self.checkouts.fill(Target::claim(root)?, origin, files, &self.contents, method).await
     }
 
     pub fn wipe_cache(&self) {

@@ -2,6 +2,7 @@
 //! cleanly, and `Auto` must give a plain folder. The tests then say what they skipped, and fail in CI.
 
 mod damage;
+mod early;
 mod fixture;
 mod sharing;
 
