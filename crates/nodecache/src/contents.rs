@@ -1,7 +1,5 @@
 //! The cache as seen from one trunk: files, ranges and objects, fetched if they are missing.
 
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -74,12 +72,6 @@ impl Contents {
     /// It gets none after this has succeeded, but may after it has failed or been cancelled.
     pub async fn hold_for(&self, files: &[FileEntry], taker: Arc<dyn Taker>) -> Result<Held> {
         self.hold_files(files, &[], Some(taker)).await
-    }
-
-    /// Whether `folder` is on the same file system as the cache.
-    pub fn shares_disk_with(&self, folder: &Path) -> bool {
-        let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
-        device(folder).is_some_and(|theirs| device(&self.cache.0.folder) == Some(theirs))
     }
 
     async fn hold_files(

@@ -1,6 +1,6 @@
 //! Writes every file into the folder. This needs no privileges and works on any file system.
 //!
-//! What has to be fetched is written `early`, as it arrives. The rest is read out of the cache.
+//! On tmpfs, what has to be fetched is written `early`, as it arrives. All else is read out of the cache.
 
 mod early;
 mod writer;
@@ -66,9 +66,8 @@ async fn write_batch(
     crowd: &Crowd,
 ) -> Result<()> {
     let entries: Vec<_> = files[batch.clone()].iter().map(|(_, file)| *file).collect();
-    // The cache's threads serve all jobs, so they keep off a file system that may hang by itself.
-    let is_local = target.spare_tmpfs_bytes().is_some() || contents.shares_disk_with(target.root());
-    let (held, unwritten) = if is_local {
+    // The cache's threads serve all jobs. A disk could hold them up, and is slower for so many.
+    let (held, unwritten) = if target.spare_tmpfs_bytes().is_some() {
         let early = Early::new(target, files, batch.clone());
         let held = contents.hold_for(&entries, early.taker()).await?;
         (held, early.finish()?)

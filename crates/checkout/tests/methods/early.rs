@@ -1,4 +1,4 @@
-//! Plain files that are written as they arrive, by a fetch that several jobs share.
+//! Plain files that are written to tmpfs as they arrive, by a fetch that several jobs share.
 
 use std::pin::pin;
 
@@ -19,10 +19,14 @@ fn tree(folders: std::ops::Range<usize>) -> Tree {
     files.map(file).collect()
 }
 
+fn in_memory() -> Machine {
+    Machine::within("/dev/shm".as_ref(), 1 << 30)
+}
+
 #[tokio::test]
 async fn each_of_many_jobs_that_wait_for_one_fetch_gets_its_own_files() {
     for method in [Method::Plain, Method::Auto] {
-        let (machine, memory) = (Machine::new(1 << 30), Machine::within("/dev/shm".as_ref(), 0));
+        let (machine, memory) = (Machine::new(1 << 30), in_memory());
         let job =
             |number: usize| (memory.path(&number.to_string()), tree(number % 5..6 + number % 3));
         let jobs: Vec<_> = (0..24).map(job).collect();
@@ -41,7 +45,7 @@ async fn each_of_many_jobs_that_wait_for_one_fetch_gets_its_own_files() {
 
 #[tokio::test]
 async fn a_job_that_is_cancelled_gets_no_more_files_from_the_fetch_that_goes_on() {
-    let (machine, tree) = (Machine::new(1 << 30), tree(0..6));
+    let (machine, tree) = (in_memory(), tree(0..6));
     let (cancelled, other) = (machine.path("cancelled"), machine.path("other"));
     let closed = machine.region.gate.write().await;
     assert!(poll!(Box::pin(machine.checkout(&cancelled, &tree, Method::Plain))).is_pending());
@@ -55,7 +59,7 @@ async fn a_job_that_is_cancelled_gets_no_more_files_from_the_fetch_that_goes_on(
 
 #[tokio::test]
 async fn bad_bytes_late_in_a_fetch_undo_what_was_written_before() {
-    let (machine, tree) = (Machine::new(1 << 30), tree(0..6));
+    let (machine, tree) = (in_memory(), tree(0..6));
     let (root, files) = (machine.path("job"), machine.list(&tree));
     let (_, mut forged) = pack_content(b"forged", Mode::File);
     let last = files.last().unwrap().1.content.into();
