@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use trunkline_client::Client;
@@ -62,6 +63,8 @@ pub enum Work {
     LandedFiles(OsString, Vec<RepoPath>),
     /// Keeps these paths of a mount as they are when it next moves. Answered by [`Worked::Done`].
     Pin(OsString, Vec<RepoPath>),
+    /// Like [`Work::Read`], for all of several small files. Answered by [`Worked::Contents`].
+    ReadWhole(Vec<FileEntry>),
 }
 
 /// The answer to a [`Work`].
@@ -83,6 +86,8 @@ pub enum Worked {
     Paths(Selection),
     /// One for each path that was asked about.
     Entries(Vec<Option<FileEntry>>),
+    /// One for each file that was asked for.
+    Contents(Vec<Bytes>),
 }
 
 pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> Result<Worked> {
@@ -101,6 +106,10 @@ pub(crate) async fn answer(remote: Remote, mounts: &Arc<Mounts>, work: Work) -> 
         Work::Prefetch(files) => remote.contents.prefetch(&files).await.map(|()| Worked::Done)?,
         Work::Read(file, offset, length) => {
             Worked::Bytes(remote.contents.read(&file, offset, length).await?)
+        }
+        Work::ReadWhole(files) => {
+            let reads = files.iter().map(|file| remote.contents.read(file, 0, usize::MAX));
+            Worked::Contents(try_join_all(reads).await?)
         }
         Work::Touched(root) => Worked::Paths(mount_at(&root)?.touched().await?),
         Work::MountedFiles(root, selection) => {

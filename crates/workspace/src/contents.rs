@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use trunkline_model::{
     BLOB_BYTES_MAX, Content, FileEntry, Mode, Object, ObjectId, Unpacked, pack_content_from,
 };
@@ -12,6 +13,9 @@ use trunkline_protocol::PackedObject;
 use crate::disk::{Disk, Syncing};
 use crate::error::{At, shown};
 use crate::{Error, Host, Result, state};
+
+/// Beyond this, a call to the node cache costs little beside the bytes.
+const SMALL_BYTES: u64 = 128 << 10;
 
 /// Reads contents. What has not landed is kept in the working copy, where no cache can evict it.
 pub struct Contents<'a> {
@@ -48,6 +52,18 @@ impl<'a> Contents<'a> {
             }
         }
         if wanted.is_empty() { Ok(()) } else { self.host.prefetch(&wanted) }
+    }
+
+    /// The bytes of those of the files that are small and have landed, read in one go.
+    pub(crate) fn read_small(&self, files: &[FileEntry]) -> Result<Vec<Option<Bytes>>> {
+        let is_wanted =
+            |file: &FileEntry| Ok(file.size <= SMALL_BYTES && !self.try_is_local(file)?);
+        let wanted = files.iter().map(is_wanted).collect::<Result<Vec<_>>>()?;
+        let small = files.iter().zip(&wanted).filter_map(|(file, is)| is.then_some(*file));
+        let small = Vec::from_iter(small);
+        let read = if small.is_empty() { Vec::new() } else { self.host.read_whole(small)? };
+        let mut read = read.into_iter();
+        Ok(wanted.into_iter().map(|is| is.then(|| read.next()).flatten()).collect())
     }
 
     /// Passes a file of any size to `sink`, a piece at a time.

@@ -35,7 +35,8 @@ impl Workspace<'_> {
         file: FileEntry,
     ) -> Result<()> {
         let file = FileEntry { mode: Mode::File, ..file };
-        let staged = self.disk.stage(&file, &self.contents, Syncing::EachFile)?;
+        let staged = self.disk.stage_all(&[file], &self.contents)?;
+        self.disk.sync_staged(&staged, Syncing::EachFile)?;
         let commit: String = commit.as_str().chars().take(8).collect();
         let place = |attempt: usize| {
             let commit = if attempt == 1 { commit.clone() } else { format!("{commit}-{attempt}") };
@@ -49,7 +50,7 @@ impl Workspace<'_> {
         let copy =
             (1..).map(place).find(|it| !is_taken(it)).expect("a folder holds finitely many names");
         let folder = copy.parent().expect("it has just been joined to one");
-        fs::create_dir_all(folder).and_then(|()| fs::rename(staged, &copy)).at(&copy)?;
+        fs::create_dir_all(folder).and_then(|()| fs::rename(&staged[0], &copy)).at(&copy)?;
         self.just_displaced = Some(self.displaced_folder());
         let top = self.disk.state_folder();
         folder.ancestors().take_while(|above| above.starts_with(&top)).try_for_each(state::sync)

@@ -44,6 +44,9 @@ pub trait Host: Sync {
     /// Up to `length` verified bytes of a landed file.
     fn read(&self, file: &FileEntry, offset: u64, length: usize) -> Result<Bytes>;
 
+    /// The verified bytes of each of these small landed files.
+    fn read_whole(&self, files: Vec<FileEntry>) -> Result<Vec<Bytes>>;
+
     /// Uploads what must go ahead of a land, and gives the objects that may ride in it.
     fn stage(&self, pieces: &mut dyn Iterator<Item = Result<Piece>>) -> Result<Vec<PackedObject>>;
 

@@ -11,6 +11,7 @@
 //! changes to the files. `power_cut` keeps damaged files from landing as if they were edits.
 
 mod adoption;
+mod base;
 mod commit;
 mod conflict;
 mod contents;

@@ -27,3 +27,14 @@ pub(crate) fn map<T: Sync, U: Send>(
         Ok(all)
     })
 }
+
+/// Runs both at once.
+pub(crate) fn join<T: Send, U>(
+    aside: impl FnOnce() -> T + Send,
+    here: impl FnOnce() -> U,
+) -> (T, U) {
+    thread::scope(|scope| {
+        let (aside, here) = (scope.spawn(aside), here());
+        (aside.join().unwrap_or_else(|panic| resume_unwind(panic)), here)
+    })
+}

@@ -8,7 +8,7 @@ use trunkline_protocol::{Freshness, Manifest};
 use crate::follow::Route;
 use crate::outer_ignores::OuterIgnores;
 use crate::steps::{MountMove, Plan};
-use crate::{Edit, Landing, Layout, Rename, Result, Workspace};
+use crate::{Edit, Landing, Layout, Rename, Result, Workspace, parallel};
 
 /// The outcome of a pull.
 #[derive(Debug, Clone, Default)]
@@ -42,7 +42,7 @@ impl Workspace<'_> {
         let (file_count, followed) = match self.state.origin.layout {
             Layout::Checkout => {
                 let Manifest { at_id, items, .. } = self.selected_changes(to)?;
-                let incoming = self.state.base_edits(&self.disk.state_folder(), items)?;
+                let incoming = self.state.base.edits(&self.disk.state_folder(), items)?;
                 (self.state.origin.base, self.state.origin.base_id) = (to, at_id);
                 (incoming.len(), self.take_in(incoming, from)?)
             }
@@ -98,10 +98,13 @@ impl Workspace<'_> {
         if let Landing::Acknowledged(_) = self.state.landing {
             incoming = self.steps_past_landed_stack(incoming)?;
         }
-        // Fetched while a failure still leaves everything as it was.
+        // Fetched while a failure still leaves everything as it was, and beside the first look at
+        // the files, which in an overlay is the dearest.
         let changed = incoming.iter().filter(|edit| edit.old != edit.new);
-        self.contents.prefetch(changed.filter_map(|edit| edit.new))?;
-        self.route(incoming, from)
+        let wanted = Vec::from_iter(changed.filter_map(|edit| edit.new));
+        let (fetched, routes) =
+            parallel::join(|| self.contents.prefetch(wanted), || self.route(incoming, from));
+        fetched.and(routes)
     }
 
     /// Brings the stack, in memory, onto the new base, and gives the steps for the files.

@@ -157,7 +157,7 @@ impl Workspace<'_> {
     }
 
     fn find_all(&self, steps: &[Edit]) -> Result<Vec<(Option<OnDisk>, Option<FileEntry>)>> {
-        let mut found = parallel::map(steps, 64, |step| self.find(step))?;
+        let mut found = parallel::map(steps, 32, |step| self.find(step))?;
         let mut recut = Recut::new(&self.disk, Some(&self.contents));
         for (step, (_, file)) in steps.iter().zip(&mut found) {
             *file = file.map(|file| recut.recognise(file, &[step.old, step.new]));
@@ -239,18 +239,26 @@ impl Workspace<'_> {
                 self.make_folders(&step.path, &mut folders, &planned)?;
                 continue;
             }
-            self.make_folders(&step.path.parent().unwrap_or_default(), &mut folders, &planned)?;
             let is_file = matches!(seen, Some(OnDisk::File(_)));
+            if !is_file {
+                self.make_folders(&step.path.parent().unwrap_or_default(), &mut folders, &planned)?;
+            }
             if seen.is_some() && !is_file {
                 self.clear_away(&step.path, &planned)?;
             }
             files.push((step, file, seen.filter(|_| is_file)));
         }
-        let syncing = Syncing::suited_to(self.state.origin.layout, all.len());
-        let done = parallel::map(&files, 2, |(step, file, seen)| {
-            let staged = self.disk.stage(file, &self.contents, syncing)?;
-            self.host.progress("Writing files", files.len());
-            self.is_as_seen(step, *seen)?.then(|| self.disk.put(&staged, &step.path)).transpose()
+        let syncing = self.disk.syncing_for(all.len());
+        let entries = Vec::from_iter(files.iter().map(|(_, file, _)| *file));
+        let staged = self.disk.stage_all(&entries, &self.contents)?;
+        let (synced, ()) = parallel::join(
+            || self.disk.sync_staged(&staged, syncing),
+            || self.disk.copy_up_folders_of(files.iter().map(|(step, ..)| &step.path)),
+        );
+        synced?;
+        let files = Vec::from_iter(files.into_iter().zip(staged));
+        let done = parallel::map(&files, 16, |((step, _, seen), staged)| {
+            self.is_as_seen(step, *seen)?.then(|| self.disk.put(staged, &step.path)).transpose()
         })?;
         self.sync_folders_of(all, syncing)?;
         Ok(done.iter().all(Option::is_some))

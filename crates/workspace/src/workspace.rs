@@ -68,7 +68,7 @@ pub fn has_unlanded_work(root: &Path, touched: &Touched) -> Result<bool> {
     {
         return Ok(true);
     }
-    let base = state.load_base(&disk.state_folder())?;
+    let base = state.base.load(&disk.state_folder())?;
     let roots = state.with_stack_paths(&touched.roots(&disk, &base)?);
     Ok(!state.compare(&disk, base, &roots, None)?.is_empty())
 }
@@ -255,7 +255,7 @@ impl<'a> Workspace<'a> {
     /// All the base's files, if the state lists them.
     pub(crate) fn listed_base(&self) -> Result<Option<Files>> {
         let is_listed = self.state.origin.layout == Layout::Checkout;
-        is_listed.then(|| self.state.load_base(&self.disk.state_folder())).transpose()
+        is_listed.then(|| self.state.base.load(&self.disk.state_folder())).transpose()
     }
 
     pub(crate) fn save(&self) -> Result<()> {

@@ -28,8 +28,8 @@ pub struct NodeHost<'a> {
     context: &'a Context,
     root: PathBuf,
     origin: Option<(TrunkId, Layout)>,
-    /// Of an overlay checkout.
-    layers: Option<Layers>,
+    /// Of an overlay checkout. They are sought when needed, as that makes and ends a mount.
+    layers: OnceLock<Option<Layers>>,
     connection: Mutex<Option<Connection>>,
     client: OnceLock<Client>,
     bar: Mutex<Option<ProgressBar>>,
@@ -53,23 +53,17 @@ impl<'a> NodeHost<'a> {
             context,
             root: PathBuf::new(),
             origin: None,
-            layers: None,
+            layers: OnceLock::new(),
             connection,
             client,
             bar,
         }
     }
 
-    pub(super) fn of(
-        context: &'a Context,
-        root: &Path,
-        origin: &Origin,
-        layers: Option<Layers>,
-    ) -> Self {
+    pub(super) fn of(context: &'a Context, root: &Path, origin: &Origin) -> Self {
         NodeHost {
             root: root.to_owned(),
             origin: Some((origin.trunk, origin.layout)),
-            layers,
             ..NodeHost::new(context)
         }
     }
@@ -120,6 +114,14 @@ impl<'a> NodeHost<'a> {
             return Err(trunkline_protocol::Error::new(ErrorCode::WrongTrunk, message).into());
         }
         Ok(self.client.get_or_init(|| client))
+    }
+
+    fn layers(&self) -> Result<Option<&Layers>> {
+        if self.layers.get().is_none() && self.origin.is_some() {
+            let found = Layers::find(&self.root).map_err(|it| local(Failure::from(it).into()))?;
+            let _ = self.layers.set(found);
+        }
+        Ok(self.layers.get().and_then(Option::as_ref))
     }
 
     fn root(&self) -> OsString {
@@ -174,6 +176,10 @@ impl Host for NodeHost<'_> {
         ask!(self, Work::Read(*file, offset, length) => Worked::Bytes(bytes) => bytes)
     }
 
+    fn read_whole(&self, files: Vec<FileEntry>) -> Result<Vec<Bytes>> {
+        ask!(self, Work::ReadWhole(files) => Worked::Contents(all) => all)
+    }
+
     fn stage(&self, pieces: &mut dyn Iterator<Item = Result<Piece>>) -> Result<Vec<PackedObject>> {
         let mut staging = self.client()?.stage();
         self.context.block_on(async {
@@ -201,8 +207,7 @@ impl Host for NodeHost<'_> {
                 ask!(self, Work::Touched(self.root()) => Worked::Paths(paths) => Touched::Within(paths))
             }
             _ => Ok(self
-                .layers
-                .as_ref()
+                .layers()?
                 .map_or(Touched::Anywhere, |it| Touched::InUpperFolder(it.upper()))),
         }
     }

@@ -9,7 +9,6 @@ mod report;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use trunkline_checkout::Layers;
 use trunkline_daemon::Failure;
 use trunkline_model::{RepoPath, Selection};
 use trunkline_workspace::{Error as WorkspaceError, Landing, Layout, Recovered, Workspace};
@@ -58,12 +57,7 @@ impl<'a> WorkingCopy<'a> {
         }
         let root = root.canonicalize().map_err(|cause| WorkspaceError::io(root, cause))?;
         let origin = trunkline_workspace::origin(&root)?;
-        let layers = if origin.layout == Layout::Checkout {
-            Layers::find(&root).map_err(Failure::from)?
-        } else {
-            None
-        };
-        let host = NodeHost::of(context, &root, &origin, layers);
+        let host = NodeHost::of(context, &root, &origin);
         if origin.layout == Layout::Mount {
             let was_served = !was_dead && trunkline_mount::is_mounted(&root)?;
             host.mount(&root, None)?;

@@ -1,41 +1,27 @@
 //! Changing the working files. A file is made under `.trunkline/tmp` and renamed into place, so no
 //! reader sees half of one, and nothing is written through a link.
 
-use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{File, OpenOptions};
+use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use rustix::fs::{self, AtFlags, OFlags};
 use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, Name, RepoPath};
 
 use super::{Disk, Folder, OnDisk};
 use crate::error::At;
-use crate::{Contents, Layout, Result, STATE_FOLDER, parallel};
+use crate::{Contents, Result, STATE_FOLDER, parallel};
 
-/// How a batch of new files becomes durable.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Syncing {
-    EachFile,
-    /// One `syncfs` at the end, which also waits for what other programs have written.
-    AllAtOnce,
-}
-
-impl Syncing {
-    pub(crate) fn suited_to(layout: Layout, file_count: usize) -> Self {
-        // The kernel does not pass `syncfs` on to a FUSE server.
-        if layout == Layout::Checkout && file_count > 512 {
-            Syncing::AllAtOnce
-        } else {
-            Syncing::EachFile
-        }
-    }
-}
+/// So many small files are read from the node cache in one call.
+const BATCH_FILES: usize = 48;
+const OVERLAYFS_MAGIC: fs::FsWord = 0x794C_7630;
 
 impl Disk {
     /// A name for a new temporary file. The caller holds the working copy's lock.
@@ -54,26 +40,57 @@ impl Disk {
         Ok(())
     }
 
-    /// Makes a file or symlink under a temporary name.
-    pub(crate) fn stage(
+    /// Makes these files and symlinks under temporary names. See [`Self::sync_staged`].
+    pub(crate) fn stage_all(
+        &self,
+        files: &[FileEntry],
+        contents: &Contents<'_>,
+    ) -> Result<Vec<PathBuf>> {
+        let stage_batch = |batch: &&[FileEntry]| {
+            let small = contents.read_small(batch)?;
+            let staged = batch.iter().zip(small).map(|(file, bytes)| {
+                contents.host.progress("Writing files", files.len());
+                self.stage(file, bytes, contents)
+            });
+            staged.collect::<Result<Vec<_>>>()
+        };
+        let batches = Vec::from_iter(files.chunks(BATCH_FILES));
+        Ok(parallel::map(&batches, 1, stage_batch)?.concat())
+    }
+
+    fn stage(
         &self,
         file: &FileEntry,
+        bytes: Option<Bytes>,
         contents: &Contents<'_>,
-        syncing: Syncing,
     ) -> Result<PathBuf> {
         let path = self.temporary();
         if file.mode == Mode::Symlink {
-            symlink(OsStr::from_bytes(&contents.read(file)?), &path).at(&path)?;
+            let target = bytes.map_or_else(|| contents.read(file), |it| Ok(it.into()))?;
+            symlink(OsStr::from_bytes(&target), &path).at(&path)?;
             return Ok(path);
         }
         let permissions = if file.mode == Mode::Exec { 0o777 } else { 0o666 };
         let made = OpenOptions::new().write(true).create_new(true).mode(permissions).open(&path);
         let mut made = made.at(&path)?;
-        contents.copy(file, &mut |bytes| std::io::Write::write_all(&mut made, bytes).at(&path))?;
-        if syncing == Syncing::EachFile {
-            made.sync_all().at(&path)?;
+        let mut write = |bytes: &[u8]| made.write_all(bytes).at(&path);
+        match bytes {
+            Some(bytes) => write(&bytes)?,
+            None => contents.copy(file, &mut write)?,
         }
         Ok(path)
+    }
+
+    /// An overlay copies a folder to its upper layer before the first change in it, one at a time.
+    /// That is a fifth of the cost of a move, and this gets it done while the new files are being synced.
+    pub(crate) fn copy_up_folders_of<'a>(&self, paths: impl Iterator<Item = &'a RepoPath>) {
+        if !self.is_of_kind(OVERLAYFS_MAGIC) {
+            return;
+        }
+        for (folder, _) in paths.filter_map(|path| self.place(path).ok().flatten()) {
+            // It changes nothing. Whatever fails here fails again when the file is put.
+            let _ = fs::chownat(&folder.fd, "", None, None, AtFlags::EMPTY_PATH);
+        }
     }
 
     /// Moves a staged file to `path`, whose folder exists.
@@ -129,31 +146,6 @@ impl Disk {
         let to = to.name().expect("the root has no sibling");
         fs::renameat(&folder.fd, name.as_bytes(), &folder.fd, to.as_bytes()).at(self.shown(path))
     }
-
-    pub(crate) fn sync_file(&self, path: &RepoPath) -> Result<()> {
-        let Some((folder, name)) = self.place(path)? else { return Ok(()) };
-        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        match fs::openat(&folder.fd, name.as_bytes(), flags, fs::Mode::empty()) {
-            // A symlink is durable with its folder.
-            Err(Errno::NOENT | Errno::LOOP) => Ok(()),
-            other => other.and_then(fs::fsync).at(self.shown(path)),
-        }
-    }
-
-    pub(crate) fn sync_folders_above<'a>(
-        &self,
-        paths: impl Iterator<Item = &'a RepoPath>,
-    ) -> Result<()> {
-        let sync = |path: &RepoPath| {
-            let Some(folder) = self.folder(path)? else { return Ok(()) };
-            folder.reopen().and_then(fs::fsync).at(self.shown(path))
-        };
-        parallel::map(&Vec::from_iter(folders_above(paths)), 8, sync).map(drop)
-    }
-
-    pub(crate) fn sync_all(&self) -> Result<()> {
-        fs::syncfs(File::open(self.state_folder()).at(&self.path)?).at(&self.path)
-    }
 }
 
 impl Folder<'_> {
@@ -176,8 +168,4 @@ impl Folder<'_> {
         fs::renameat(&self.fd, STATE_FOLDER, &self.fd, name.as_bytes())?;
         std::fs::remove_file(staged)
     }
-}
-
-pub(crate) fn folders_above<'a>(paths: impl Iterator<Item = &'a RepoPath>) -> BTreeSet<RepoPath> {
-    paths.flat_map(RepoPath::parents).collect()
 }

@@ -1,13 +1,15 @@
 //! The working files, reached without ever following a symlink.
 //!
-//! Every path is opened one element at a time from the root. So a symlink in the working copy,
-//! whether the user made it or the trunk did, cannot lead a read or a write out of the folder.
+//! Every path is opened from the root, by a call that refuses symlinks or else one element at a time.
+//! So a symlink in the working copy, whether the user made it or the trunk did, cannot lead a read or
+//! a write out of the folder.
 //!
 //! The root is opened once, and the state and its lock are reached through it too. A lock on a
 //! mount dies with the mount, and so then does all access of the command that held it: it cannot
 //! write into the next mount at that place, where another command may be at work.
 
 mod change;
+mod sync;
 
 use std::ffi::OsStr;
 use std::fs::File;
@@ -15,8 +17,9 @@ use std::io::{Cursor, Read};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use rustix::fs::{self, AtFlags, FileType, OFlags, StatxFlags};
+use rustix::fs::{self, AtFlags, FileType, OFlags, ResolveFlags, StatxFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{FileEntry, Mode, Name, RepoPath, identify_content};
@@ -24,7 +27,7 @@ use trunkline_model::{FileEntry, Mode, Name, RepoPath, identify_content};
 use crate::Result;
 use crate::error::At;
 
-pub(crate) use change::{Syncing, folders_above};
+pub(crate) use sync::{Syncing, folders_above};
 
 /// What is at a path on disk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -48,6 +51,8 @@ pub(crate) struct Stat {
 pub(crate) struct Disk {
     path: PathBuf,
     root: OwnedFd,
+    /// Whether a folder that was opened may lie on another file system than the root.
+    may_span_mounts: AtomicBool,
 }
 
 /// A folder of the working copy that was reached through real folders only.
@@ -66,6 +71,7 @@ impl Disk {
         Ok(Disk {
             path: root.to_owned(),
             root: fs::open(root, FOLDER, fs::Mode::empty()).at(root)?,
+            may_span_mounts: AtomicBool::new(false),
         })
     }
 
@@ -75,7 +81,11 @@ impl Disk {
 
     /// Whether a FUSE server is behind it, and still answers.
     pub(crate) fn is_served(&self) -> bool {
-        fs::fstatfs(&self.root).is_ok_and(|system| system.f_type == FUSE_MAGIC)
+        self.is_of_kind(FUSE_MAGIC)
+    }
+
+    fn is_of_kind(&self, magic: fs::FsWord) -> bool {
+        fs::fstatfs(&self.root).is_ok_and(|system| system.f_type == magic)
     }
 
     /// For messages only: opening it might follow symlinks.
@@ -85,6 +95,14 @@ impl Disk {
 
     /// `None` if `path`, or something above it, is not a folder.
     pub(crate) fn folder(&self, path: &RepoPath) -> Result<Option<Folder<'_>>> {
+        let way = if path.is_root() { b"." } else { path.as_bytes() };
+        let rules = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+        match fs::openat2(&self.root, way, FOLDER, fs::Mode::empty(), rules) {
+            Ok(fd) => return Ok(Some(Folder { disk: self, path: path.clone(), fd })),
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Ok(None),
+            // A mount is on the way, the path is too long for one call, or the kernel lacks it.
+            Err(_) => self.may_span_mounts.store(true, Ordering::Relaxed),
+        }
         let mut fd = self.root.try_clone().at(&self.path)?;
         for name in path.elements() {
             fd = match fs::openat(&fd, name, FOLDER | OFlags::NOFOLLOW, fs::Mode::empty()) {

@@ -78,6 +78,20 @@ fn commits_and_pulls_survive_with_their_files() {
     }
 }
 
+/// So many files are synced with their whole file system, and not one by one.
+#[test]
+fn a_large_pull_survives_with_no_command_after_it() {
+    let script =
+        "elsewhere 'mkdir -p n/n; for f in a d/1 n/n/{1..600}; do echo new > $f; done; rm e/1'
+        sync -f .; trunkline pull
+        reboot; come_back; trunkline status; cat a d/1 n/n/* | uniq -c; ls";
+    for shown in Kind::all().into_iter().filter_map(|kind| with_power_cuts(kind, script)) {
+        let expected = "At trunk 2; 603 files changed.\nBased on trunk 2.\nNothing to commit.\n    \
+                        602 new\na\nb\nc\nd\nn\np\n";
+        assert!(shown.starts_with(expected), "{shown}");
+    }
+}
+
 #[test]
 fn what_may_be_either_damage_or_an_edit_lands_only_when_the_user_says_so() {
     let script = "chmod +x a; : > b; rm c; mv e moved; sync b .
