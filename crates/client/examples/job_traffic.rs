@@ -6,6 +6,8 @@
 //! half of the contents that a machine of the standard burst lacks. KIND is `folders` or
 //! `scattered`; or `empty`, for machines that have yet to connect and lack all.
 
+#![expect(clippy::print_stdout, reason = "the figures are its purpose")]
+
 use std::collections::HashSet;
 use std::error::Error;
 use std::time::Duration;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trunkline_model::{FileChange, FileEntry, RepoPath};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::error::{At, shown};
+use crate::error::At;
 use crate::state::{MAGIC, checked, sealed};
 use crate::{Error, Result};
 
@@ -78,14 +78,15 @@ impl List {
         let bytes = fs::read(&path).at(&path)?;
         let changes = checked(&bytes).and_then(|body| postcard::take_from_bytes(body).ok());
         let is_sorted = |all: &Vec<FileChange>| all.is_sorted_by(|one, next| one.path < next.path);
-        changes.map(|it| it.0).filter(is_sorted).ok_or_else(|| Error::Damaged(shown(&path)))
+        changes.map(|it| it.0).filter(is_sorted).ok_or_else(|| Error::unreadable(&path, &bytes))
     }
 
     /// What it says of these paths, which are in order.
     pub(super) fn find(&self, folder: &Path, paths: &[&RepoPath]) -> Result<Vec<FileChange>> {
         let path = self.path(folder);
         let file = File::open(&path).at(&path)?;
-        self.find_in(&file, paths).ok_or_else(|| Error::Damaged(shown(&path)))
+        let unreadable = || Error::unreadable(&path, &fs::read(&path).unwrap_or_default());
+        self.find_in(&file, paths).ok_or_else(unreadable)
     }
 
     fn find_in(&self, file: &File, paths: &[&RepoPath]) -> Option<Vec<FileChange>> {
