@@ -88,7 +88,15 @@ pub fn client_tls(ca: Option<&Path>) -> Result<Arc<ClientConfig>, KeyError> {
 
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
 fn ring() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::{cipher_suite, default_provider, kx_group};
+    // The library would begin with P-384, which takes each end over half a millisecond, and AES-256.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    let cipher_suites = vec![
+        cipher_suite::TLS13_AES_128_GCM_SHA256,
+        cipher_suite::TLS13_AES_256_GCM_SHA384,
+        cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
+    Arc::new(CryptoProvider { kx_groups, cipher_suites, ..default_provider() })
 }
 
 fn trusting(roots: RootCertStore) -> ConfigBuilder<ClientConfig, rustls::client::WantsClientCert> {

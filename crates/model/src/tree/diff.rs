@@ -87,8 +87,35 @@ impl Differ<'_, '_> {
             });
         }
         let (old, new) = (old.and_then(Item::folder), new.and_then(Item::folder));
-        if old != new {
-            deeper(|| self.folders(old, new));
+        match (old, new) {
+            (None, Some(new)) => deeper(|| self.added(new)),
+            _ if old != new => deeper(|| self.folders(old, new)),
+            _ => {}
+        }
+    }
+
+    /// All of a new folder, or of one of its shards. It is most of a checkout, and copies no entry.
+    fn added(&mut self, id: TreeId) {
+        match self.walk.node(id).as_deref() {
+            None => {}
+            Some(TreeNode::Leaf(entries)) => {
+                for Entry { name, item } in entries {
+                    if self.is_done() {
+                        return;
+                    }
+                    self.within(name.as_bytes(), |differ| differ.items(None, Some(*item)));
+                }
+            }
+            Some(TreeNode::Index { shards, .. }) => {
+                for Shard { last, node } in shards {
+                    if self.is_done() {
+                        return;
+                    }
+                    if !self.within(last.as_bytes(), |differ| differ.is_behind_cursor()) {
+                        deeper(|| self.added(*node));
+                    }
+                }
+            }
         }
     }
 

@@ -108,8 +108,10 @@ impl<'a> Walk<'a> {
         loop {
             match &*self.node(id)? {
                 TreeNode::Leaf(entries) => {
-                    let at = entries.binary_search_by(|entry| entry.name.as_bytes().cmp(name));
-                    return at.ok().map(|at| entries[at].item);
+                    // A leaf is short and rarely in the processor's cache. A scan has all of it
+                    // fetched at once, where a binary search waits for one line after another.
+                    let found = entries.iter().find(|entry| entry.name.as_bytes() == name);
+                    return found.map(|entry| entry.item);
                 }
                 TreeNode::Index { shards, .. } => {
                     id = shards
