@@ -109,6 +109,7 @@ impl Checkouts {
             let cause = std::io::Error::other("the node cache may not open enough files for it");
             return Err(Error::CannotMount { root: target.root().to_owned(), cause });
         }
+        contents.prefer_memory();
         let prepare = {
             let (target, origin, files) = (target.clone(), origin.clone(), files.clone());
             blocking(move || overlay::prepare(target.root(), &origin, &files))

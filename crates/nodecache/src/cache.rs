@@ -1,7 +1,7 @@
 //! The folder, and what all of its users share.
 
 use std::fs::{self, DirBuilder, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use trunkline_protocol::{Error, PackedObject};
 use crate::bundle::Bundle;
 use crate::cores::Cores;
 use crate::inventory::Inventory;
+use crate::memory::Memory;
 use crate::segment::Segment;
 use crate::shelf::Shelf;
 use crate::{Contents, Upstream};
@@ -41,6 +42,7 @@ pub(crate) struct Shared {
     /// Large claims wait here, and not at the inventory, where they would block the runtime's threads.
     pub large_claims: tokio::sync::Mutex<()>,
     pub shelf: Mutex<Shelf>,
+    pub memory: Memory,
     pub in_flight_kib: Arc<Semaphore>,
     pub cores: Arc<Cores>,
 }
@@ -75,6 +77,7 @@ impl NodeCache {
             inventory: Mutex::new(Inventory::new(capacity_bytes, segments_max)),
             large_claims: <_>::default(),
             shelf: Mutex::new(shelf),
+            memory: Memory::default(),
             in_flight_kib: Arc::new(Semaphore::new(IN_FLIGHT_KIB_MAX as usize)),
             cores: Cores::new(),
         }));
@@ -115,6 +118,15 @@ impl NodeCache {
     /// A file on the cache's disk that no path reaches.
     pub(crate) fn nameless_file(&self) -> io::Result<File> {
         self.in_folder(|| tempfile::tempfile_in(&self.0.folder))
+    }
+
+    /// A nameless file with these bytes, in memory or else on the disk.
+    pub(crate) fn write_segment(&self, bytes: &[u8]) -> io::Result<File> {
+        if let Some(file) = self.0.memory.keep(bytes) {
+            return Ok(file);
+        }
+        let mut file = self.nameless_file()?;
+        file.write_all(bytes).map(|()| file)
     }
 
     /// Keeps verified objects for when their segment is gone. The cache works without, so a failure

@@ -46,6 +46,13 @@ impl Contents {
         files.take_while(fits).count()
     }
 
+    /// Keeps the next segments off the disk, if the whole cache is small beside the machine's memory
+    /// and this process may mount.
+    pub fn prefer_memory(&self) {
+        let capacity_bytes = self.cache.0.inventory.lock().capacity_bytes;
+        self.cache.0.memory.use_if_ample(capacity_bytes);
+    }
+
     /// Brings any number of files into the cache, and holds none.
     pub async fn prefetch(&self, mut files: &[FileEntry]) -> Result<()> {
         while !files.is_empty() {

@@ -2,7 +2,6 @@
 //! with one call, as soon as its last object has arrived, while later ones are still on the wire.
 
 use std::cell::RefCell;
-use std::io::Write;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -209,8 +208,7 @@ fn write(contents: &Contents, Part { duty, ids, packed, .. }: Part) -> Result<()
         let bundle = cache.shelve(contents.trunk, &arrived, scratch).or(source);
         if slots.len() == count {
             let disk_error = |cause| cache.disk_error(&cause);
-            let mut file = cache.nameless_file().map_err(disk_error)?;
-            file.write_all(plain).map_err(disk_error)?;
+            let file = cache.write_segment(plain).map_err(disk_error)?;
             let stamp = file.metadata().map_err(disk_error)?.into();
             duty.segment.orders.serve(&slots, plain);
             duty.complete(Body { file, stamp, whole: None, slots, bundle });

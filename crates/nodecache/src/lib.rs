@@ -5,7 +5,8 @@
 //!
 //! - *Segments* hold plain bytes, every file in one piece, so the kernel can serve a checkout
 //!   straight from them. It verifies nothing, so they have no name by which anyone could damage
-//!   them. They last as long as this process, or as a checkout that uses them.
+//!   them. They last as long as this process, or as a checkout that uses them. A small cache may keep
+//!   them in `memory`.
 //! - *Bundles* hold objects as they arrived, compressed. They are the files in the folder, and
 //!   outlast the process. What comes out of one is verified like what comes off the wire, so the
 //!   folder may be damaged or emptied at any time.
@@ -24,6 +25,7 @@ mod fill;
 mod held;
 mod inventory;
 mod large;
+mod memory;
 mod segment;
 mod shelf;
 mod taker;
@@ -31,5 +33,6 @@ mod taker;
 pub use cache::NodeCache;
 pub use contents::{Contents, Upstream};
 pub use held::{Copier, Extent, Held, Witness};
+pub use memory::available_memory_bytes;
 pub use segment::BLOCK_BYTES;
 pub use taker::Taker;

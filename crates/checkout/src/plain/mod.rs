@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use trunkline_model::{FileEntry, RepoPath};
-use trunkline_nodecache::{Contents, Held};
+use trunkline_nodecache::{Contents, Held, available_memory_bytes};
 
 use self::early::Early;
 use self::writer::Writer;
@@ -29,12 +29,9 @@ const FILES_IN_THREAD_MIN: usize = 128;
 /// A tmpfs may be larger than the memory that is left, or have no limit and report no room.
 pub(crate) fn room_in_memory(target: &Target, files: &Listing) -> Option<(u64, u64)> {
     let spare_bytes = target.spare_tmpfs_bytes()?;
-    let memory = std::fs::read_to_string("/proc/meminfo").ok()?;
-    let (_, rest) = memory.split_once("MemAvailable:")?;
-    let available_kib: u64 = rest.split_whitespace().next()?.parse().ok()?;
     let pages = files.iter().map(|(_, file)| file.size.div_ceil(PAGE_BYTES));
     let bytes = pages.fold(0, u64::saturating_add).saturating_mul(PAGE_BYTES);
-    Some((bytes, spare_bytes.min(available_kib << 10)))
+    Some((bytes, spare_bytes.min(available_memory_bytes())))
 }
 
 pub(crate) async fn write(

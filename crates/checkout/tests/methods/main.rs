@@ -4,6 +4,7 @@
 mod damage;
 mod early;
 mod fixture;
+mod memory;
 mod sharing;
 
 use std::fs;
