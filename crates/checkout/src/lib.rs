@@ -16,6 +16,7 @@ mod checkouts;
 mod chores;
 mod crowd;
 mod error;
+mod headroom;
 mod overlay;
 mod plain;
 mod remove;
