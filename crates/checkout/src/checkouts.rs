@@ -12,7 +12,6 @@ use trunkline_workspace::{Layout, Origin, Touched, Unsynced};
 use crate::chores::{Chores, blocking};
 use crate::crowd::Crowd;
 use crate::error::At;
-use crate::headroom::Headroom;
 use crate::overlay::{self, Bases, Durability, Job, Layers, Piece};
 use crate::{Error, Listing, Result, Target, plain, remove, target};
 
@@ -47,7 +46,6 @@ pub struct Checkouts {
     /// Apart from the other chores, since these wait for their turn.
     unmounts: Chores,
     crowd: Crowd,
-    headroom: Headroom,
 }
 
 impl Checkouts {
@@ -61,7 +59,6 @@ impl Checkouts {
         method: Method,
     ) -> Result<Method> {
         let _arrival = self.crowd.arrive(target.root());
-        self.headroom.give(memory_bytes(&files, contents));
         let target = Arc::new(target);
         let tries_overlay = match method {
             Method::Plain => false,
@@ -195,28 +192,24 @@ impl Checkouts {
         let held = self.mounted.lock().remove(&root);
         let removed = remove::working_copy(&root).at(&root);
         // Evicting comes first, or unmounting would sync segments that are about to be removed.
-        let this = self.clone();
+        let bases = self.bases.clone();
         let evict = move || drop(held);
         self.unmounts.start_in_turn(&self.crowd, evict, move || {
-            this.bases.prune();
+            bases.prune();
             drop((layers, mount));
-            this.headroom.replenish(&this.crowd);
         });
         removed
     }
 
     /// Lets go of stale images, and of the segments of checkouts that somebody else has unmounted.
     pub fn tidy(&self) {
-        let (mounted, this) = (self.mounted.clone(), self.clone());
+        let (mounted, bases) = (self.mounted.clone(), self.bases.clone());
         let forget_unmounted = move || {
             let is_gone = |root: &PathBuf, _: &mut Held| !overlay::is_mounted(root);
             let gone: Vec<_> = mounted.lock().extract_if(is_gone).collect();
             drop(gone);
         };
-        self.unmounts.start_in_turn(&self.crowd, forget_unmounted, move || {
-            this.bases.prune();
-            this.headroom.replenish(&this.crowd);
-        });
+        self.unmounts.start_in_turn(&self.crowd, forget_unmounted, move || bases.prune());
     }
 
     fn sync_soon(&self, unsynced: Unsynced) {
@@ -232,16 +225,6 @@ impl Checkouts {
         let replaced = self.mounted.lock().insert(root.to_owned(), held);
         self.chores.start(move || drop((spare, replaced)));
     }
-}
-
-/// About how much memory the kernel will need for a job.
-fn memory_bytes(files: &Listing, contents: &Contents) -> u64 {
-    let lacked_bytes = contents.lacked_bytes(files.iter().map(|(_, file)| file));
-    // It keeps the bytes twice: as a segment's pages, and as each file's.
-    if lacked_bytes < 2 << 20 {
-        return 0;
-    }
-    2 * lacked_bytes + files.len() as u64 * (6 << 10)
 }
 
 async fn hold(origin: &Origin, files: &Listing, contents: &Contents) -> Result<(Vec<Piece>, Held)> {

@@ -66,11 +66,6 @@ impl Crowd {
         Throng { jobs: cores_wanted(&mut self.0.jobs.lock()) / CORES_A_JOB, cores: self.0.cores }
     }
 
-    /// Whether no job is likely to want a core.
-    pub fn is_empty(&self) -> bool {
-        cores_wanted(&mut self.0.jobs.lock()) == 0
-    }
-
     /// Waits until each job can have a second core. False if that is not so by the deadline.
     pub fn wait_until_thin(&self, deadline: Instant) -> bool {
         let mut jobs = self.0.jobs.lock();

@@ -16,7 +16,6 @@ mod checkouts;
 mod chores;
 mod crowd;
 mod error;
-mod headroom;
 mod overlay;
 mod plain;
 mod remove;

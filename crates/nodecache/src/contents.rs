@@ -46,12 +46,6 @@ impl Contents {
         files.take_while(fits).count()
     }
 
-    /// The plain bytes of those files that are neither in a segment nor on their way to one.
-    pub fn lacked_bytes<'a>(&self, files: impl Iterator<Item = &'a FileEntry>) -> u64 {
-        let inventory = self.cache.0.inventory.lock();
-        files.filter(|file| !inventory.has(self.trunk, key_of(file))).map(|file| file.size).sum()
-    }
-
     /// Keeps the next segments off the disk, if the whole cache is small beside the machine's memory
     /// and this process may mount.
     pub fn prefer_memory(&self) {
@@ -93,6 +87,10 @@ impl Contents {
         starts: &[usize],
         taker: Option<Arc<dyn Taker>>,
     ) -> Result<Held> {
+        let key_of = |file: &FileEntry| match file.is_chunked() {
+            true => Key::Whole(file.content),
+            false => Key::Object(file.content.into()),
+        };
         let wanted: Vec<_> = files.iter().map(|file| (key_of(file), file.size)).collect();
         let held = self.hold_keys(&wanted, starts, taker).await?;
         let fits = |(index, file): &(usize, &FileEntry)| {
@@ -243,12 +241,5 @@ impl Contents {
         Error::unavailable(format!(
             "contents keep getting lost on their way into {folder}; try again, and check that disk"
         ))
-    }
-}
-
-fn key_of(file: &FileEntry) -> Key {
-    match file.is_chunked() {
-        true => Key::Whole(file.content),
-        false => Key::Object(file.content.into()),
     }
 }

@@ -123,11 +123,6 @@ impl Inventory {
         self.charged_bytes
     }
 
-    /// Whether a segment holds `key`, or is planned to.
-    pub fn has(&self, trunk: TrunkId, key: Key) -> bool {
-        self.places.contains_key(&(trunk, key))
-    }
-
     /// Finds and pins each wanted key, given with its likely size, and plans segments for those
     /// that are missing. They are laid out in the order given, so neighbours leave together, and
     /// a new segment begins at each of `starts`.
