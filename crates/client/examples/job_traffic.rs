@@ -5,6 +5,9 @@
 //! It asks what the trace's jobs ask, at the head, from 32 machines: the manifest, and then the
 //! half of the contents that a machine of the standard burst lacks. KIND is `folders` or
 //! `scattered`; or `empty`, for machines that have yet to connect and lack all.
+//!
+//! With `hot`, that many machines all want one new file of 1 MB at the same moment, SECONDS times.
+//! They ask its owner, and then, for another file, each a cache of its own choice.
 
 #![expect(clippy::print_stdout, reason = "the figures are its purpose")]
 
@@ -15,9 +18,9 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use serde_json::Value;
 use tokio::time::{Instant, sleep_until};
-use trunkline_client::{Client, Config, metric_value};
-use trunkline_model::{ObjectId, RepoPath, Selection, Seq};
-use trunkline_protocol::{Asker, Freshness, ManifestRequest};
+use trunkline_client::{Client, Config, Source, metric_value};
+use trunkline_model::{Change, ChangeId, Changes, Mode, ObjectId, RepoPath, Selection, Seq};
+use trunkline_protocol::{Asker, Draft, Freshness, ManifestRequest};
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -36,6 +39,9 @@ async fn main() -> Result<()> {
     let text = |key: &str| cluster[key].as_str().unwrap_or_default();
     let config =
         Config { ca_file: Some(text("ca").into()), ..Config::new(text("url"), text("token")) };
+    if kind == "hot" {
+        return hot(&config, rate as usize, seconds).await;
+    }
     let (jobs, is_empty) = (selections(trace, kind == "scattered")?, kind == "empty");
 
     let mut machines = Vec::new();
@@ -112,6 +118,40 @@ async fn job(
     }
     assert!(lacking.is_empty(), "{} objects did not come", lacking.len());
     Ok([listed, first.ok_or("the job has no files")?, due.elapsed()])
+}
+
+async fn hot(config: &Config, machine_count: usize, rounds: u32) -> Result<()> {
+    let machines = (0..machine_count).map(|_| Client::new(config.clone()));
+    let machines = machines.collect::<std::result::Result<Vec<_>, _>>()?;
+    let mut slowest_ms = [Vec::new(), Vec::new()];
+    for is_spread in (0..=rounds).flat_map(|_| [false, true]) {
+        let bytes = Vec::from_iter((0..1_000_000).map(|_| rand::random::<u8>()));
+        let (base, mut staging) =
+            (machines[0].head(Freshness::Confirmed).await?, machines[0].stage());
+        let file = staging.add(Source::Bytes(bytes.into()), Mode::File).await?;
+        let changes = Changes::new(vec![Change::write("hot".parse()?, file)])?;
+        let change_id = ChangeId::new(file.content.to_string())?;
+        let draft = Draft { change_id, message: "Hot".into(), authorship: None, changes };
+        staging.land(base, vec![draft]).await?;
+
+        let (start, mut tasks) = (Instant::now(), Vec::new());
+        for (machine, url) in machines.iter().zip(config.urls.iter().cycle()) {
+            let machine = if is_spread { machine.only(url)? } else { machine.clone() };
+            let batches = machine.objects(vec![file.content.into()], Asker::Client);
+            tasks.push(tokio::spawn(async move {
+                batches.try_concat().await?.remove(0).verify()?;
+                Result::Ok(())
+            }));
+        }
+        for task in tasks {
+            task.await??;
+        }
+        slowest_ms[usize::from(is_spread)].push(start.elapsed().as_millis());
+    }
+    // The first round made the connections.
+    let [owner, spread] = slowest_ms.each_ref().map(|times| &times[1..]);
+    println!("hot: ms until all have it: from the owner {owner:?}, spread {spread:?}");
+    Ok(())
 }
 
 fn prefix(id: &ObjectId) -> u64 {

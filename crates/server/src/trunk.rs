@@ -1,13 +1,15 @@
 //! Files, listings and manifests, worked out from a service's views, tree nodes and objects.
 
 use std::collections::HashMap;
+use std::convert::identity;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{
-    Content, FileEntry, Missing, ObjectId, Page, Seq, TreeFetcher, TreeId, TreeNode, TreeSource,
-    Unpacked,
+    Content, FileChange, FileEntry, Missing, ObjectId, Page, RepoPath, Selection, Seq, TreeFetcher,
+    TreeId, TreeNode, TreeSource, Unpacked, View,
 };
 use trunkline_protocol::wire::Wire;
 use trunkline_protocol::{
@@ -18,8 +20,18 @@ use crate::budget::Pool;
 use crate::gate::Pass;
 
 const MANIFEST_PAGE_FILES: usize = 250_000;
+/// Scattered paths wait for memory, a few microseconds each, so many are sought on several cores.
+const PART_PATHS_MIN: usize = 500;
+const PARTS_MAX: usize = 4;
 /// How many chunks of a large file are fetched ahead of the client.
 const CHUNKS_AHEAD: usize = 4;
+
+/// What all parts of a manifest share.
+struct Question {
+    new: Arc<View>,
+    old: Arc<View>,
+    after: RepoPath,
+}
 
 /// A service's tree nodes, with those that one request has fetched held so that none is evicted.
 pub struct Trees {
@@ -55,26 +67,45 @@ impl Pass {
         Trees { service: self.service().clone(), fetched: HashMap::new() }
     }
 
-    /// One page of a manifest, encoded. This is `model::resolve` with each walk off the async
-    /// threads, since one may visit a quarter of a million files.
+    /// One page of a manifest, encoded.
     pub(crate) async fn manifest(&self, request: ManifestRequest) -> Result<Bytes> {
+        let ManifestRequest { at, since, selection, after } = request;
         let old = async {
-            match request.since {
+            match since {
                 Seq::ZERO => Ok(Arc::default()),
                 since => self.service().view(since).await,
             }
         };
-        let views = futures::try_join!(self.service().view(request.at), old)?;
-        let (question, mut trees) = (Arc::new((views, request)), self.trees());
+        let (new, old) = futures::try_join!(self.service().view(at), old)?;
+        let (at_id, since_id) = (new.id(), old.id());
+        let encode = move |Page { items, next }| Manifest { at_id, since_id, items, next }.encode();
+        let question = Arc::new(Question { new, old, after });
+        let part_count = (selection.paths().len() / PART_PATHS_MIN).min(PARTS_MAX);
+        if part_count <= 1 {
+            return self.walk(&question, selection, MANIFEST_PAGE_FILES, encode).await;
+        }
+        let limit = MANIFEST_PAGE_FILES / part_count;
+        let parts =
+            selection.split(part_count).map(|part| self.walk(&question, part, limit, identity));
+        let pages = try_join_all(parts).await?;
+        self.account.compute(move || Ok(encode(Page::joined(pages)))).await
+    }
+
+    /// This is `model::resolve` with each walk off the async threads, since one may visit a quarter
+    /// of a million files.
+    async fn walk<T: Send + 'static>(
+        &self,
+        question: &Arc<Question>,
+        selection: Selection,
+        limit: usize,
+        finish: impl Fn(Page<FileChange, RepoPath>) -> T + Copy + Send + 'static,
+    ) -> Result<T> {
+        let (selection, mut trees) = (Arc::new(selection), self.trees());
         loop {
-            let question = question.clone();
+            let (question, selection) = (question.clone(), selection.clone());
             let walk = move || {
-                let ((new, old), ManifestRequest { selection, after, .. }) = &*question;
-                let page = new.changes_since(&trees, old, selection, after, MANIFEST_PAGE_FILES);
-                let (at_id, since_id) = (new.id(), old.id());
-                let encode =
-                    |Page { items, next }| Manifest { at_id, since_id, items, next }.encode();
-                Ok((page.map(encode), trees))
+                let Question { new, old, after } = &*question;
+                Ok((new.changes_since(&trees, old, &selection, after, limit).map(finish), trees))
             };
             let page;
             (page, trees) = self.account.compute(walk).await?;

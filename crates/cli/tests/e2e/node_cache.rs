@@ -310,3 +310,26 @@ fn a_full_disk_under_the_cache_gives_no_wrong_file_and_is_forgotten_once_there_i
         }
     }
 }
+
+/// The server seeks so many paths in several parts.
+#[test]
+fn a_long_list_of_paths_gives_those_files_and_moves_with_them() {
+    let cluster = Cluster::small();
+    let paths = Vec::from_iter((0..3000).map(|number| format!("{}/{number}", number % 7)));
+    let write_all = |text: &str, step: usize| {
+        let files = paths.iter().step_by(step).map(|path| (path.as_str(), text));
+        cluster.land(text, &Vec::from_iter(files));
+    };
+    write_all("old", 1);
+    let wanted = Vec::from_iter(paths.iter().enumerate().filter(|(number, _)| number % 3 > 0));
+    cluster.write("list", String::from_iter(wanted.iter().map(|(_, path)| format!("{path}\n"))));
+    assert_eq!(cluster.run("checkout job --paths-from list --json").json()["files"], 2000);
+    write_all("new", 100);
+    assert_eq!(cluster.run_in("job", "pull --json").json()["files"], 20);
+    for (number, path) in wanted {
+        assert_eq!(
+            cluster.read(&format!("job/{path}")),
+            if number % 100 == 0 { "new" } else { "old" }
+        );
+    }
+}

@@ -69,6 +69,21 @@ pub struct Page<T, Cursor> {
     pub next: Option<Cursor>,
 }
 
+impl<T, Cursor> Page<T, Cursor> {
+    /// One page from those of neighbouring ranges, in order. It ends where the first of them falls short.
+    pub fn joined(pages: Vec<Self>) -> Self {
+        let count = pages.iter().map(|page| page.items.len()).sum();
+        let mut whole = Page { items: Vec::with_capacity(count), next: None };
+        for Page { items, next } in pages {
+            if whole.next.is_none() {
+                whole.items.extend(items);
+                whole.next = next;
+            }
+        }
+        whole
+    }
+}
+
 /// The tree at one number. The default is trunk 0.
 ///
 /// Views of one number may rest on different checkpoints; they give the same answers.
