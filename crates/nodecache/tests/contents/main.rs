@@ -166,6 +166,18 @@ async fn wrong_bytes_or_sizes_from_upstream_are_refused() {
     assert!(contents.hold(&[FileEntry { size: 400, ..good }]).await.is_err());
 }
 
+/// Each file must hold the noise that its place in the list seeds.
+async fn assert_served(contents: &Contents, files: &[FileEntry], by_extent: bool) {
+    for (seed, file) in (0..).zip(files) {
+        let size = file.size as usize;
+        let served = match by_extent {
+            true => raw(&contents.hold(&[*file]).await.unwrap(), 0, size),
+            false => contents.read(file, 0, size).await.unwrap().into(),
+        };
+        assert!(served == noise(seed, size));
+    }
+}
+
 #[tokio::test]
 async fn damage_is_never_served_with_or_without_a_restart() {
     let damages: [fn(&PathBuf); 4] = [
@@ -185,14 +197,7 @@ async fn damage_is_never_served_with_or_without_a_restart() {
             if restart {
                 contents = open(&folder, 1 << 30, &region);
             }
-            for (seed, file) in (0..).zip(&files) {
-                let size = file.size as usize;
-                let served = match by_extent {
-                    true => raw(&contents.hold(&[*file]).await.unwrap(), 0, size),
-                    false => contents.read(file, 0, size).await.unwrap().into(),
-                };
-                assert!(served == noise(seed, size));
-            }
+            assert_served(&contents, &files, by_extent).await;
         }
     }
 }
@@ -207,14 +212,7 @@ async fn a_segment_that_root_damages_through_proc_is_made_again_without_a_fetch(
         for path in nameless(&folder) {
             fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
         }
-        for (seed, file) in (0..).zip(&files) {
-            let size = file.size as usize;
-            let served = match by_extent {
-                true => raw(&contents.hold(&[*file]).await.unwrap(), 0, size),
-                false => contents.read(file, 0, size).await.unwrap().into(),
-            };
-            assert!(served == noise(seed, size));
-        }
+        assert_served(&contents, &files, by_extent).await;
     }
     assert_eq!(region.take_asked(), 0);
 }

@@ -169,9 +169,8 @@ fn a_mount_keeps_every_synced_edit_while_its_daemon_is_killed() {
     if !needs::fuse() {
         return;
     }
-    let cluster = Cluster::small();
-    elsewhere(&cluster, "mkdir ours theirs; for n in $(seq 0 49); do echo start > ours/$n; done");
-    Kind::Mount.make(&cluster, "work");
+    let cluster = Kind::Mount
+        .in_new_cluster("mkdir ours theirs; for n in $(seq 0 49); do echo start > ours/$n; done");
     let synced = Mutex::new(Vec::new());
     let append = |serial: usize| {
         let mut file = File::options()
@@ -211,9 +210,7 @@ fn an_overlay_comes_back_with_what_was_pulled_and_committed() {
     if !needs::root() {
         return;
     }
-    let cluster = Cluster::small();
-    elsewhere(&cluster, "echo 1 | tee a b > c");
-    Kind::Overlay.make(&cluster, "work");
+    let cluster = Kind::Overlay.in_new_cluster("echo 1 | tee a b > c");
     elsewhere(&cluster, "echo 2 | tee a > d; rm b");
     cluster
         .shell("cd work; trunkline pull; echo 3 > c; trunkline commit -m Three; cd ..; umount work")
@@ -322,9 +319,7 @@ fn pull_goes_through_while_the_kernel_keeps_forgetting_the_files() {
     if !needs::programs(&["strace"]) || !needs::root() || !needs::fuse() {
         return;
     }
-    let cluster = Cluster::small();
-    elsewhere(&cluster, "seq 9 > list");
-    Kind::Mount.make(&cluster, "work");
+    let cluster = Kind::Mount.in_new_cluster("seq 9 > list");
     elsewhere(&cluster, "sed -i s/9/nine/ list");
     let slowly = "strace -f -qq -o /dev/null -e trace=fsync -e inject=fsync:delay_exit=100000";
     let script = format!(

@@ -54,6 +54,14 @@ impl Kind {
     fn make(self, cluster: &Cluster, folder: &str) {
         cluster.shell(&format!("{} {folder}", self.command())).ok();
     }
+
+    /// A small cluster with one of these in `work`, of what the commands `first_land` make.
+    fn in_new_cluster(self, first_land: &str) -> Cluster {
+        let cluster = Cluster::small();
+        elsewhere(&cluster, first_land);
+        self.make(&cluster, "work");
+        cluster
+    }
 }
 
 /// `elsewhere COMMANDS` is a colleague, who runs them in a fresh checkout and lands the result.
@@ -101,9 +109,7 @@ fn masked(text: &str) -> String {
 /// for every kind.
 fn in_every_kind(first_land: &str, script: &str) -> String {
     let transcripts = Kind::all().into_iter().map(|kind| {
-        let cluster = Cluster::small();
-        elsewhere(&cluster, first_land);
-        kind.make(&cluster, "work");
+        let cluster = kind.in_new_cluster(first_land);
         (kind, transcript(&cluster, "work", script))
     });
     let transcripts: Vec<_> = transcripts.collect();

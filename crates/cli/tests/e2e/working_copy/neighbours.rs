@@ -100,9 +100,7 @@ fn release_removes_nothing_that_is_mounted_inside() {
     if !needs::root() {
         return;
     }
-    let cluster = Cluster::small();
-    elsewhere(&cluster, "echo build > .gitignore");
-    Kind::Plain.make(&cluster, "work");
+    let cluster = Kind::Plain.in_new_cluster("echo build > .gitignore");
     cluster.write("shared/file", "kept");
     assert_snapshot!(transcript(&cluster, ".", r"
         mkdir -p 'work/build/a b'; mount --bind shared 'work/build/a b'
@@ -253,9 +251,7 @@ fn commands_that_resume_one_overlay_at_once_get_one_mount() {
     if !needs::root() {
         return;
     }
-    let cluster = Cluster::small();
-    elsewhere(&cluster, "echo 1 > file");
-    Kind::Overlay.make(&cluster, "work");
+    let cluster = Kind::Overlay.in_new_cluster("echo 1 > file");
     let script = "umount work
         for n in $(seq 8); do trunkline checkout --resume work > /dev/null & done; wait
         grep -c \" $PWD/work \" /proc/self/mounts; cat work/file";
@@ -268,9 +264,7 @@ fn a_landed_file_is_copied_once_however_many_writes_wait_for_it() {
     if !(needs::fuse() && needs::programs(&["python3"])) {
         return;
     }
-    let cluster = Cluster::small();
-    elsewhere(&cluster, "head -c 16M /dev/urandom > large");
-    Kind::Mount.make(&cluster, "work");
+    let cluster = Kind::Mount.in_new_cluster("head -c 16M /dev/urandom > large");
     let pid = cluster.run("daemon status --json").json()["pid"].clone();
     let written = || cluster.shell(&format!("sed -n 's/^wchar: //p' /proc/{pid}/io")).ok();
     let written_mib = || written().trim().parse::<u64>().unwrap() >> 20;

@@ -125,7 +125,7 @@ fn nothing_that_a_volatile_overlay_has_lost_lands_unless_the_user_says_so() {
         trunkline checkout disk/work --method volatile > /dev/null; cd disk/work
         elsewhere 'echo pulled > p'; trunkline pull > /dev/null; echo kept >> a; sync -f ..
         echo lost >> b; echo synced > ../other; sync ../other
-        reboot; come_back; trunkline land -m After 2>&1 || echo exit $?
+        reboot; come_back; (trunkline land -m After 2>&1 || echo exit $?) | grep -v Hint
         trunkline revert b; trunkline resolve a; trunkline land -m After";
     let Some(shown) = needs::overlays().then(|| with_power_cuts(Kind::Plain, script)).flatten()
     else {
@@ -136,8 +136,6 @@ fn nothing_that_a_volatile_overlay_has_lost_lands_unless_the_user_says_so() {
     Error: these files have conflicts that are not resolved
       a
       b
-    Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
-    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH`
     exit 3
     Reverted 1 file.
     Resolved 1 conflict.

@@ -2,16 +2,11 @@
 
 use insta::assert_snapshot;
 
-use super::{Kind, elsewhere, transcript};
+use super::{Kind, transcript};
 use crate::harness::{Cluster, needs};
 
 fn mount_for(programs: &[&str], files: &str) -> Option<Cluster> {
-    (needs::fuse() && needs::programs(programs)).then(|| {
-        let cluster = Cluster::small();
-        elsewhere(&cluster, files);
-        Kind::Mount.make(&cluster, "work");
-        cluster
-    })
+    (needs::fuse() && needs::programs(programs)).then(|| Kind::Mount.in_new_cluster(files))
 }
 
 #[test]
