@@ -53,11 +53,21 @@ and nothing noticed, so CI now checks it.
    Still trusted: a value's length while a file of large values is compacted.
 
 `log_files` also reported a leak with no damage at all, in `raft-engine`'s recovery threads, which nothing waits
-for. The leak check is off for that fuzzer.
+for. The leak check was off for that fuzzer, until [the cause was removed](#the-leak-reports).
 
 **[With overflow checks back on](changed-tests.md)**, each fuzzer ran for 100 s more, and none overflowed. Two had been spoiled by later changes:
 
 - `bundle` ran out of memory, with thousands of threads: a node cache's stayed for a minute after it was dropped. They now end with it.
-- **Open:** `bundle` and `cache_files` stop on leak reports of a few kilobytes, after 800 to 6,000 inputs. Those looked at were a thread's own start-up data or
-  buffers, so they are probably threads caught as they begin or end; that is not proven. The check stays on. With `ASAN_OPTIONS=detect_leaks=0`, 35,737
+- `bundle` and `cache_files` stopped on leak reports of a few kilobytes, after 800 to 6,000 inputs. Those looked at were a thread's own start-up data or
+  buffers, so we guessed at threads caught as they begin or end. With `ASAN_OPTIONS=detect_leaks=0`, 35,737
   and 18,075 inputs found nothing else.
+
+## The leak reports
+
+The check runs the moment an input returns, while threads of the dropped cache or engine are still ending. Two inputs that had been reported
+were clean in 200 replays each, so the leak was not theirs. To test the guess we changed only that: an input now returns when all threads
+that it started have gone from `/proc/self/task`. Memory that is really lost would still be lost then.
+
+Before, 7 of 9 runs stopped on a report, each within 4,400 inputs. After, none did in 230,000 inputs of the same three fuzzers, and 32 bytes that we leaked on purpose in a thread were
+reported at once. `log_files` has its check back too. Turning the check off, or suppressing those stacks, would have hidden real leaks in the same threads; this way
+a thread that outlives its owner is a finding as well. The product is unchanged.

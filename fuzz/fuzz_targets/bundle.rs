@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
-use trunkline_fuzz::{Sample, block_on};
+use trunkline_fuzz::{Sample, run_to_the_end};
 use trunkline_model::{Mode, ObjectId, TrunkId, pack_content};
 use trunkline_nodecache::{NodeCache, Upstream};
 use trunkline_protocol::{PackedObject, Stream};
@@ -23,7 +23,7 @@ impl Upstream for Trunk {
 }
 
 fn read_all(folder: &Path) {
-    block_on(async {
+    run_to_the_end(async {
         let cache = NodeCache::open(folder, 1 << 30).unwrap();
         let files = TEXTS.map(|text| pack_content(text, Mode::File).0);
         let held = cache.contents(TrunkId([1; 16]), Arc::new(Trunk)).hold(&files).await.unwrap();

@@ -4,16 +4,15 @@
 
 use std::sync::LazyLock;
 
-use trunkline_fuzz::Sample;
+use trunkline_fuzz::{Sample, run_to_the_end};
 use trunkline_model::{Mode, Object, pack_content};
 use trunkline_store::DiskCache;
 
 static OBJECTS: LazyLock<[Object; 3]> =
     LazyLock::new(|| [b"a", b"b", b"c"].map(|text| pack_content(text, Mode::File).1.remove(0)));
 
-/// The cache's tasks end with their runtime.
 fn with_cache(folder: &std::path::Path, work: impl AsyncFnOnce(&DiskCache)) {
-    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+    run_to_the_end(async {
         work(&DiskCache::open(folder, DiskCache::CAPACITY_BYTES_MIN).await.unwrap()).await;
     });
 }

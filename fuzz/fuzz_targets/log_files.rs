@@ -6,13 +6,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use trunkline_consensus::{DiskLog, LogStore, LogWrite};
-use trunkline_fuzz::{Sample, block_on};
-
-/// `raft-engine` does not wait for its recovery threads to end, so their memory looks leaked.
-#[unsafe(no_mangle)]
-extern "C" fn __lsan_is_turned_off() -> i32 {
-    1
-}
+use trunkline_fuzz::{Sample, run_to_the_end};
 
 fn entry(index: u64) -> Bytes {
     format!("entry {index}").into()
@@ -20,7 +14,7 @@ fn entry(index: u64) -> Bytes {
 
 static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     Sample::of(|folder| {
-        block_on(async {
+        run_to_the_end(async {
             let log = DiskLog::new(folder.join("log"));
             log.open().await.unwrap();
             for (first_index, keep_from) in [(1, 1), (3, 1), (5, 2)] {
@@ -44,7 +38,7 @@ async fn read(log: &DiskLog) -> std::io::Result<usize> {
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let folder = SAMPLE.damaged(data);
-    block_on(async {
+    run_to_the_end(async {
         let log = DiskLog::new(folder.path().join("log"));
         match read(&log).await {
             Ok(count) => assert!(count == 5 || !data.is_empty(), "the sample holds {count}"),

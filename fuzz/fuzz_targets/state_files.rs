@@ -7,7 +7,9 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use trunkline_consensus::Machine;
-use trunkline_fuzz::{Sample, block_on, commands, install, sample_land, snapshot_rows, threads};
+use trunkline_fuzz::{
+    Sample, commands, install, run_to_the_end, sample_land, snapshot_rows, threads,
+};
 use trunkline_model::Seq;
 use trunkline_replica::parts::{State, state_folder};
 use trunkline_trunk::Record;
@@ -21,7 +23,7 @@ fn state(folder: &Path) -> State {
 /// The snapshot's lands are in tables, and the last land is in the journal.
 static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     Sample::of(|folder| {
-        block_on(async {
+        run_to_the_end(async {
             let state = state(folder);
             install(&state, &snapshot_rows()).await.unwrap();
             let land = commands(&sample_land("three", 2, &["f"]), usize::MAX).unwrap();
@@ -44,7 +46,7 @@ async fn read(state: State) -> io::Result<u64> {
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let folder = SAMPLE.damaged(data);
-    let head = block_on(read(state(folder.path())));
+    let head = run_to_the_end(async { read(state(folder.path())).await });
     assert!(matches!(head, Ok(3)) || !data.is_empty(), "the sample gives {head:?}");
     if let Err(cause) = head {
         // Only this kind has the replica repair itself.

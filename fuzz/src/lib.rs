@@ -1,11 +1,13 @@
 //! What the fuzzers and their seeds share.
 
 mod damage;
+mod threads;
 
 use std::sync::LazyLock;
 
 use bytes::Bytes;
 pub use damage::Sample;
+pub use threads::run_to_the_end;
 use tokio::runtime::Runtime;
 use trunkline_access::SigningKey;
 use trunkline_consensus::Machine;
@@ -28,7 +30,7 @@ pub fn block_on<T>(work: impl Future<Output = T>) -> T {
     RUNTIME.block_on(work)
 }
 
-/// For a replica's state, inside [`block_on`].
+/// For a replica's state, inside a runtime.
 pub fn threads() -> Threads {
     Threads::new(|work| drop(tokio::spawn(work)))
 }
