@@ -109,20 +109,23 @@ mod tests {
     use crate::state::{MAGIC, State};
     use crate::{Error, Layout, Origin, STATE_FOLDER, create};
 
+    fn whole_tree() -> Origin {
+        let (trunk, selection) = (TrunkId([1; 16]), Selection::everything());
+        Origin {
+            trunk,
+            base: Seq(5),
+            selection,
+            layout: Layout::Checkout,
+            base_id: ChangesetId::ROOT,
+        }
+    }
+
     /// Found by the fuzzer. Another base would have a land undo others' work.
     #[test]
     fn no_flipped_bit_gives_another_state_or_another_base() {
         let root = tempfile::tempdir().unwrap();
-        let (selection, layout) = (Selection::everything(), Layout::Checkout);
-        let origin = Origin {
-            trunk: TrunkId([1; 16]),
-            base: Seq(5),
-            selection,
-            layout,
-            base_id: ChangesetId::ROOT,
-        };
         let (path, file) = ("a".parse().unwrap(), pack_content(b"text", Mode::File).0);
-        create(root.path(), origin, [(&path, &file)]).unwrap();
+        create(root.path(), whole_tree(), [(&path, &file)]).unwrap();
         let folder = root.path().join(STATE_FOLDER);
         let load = || State::load(&folder)?.base.load(&folder);
         for name in ["state", "base-0"].map(|name| folder.join(name)) {
@@ -145,15 +148,7 @@ mod tests {
         let path = |number: usize| RepoPath::new(format!("{}/{number}", number % 7)).unwrap();
         let file = |number: usize| pack_content(&number.to_le_bytes(), Mode::File).0;
         let mut model: BTreeMap<_, _> = (0..1500).map(|at| (path(at), file(at))).collect();
-        let (selection, layout) = (Selection::everything(), Layout::Checkout);
-        let origin = Origin {
-            trunk: TrunkId([1; 16]),
-            base: Seq(1),
-            selection,
-            layout,
-            base_id: ChangesetId::ROOT,
-        };
-        create(root.path(), origin, &model).unwrap();
+        create(root.path(), whole_tree(), &model).unwrap();
         for round in 0..12 {
             let change = |at: usize| FileChange {
                 path: path((round * 170 + at * 3) % 2000),
@@ -184,10 +179,7 @@ mod tests {
         let path = |number: usize| RepoPath::new(format!("{}/{number}", number % 7)).unwrap();
         let first = pack_content(b"first", Mode::File).0;
         let mut model: BTreeMap<_, _> = (0..20_000).map(|at| (path(at), first)).collect();
-        let (selection, layout, base_id) =
-            (Selection::everything(), Layout::Checkout, ChangesetId::ROOT);
-        let origin = Origin { trunk: TrunkId([1; 16]), base: Seq(1), selection, layout, base_id };
-        create(root.path(), origin, &model).unwrap();
+        create(root.path(), whole_tree(), &model).unwrap();
         let mut list_counts = Vec::new();
         for round in 0..16_usize {
             let file = FileEntry { size: round as u64, ..first };
