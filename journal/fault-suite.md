@@ -134,3 +134,12 @@ trees followed at 2,000 lands a second, which would take 11 minutes in all, so o
 
 What this run does not show: a replica's disk was put back to an older copy only once, and not at all on three replicas; no client's machine lost
 power; and a power cut ends the processes and drops unsynced writes, but does not reboot the kernel.
+
+## A run that others can repeat
+
+The runs on separate machines leaned on their provider to cut power and links, and no committed command repeated them. A driver that logs in to each machine would have
+tied the scripts to one way of reaching them. Instead each machine draws the same list from a seed and breaks only itself, with its server on an ext4 image that can be shut down
+unflushed. The price is that a machine which is still busy passes its turn, and that no fault can depend on another machine's.
+
+The first rehearsal, on the programs from before that day's fixes, met a known fault twice in two minutes: a replica that is started just after `kill -9` finds its port taken, since the
+kernel closes a process's files after it has freed its memory. The older scripts slept 0.2 s there. A node now waits up to 5 s for its ports and its folder's lock.
