@@ -35,7 +35,7 @@ async fn any_job(machine: &Machine, mut random: StdRng) {
     machine.job(method, at, &folder).await;
 }
 
-async fn strike_during_jobs(
+pub async fn strike_during_jobs(
     machine: &Machine,
     fault: u32,
     delay: Duration,
@@ -49,7 +49,7 @@ async fn strike_during_jobs(
 }
 
 /// Holders have the same faults while their checkouts are in use.
-async fn strike_between_jobs(
+pub async fn strike_between_jobs(
     machine: &Machine,
     fault: u32,
     random: &mut StdRng,

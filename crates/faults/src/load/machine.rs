@@ -9,12 +9,13 @@ use anyhow::{Context, Result};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tempfile::TempDir;
 use tokio::time::sleep;
 
 use super::{Client, Shared, files};
 use crate::api::Access;
 use crate::record::{Answer, Call, Failure, Phase, Refusal, SeenFile};
-use crate::rig::{Exit, has_fuse, is_root, trunkline, trunkline_in};
+use crate::rig::{Exit, has_fuse, is_root, trunkline_in};
 
 const IO_ERRORS: [Errno; 3] = [Errno::IO, Errno::NOTCONN, Errno::CONNABORTED];
 
@@ -22,6 +23,10 @@ pub struct Machine {
     pub client: Client,
     access: Access,
     folder: PathBuf,
+    /// A flag that bounds the node cache.
+    cache_limit: Option<String>,
+    /// A folder on tmpfs, for half of the working copies.
+    in_memory: Option<TempDir>,
     /// The ways to get a working copy that this machine allows.
     pub methods: Vec<&'static str>,
 }
@@ -36,6 +41,8 @@ impl Machine {
             client: Client::new(shared)?,
             access: shared.access.clone(),
             folder: folder.canonicalize()?,
+            cache_limit: None,
+            in_memory: None,
             methods,
         })
     }
@@ -45,12 +52,20 @@ impl Machine {
         Self { access: self.access.through(&self.access.far_caches), ..self }
     }
 
+    /// The same machine with a small node cache, and with half of its working copies on tmpfs.
+    pub fn lean(self, cache_bytes: u64) -> Result<Self> {
+        let in_memory = Some(TempDir::with_prefix_in("faults-", "/dev/shm")?);
+        Ok(Self { cache_limit: Some(format!("--cache-bytes={cache_bytes}")), in_memory, ..self })
+    }
+
     pub fn cache(&self) -> PathBuf {
         self.folder.join("cache")
     }
 
     pub fn new_root(&self) -> PathBuf {
-        self.folder.join(format!("job-{:x}", rand::random::<u64>()))
+        let in_memory = self.in_memory.as_ref().filter(|_| rand::random());
+        let parent = in_memory.map_or(self.folder.as_path(), TempDir::path);
+        parent.join(format!("job-{:x}", rand::random::<u64>()))
     }
 
     pub fn note_fault(&self, name: &str, sent_us: u64) {
@@ -64,20 +79,32 @@ impl Machine {
 
     /// Makes a working copy, reads all of it, and releases it.
     pub async fn job(&self, method: &str, at: Option<u64>, folder: &str) {
+        self.job_by_paths(method, at, folder, &[folder.to_owned()]).await;
+    }
+
+    /// The same, asking for `paths`, which must cover all that `folder` can hold.
+    pub async fn job_by_paths(
+        &self,
+        method: &str,
+        at: Option<u64>,
+        folder: &str,
+        paths: &[String],
+    ) {
         let call = |answer| Call::Checkout { at, folder: folder.to_owned(), answer };
-        let _ = self.client.record(method, || self.attempt(method, at, folder), call).await;
+        let name = format!("{}{method}", if self.cache_limit.is_some() { "lean " } else { "" });
+        let _ = self.client.record(&name, || self.attempt(method, at, paths), call).await;
     }
 
     async fn attempt(
         &self,
         method: &str,
         at: Option<u64>,
-        folder: &str,
+        paths: &[String],
     ) -> Answer<(u64, Vec<SeenFile>)> {
-        let (root, folders) = (self.new_root(), [folder.to_owned()]);
-        let made = self.make(&root, method, at, &folders).await;
+        let root = self.new_root();
+        let made = self.make(&root, method, at, paths).await;
         let was_made = made.is_ok();
-        let read = read(&root, method, &folders, made.map_err(failure)).await;
+        let read = read(&root, method, paths, made.map_err(failure)).await;
         self.release(&root, was_made).await;
         read
     }
@@ -125,7 +152,7 @@ impl Machine {
     }
 
     pub async fn command(&self, arguments: &[&str]) -> Result<Value> {
-        trunkline(&self.access, &self.cache(), arguments).await
+        self.command_in(Path::new("."), arguments).await
     }
 
     pub async fn daemon(&self) -> Option<Pid> {
@@ -143,7 +170,8 @@ impl Machine {
     }
 
     pub async fn command_in(&self, root: &Path, arguments: &[&str]) -> Result<Value> {
-        trunkline_in(root, &self.access, &self.cache(), arguments).await
+        let arguments = [self.cache_limit.as_deref().as_slice(), arguments].concat();
+        trunkline_in(root, &self.access, &self.cache(), &arguments).await
     }
 }
 

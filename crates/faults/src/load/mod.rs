@@ -10,6 +10,7 @@ mod jobs;
 mod machine;
 mod paths;
 mod reader;
+mod throngs;
 mod watcher;
 mod writer;
 
@@ -29,6 +30,9 @@ pub use audit::{Share, audit};
 pub use backups::restore;
 pub use client::Client;
 use machine::Machine;
+
+/// The node caches of lean machines: one that evicts all the time, and one that seldom does.
+const LEAN_CACHE_BYTES: [u64; 2] = [4 << 20, 256 << 20];
 
 /// How much load there is.
 #[derive(Clone, Debug, clap::Args)]
@@ -54,6 +58,10 @@ pub struct Shape {
     /// How many node caches fail while their jobs' checkouts are in use
     #[arg(long, default_value_t = 0)]
     pub holders: u64,
+    /// How many more developers, holders and throngs of jobs there are, each with a small node
+    /// cache and half of their folders on tmpfs
+    #[arg(long, default_value_t = 0)]
+    pub lean: u64,
     /// Make backups all the time, and kill some
     #[arg(long)]
     pub backups: bool,
@@ -120,6 +128,13 @@ impl Load {
                 random(),
                 stop.clone(),
             ));
+        }
+        for index in 0..shape.lean {
+            let lean = |kind| machine(kind, index)?.lean(LEAN_CACHE_BYTES[index as usize % 2]);
+            let name = format!("{}-lean-{index}", shape.seed);
+            tasks.spawn(developer::run(lean("lean-developer")?, name, random(), stop.clone()));
+            tasks.spawn(held::run(lean("lean-holder")?, random(), stop.clone()));
+            tasks.spawn(throngs::run(lean("throngs")?, random(), stop.clone()));
         }
         Ok(Self { tasks, stop })
     }

@@ -9,10 +9,16 @@ use crate::change::{Change, Content, Mode};
 
 /// Each of these holds up to 320 files.
 const PROJECTS: u32 = 32;
+const WIDE_FILES: i32 = 2500;
 
 /// Every folder at the root.
 pub fn top_folders() -> impl Iterator<Item = String> {
     (0..PROJECTS).map(|index| format!("p{index}")).chain(["hot".into(), "wide".into()])
+}
+
+/// Every path that `wide` can hold.
+pub fn wide_files() -> Vec<String> {
+    (0..WIDE_FILES).map(|index| format!("wide/f{index}")).collect()
 }
 
 pub fn project(random: &mut StdRng) -> String {
@@ -40,7 +46,7 @@ pub fn file(random: &mut StdRng) -> String {
     match random.random_range(0..20) {
         0 => hot(random),
         // More than one page of a listing.
-        1..4 => format!("wide/f{}", random.random_range(0..2500)),
+        1..4 => format!("wide/f{}", random.random_range(0..WIDE_FILES)),
         _ => {
             let (folder, name) = (random.random_range(0..8), random.random_range(0..40));
             format!("{}/d{folder}/f{name}", project(random))
