@@ -6,7 +6,8 @@
 //! doing, such as a missing file, becomes a conflict, and so lands only on their word.
 //!
 //! A volatile overlay ignores every `fsync`, ours too. It may have lost a whole pull while the state
-//! has kept it, so there every difference becomes a conflict.
+//! has kept it, so there every file is looked at. An old version that shows through from the lower
+//! layer is written again, and every other difference becomes a conflict.
 
 use std::fs;
 use std::io;
@@ -19,7 +20,7 @@ use trunkline_model::{Mode, RepoPath, Selection};
 use crate::conflict::Sign;
 use crate::disk::{OnDisk, Stat};
 use crate::error::At;
-use crate::{Edit, Result, STATE_FOLDER, Workspace, stat_cache, state};
+use crate::{Edit, Result, STATE_FOLDER, Touched, Workspace, stat_cache, state};
 
 /// A symlink, whose short target is in its inode and so cannot be lost apart from its name.
 const MARK: &str = "unsynced";
@@ -69,8 +70,10 @@ impl Workspace<'_> {
         let written = mark.symlink_metadata().and_then(|it| it.modified()).at(&mark)?;
         let written_ns = written.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i128;
         stat_cache::forget(&self.disk);
-        let mut repairs = Vec::new();
-        for edit in self.edits(&Selection::everything())? {
+        let edits = self.edits(&Selection::everything())?;
+        let mut repairs = if is_untrusted { self.lost_steps(&edits)? } else { Vec::new() };
+        recovered.repaired.extend(repairs.iter().map(|step| step.path.clone()));
+        for edit in edits {
             if self.state.conflict_at(&edit.path).is_some() {
                 continue;
             }
@@ -88,6 +91,13 @@ impl Workspace<'_> {
         }
         self.apply(repairs)?;
         self.remove_mark().map(|()| recovered)
+    }
+
+    /// For the files that differ where an overlay is not touched, which no other command would see.
+    fn lost_steps(&self, seen: &[Edit]) -> Result<Vec<Edit>> {
+        let all = self.differences_where(&Touched::Anywhere, &Selection::everything())?.edits;
+        let is_unseen = |edit: &Edit| seen.binary_search_by(|it| it.path.cmp(&edit.path)).is_err();
+        Ok(all.into_iter().filter(is_unseen).map(Edit::reversed).collect())
     }
 
     /// Spares a checkout that is worked in the questions after its first reboot.

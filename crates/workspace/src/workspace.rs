@@ -175,7 +175,14 @@ impl<'a> Workspace<'a> {
     }
 
     pub(crate) fn differences(&self, selection: &Selection) -> Result<Differences> {
-        let touched = self.host.touched()?;
+        self.differences_where(&self.host.touched()?, selection)
+    }
+
+    pub(crate) fn differences_where(
+        &self,
+        touched: &Touched,
+        selection: &Selection,
+    ) -> Result<Differences> {
         let listed = self.listed_base()?;
         let roots = touched.roots(&self.disk, listed.as_ref().unwrap_or(&Files::default()))?;
         let roots = self.state.with_stack_paths(&roots);

@@ -144,6 +144,31 @@ fn nothing_that_a_volatile_overlay_has_lost_lands_unless_the_user_says_so() {
     ");
 }
 
+/// Without a journal the state's new name can reach the disk before those of the files. The lower
+/// layer then shows old versions where nothing says that the overlay was touched.
+#[test]
+fn a_pull_that_a_volatile_overlay_has_lost_without_a_trace_is_made_again() {
+    let script =
+        "cd $top; trunkline release disk/work > /dev/null; elsewhere 'seq 300 | xargs touch'
+        trunkline checkout disk/work --method volatile > /dev/null; cd disk/work
+        elsewhere 'echo pulled | tee -a p > d/new; rm d/2'; trunkline pull > /dev/null; sync -f ..
+        reboot; rm -r disk/work/.trunkline/layers/upper/{p,d}
+        come_back; trunkline status 2>&1; echo mine >> p; trunkline land -m After; ls d";
+    let Some(shown) = needs::overlays().then(|| with_power_cuts(Kind::Plain, script)).flatten()
+    else {
+        return;
+    };
+    assert_snapshot!(shown, @"
+    Repaired 3 files that a power cut had damaged.
+    Based on trunk 3.
+    Nothing to commit.
+    Landed as 4.
+    1
+    new
+    a:old b:old c:old d/1:old d/new:pulled e/1:old p:mine p:old p:pulled
+    ");
+}
+
 /// `volatile` holds the moment open in which another checkout's state is not synced yet.
 #[test]
 fn a_checkout_whose_state_never_reached_the_disk_says_that_its_files_did_not_either() {
