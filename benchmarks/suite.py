@@ -182,11 +182,6 @@ class Suite:
             sh("sync")
             sh(program, "up", "--detach", "--tls", "--port", 0, "--dir", dir + "/cluster")
             try:
-                if self.args.store_in_bulk:
-                    sh(program, "down", "--dir", dir + "/cluster")
-                    for file in Path(dir).glob("cluster/**/*.toml"):
-                        file.write_text(file.read_text().replace("store_in_bulk = false", "store_in_bulk = true"))
-                    sh(program, "up", "--detach", "--dir", dir + "/cluster")
                 cluster = Cluster(self, program, Path(dir) / "cluster")
                 cluster.take_in(self.repo)
                 result(test="import", **cluster.imported)
@@ -260,7 +255,6 @@ def main():
     parser.add_argument("tests", nargs="+", choices=["compare", "load", "ceiling", "peak", "big", "apart", "history", "huge"])
     parser.add_argument("--baseline", type=Path, help="an older trunkline program")
     parser.add_argument("--servers", type=Path, help="the trunkline program to measure, if not this build's")
-    parser.add_argument("--store-in-bulk", action="store_true", help="set that limit of the replicas")
     parser.add_argument("--one-cluster", action="store_true", help="import once for all the tests")
     parser.add_argument("--keep", action="store_true", help="leave all data behind; deleting it can take minutes")
     parser.add_argument("--small-files", action="store_true", help="see `trunkline-bench generate --help`")

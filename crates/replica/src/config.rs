@@ -46,9 +46,8 @@ pub struct Limits {
     pub tree_cache_bytes: u64,
     /// Applied log entries kept for a peer that lags. One that needs more gets a snapshot.
     pub log_keep_count: u64,
-    /// With a local folder for a blob store: at high rates, sync its whole file system a few times a
-    /// second rather than each object. That is far cheaper, but it also writes out whatever else is
-    /// pending there, and lands wait meanwhile if their log is on the same disk.
+    /// Ignored. Earlier versions wrote it into every replica's file.
+    #[serde(skip_serializing)]
     pub store_in_bulk: bool,
 }
 

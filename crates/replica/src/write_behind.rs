@@ -32,9 +32,9 @@ struct Grouping {
 /// enough that an upload does not queue for long behind a backlog.
 const ONE_BY_ONE: Grouping =
     Grouping { objects: 32, bytes: 512 << 10, at_once: 32, gather_after: usize::MAX };
-/// For a store that syncs a whole group at once. Everyday rates stay below `gather_after`.
-const IN_BULK: Grouping =
-    Grouping { objects: 4096, bytes: 16 << 20, at_once: 4, gather_after: 400 };
+/// For a store that shares work within a group. Everyday rates stay below `gather_after`.
+const IN_BATCHES: Grouping =
+    Grouping { objects: 2048, bytes: 8 << 20, at_once: 3, gather_after: 400 };
 const GATHER_FOR: Duration = Duration::from_millis(250);
 /// A mark's cost to apply follows the objects that it drops, so it covers at most this many groups.
 const GROUPS_A_MARK: usize = 64;
@@ -72,7 +72,7 @@ pub(crate) async fn keep_storing(replica: Replica) {
 }
 
 async fn store_and_mark(replica: &Replica) -> io::Result<()> {
-    let grouping = if replica.stores_in_bulk() { IN_BULK } else { ONE_BY_ONE };
+    let grouping = if replica.store.gains_from_batches() { IN_BATCHES } else { ONE_BY_ONE };
     let stored = groups(replica.clone(), grouping)
         .map_ok(|group| {
             let put = AbortOnDropHandle::new(tokio::spawn(put(replica.clone(), group)));
@@ -161,7 +161,7 @@ fn read_groups(live: &Live, after: ParcelNumber, grouping: Grouping) -> io::Resu
         through = number;
     }
     match groups.last_mut() {
-        // A few that are left over would be synced one by one, and take a whole group's place.
+        // A few that are left over would take a whole group's place.
         Some(last) if objects.len() < grouping.objects / 4 && bytes < grouping.bytes / 4 => {
             last.objects.append(&mut objects);
             last.through = through;
@@ -173,11 +173,7 @@ fn read_groups(live: &Live, after: ParcelNumber, grouping: Grouping) -> io::Resu
 
 /// Returns once the store holds all of the group, however long that takes.
 async fn put(replica: Replica, group: Group) -> ParcelNumber {
-    let put = async |objects| match replica.stores_in_bulk() {
-        true => replica.store.put_backlog(objects).await,
-        false => replica.store.put_all(objects).await,
-    };
-    while let Err(cause) = put(group.objects.clone()).await {
+    while let Err(cause) = replica.store.put_all(group.objects.clone()).await {
         counter!("trunkline_write_behind_failures_total").increment(1);
         tracing::debug!(%cause, "contents stay on the replicas until the blob store takes them");
         sleep(RETRY_PAUSE).await;

@@ -35,9 +35,11 @@ async fn main() -> anyhow::Result<()> {
     let [file, count, rest @ ..] = &arguments[..] else {
         anyhow::bail!("usage: store_throughput STORE.toml COUNT [BYTES]");
     };
-    let (count, bytes): (usize, _) = (count.parse()?, rest.first().map(|it| it.parse()).transpose()?);
+    let (count, bytes): (usize, _) =
+        (count.parse()?, rest.first().map(|it| it.parse()).transpose()?);
     let store = BlobStore::open(&toml::from_str::<File>(&std::fs::read_to_string(file)?)?.store)?;
-    let objects: Vec<_> = (0..count).map(|_| random_object(bytes.unwrap_or_else(usual_bytes))).collect();
+    let objects: Vec<_> =
+        (0..count).map(|_| random_object(bytes.unwrap_or_else(usual_bytes))).collect();
     let bytes = objects.iter().map(|it| it.packed().len()).sum::<usize>() / count;
     let report = |what: &str, started: Instant| {
         let seconds = started.elapsed().as_secs_f64();

@@ -8,6 +8,7 @@ mod clocks;
 mod command_line;
 mod documents;
 mod fairness;
+mod folder_store;
 mod garage;
 mod git;
 mod house_rules;

@@ -175,10 +175,6 @@ impl Replica {
         self.flood.is_on() && self.state.ledger().backlog.bytes < self.limits.backlog_bytes_max / 8
     }
 
-    pub(crate) fn stores_in_bulk(&self) -> bool {
-        self.limits.store_in_bulk && self.store.writes_in_bulk()
-    }
-
     /// Has a command committed, and gives its reply.
     pub(crate) async fn propose(&self, command: Bytes) -> Result<Outcome> {
         self.propose_slow(command, Duration::ZERO).await

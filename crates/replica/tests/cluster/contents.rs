@@ -149,9 +149,8 @@ async fn a_flood_puts_off_storing_but_only_up_to_a_part_of_the_backlog() {
 }
 
 #[tokio::test]
-async fn contents_that_are_stored_in_bulk_all_reach_the_store() {
+async fn contents_that_are_stored_in_batches_all_reach_the_store() {
     let mut cluster = Cluster::create(1, &[]).await;
-    cluster.configs[0].limits.store_in_bulk = true;
     cluster.start_all().await;
     let mut ids = Vec::new();
     for (base, count) in (0..).zip([5000, 1, 300]) {

@@ -1,6 +1,6 @@
 //! Where the blob store is, and how a node connects to it.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
 use super::Error;
+use super::folder::{self, Folder};
 
 /// In TOML, `[store]` with `folder = "..."`, or a table `[store.s3]`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,13 +44,11 @@ pub struct S3Config {
     /// Without it larger objects are written as multipart uploads, which take three requests.
     #[serde(default)]
     pub atomic_puts: bool,
-    /// How many reads this node may have under way at once, and likewise writes.
+    /// How many reads this node may have under way at once, and likewise plain and multipart writes.
     #[serde(default = "S3Config::default_requests_max")]
     pub requests_max: usize,
 }
 
-/// Enough concurrent fsyncs for the file system to commit them in large groups.
-const FOLDER_WRITES_MAX: usize = 128;
 const FOLDER_READS_MAX: usize = 32;
 /// Garage writes an object up to this size in one step. A larger PUT first replaces the old version
 /// and, if it is cut off just then, withdraws its own, which leaves neither.
@@ -61,21 +60,15 @@ pub(super) struct Backend {
     pub(super) doors: Vec<Arc<dyn ObjectStore>>,
     pub(super) reads_max: usize,
     pub(super) writes_max: usize,
-    pub(super) folder: Option<PathBuf>,
+    pub(super) folder: Option<Folder>,
     pub(super) plain_put_bytes_max: usize,
 }
 
 impl Config {
     pub(super) fn connect(&self) -> Result<Backend, Error> {
         match self {
-            Config::Folder(path) => Ok(Backend {
-                doors: vec![open_folder(path).map_err(|cause| {
-                    Error::Config(format!("cannot use the folder {}: {cause}", path.display()))
-                })?],
-                reads_max: FOLDER_READS_MAX,
-                writes_max: FOLDER_WRITES_MAX,
-                folder: Some(path.clone()),
-                plain_put_bytes_max: usize::MAX,
+            Config::Folder(path) => open_folder(path).map_err(|cause| {
+                Error::Config(format!("cannot use the folder {}: {cause}", path.display()))
             }),
             Config::S3(s3) if s3.endpoints.is_empty() || s3.requests_max == 0 => {
                 Err(Error::Config("give at least one endpoint, and requests_max above 0".into()))
@@ -95,16 +88,15 @@ impl Config {
     }
 }
 
-fn open_folder(path: &Path) -> std::io::Result<Arc<dyn ObjectStore>> {
-    // Made here, because a put does not sync a folder that another put has only just created.
-    for prefix in 0..=u8::MAX {
-        fs::create_dir_all(path.join(format!("{prefix:02x}")))?;
-    }
-    let path = path.canonicalize()?;
-    for folder in path.ancestors().take(2) {
-        File::open(folder)?.sync_all()?;
-    }
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+fn open_folder(path: &Path) -> std::io::Result<Backend> {
+    let folder = Folder::open(path)?;
+    Ok(Backend {
+        doors: vec![Arc::new(LocalFileSystem::new_with_prefix(&folder.path)?.with_fsync(true))],
+        reads_max: FOLDER_READS_MAX,
+        writes_max: folder::THREADS,
+        folder: Some(folder),
+        plain_put_bytes_max: usize::MAX,
+    })
 }
 
 impl S3Config {

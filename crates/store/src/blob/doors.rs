@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Error;
 
 /// A request and all its retries.
-const TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(20);
 const TRIES_MAX: u32 = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A try is hedged once it has taken this many times the usual, so that a store which is slow for

@@ -1,8 +1,8 @@
 //! The blob store: one object for each id, in its packed form.
 
-mod bulk;
 mod config;
 mod doors;
+mod folder;
 mod read;
 mod silence;
 
@@ -19,14 +19,9 @@ use trunkline_model::{DamagedObject, Object, ObjectId};
 use config::Backend;
 pub use config::{Config, S3Config};
 use doors::Doors;
+use folder::Folder;
 pub use read::Answer;
 use silence::Silence;
-
-/// A put to a folder takes another slot for each of these. The log may share that disk, and its
-/// fsyncs wait for all the bytes that are under way.
-const FOLDER_SLOT_BYTES: usize = 64 << 10;
-/// Fewer are not worth a sync of the whole file system.
-const BULK_OBJECTS_MIN: usize = 256;
 
 /// Why the blob store gave no answer. An object that it lacks is not an error.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -54,9 +49,10 @@ impl From<Error> for trunkline_protocol::Error {
 pub struct BlobStore {
     reads: Arc<Lane>,
     writes: Arc<Lane>,
+    /// These take many times longer. Among plain writes they would pass for stalls, and be repeated.
+    multipart_writes: Arc<Lane>,
     silence: Arc<Silence>,
-    folder: Option<Arc<std::path::Path>>,
-    writes_in_bulk: bool,
+    folder: Option<Arc<Folder>>,
     plain_put_bytes_max: usize,
 }
 
@@ -72,19 +68,7 @@ impl Lane {
     where
         F: Future<Output = object_store::Result<T>>,
     {
-        self.call_taking(1, request).await
-    }
-
-    async fn call_taking<T, F>(
-        &self,
-        slots: usize,
-        request: impl Fn(Arc<dyn ObjectStore>) -> F,
-    ) -> Result<T, Error>
-    where
-        F: Future<Output = object_store::Result<T>>,
-    {
-        let slots = self.slots.acquire_many(slots.min(self.width) as u32);
-        let _slots = slots.await.expect("the semaphore is never closed");
+        let _slot = self.slots.acquire().await.expect("the semaphore is never closed");
         let answer = self.doors.call(request).await;
         answer.inspect_err(|_| counter!("trunkline_store_errors_total").increment(1))
     }
@@ -118,9 +102,9 @@ impl BlobStore {
         BlobStore {
             reads: lane(backend.reads_max),
             writes: lane(backend.writes_max),
+            multipart_writes: lane(backend.writes_max),
             silence: Arc::new(Silence::new()),
-            writes_in_bulk: backend.folder.as_deref().is_some_and(bulk::is_possible),
-            folder: backend.folder.clone().map(Into::into),
+            folder: backend.folder.map(Arc::new),
             plain_put_bytes_max: backend.plain_put_bytes_max,
         }
     }
@@ -162,45 +146,35 @@ impl BlobStore {
 
     /// Puts many at once. After an error, any of them may or may not have been stored.
     pub async fn put_all(&self, objects: Vec<Object>) -> Result<(), Error> {
+        if let Some(folder) = &self.folder {
+            let (count, bytes) = (objects.len(), objects.iter().map(|it| it.packed().len()).sum());
+            return folder.put_all(objects).await.inspect(|()| count_written(count, bytes));
+        }
         let puts = stream::iter(objects).map(|object| async move { self.put(&object).await });
         puts.buffer_unordered(self.writes.width).try_collect().await
     }
 
-    /// Every write goes through here, since on some stores a plain put that is cut off loses the key.
+    /// Whether [`Self::put_all`] costs less an object for a thousand than for a few.
+    pub fn gains_from_batches(&self) -> bool {
+        self.folder.is_some()
+    }
+
+    /// Every write to a bucket goes through here, since on some a plain put that is cut off loses the key.
     async fn write(&self, key: &str, bytes: &Bytes) -> Result<(), Error> {
         let key = &Path::from(key);
-        let write = |store: Arc<dyn ObjectStore>| async move {
-            if bytes.len() <= self.plain_put_bytes_max {
-                return store.put(key, bytes.clone().into()).await;
-            }
+        if bytes.len() <= self.plain_put_bytes_max {
+            let put = |store: Arc<dyn ObjectStore>| async move {
+                store.put(key, bytes.clone().into()).await
+            };
+            return self.writes.call(put).await.map(drop);
+        }
+        let upload = |store: Arc<dyn ObjectStore>| async move {
             // Never aborted, not even after an error: that too could withdraw a completed version.
             let mut upload = store.put_multipart(key).await?;
             upload.put_part(bytes.clone().into()).await?;
             upload.complete().await
         };
-        let slots = if self.folder.is_some() { 1 + bytes.len() / FOLDER_SLOT_BYTES } else { 1 };
-        self.writes.call_taking(slots, write).await.map(drop)
-    }
-
-    /// Whether [`Self::put_backlog`] is far cheaper for thousands of objects at a time.
-    pub fn writes_in_bulk(&self) -> bool {
-        self.writes_in_bulk
-    }
-
-    /// Like [`Self::put_all`], for objects that nobody waits for.
-    pub async fn put_backlog(&self, objects: Vec<Object>) -> Result<(), Error> {
-        let is_worth_it = self.writes_in_bulk && objects.len() >= BULK_OBJECTS_MIN;
-        let Some(folder) = self.folder.clone().filter(|_| is_worth_it) else {
-            return self.put_all(objects).await;
-        };
-        let (count, bytes) = (objects.len(), objects.iter().map(|it| it.packed().len()).sum());
-        let written = tokio::task::spawn_blocking(move || bulk::write(&folder, &objects)).await;
-        if let Err(cause) = written.unwrap_or_else(|panic| Err(panic.into())) {
-            counter!("trunkline_store_errors_total").increment(1);
-            return Err(Error::Unavailable(format!("cannot write to its folder: {cause}")));
-        }
-        count_written(count, bytes);
-        Ok(())
+        self.multipart_writes.call(upload).await.map(drop)
     }
 }
 

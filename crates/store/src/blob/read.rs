@@ -57,7 +57,7 @@ impl BlobStore {
         };
         let _slot = self.reads.slots.acquire().await.expect("the semaphore is never closed");
         counter!("trunkline_store_reads_total").increment(ids.len() as u64);
-        let read = move |id| (id, verify(id, read_file(&folder.join(Self::key(id)))));
+        let read = move |id| (id, verify(id, read_file(&folder.path.join(Self::key(id)))));
         let run = ids.clone();
         let answers = tokio::task::spawn_blocking(move || run.into_iter().map(read).collect());
         answers.await.unwrap_or_else(|cause| all_failed(ids, &cause))

@@ -35,22 +35,31 @@ async fn damage_is_an_error_until_a_put_repairs_it() {
 }
 
 #[tokio::test]
-async fn a_backlog_that_fails_leaves_no_drafts_and_can_be_put_again() {
+async fn a_batch_that_fails_leaves_no_drafts_and_can_be_put_again() {
     let folder = tempfile::tempdir().unwrap();
     let store = BlobStore::open(&Config::Folder(folder.path().into())).unwrap();
     let place = |number| folder.path().join(BlobStore::key(object(number).id()));
-    let backlog = || (0..600).chain(0..10).map(object).collect();
+    let batch = || (0..600).chain(0..10).map(object).collect();
     fs::write(place(1), "damaged").unwrap();
     fs::create_dir(place(300)).unwrap();
-    assert!(store.put_backlog(backlog()).await.is_err());
+    assert!(store.put_all(batch()).await.is_err());
 
     fs::remove_dir(place(300)).unwrap();
-    store.put_backlog(backlog()).await.unwrap();
+    store.put_all(batch()).await.unwrap();
     for expected in (0..600).map(object) {
         assert_eq!(store.get(expected.id()).await.unwrap().unwrap().packed(), expected.packed());
     }
-    if store.writes_in_bulk() {
-        let files = |part: fs::DirEntry| fs::read_dir(part.path()).unwrap().count();
-        assert_eq!(fs::read_dir(folder.path()).unwrap().flatten().map(files).sum::<usize>(), 600);
+    let benches = fs::read_dir(folder.path().join("drafts")).unwrap().flatten();
+    assert_eq!(benches.flat_map(|bench| fs::read_dir(bench.path()).unwrap()).count(), 0);
+}
+
+#[tokio::test]
+async fn a_batch_makes_a_deleted_folder_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = BlobStore::open(&Config::Folder(folder.path().join("blobs"))).unwrap();
+    fs::remove_dir_all(folder.path().join("blobs")).unwrap();
+    store.put_all((0..100).map(object).collect()).await.unwrap();
+    for expected in (0..100).map(object) {
+        assert!(store.get(expected.id()).await.unwrap().is_some());
     }
 }

@@ -1,0 +1,73 @@
+//! A power cut under a blob store's folder. Replicas drop a content as soon as the store has it.
+
+use std::fs;
+use std::path::PathBuf;
+
+use trunkline_model::{Mode, Object, pack_content};
+use trunkline_store::{BlobStore, Config};
+
+use crate::harness::{Sandbox, needs, numbered};
+
+/// An ext4 file system of its own.
+struct Disk(Sandbox);
+
+impl Disk {
+    fn new() -> Self {
+        let disk = Disk(Sandbox::new());
+        disk.run("truncate -s 128M image; mkfs.ext4 -q -i 8192 image; mkdir disk");
+        disk.run("mount -o loop image disk");
+        disk
+    }
+
+    fn run(&self, script: &str) {
+        self.0.finish(self.0.command("bash").args(["-ec", script])).ok();
+    }
+
+    fn blobs(&self) -> PathBuf {
+        self.0.path("disk/blobs")
+    }
+
+    /// Drops all that has not been synced, and checks that it has.
+    fn cut_power(&self) {
+        // EXT4_IOC_SHUTDOWN, with EXT4_GOING_FLAGS_NOLOGFLUSH.
+        self.run(
+            r#"echo unsynced > disk/canary
+            perl -e 'open D, "<", "disk"; ioctl D, 0x8004587d, $flags = pack "I", 2 or die'
+            umount -l disk; cp image next; mv next image; mount -o loop image disk
+            test ! -s disk/canary"#,
+        );
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        let _ = self.0.command("umount").args(["-l", "disk"]).status();
+    }
+}
+
+fn objects(numbers: std::ops::Range<u64>) -> Vec<Object> {
+    numbers.flat_map(|number| pack_content(numbered(number).1.as_bytes(), Mode::File).1).collect()
+}
+
+/// Each round is cut off while it puts again all that was stored before.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_folder_has_taken_survives_power_cuts_and_repeated_puts() {
+    if !(needs::root() && needs::programs(&["mkfs.ext4", "perl"])) {
+        return;
+    }
+    let (disk, mut stored) = (Disk::new(), 0);
+    for (count, is_put_again) in [(1500, false), (1, false), (40, true), (300, true)] {
+        let store = BlobStore::open(&Config::Folder(disk.blobs())).unwrap();
+        store.put_all(objects(stored..stored + count)).await.unwrap();
+        stored += count;
+        let again = tokio::spawn(async move {
+            while is_put_again && store.put_all(objects(0..stored)).await.is_ok() {}
+        });
+        disk.cut_power();
+        again.abort();
+        for object in objects(0..stored) {
+            let found = fs::read(disk.blobs().join(BlobStore::key(object.id())));
+            assert!(found.is_ok_and(|it| it == *object.packed()), "{object:?} of {stored} is lost");
+        }
+    }
+}
