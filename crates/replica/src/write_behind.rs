@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use metrics::counter;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::Role;
 use trunkline_model::Object;
@@ -24,18 +24,14 @@ struct Grouping {
     objects: usize,
     bytes: usize,
     at_once: usize,
-    /// Once this many objects have come within `GATHER_FOR`, the next wait for the rest of that time.
-    gather_after: usize,
 }
 
 /// Several times what the store takes at once, so one stalled put holds up nothing, and yet few
 /// enough that an upload does not queue for long behind a backlog.
-const ONE_BY_ONE: Grouping =
-    Grouping { objects: 32, bytes: 512 << 10, at_once: 32, gather_after: usize::MAX };
-/// For a store that shares work within a group. Everyday rates stay below `gather_after`.
-const IN_BATCHES: Grouping =
-    Grouping { objects: 2048, bytes: 8 << 20, at_once: 3, gather_after: 400 };
-const GATHER_FOR: Duration = Duration::from_millis(250);
+const ONE_BY_ONE: Grouping = Grouping { objects: 32, bytes: 512 << 10, at_once: 32 };
+/// For a store that shares work within a group. A group takes what has come while the others were
+/// under way, so groups grow, and objects get cheaper, just as far as the load calls for.
+const IN_BATCHES: Grouping = Grouping { objects: 2048, bytes: 8 << 20, at_once: 3 };
 /// A mark's cost to apply follows the objects that it drops, so it covers at most this many groups.
 const GROUPS_A_MARK: usize = 64;
 const MARKS_AT_ONCE: usize = 4;
@@ -47,13 +43,6 @@ struct Group {
     objects: Vec<Object>,
     /// The last parcel of which no object is left after this group.
     through: ParcelNumber,
-}
-
-impl Group {
-    fn is_full(&self, grouping: Grouping) -> bool {
-        let bytes: usize = self.objects.iter().map(|object| object.packed().len()).sum();
-        self.objects.len() >= grouping.objects || bytes >= grouping.bytes
-    }
 }
 
 /// Runs for as long as it is polled.
@@ -94,44 +83,16 @@ async fn mark(replica: &Replica, through: ParcelNumber) {
 /// The objects of every parcel after the last mark, as it arrives.
 fn groups(replica: Replica, grouping: Grouping) -> impl Stream<Item = io::Result<Group>> {
     let after = replica.state.ledger().backlog.stored_through;
-    let reader =
-        Reader { replica, grouping, after, recent: (Instant::now(), 0), has_caught_up: true };
-    let reads = stream::try_unfold(reader, |mut reader| async move {
-        let groups = reader.next().await?;
-        io::Result::Ok(Some((stream::iter(groups).map(io::Result::Ok), reader)))
-    });
-    reads.try_flatten()
-}
-
-struct Reader {
-    replica: Replica,
-    grouping: Grouping,
-    after: ParcelNumber,
-    /// A moment, and how many objects were read since.
-    recent: (Instant, usize),
-    /// Whether the last read did not fill a group.
-    has_caught_up: bool,
-}
-
-impl Reader {
-    async fn next(&mut self) -> io::Result<Vec<Group>> {
-        let Reader { ref replica, grouping, after, .. } = *self;
+    let reads = stream::try_unfold((replica, after), move |(replica, after)| async move {
         replica.state.reach(|ledger| ledger.backlog.last > after).await;
         while replica.puts_off_storing() {
             sleep(RETRY_PAUSE).await;
         }
-        if self.has_caught_up && self.recent.1 >= grouping.gather_after {
-            sleep_until(self.recent.0 + GATHER_FOR).await;
-        }
-        if self.recent.0.elapsed() >= GATHER_FOR {
-            self.recent = (Instant::now(), 0);
-        }
         let groups = replica.state.read(move |live| read_groups(live, after, grouping)).await?;
-        self.after = groups.last().map_or(after, |group| group.through);
-        self.recent.1 += groups.iter().map(|group| group.objects.len()).sum::<usize>();
-        self.has_caught_up = !groups.iter().any(|group| group.is_full(grouping));
-        Ok(groups)
-    }
+        let after = groups.last().map_or(after, |group| group.through);
+        io::Result::Ok(Some((stream::iter(groups).map(io::Result::Ok), (replica, after))))
+    });
+    reads.try_flatten()
 }
 
 /// Reads whole parcels, until they have filled a group or there are no more.
