@@ -26,11 +26,14 @@ pub(crate) fn diff(
 ) -> Vec<Difference> {
     let mut differ =
         Differ { walk, after: after.as_bytes(), limit, path: Vec::new(), found: Vec::new() };
-    let mut trails = [old, new].map(Trail::new);
+    let mut trail = Trail::new([old, new]);
     for selected in selection.paths() {
         selected.as_bytes().clone_into(&mut differ.path);
-        if old != new && !differ.is_done() && !differ.is_behind_cursor() {
-            let [old, new] = trails.each_mut().map(|trail| trail.find(differ.walk, selected));
+        if old != new
+            && !differ.is_done()
+            && !differ.is_behind_cursor()
+            && let Some([old, new]) = trail.find(differ.walk, selected)
+        {
             differ.items(old, new);
         }
     }

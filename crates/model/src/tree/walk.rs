@@ -124,7 +124,8 @@ impl<'a> Walk<'a> {
 
     /// What `path` stands for beneath `root`.
     pub(crate) fn find(&mut self, root: Option<TreeId>, path: &RepoPath) -> Option<Item> {
-        Trail::new(root).find(self, path)
+        let root = Item::Folder(root?);
+        path.elements().try_fold(root, |item, name| self.child(item.folder()?, name))
     }
 
     /// Adds a folder's entries that sort after `after` to `found`, until it holds `limit`.
@@ -153,28 +154,35 @@ impl<'a> Walk<'a> {
     }
 }
 
-/// The way down to the last path that was sought in a tree. Sorted paths share most of theirs.
+/// The way down to the last path that was sought in two trees. Sorted paths share most of theirs.
 pub(crate) struct Trail<'p> {
-    root: Option<TreeId>,
-    steps: Vec<(&'p [u8], Item)>,
+    roots: [Option<Item>; 2],
+    steps: Vec<(&'p [u8], [Option<Item>; 2])>,
 }
 
 impl<'p> Trail<'p> {
-    pub(crate) fn new(root: Option<TreeId>) -> Self {
-        Trail { root, steps: Vec::new() }
+    pub(crate) fn new(roots: [Option<TreeId>; 2]) -> Self {
+        Trail { roots: roots.map(|root| root.map(Item::Folder)), steps: Vec::new() }
     }
 
-    /// What `path` stands for.
-    pub(crate) fn find(&mut self, walk: &mut Walk<'_>, path: &'p RepoPath) -> Option<Item> {
-        let mut item = Item::Folder(self.root?);
+    /// What `path` stands for in each tree; `None` if they agree on a folder above it.
+    pub(crate) fn find(
+        &mut self,
+        walk: &mut Walk<'_>,
+        path: &'p RepoPath,
+    ) -> Option<[Option<Item>; 2]> {
+        let mut items = self.roots;
         for (depth, name) in path.elements().enumerate() {
+            if items[0] == items[1] {
+                return None;
+            }
             if self.steps.get(depth).is_none_or(|(known, _)| *known != name) {
                 self.steps.truncate(depth);
-                self.steps.push((name, walk.child(item.folder()?, name)?));
+                self.steps.push((name, items.map(|item| walk.child(item?.folder()?, name))));
             }
-            item = self.steps[depth].1;
+            items = self.steps[depth].1;
         }
-        Some(item)
+        Some(items)
     }
 }
 
