@@ -164,6 +164,8 @@ def main():
     parser = flags(__doc__)
     parser.add_argument("--job-files", type=int, nargs="+", default=[4_000, 60_000])
     parser.add_argument("--repeats", type=int, default=20)
+    parser.add_argument("--methods", nargs="+", default=["auto"], help="of checking out; each gets every test but `scattered`")
+    parser.add_argument("--tests", nargs="+", help="only these")
     args = parser.parse_args()
     with contextlib.ExitStack() as stack:
         bed, cores = Bed(args, stack), sorted(os.sched_getaffinity(0))
@@ -175,9 +177,14 @@ def main():
         tests = [(machine.scattered, usual), (machine.pile_up, usual), (machine.warm, "scattered", usual)]
         for files in args.job_files:
             tests += [(machine.warm, "same", files), (machine.warm, "mixed", files), (machine.move, files)]
-        for test, *arguments in tests + [(machine.old, usual)]:
-            trunkline.between_tests()
-            test(*arguments)
+        for method in args.methods:
+            os.environ["TRUNKLINE_CHECKOUT_METHOD"] = method
+            result(method=method)
+            for test, *arguments in tests + [(machine.old, usual)]:
+                is_too_late = test == machine.scattered and method != args.methods[0]
+                if not is_too_late and (not args.tests or test.__name__.replace("_", "-") in args.tests):
+                    trunkline.between_tests()
+                    test(*arguments)
 
 
 if __name__ == "__main__":

@@ -113,4 +113,4 @@ the only kind of write that we found on a reader's own path, so overlays are now
 Each `pull` parsed the list of all base files, wrote it again and synced it. Now the state holds up to 1,000 changes beside the list,
 which is only scanned. After 100 lands, on a busy machine: 79 to 123 ms against 103 to 166 at 60,000 files, and 28 to 48 against 30 to 55
 at 16,000. The rest follows the changed files: each is synced, and so is every folder above it, since an old file under a new base
-would look like an edit that undoes a land. One `syncfs` would wait for other programs' writes instead; it was not measured here.
+would look like an edit that undoes a land. One `syncfs` would wait for other programs' writes instead; it was not measured here, [but later](moving-a-checkout.md).

@@ -26,7 +26,7 @@ because it counts tree nodes above the line only. A starting cache fetches the w
 The standby is told by the owner what it has fetched, and copies it. Pushing the bytes would save a request, but
 pulling reuses the one verified way in, and a busy standby can drop the work. A cache that is asked for a key which
 it does not own keeps a copy. Node caches always ask the owner, though, so **one hot object is not spread** for them;
-a land's many files and a large file's chunks spread by their hashes. No measurement has asked for more yet.
+a land's many files and a large file's chunks spread by their hashes. [A later measurement](a-jobs-traffic.md#hot-keys) asked for no more.
 
 Ids do not say what kind of object they name. So a request to a peer says whether the blob store can have them; otherwise
 every tree node would cost a miss there first. Contents of the last few seconds' lands are sought on the replicas.
