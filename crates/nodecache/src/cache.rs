@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
@@ -39,17 +40,20 @@ pub(crate) struct Shared {
     /// How many files the process may have open.
     pub descriptors: u64,
     pub inventory: Mutex<Inventory>,
-    /// Large claims wait here, and not at the inventory, where they would block the runtime's threads.
-    pub large_claims: tokio::sync::Mutex<()>,
     pub shelf: Mutex<Shelf>,
     pub memory: Memory,
     pub in_flight_kib: Arc<Semaphore>,
+    /// How many requests wait for room there.
+    pub queued_requests: AtomicUsize,
     pub cores: Arc<Cores>,
+    /// For large claims that find the inventory in use.
+    pub claimer: Arc<Cores>,
 }
 
 impl Drop for Shared {
     fn drop(&mut self) {
         self.cores.close();
+        self.claimer.close();
     }
 }
 
@@ -75,11 +79,12 @@ impl NodeCache {
             folder: folder.to_owned(),
             descriptors,
             inventory: Mutex::new(Inventory::new(capacity_bytes, segments_max)),
-            large_claims: <_>::default(),
             shelf: Mutex::new(shelf),
             memory: Memory::default(),
             in_flight_kib: Arc::new(Semaphore::new(IN_FLIGHT_KIB_MAX as usize)),
+            queued_requests: 0.into(),
             cores: Cores::new(),
+            claimer: Cores::one(),
         }));
         cache.trim();
         Ok(cache)

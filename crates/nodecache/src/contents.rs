@@ -6,20 +6,18 @@ use bytes::Bytes;
 use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, Unpacked};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
+use crate::attempt::Attempt;
 use crate::fill::Sources;
-use crate::inventory::{Claim, Key, SEGMENT_BYTES};
+use crate::inventory::{Key, SEGMENT_BYTES};
 use crate::segment::{Segment, damaged};
 use crate::shelf::Reader;
-use crate::{BLOCK_BYTES, Held, NodeCache, Taker, fill, taker};
+use crate::{BLOCK_BYTES, Held, NodeCache, Taker};
 
 /// A try fails without being the caller's fault if a file turns out to be damaged, or if
 /// another caller's fetch, which it had joined, fails.
 const TRIES_MAX: usize = 4;
 /// For laying out objects whose size nobody has said.
 const SIZE_GUESS_BYTES: u64 = 8 << 10;
-
-/// Claiming this many keys takes about as long as waking a thread.
-const LARGE_CLAIM_KEYS: usize = 256;
 
 /// Where misses go.
 pub trait Upstream: Send + Sync + 'static {
@@ -191,19 +189,12 @@ impl Contents {
         // Kept until the next try has its own pins, so that what did arrive is not evicted.
         let mut last_try: Option<Held> = None;
         for tries in 0..TRIES_MAX {
-            let claim = self.claim(wanted, starts).await;
-            if let Some(taker) = taker.take() {
-                taker::order(&claim, &taker);
-            }
-            let mut held = Held::new(self.cache.clone(), claim.pins, claim.places);
-            held.fetched_bytes = last_try.take().map_or(0, |last| last.fetched_bytes);
-            let planned: usize = claim.plans.iter().map(|plan| plan.keys.len()).sum();
-            metrics::counter!("trunkline_cache_hits_total")
-                .increment((wanted.len() - planned) as u64);
-
             // However bad the folder is, the last tries do not depend on it.
             let sources = if tries < TRIES_MAX / 2 { Sources::Any } else { Sources::Upstream };
-            held.fetched_bytes += fill::start(self, claim.plans, sources).await?;
+            let Attempt { mut held, fetched_bytes } =
+                Attempt::start(self, wanted, starts, taker.take(), sources).await;
+            held.fetched_bytes = last_try.take().map_or(0, |last| last.fetched_bytes);
+            held.fetched_bytes += fetched_bytes.await?;
             let checks = held.pinned().map(|segment| self.is_sound(segment));
             if !futures::future::join_all(checks).await.contains(&false) {
                 return Ok(held);
@@ -211,14 +202,6 @@ impl Contents {
             last_try = Some(held);
         }
         Err(self.keeps_failing())
-    }
-
-    async fn claim(&self, wanted: &[(Key, u64)], starts: &[usize]) -> Claim {
-        let _turn = match wanted.len() {
-            LARGE_CLAIM_KEYS.. => Some(self.cache.0.large_claims.lock().await),
-            _ => None,
-        };
-        self.cache.0.inventory.lock().claim(self.trunk, wanted, starts)
     }
 
     /// Waits for a segment to be written. If this gives `false`, the inventory has forgotten it.

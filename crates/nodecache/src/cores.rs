@@ -20,7 +20,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const PINNED_CORES_MAX: usize = 4;
 
 struct Queue {
-    /// Bounded by the bytes that may be in flight.
+    /// Bounded by the bytes that may be in flight, or by the callers that wait.
     work: VecDeque<Box<dyn FnOnce() + Send>>,
     /// One for each thread that may yet be started, with its core if it is to have one.
     vacancies: Vec<Option<usize>>,
@@ -43,6 +43,15 @@ impl Cores {
             Some(set) => (0..CpuSet::MAX_CPU).filter(|core| set.is_set(*core)).map(Some).collect(),
             None => vec![None; count],
         };
+        Cores::with(vacancies)
+    }
+
+    /// A single thread, for work that must take turns anyway.
+    pub fn one() -> Arc<Self> {
+        Cores::with(vec![None])
+    }
+
+    fn with(vacancies: Vec<Option<usize>>) -> Arc<Self> {
         let queue = Mutex::new(Queue { work: VecDeque::new(), vacancies, is_closed: false });
         Arc::new(Cores { queue, arrived: Condvar::new() })
     }

@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -93,8 +94,24 @@ impl Part {
 
 #[derive(Default)]
 struct Request {
-    parts: Vec<Part>,
+    segments: Vec<(Duty, Vec<ObjectId>)>,
     bytes: u64,
+}
+
+/// Counts a request for as long as it lives.
+struct Queued<'a>(&'a AtomicUsize);
+
+impl<'a> Queued<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Ordering::Relaxed);
+        Queued(count)
+    }
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 /// Starts filling the plans, and gives the bytes that crossed the wire. The work goes on if the
@@ -125,11 +142,12 @@ pub(crate) fn start(
         }
         let request = requests.last_mut().expect("one was just made");
         request.bytes += bytes;
-        request.parts.push(Part::new(contents, duty, ids, sources));
+        request.segments.push((duty, ids));
     }
     let contents = contents.clone();
     let task = tokio::spawn(async move {
-        let fills: Vec<_> = requests.into_iter().map(|request| fill(&contents, request)).collect();
+        let fills: Vec<_> =
+            requests.into_iter().map(|request| fill(&contents, request, sources)).collect();
         let small = stream::iter(fills).buffer_unordered(REQUESTS_AT_ONCE);
         let small = small.try_fold(0, async |sum, bytes| Ok(sum + bytes)).boxed();
         let outcomes = join_all([small, large::fill(&contents, wholes).boxed()]).await;
@@ -138,8 +156,16 @@ pub(crate) fn start(
     task.map(|ended| ended.unwrap_or_else(|_| Err(stopped()))).boxed()
 }
 
-async fn fill(contents: &Contents, Request { parts, bytes }: Request) -> Result<u64> {
+async fn fill(
+    contents: &Contents,
+    Request { segments, bytes }: Request,
+    sources: Sources,
+) -> Result<u64> {
+    let queued = Queued::new(&contents.cache.0.queued_requests);
     let _room = reserve(&contents.cache, bytes).await;
+    drop(queued);
+    let part = |(duty, ids)| Part::new(contents, duty, ids, sources);
+    let parts: Vec<_> = segments.into_iter().map(part).collect();
     let (mut ids, mut awaited, mut writes) = (Vec::new(), HashMap::default(), Vec::new());
     for (index, part) in parts.iter().enumerate() {
         for (slot, id) in part.ids.iter().enumerate() {
@@ -205,14 +231,21 @@ fn write(contents: &Contents, Part { duty, ids, packed, .. }: Part) -> Result<()
             slots.push(Slot { id, kind, offset: offset as u64, size });
             plain.resize(plain.len().next_multiple_of(BLOCK_BYTES as usize), 0);
         }
-        let bundle = cache.shelve(contents.trunk, &arrived, scratch).or(source);
-        if slots.len() == count {
-            let disk_error = |cause| cache.disk_error(&cause);
-            let file = cache.write_segment(plain).map_err(disk_error)?;
-            let stamp = file.metadata().map_err(disk_error)?.into();
-            duty.segment.orders.serve(&slots, plain);
-            duty.complete(Body { file, stamp, whole: None, slots, bundle });
+        // More are waiting than one job can send, and bundles would take a tenth of their time.
+        if cache.0.queued_requests.load(Ordering::Relaxed) > REQUESTS_AT_ONCE {
+            arrived.clear();
         }
+        let mut shelve = || cache.shelve(contents.trunk, &arrived, scratch).or(source.take());
+        if slots.len() < count {
+            shelve();
+            return Ok(());
+        }
+        let keep = || (shelve(), cache.write_segment(plain));
+        let (bundle, file) = duty.segment.orders.serve_beside(&slots, plain, keep);
+        let disk_error = |cause| cache.disk_error(&cause);
+        let file = file.map_err(disk_error)?;
+        let stamp = file.metadata().map_err(disk_error)?.into();
+        duty.complete(Body { file, stamp, whole: None, slots, bundle });
         Ok(())
     })
 }

@@ -17,6 +17,8 @@
 //!
 //! Only one process may have a folder open; the daemon sees to that.
 
+mod apart;
+mod attempt;
 mod bundle;
 mod cache;
 mod contents;

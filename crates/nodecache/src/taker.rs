@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use trunkline_model::ObjectKind;
 
+use crate::apart;
 use crate::inventory::Claim;
 use crate::segment::Slot;
 
@@ -17,6 +18,9 @@ const ORDERS_MAX: usize = 8;
 /// Wants the bytes of files while they are being fetched. See [`Contents::hold_for`](crate::Contents::hold_for).
 pub trait Taker: Send + Sync {
     /// Some of the files, by rising index, verified against their ids. Other jobs wait meanwhile.
+    ///
+    /// The thread may have a table of descriptors to itself. So this may use or close only files that
+    /// it opens, and must leave none open.
     fn take(&self, files: &[(usize, &[u8])]);
 }
 
@@ -25,6 +29,17 @@ struct Order {
     taker: Arc<dyn Taker>,
     /// Each file's index and slot.
     files: Vec<(usize, u32)>,
+}
+
+impl Order {
+    fn serve(&self, slots: &[Slot], plain: &[u8]) {
+        let bytes_of = |&(index, slot): &(usize, u32)| {
+            let slot = slots[slot as usize];
+            let bytes = &plain[slot.offset as usize..slot.end() as usize];
+            (slot.kind == ObjectKind::Blob).then_some((index, bytes))
+        };
+        self.taker.take(&self.files.iter().filter_map(bytes_of).collect::<Vec<_>>());
+    }
 }
 
 /// A planned segment's orders. `None` once it is too late for more.
@@ -43,16 +58,13 @@ impl std::fmt::Debug for Orders {
 }
 
 impl Orders {
-    /// Hands out the segment's bytes.
-    pub fn serve(&self, slots: &[Slot], plain: &[u8]) {
-        let orders = self.0.lock().take();
-        for Order { taker, files } in orders.into_iter().flatten() {
-            let bytes_of = |(index, slot): (usize, u32)| {
-                let slot = slots[slot as usize];
-                let bytes = &plain[slot.offset as usize..slot.end() as usize];
-                (slot.kind == ObjectKind::Blob).then_some((index, bytes))
-            };
-            taker.take(&files.into_iter().filter_map(bytes_of).collect::<Vec<_>>());
+    /// Hands out the segment's bytes, while doing `other` work.
+    pub fn serve_beside<T>(&self, slots: &[Slot], plain: &[u8], other: impl FnOnce() -> T) -> T {
+        // They are only lent, and dropped on this thread.
+        let orders = self.0.lock().take().unwrap_or_default();
+        match orders.is_empty() {
+            true => other(),
+            false => apart::beside(|| orders.iter().for_each(|it| it.serve(slots, plain)), other),
         }
     }
 

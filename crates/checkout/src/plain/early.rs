@@ -60,6 +60,7 @@ impl Taker for Shared {
 
 impl Shared {
     fn write(&self, target: &Target, files: &[(usize, &[u8])]) -> Result<()> {
+        // By its path, since the target's own descriptors may be unknown to this thread.
         let mut writer = Writer::new(target.root()).at(target.root())?;
         for (index, bytes) in files {
             let (path, file) = &self.files[self.batch.start + index];
