@@ -52,3 +52,33 @@ and bounded the bytes under way to a folder; then the jobs' disk, and gave them 
 then sending 10 GiB, which we would look at next.
 
 At 2,400 lands a second on a small trunk, none of this shows in latency against the round's first commit.
+
+## The third round
+
+[The report](../reports/trunk.md) has the figures. Those below are single runs on a machine that was doing other work, unless they say otherwise.
+The large file has [a page of its own](large-files-and-small-lands.md); the caches' threads, which we meant to look at next, were innocent.
+
+**The ceiling.** We began by blaming the disk's 600 MB/s. That was wrong: the same disk took 2 GB/s of large writes, and the unchanged code
+accepted 8,791 of 9,000 lands a second in the first quiet run, on 20,000 files. What runs out is cores, and the one thread that applies feels it first. Alone it
+takes 45 µs a land (the example `apply_speed`); among the other nodes it took 105, and was busy all the time.
+
+| Step | Evidence |
+|---|---|
+| Write-behind took most of the leader's 7 to 8 cores. It now writes a folder in batches ([blob-store.md](blob-store.md)) | Not measured apart here |
+| The digest hashed each row by itself, which BLAKE3 cannot spread over its lanes. It now takes a command in one piece, to the same value | By turns, µs a land: 44.9, 54.3, 45.0 before; 37.2, 48.7, 35.8 after |
+| A cache fetched 16,384 of 50,000 files a second ahead, for nobody. It now fetches none at twice that limit | Each cache wrote 68 MB/s before, and nothing after |
+| The engine keeps values under 1 KiB with their keys, so compaction copied a backlog of packed source files again and again. The limit is now 256 bytes | 60,000 lands wrote 342 MiB of that table's files before; 240 after, with twice the backlog |
+
+Then 10,900 a second were accepted. Applying took 70 µs a land there, so it would be full near 14,000, and 9 of the 32 cores were idle.
+
+**A follower still writes about 22 KB a land** at that rate, on 100,000 files. Of 60,000 lands on 20,000 files it wrote, besides its log, 283 MiB of the engine's
+journal, 240 of contents, 31 of history and 146 of derived data. We read how `fjall` ingests rows past its journal, which would save a quarter. It
+bypasses the seals that show a lost flush, and the simulation does not cover the engine's files, so we left it. Serving the backlog from the log was not tried either.
+
+**A million lands.** Nothing degraded. At 4,000 one-file lands a second, applying took 43 to 49 µs a land in every 20 s up to 800,000, and a replica stayed under 1 GiB.
+Our first try ran out of room at 500,000: each cache had given a 4 KiB page to every small object and tree node.
+
+**A cache's memory** with 11,500 writers. hyper doubles an HTTP/1 connection's buffer, up to our 64 KiB, whenever a read fills it, and keeps it. Reads now stop
+a byte short of its first 8 KiB. After 30,000 lands the two caches held 1,091 and 1,065 MiB before, and 955 and 886 after. A connection that has never landed
+now costs 28 KiB in place of 19, since that buffer is touched. With `memory_bytes` at 256 MiB a cache peaked at 730: 320 for the connections, and the rest the disk
+tier's buffers and the allocator's slack. Neither jemalloc's background thread (871) nor that with four arenas (700) helped beyond the noise.
