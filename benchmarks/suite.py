@@ -6,6 +6,7 @@
   ceiling    `ceiling` at each of --ceiling-rates.
   peak       `peak`, with its 23,000 writers split over two replayers.
   big        `lands` alone, then beside a change of 50,000 files, then beside a file of 1 GiB. Needs root.
+  big_file   Only the last of those.
   apart      The file of 1 GiB again, with the jobs on half of the cores and all else on the other half.
   history    Bases 1 and 100,000 lands old by turns, after each of --histories more lands.
   huge       `huge`; give it --files 3000000.
@@ -182,6 +183,12 @@ class Suite:
             sh("sync")
             sh(program, "up", "--detach", "--tls", "--port", 0, "--dir", dir + "/cluster")
             try:
+                if self.args.cache_disk_bytes:
+                    sh(program, "down", "--dir", dir + "/cluster")
+                    setting = f"disk_bytes = {self.args.cache_disk_bytes}"
+                    for file in Path(dir).glob("cluster/cache-*/node.toml"):
+                        file.write_text(re.sub(r"disk_bytes = \d+", setting, file.read_text()))
+                    sh(program, "up", "--detach", "--dir", dir + "/cluster")
                 cluster = Cluster(self, program, Path(dir) / "cluster")
                 cluster.take_in(self.repo)
                 result(test="import", **cluster.imported)
@@ -219,11 +226,14 @@ class Suite:
             parts = [CORES, "--writers", "0/2", "--machines", "0/1"], [CORES, "--writers", "1/2"]
             result(test="peak", **digest(cluster.replay_in_slices(["peak", *self.seconds(60)], 10, *parts)))
 
-    def big(self):
+    def big_file(self):
+        self.big([("big-file", 20)])
+
+    def big(self, steps=(("lands", 15), ("big-change", 12), ("big-file", 20))):
         # Jobs share the large file through a mount. A hundred copies of it would measure the disk.
         os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "overlay"
         with self.cluster() as cluster:
-            for name, seconds in [("lands", 15), ("big-change", 12), ("big-file", 20)]:
+            for name, seconds in steps:
                 cluster.drain()
                 result(test=name, **digest(cluster.replay(name, *self.seconds(seconds))))
 
@@ -252,9 +262,10 @@ class Suite:
 
 def main():
     parser = flags(__doc__)
-    parser.add_argument("tests", nargs="+", choices=["compare", "load", "ceiling", "peak", "big", "apart", "history", "huge"])
+    parser.add_argument("tests", nargs="+", choices="compare load ceiling peak big big_file apart history huge".split())
     parser.add_argument("--baseline", type=Path, help="an older trunkline program")
     parser.add_argument("--servers", type=Path, help="the trunkline program to measure, if not this build's")
+    parser.add_argument("--cache-disk-bytes", type=int, help="for each regional cache, where the disk is short")
     parser.add_argument("--one-cluster", action="store_true", help="import once for all the tests")
     parser.add_argument("--keep", action="store_true", help="leave all data behind; deleting it can take minutes")
     parser.add_argument("--small-files", action="store_true", help="see `trunkline-bench generate --help`")
