@@ -9,6 +9,8 @@
 //!   with overlayfs on top to take the writes. Each large folder has an image that later jobs
 //!   share, and one more holds the rest. It needs root. See `overlay`.
 //!
+//! `auto` prefers an overlay, except for a few files, or a `throng` of jobs on tmpfs.
+//!
 //! Either way the folder is writable, what is written there reaches neither the cache nor another
 //! checkout, and no symlink within it is ever followed.
 

@@ -11,7 +11,7 @@ use crate::target::{PROOFS, RELEASED};
 
 /// Removes a working copy. A root that someone else has mounted, such as a volume, is left empty.
 pub(crate) fn working_copy(root: &Path) -> io::Result<()> {
-    // From here on no command takes it for one, and so the files that are gone for deletions.
+    // From here on it is no working copy, so no command can land the missing files as deletions.
     let state = root.join(STATE_FOLDER);
     let _ = fs::rename(state.join("state"), state.join(RELEASED))
         .or_else(|_| fs::rename(root.join(crate::overlay::LAYERS), state.join(RELEASED)));

@@ -6,6 +6,9 @@
 //! ordinary file operations on all three, and asks a [`Host`] for what differs between them and
 //! for everything on the trunk.
 //!
+//! A checkout lists its `base` on disk. Each answer about it from the trunk names the land that has
+//! its number, so a base that the trunk has lost is refused.
+//!
 //! A command may be killed anywhere. What it is about to do goes into the state file first, in
 //! one atomic write, and the next command finishes it: see `landing` for lands and `steps` for
 //! changes to the files. `power_cut` keeps damaged files from landing as if they were edits.
