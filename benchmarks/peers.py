@@ -137,8 +137,8 @@ class Contest:
 
         def checkout(job, start):
             started = start()
-            system.checkout(how, job, copies[job], self.jobs[job])
-            return time.monotonic() - started, read(copies[job]), time.monotonic() - started
+            method = system.checkout(how, job, copies[job], self.jobs[job])
+            return method, time.monotonic() - started, read(copies[job]), time.monotonic() - started
 
         def update(job, start):
             started = start()
@@ -147,10 +147,10 @@ class Contest:
 
         with self.folders(system, count) as copies:
             answers, cpu = together(system, count, checkout)
-            unread, fingerprints, took = map(list, zip(*answers))
+            methods, unread, fingerprints, took = map(list, zip(*answers))
             self.check(system, self.jobs, fingerprints)
             self.note("checkout", system, how, **percentiles(took), unread_p99_ms=percentiles(unread)["p99_ms"],
-                      server_cpu_ms=1e3 * cpu / count)
+                      server_cpu_ms=1e3 * cpu / count, overlays=methods.count("overlay"))
             if how != "export":
                 self.land_before_update(system)
                 sh("sync")

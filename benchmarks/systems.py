@@ -234,7 +234,7 @@ class Subversion(Daemons):
 class Trunkline:
     """Three replicas and two regional caches, with TLS and a token, which neither peer pays for."""
     name, state_folder = "trunkline", ".trunkline"
-    checkouts = ["one-node-cache", "one-node-cache-plain", "node-cache-each"]
+    checkouts = ["one-node-cache", "one-node-cache-plain", "one-node-cache-overlay", "node-cache-each"]
     landers = ["connection", "process"]
 
     def __init__(self, source, work, programs, clients):
@@ -278,8 +278,8 @@ class Trunkline:
         """The regional caches were filled after the import."""
 
     def checkout(self, how, client, where, folders):
-        method = ["--method=plain"] if how.endswith("plain") else []
-        self.cli(self.cache_of(how, client), "checkout", *method, where, *folders)
+        method = [f"--method={name}" for name in ("plain", "overlay") if how.endswith(name)]
+        return self.cli(self.cache_of(how, client), "checkout", *method, where, *folders)["method"]
 
     def update(self, how, client, where):
         self.cli(self.cache_of(how, client), "pull", cwd=where)
