@@ -16,7 +16,7 @@ use trunkline_trunk::{Command, Ledger, Parcel, ParcelNumber};
 
 use crate::database::damaged;
 use crate::service::Replica;
-use crate::state::Live;
+use crate::state::{Live, flood_notice};
 
 /// Puts are started in groups of up to this size, `at_once` ahead of the oldest that has not finished.
 #[derive(Clone, Copy)]
@@ -86,6 +86,7 @@ fn groups(replica: Replica, grouping: Grouping) -> impl Stream<Item = io::Result
     let reads = stream::try_unfold((replica, after), move |(replica, after)| async move {
         replica.state.reach(|ledger| ledger.backlog.last > after).await;
         while replica.puts_off_storing() {
+            _ = replica.propose(flood_notice()).await;
             sleep(RETRY_PAUSE).await;
         }
         let groups = replica.state.read(move |live| read_groups(live, after, grouping)).await?;

@@ -21,6 +21,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use trunkline_consensus::{Role, Status};
 use trunkline_model::{ChangesetId, Seq, TreeId, TreeNode};
 use trunkline_trunk::{Ledger, Record};
 
@@ -70,6 +71,7 @@ enum Step {
     Taken,
     NoneDue,
     NoState,
+    PutOff,
 }
 
 /// The data that follows from history. Cloning is cheap.
@@ -145,10 +147,13 @@ impl Derived {
     }
 
     /// Follows the state, for as long as it is polled. Polling blocks.
-    pub(crate) async fn keep_deriving(self, state: State) {
+    ///
+    /// In a flood a follower takes only strides, which keep its head readable for far less work.
+    pub(crate) async fn keep_deriving(self, state: State, log: watch::Receiver<Status>) {
         let mut stride = None;
         loop {
-            match self.step(&state, &mut stride) {
+            let only_strides = state.is_flooded() && log.borrow().role == Role::Follower;
+            match self.step(&state, &mut stride, only_strides) {
                 // With work always at hand, nothing else would let a shutdown in.
                 Ok(Step::Taken) => tokio::task::yield_now().await,
                 Ok(Step::NoneDue) => {
@@ -156,7 +161,7 @@ impl Derived {
                     let due = state.reach(|ledger| last.is_outgrown(ledger));
                     let _ = timeout(INSPECTION_INTERVAL, due).await;
                 }
-                Ok(Step::NoState) => sleep(INSPECTION_INTERVAL).await,
+                Ok(Step::NoState | Step::PutOff) => sleep(INSPECTION_INTERVAL).await,
                 Err(cause) => {
                     tracing::warn!(%cause, "cannot derive the next checkpoint; trying again");
                     sleep(RETRY_PAUSE).await;
@@ -167,7 +172,12 @@ impl Derived {
 
     /// Does a little of what is most urgent: a sound shelf, then the head, then the gap.
     /// A stride lasts to the next step only if this one has gone on with it.
-    fn step(&self, state: &State, stride: &mut Option<Stride>) -> io::Result<Step> {
+    fn step(
+        &self,
+        state: &State,
+        stride: &mut Option<Stride>,
+        only_strides: bool,
+    ) -> io::Result<Step> {
         let (tip, under_way) = (self.tip(), stride.take());
         let Tip { shelf, milestone: last, looked_through, gap } = &tip;
         if !shelf.database.is_on_disk() {
@@ -188,6 +198,8 @@ impl Derived {
             self.tip.send_modify(|tip| tip.looked_through = last.into());
         } else if looked_through.is_far_behind(&ledger) {
             *stride = self.stride_on(under_way, &tip, &live, &ledger)?;
+        } else if only_strides {
+            return Ok(Step::PutOff);
         } else if looked_through.is_outgrown(&ledger) {
             let end = looked_through.next(&live)?;
             if record.is_some_and(|last| looked_through.is_passed(&end, &last)) {

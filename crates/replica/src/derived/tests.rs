@@ -1,12 +1,14 @@
 //! Derivation one step at a time, so that it can be stopped after any.
 
 use tempfile::TempDir;
+use trunkline_consensus::Machine;
 use trunkline_model::{
     Change, ChangeId, Changes, Changeset, Header, Mode, Timestamp, pack_content,
 };
 
 use super::*;
 use crate::engine::{derived_folder, state_folder};
+use crate::state::flood_notice;
 use crate::threads::Threads;
 
 /// Each land writes `shared` and 31 other files, so every 32nd is a checkpoint.
@@ -44,14 +46,14 @@ async fn the_head_goes_before_the_gap_and_the_gap_outlasts_every_restart() {
 
     let (mut derived, mut stride) = (open(), None);
     while standing(&derived) == (0, None) {
-        derived.step(&earlier, &mut stride).unwrap();
+        derived.step(&earlier, &mut stride, false).unwrap();
     }
     assert_eq!(standing(&derived), (256, Some(0)));
     let stridden = derived.tip().milestone;
 
     let filling = (0..256).step_by(32).map(|filled| (288, Some(filled)));
     for expected in filling.chain([(288, None)]) {
-        derived.step(&later, &mut stride).unwrap();
+        derived.step(&later, &mut stride, false).unwrap();
         drop(derived);
         derived = open();
         assert_eq!(standing(&derived), expected);
@@ -60,4 +62,25 @@ async fn the_head_goes_before_the_gap_and_the_gap_outlasts_every_restart() {
     assert_eq!(shelf.milestone_through(Seq(256)).unwrap(), stridden);
     let touches = shelf.history(&"shared".parse().unwrap(), Seq(288), 999).unwrap();
     assert_eq!(touches, Vec::from_iter((1..=288).rev().map(Seq)));
+}
+
+#[tokio::test]
+async fn a_flood_leaves_only_strides_and_all_is_made_up_after_it() {
+    let folder = TempDir::new().unwrap();
+    let derived = Derived::open(derived_folder(folder.path().join("derived")), 1 << 20).unwrap();
+    let (earlier, later) = (state_with(&folder, 260).await, state_with(&folder, 330).await);
+    let settle = |state, only_strides| {
+        let mut stride = None;
+        while matches!(derived.step(state, &mut stride, only_strides).unwrap(), Step::Taken) {}
+        (derived.tip().milestone.checkpoint.seq.0, derived.tip().gap.is_some())
+    };
+    assert_eq!(settle(&earlier, true), (256, true));
+    assert_eq!(settle(&later, true), (256, true));
+    assert_eq!(settle(&later, false), (320, false));
+
+    let before = later.ledger();
+    assert!(!later.is_flooded());
+    later.apply(vec![flood_notice()], "position".into()).await.unwrap();
+    assert!(later.is_flooded());
+    assert_eq!((later.ledger().head, later.ledger().backlog), (before.head, before.backlog));
 }

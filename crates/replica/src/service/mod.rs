@@ -105,9 +105,8 @@ impl Replica {
         let (state, threads) = (&replica.state, replica.state.threads());
         let mut tasks = JoinSet::new();
         tasks.spawn(threads.clone().keep_running(state.clone().keep_flushing()));
-        tasks.spawn(
-            threads.clone().keep_running(replica.derived.clone().keep_deriving(state.clone())),
-        );
+        let deriving = replica.derived.clone().keep_deriving(state.clone(), replica.log.status());
+        tasks.spawn(threads.clone().keep_running(deriving));
         tasks.spawn(write_behind::keep_storing(replica.clone()));
         tasks.spawn(chores::run(replica.clone()));
         (replica, tasks)

@@ -19,8 +19,10 @@ use metrics::histogram;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 use trunkline_consensus::{Chunks, Digest, Machine, Snapshot, StagedState};
-use trunkline_protocol::Revocations;
-use trunkline_trunk::{Ledger, Reply, Signer, Table, Tables, Writes, encode_reply, revocations};
+use trunkline_protocol::{Flood, Revocations};
+use trunkline_trunk::{
+    Command, Ledger, Reply, Signer, Table, Tables, Writes, encode_reply, revocations,
+};
 
 use live::Applying;
 pub(crate) use live::Live;
@@ -33,6 +35,11 @@ const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 const FLUSH_EARLY_BYTES: usize = 32 << 20;
 /// Beyond this, applying waits for the disk.
 const UNFLUSHED_BYTES_MAX: usize = 256 << 20;
+
+/// How the leader tells the others of a flood: a mark that covers nothing, and so changes nothing.
+pub(crate) fn flood_notice() -> Bytes {
+    Command::StoredThrough(0).encode()
+}
 
 /// Where the state stands.
 #[derive(Clone, Default)]
@@ -56,6 +63,7 @@ struct Shared {
     opening_turn: Mutex<()>,
     progress: watch::Sender<Progress>,
     flush_wanted: Notify,
+    flood: Flood,
 }
 
 impl State {
@@ -68,6 +76,7 @@ impl State {
             opening_turn: Mutex::default(),
             progress: watch::Sender::default(),
             flush_wanted: Notify::new(),
+            flood: Flood::default(),
         }))
     }
 
@@ -97,6 +106,11 @@ impl State {
     /// Where it stands after the last batch.
     pub fn ledger(&self) -> Ledger {
         self.0.progress.borrow().ledger
+    }
+
+    /// Whether the log has just told of a flood.
+    pub(crate) fn is_flooded(&self) -> bool {
+        self.0.flood.is_on()
     }
 
     pub(crate) fn generation(&self) -> u64 {
@@ -166,6 +180,9 @@ impl State {
         applied.writes.set(Table::Singles, META_KEY, meta);
         let unflushed_bytes = live.write(applied.writes);
 
+        if commands.contains(&flood_notice()) {
+            self.0.flood.declare();
+        }
         let mut progress = self.progress();
         if progress.ledger.revocations_version != applied.ledger.revocations_version {
             progress.revocations = Arc::new(revocations(&*live)?);
