@@ -33,10 +33,14 @@ pub(super) struct Folder {
 }
 
 impl Folder {
-    /// Creates it if need be.
+    /// Creates it if need be. Nothing later does: a folder that is gone may only be unmounted.
     pub(super) fn open(path: &Path) -> io::Result<Self> {
-        lay_out(path)?;
-        Ok(Folder { path: path.canonicalize()?, threads: Arc::new(Semaphore::new(THREADS)) })
+        (0..=u8::MAX).try_for_each(|first_byte| fs::create_dir_all(subfolder(path, first_byte)))?;
+        // Only writers need these, and a reader may have no right to make them.
+        (0..THREADS).for_each(|number| _ = fs::create_dir_all(workbench(path, number)));
+        let path = path.canonicalize()?;
+        path.ancestors().take(2).try_for_each(sync)?;
+        Ok(Folder { path, threads: Arc::new(Semaphore::new(THREADS)) })
     }
 
     pub(super) async fn put_all(&self, objects: Vec<Object>) -> Result<(), Error> {
@@ -71,14 +75,12 @@ impl Folder {
     }
 }
 
-/// Done ahead, because a put does not sync a folder that another put has only just created.
-fn lay_out(path: &Path) -> io::Result<()> {
-    (0..=u8::MAX).try_for_each(|first_byte| fs::create_dir_all(subfolder(path, first_byte)))?;
-    path.canonicalize()?.ancestors().take(2).try_for_each(sync)
-}
-
 fn subfolder(path: &Path, first_byte: u8) -> PathBuf {
     path.join(format!("{first_byte:02x}"))
+}
+
+fn workbench(path: &Path, number: usize) -> PathBuf {
+    path.join(format!("drafts/{number}"))
 }
 
 fn sync(folder: &Path) -> io::Result<()> {
@@ -102,8 +104,7 @@ fn runs(objects: Vec<Object>) -> Vec<Vec<Object>> {
 fn place(path: &Path, objects: &[Object]) -> io::Result<()> {
     // Files that are made in one folder lie side by side on the disk. Threads would queue for it.
     static TURN: AtomicUsize = AtomicUsize::new(0);
-    let bench = path.join(format!("drafts/{}", TURN.fetch_add(1, Ordering::Relaxed) % THREADS));
-    fs::create_dir_all(&bench)?;
+    let bench = workbench(path, TURN.fetch_add(1, Ordering::Relaxed) % THREADS);
     let mut drafts = Vec::with_capacity(objects.len());
     for object in objects {
         let mut draft = tempfile::Builder::new().make_in(&bench, |name| File::create_new(name))?;
@@ -118,15 +119,7 @@ fn place(path: &Path, objects: &[Object]) -> io::Result<()> {
     static MOVING: Mutex<()> = Mutex::new(());
     let _moving = MOVING.lock();
     for (draft, object) in drafts.into_iter().zip(objects) {
-        let name = path.join(BlobStore::key(object.id()));
-        match draft.persist(&name) {
-            Err(refusal) if refusal.error.kind() == io::ErrorKind::NotFound => {
-                // Somebody has deleted the subfolder.
-                lay_out(path)?;
-                refusal.file.persist(&name)?
-            }
-            outcome => outcome?,
-        };
+        draft.persist(path.join(BlobStore::key(object.id())))?;
     }
     Ok(())
 }

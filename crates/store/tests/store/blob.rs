@@ -54,12 +54,15 @@ async fn a_batch_that_fails_leaves_no_drafts_and_can_be_put_again() {
 }
 
 #[tokio::test]
-async fn a_batch_makes_a_deleted_folder_again() {
+async fn a_folder_that_has_gone_takes_nothing_until_it_is_back() {
     let folder = tempfile::tempdir().unwrap();
-    let store = BlobStore::open(&Config::Folder(folder.path().join("blobs"))).unwrap();
-    fs::remove_dir_all(folder.path().join("blobs")).unwrap();
-    store.put_all((0..100).map(object).collect()).await.unwrap();
-    for expected in (0..100).map(object) {
-        assert!(store.get(expected.id()).await.unwrap().is_some());
-    }
+    let [blobs, away] = ["blobs", "away"].map(|name| folder.path().join(name));
+    let store = BlobStore::open(&Config::Folder(blobs.clone())).unwrap();
+    fs::rename(&blobs, &away).unwrap();
+    assert!(matches!(store.put_all(vec![object(1)]).await, Err(Error::Unavailable(_))));
+
+    assert!(!blobs.exists());
+    fs::rename(&away, &blobs).unwrap();
+    store.put_all(vec![object(1)]).await.unwrap();
+    assert!(store.get(object(1).id()).await.unwrap().is_some());
 }
