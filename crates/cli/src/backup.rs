@@ -25,9 +25,11 @@ pub async fn open(place: &Path) -> Result<Backup> {
 /// Like [`open`], but an empty place gets a new backup.
 pub async fn open_or_create(place: &Path) -> Result<Backup> {
     let config = locate(place)?;
-    // A store's own folders have names of two digits.
-    let is_foreign =
-        |entry: fs::DirEntry| entry.file_name().len() != 2 && entry.file_name() != "lost+found";
+    // A store's own folders are `drafts`, and those with names of two digits.
+    let is_foreign = |entry: fs::DirEntry| {
+        let name = entry.file_name();
+        name.len() != 2 && name != "drafts" && name != "lost+found"
+    };
     if let Config::Folder(folder) = &config
         && !folder.join(Backup::INDEX).exists()
         && fs::read_dir(folder).into_iter().flatten().flatten().any(is_foreign)
