@@ -99,13 +99,14 @@ All product code that changed after 6f3e804 was read, and then that of the 90 mi
 | What was wrong | Why no test saw it | Now |
 |---|---|---|
 | **After a power cut, an edit in a `volatile` overlay could undo somebody's land.** If the disk kept a pull's state but not its files' names, the lower layer showed the old versions. Recovery, like `status`, looked only where the upper folder had something, so they passed for clean | The test's ext4 has a journal, which keeps renames in order: it lost bytes, but no name. The new test removes the names by hand | Recovery reads every file, and writes again those that differ where the overlay is untouched |
+| **A folder store that was moved away under a running cluster was made anew.** Tried by hand: a land's content went into the new folder, the replicas dropped it, and with the old folder back `verify` named it as missing | A test required it, for a folder that had been deleted | Write-behind and uploads fail until it is back |
 
 **Left as it is**, and listed in [status.md](../docs/status.md#known-faults):
 
-- A folder store that is moved away under a running cluster is made anew. Tried by hand: land 2's content went into the new folder, the replicas
-  dropped it, and with the old folder back `verify` named it as missing. Refusing at run time would not cover the likelier case, a node that
-  starts before its volume is mounted; that needs a mark in the store which only founding writes.
+- A node that starts before its folder store's volume is mounted still makes the folder anew. Refusing that needs a mark in the store which only founding writes.
 - `pull` now stages all its files before it renames the first, and so needs more room. Known by reading.
+
+The leader tells of a flood by the mark for parcel 0. A new trunk whose first parcel is large can log that mark in earnest; followers then put off deriving for a second, which does no harm.
 
 **Wrong guesses.** That a mount of trunk 0 could not replay the feed from its base (the client starts at 1); that files written by the node cache's
 own threads would miss the caller's umask (only the root is closed); that a land's check of its base could spoil a state that a snapshot had just
