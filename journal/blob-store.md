@@ -6,6 +6,7 @@ The worst bug here has its own page: [garage-lost-objects.md](garage-lost-object
 
 ## A folder
 
+This is how it began; [storing-in-bulk.md](storing-in-bulk.md) has what replaced it.
 Each put syncs its file and its folder, so speed comes only from having many under way.
 
 | Puts at once | Puts a second, two runs of 30,000 |
@@ -25,7 +26,7 @@ it. Reading and verifying runs of 32 files on one thread gives 83,000 to 103,000
 ## Garage
 
 With 128 requests at once: 1,770 puts and 13,200 gets a second, and 450 and 2,800 for 10,000 bytes (before larger puts
-became multipart). Requests go round the endpoints. One that takes four times the usual, and at least 250 ms, is sent to
+became multipart; [what bounds it now](garage-write-rate.md)). Requests go round the endpoints. One that takes four times the usual, and at least 250 ms, is sent to
 another as well; a store that is slow for everyone raises the usual, and so gets no extra load.
 
 Two faults, both found by pausing Garage's processes in tests, where killing them had been harmless:

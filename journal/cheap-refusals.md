@@ -68,3 +68,27 @@ on at full price. Now such a write keeps its place for a second. The leader refu
 
 **Wrong guesses.** That wider checkpoints would not help, since a change rewrites its leaf anyway: the nodes above the
 leaves are, by an estimate, half of those written. That the allocator did not matter, from the second row: refusals still hid it.
+
+## When write-behind became cheap
+
+[Batches](storing-in-bulk.md#the-second-attempt-no-setting) raised the best rate and not the rate in a flood. On one VM of 8 cores, as "four tokens / one token":
+
+| | Best rate | Kept |
+|---|---|---|
+| Before, 6f3e804 | 5,045 | 113/98 |
+| Batches that wait to fill | 5,442 to 6,289 | 91/84, **90/79.9**, **79/75**, 88/81, 91/84, 100/83, **89/79** |
+| Batches that do not | 5,674 to 6,676 | 94/90, 89/91, 97/92, **86/78**, **79.9/75** |
+
+The first three of the last row made us think that it was mended. A profile of the flood had the caches at 35%, mostly refusing, and derivation at 13%
+beside its share of the engine's 10%. Derivation grows with the trunk, so it weighs most in the last flood. Refusals had nothing left to give.
+
+| Option | Verdict |
+|---|---|
+| Batches only once write-behind is far behind | The test's first seconds would be slow on purpose, and its best rate not the true one. Not built |
+| A low priority for derivation | It would also lag on the leader, and on any busy machine. Not built |
+| Checkpoints half as often | A quarter less derivation, by an estimate. Not built |
+| **In a flood, followers take only [strides](head-first.md)** | Caches read from the leader, which derives as before. Kept |
+
+Only the leader hears of a flood, so while write-behind waits it logs a mark that covers nothing. That needed no new command. The price: a follower's head is a
+view over up to 256 legs, and until it has filled the gap it refuses most `log PATH` and `blame` as retryable. That shows if the leader dies just then.
+[The report](../reports/overload.txt) has the runs.
