@@ -349,3 +349,18 @@ fn a_release_whose_node_caches_die_leaves_no_work_and_can_be_run_again() {
         assert!(!cluster.path("work").exists());
     }
 }
+
+/// Found by the fault suite. The kernel gives EIO for a request that a dying daemon has half read.
+#[test]
+fn a_mount_whose_daemon_dies_under_its_first_request_says_try_again() {
+    if !needs::programs(&["strace"]) || !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo 1 > a");
+    let fail = "strace -f -qq -o calls -P $PWD/new -e trace=statx -e inject=statx:error=EIO:when=3";
+    let script = format!(
+        "{fail} trunkline mount $PWD/new || echo exit $?
+        grep -c INJECTED calls; trunkline mount new > /dev/null; cat new/a"
+    );
+    assert_eq!(cluster.shell(&script).ok(), "exit 75\n1\n1\n");
+}
