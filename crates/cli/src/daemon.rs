@@ -57,7 +57,7 @@ pub fn access(settings: &Settings) -> Result<Access> {
 }
 
 /// Closes a folder that the daemon has made, with its own umask, to those whom this process's bars.
-pub fn apply_umask(folder: &Path) -> Result {
+pub fn apply_umask(folder: &Path) -> trunkline_workspace::Result<()> {
     let umask = rustix::process::umask(Mode::RWXG | Mode::RWXO);
     rustix::process::umask(umask);
     let failed = |cause| trunkline_workspace::Error::io(folder, cause);

@@ -1,7 +1,9 @@
 use std::path::PathBuf;
 
+use rustix::io::Errno;
 use serde_json::json;
 use trunkline_model::Seq;
+use trunkline_workspace::Error;
 
 use crate::context::Context;
 use crate::error::Result;
@@ -25,7 +27,7 @@ pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
     let is_new = matches!(dir.try_exists(), Ok(false));
     let is_here = dir.canonicalize().is_ok_and(|it| std::env::current_dir().ok() == Some(it));
     let (seq, fetched_bytes) = NodeHost::new(context).mount(&std::path::absolute(&dir)?, at)?;
-    is_new.then(|| crate::daemon::apply_umask(&dir)).transpose()?;
+    is_new.then(|| crate::daemon::apply_umask(&dir)).transpose().map_err(lost_if_io_failed)?;
     if is_here {
         context.ui.note("A shell that is in it must `cd \"$PWD\"` to see the files.");
     }
@@ -33,4 +35,14 @@ pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
         &json!({"seq": seq, "fetched_bytes": fetched_bytes}),
         format_args!("Mounted trunk {seq} at {}.", dir.display()),
     )
+}
+
+/// The kernel gives EIO for a request that a dying daemon has half read, or half answered.
+fn lost_if_io_failed(error: Error) -> Error {
+    match error {
+        Error::Io { cause, .. } if Errno::from_io_error(&cause) == Some(Errno::IO) => {
+            Error::MountLost
+        }
+        other => other,
+    }
 }
