@@ -51,6 +51,9 @@ async fn a_batch_that_fails_leaves_no_drafts_and_can_be_put_again() {
     }
     let benches = fs::read_dir(folder.path().join("drafts")).unwrap().flatten();
     assert_eq!(benches.flat_map(|bench| fs::read_dir(bench.path()).unwrap()).count(), 0);
+    let parts = fs::read_dir(folder.path()).unwrap().flatten();
+    let parts = parts.filter(|part| part.file_name() != "drafts");
+    assert_eq!(parts.flat_map(|part| fs::read_dir(part.path()).unwrap()).count(), 600);
 }
 
 #[tokio::test]
