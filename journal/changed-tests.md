@@ -50,3 +50,28 @@ parallel, before the clock starts. `peers.py` compares every working copy, not o
 - `suite.py --store-in-bulk` is not the default, and `--small-files` is not the standard repository. A figure that uses either must say so.
 - `suite.py apart` gives the large file's jobs cores of their own. It stands beside `big`, which does not.
 - `working_copy.py` runs three times on one cluster, so the later runs meet warm servers. Its report gives each run.
+
+## Again, from `6f3e804`
+
+The same check, of tests, unit tests beside the code, fuzzers and scripts. No timeout, seed or bound was changed, and `overload` was not touched: the
+product changed until it passed.
+
+| What | Judgement |
+|---|---|
+| `a_backlog_that_fails_leaves_no_drafts_…`, now `a_batch_…`, looked only in `drafts/` | **Weaker**: it had counted every file of the store, so a stray one anywhere failed it. It counts them again, and passes |
+| Set-up folded into `Kind::in_new_cluster`, `assert_served` and `whole_tree` | The same calls in the same order, and the same assertions |
+| The base's two tests moved from `state.rs` to `base/` | The same damage, rounds and bounds |
+| `contents_that_are_stored_in_bulk_…` lost its setting | The setting is gone. The same lands must reach the store |
+| `a_batch_makes_a_deleted_folder_again` became its opposite | New that day, and the behaviour was wrong: contents went out of sight. The successor also requires that nothing is made |
+| The checkout tests' region answers through a gate | It is open unless a new test closes it. The same objects, in one batch |
+| The pinned wire messages | A new version, and the new fields are in the digest |
+| `all_changes`, and the tests of `window` | Stricter: a walk in parts must agree, and a view must have its land's id |
+| Derivation's tests pass `only_strides = false` | That is the old behaviour; the new one has its own test |
+| Four fuzzers wait for their threads | Stricter: `log_files` has its leak check back, and a thread that stays fails |
+| `scripts/garage` gives SQLite pages of 1 KiB | The same copies and fsync settings. It is quicker, so a backlog is shorter in the fault runs |
+
+Changes to benchmarks that could flatter a figure:
+
+- The process that reads a job's files starts without huge pages. That shortens every job by up to 9 ms, and is no gain of the product's. Peers get the same reader.
+- `suite.py history` lets write-behind drain, and waits 5 s, before it times old bases. It no longer shows lands that meet a backlog.
+- `suite.py big_file` plays the large file without the two tests before it, and `--cache-disk-bytes` and `--fill-rate` are not the defaults. A figure that uses one must say so.

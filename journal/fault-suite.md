@@ -143,3 +143,16 @@ unflushed. The price is that a machine which is still busy passes its turn, and 
 
 The first rehearsal, on the programs from before that day's fixes, met a known fault twice in two minutes: a replica that is started just after `kill -9` finds its port taken, since the
 kernel closes a process's files after it has freed its memory. The older scripts slept 0.2 s there. A node now waits up to 5 s for its ports and its folder's lock.
+
+## Lean machines
+
+Comparing the documents with the suite again showed that its clients never met several new paths: every node cache had the default 8 GiB, so none kept segments in memory or evicted;
+no folder was on tmpfs; at most two jobs started at once; no job named more than two paths; and no `release` was killed on purpose. `--lean` adds machines that do all that. They come after the
+others, so old seeds draw what they did, and `scripts/faults` has a fourth run for them.
+
+Its third run, at cd2d08e, **failed** (`reports/faults-suite-failed.txt`), though in one of the old jobs: `trunkline mount` exited 1 with an I/O error when its node cache was killed. The command's last act is to look at
+the new folder, which is the mount's first request. A dead daemon gives `ENOTCONN`, which was retryable. `EIO`, injected at that call, gave the same message, and is what the kernel should answer if the daemon dies with
+a request half copied; that race itself was not reproduced. 4c79229 makes it exit 75, with a test that failed before.
+
+The record has no flood, because a flood's lands are not written down. 3,000 recorded writers did not make one: 733 refusals in 156,000 tries, and no violation. So that followers derive only by strides in a flood was tried once
+by hand, with no committed command: 400 listings that five nodes gave during `flood` were the same from every replica afterwards, and `verify` found nothing in 71,503 lands.
