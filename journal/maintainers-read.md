@@ -112,6 +112,13 @@ The leader tells of a flood by the mark for parcel 0. A new trunk whose first pa
 own threads would miss the caller's umask (only the root is closed); that a land's check of its base could spoil a state that a snapshot had just
 replaced (it is a plain error). No crate imports upward, and no dependency is unused.
 
+**Tried beside the reading**, once each, and nothing went wrong: five pulls of up to 1,500 random changes, in plain, overlay and volatile checkouts, each compared
+with the lander's files; a volatile overlay with its whole upper folder removed but for the state (2,439 files repaired); and three throngs of 24 cold jobs on tmpfs
+through a cache of 8 MB.
+
+**One failure has no known cause.** `commits_and_pulls_survive_with_their_files` failed once on a busy machine, and its output was cut off. The script exited, so no files were compared.
+It also does that if anybody syncs the machine between its canary's write and the power cut, but that is a guess. 52 further runs passed, and the test is unchanged.
+
 ## The testers themselves
 
 `crates/faults`, `crates/simulation` and `fuzz/` were read in full, above all for checks that cannot fail. No limit, timing, workload or seed changed.

@@ -7,7 +7,7 @@
 //!   region, and only the owner asks the origin. The next in rank keeps a copy, and takes over.
 //!   A far region's owners ask the caches beside the blob store before the store itself.
 //! - `ahead` fetches each land's contents as it appears, and `warm` the whole head at the start.
-//!   During a flood of writes, nothing is fetched or derived ahead.
+//!   During a flood of writes, nothing is fetched or derived ahead; in a rush, less is fetched.
 //! - Writes, and questions that need a quorum, go on to the `replicas`.
 //!
 //! A cache keeps nothing that it cannot fetch again, and verifies whatever it reads back. It serves

@@ -1,7 +1,7 @@
 //! How files reach a folder, and leave it.
 //!
 //! A [`Target`] is an empty folder that one checkout has claimed. [`Checkouts::fill`] makes it a
-//! working copy; if that fails or is cancelled, nothing is left behind. There are two [`Method`]s:
+//! working copy; if that fails or is cancelled, nothing is left behind. A [`Method`] picks one of two ways:
 //!
 //! - *Plain* writes every file. Creating and removing the inodes costs several times as much as
 //!   reading them, but it needs no privileges and leaves an ordinary folder.

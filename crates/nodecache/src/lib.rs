@@ -9,11 +9,13 @@
 //!   them in `memory`.
 //! - *Bundles* hold objects as they arrived, compressed. They are the files in the folder, and
 //!   outlast the process. What comes out of one is verified like what comes off the wire, so the
-//!   folder may be damaged or emptied at any time.
+//!   folder may be damaged or emptied at any time. None is written while many fetches queue.
 //!
 //! Those who want the same object at the same time share one fetch. Both forms together fit the
 //! capacity, not counting the bytes that are [`Held`]. All is keyed under the trunk id: [`Contents`]
 //! is the cache as seen from one trunk.
+//!
+//! A [`Taker`] gets files as they are verified, perhaps on a thread that is set `apart`.
 //!
 //! Only one process may have a folder open; the daemon sees to that.
 

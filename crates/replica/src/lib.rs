@@ -10,7 +10,7 @@
 //! - `state`, what the log comes to: history, the path index, and the contents that rode in the log
 //!   until `write_behind` has put them in the blob store.
 //! - `derived`, trees and path history. It may be deleted at any time, even while the replica runs.
-//!   The head's tree then comes back first.
+//!   The head's tree then comes back first. In a flood, followers derive only that, now and then.
 //!
 //! `service` answers requests from these. All that a land needs before the log (`admission`,
 //! access, hashes) runs in parallel on whichever replica got it.
