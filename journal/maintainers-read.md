@@ -119,6 +119,10 @@ through a cache of 8 MB.
 **One failure has no known cause.** `commits_and_pulls_survive_with_their_files` failed once on a busy machine, and its output was cut off. The script exited, so no files were compared.
 It also does that if anybody syncs the machine between its canary's write and the power cut, but that is a guess. 52 further runs passed, and the test is unchanged.
 
+**As a new user**, at 23fb970: a fresh clone, an account without root and with an empty home, and only Rust and the system's C tools. `scripts/start`, the README's example
+and every step of the tutorial, with a mount, went as written. The build took 17 minutes of CPU, which was 84 s on 16 idle cores and ten minutes on busy ones, and the README
+now says that it is slow. `scripts/test` was not run from that account.
+
 ## The testers themselves
 
 `crates/faults`, `crates/simulation` and `fuzz/` were read in full, above all for checks that cannot fail. No limit, timing, workload or seed changed.
