@@ -24,7 +24,7 @@ copies of `big-file` filled its disk (the 1 GiB land itself took 2.6 s). On a ma
 ## What limits it
 
 - **The blob store.** A local folder took the import's objects at about 8,000 a second, and 3,000 on a busy machine.
-  That bounds the rate that can be held for good, at an estimated 1,600 usual lands a second. Above it the backlog grows, up to
+  That bounds the rate that can be held for good, at an estimated 1,600 usual lands a second ([since measured](../reports/write-behind.md)). Above it the backlog grows, up to
   `backlog_bytes_max`. The store's fsyncs also share a disk with the log's here.
 - **One thread applies.** About 80 µs a usual land, on a busy machine. It has no priority over the threads that serve
   requests, so when cores are short it spends most of its time waiting for one.
