@@ -26,7 +26,7 @@ use crate::service::{Assembly, Replica};
 use crate::state::State;
 use crate::threads::Threads;
 use crate::transport::TlsTransport;
-use crate::witness::Witness;
+use crate::witness::{Witness, recognise_store};
 
 /// Changes with the layout or encoding of the log or the state.
 const FORMAT_MARK: &str = "format-2";
@@ -51,6 +51,13 @@ pub enum Error {
          new folder"
     )]
     FoundedBefore(String),
+    /// The blob store's folder is not the one in which the trunk was founded.
+    #[error(
+        "{} is not this trunk's blob store, since it has no folder `founders`: mount its volume. If \
+         the cluster is new, run `trunkline found`; if the store is lost for good, make that folder",
+        .0.display()
+    )]
+    StoreMissing(PathBuf),
     /// The blob store's configuration is wrong, or a founder cannot reach it.
     #[error(transparent)]
     Store(#[from] trunkline_store::Error),
@@ -95,6 +102,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let web = trunkline_web::routes(&config.server, &config.signing_key)?;
     let server = Server::bind(&config.server)?.merge(web);
     let key = SigningKey::load(&config.signing_key)?;
+    recognise_store(&config.store)?;
     let store = BlobStore::open(&config.store)?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
     let anchor = Anchor::new(config.data_dir.join(FORMAT_MARK)).map_err(in_folder)?;

@@ -11,6 +11,7 @@ use trunkline_store::{self as store, BlobStore};
 
 use crate::{Config, Error};
 
+const NOTES: &str = "founders";
 /// The store may have been started only just now.
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -23,7 +24,7 @@ pub(crate) struct Witness {
 
 impl Witness {
     pub(crate) async fn ask(config: &Config, trunk: &str) -> Result<Self, Error> {
-        let note = format!("founders/{trunk}/{}", config.name);
+        let note = format!("{NOTES}/{trunk}/{}", config.name);
         let store = BlobStore::open(&config.store)?;
         match patiently(|| store.get_named(&note)).await? {
             Some(_) => Err(Error::FoundedBefore(config.name.clone())),
@@ -35,6 +36,17 @@ impl Witness {
         let text =
             Bytes::from_static(b"Keep this: it stops a second history under one trunk id.\n");
         Ok(patiently(|| self.store.put_named(&self.note, text.clone())).await?)
+    }
+}
+
+/// A folder without the notes may be a bare mount point. What was stored there would go out of sight
+/// with the mount, after the replicas had dropped it.
+pub(crate) fn recognise_store(store: &store::Config) -> Result<(), Error> {
+    match store {
+        store::Config::Folder(folder) if !folder.join(NOTES).is_dir() => {
+            Err(Error::StoreMissing(folder.clone()))
+        }
+        _ => Ok(()),
     }
 }
 

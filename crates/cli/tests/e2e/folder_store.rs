@@ -1,12 +1,13 @@
-//! A power cut under a blob store's folder. Replicas drop a content as soon as the store has it.
+//! A blob store's folder that loses its power or its volume. Replicas drop a content as soon as the store has it.
 
 use std::fs;
 use std::path::PathBuf;
 
+use rustix::process::Signal;
 use trunkline_model::{Mode, Object, pack_content};
 use trunkline_store::{BlobStore, Config};
 
-use crate::harness::{Sandbox, needs, numbered};
+use crate::harness::{Cluster, Sandbox, needs, numbered};
 
 /// An ext4 file system of its own.
 struct Disk(Sandbox);
@@ -70,4 +71,23 @@ async fn what_a_folder_has_taken_survives_power_cuts_and_repeated_puts() {
             assert!(found.is_ok_and(|it| it == *object.packed()), "{object:?} of {stored} is lost");
         }
     }
+}
+
+#[test]
+fn no_replica_starts_before_its_stores_volume_is_there() {
+    let cluster = Cluster::with("--replicas 1 --caches 1");
+    let head = cluster.land_numbered(0..10);
+    let [blobs, away] = ["cluster/blobs", "away"].map(|name| cluster.path(name));
+    cluster.stop("replica-1", Signal::TERM);
+    cluster.stop("cache-1", Signal::TERM);
+    fs::rename(&blobs, &away).unwrap();
+    // As a cache that starts first would.
+    BlobStore::open(&Config::Folder(blobs.clone())).unwrap();
+    let refusal = cluster.run("up --detach --dir cluster");
+    assert!(refusal.to_string().contains("mount its volume"), "{refusal}");
+
+    fs::remove_dir_all(&blobs).unwrap();
+    fs::rename(&away, &blobs).unwrap();
+    cluster.restart();
+    cluster.expect_checkout("machine", head, 0..10);
 }
