@@ -45,9 +45,24 @@ Of 26 runs, seven were spoilt by our scripts and are not in `reports/fleet`, and
   those lands into the record's starting state, hashed from their own trace, and checked again. Eleven remain, all on bases from before the start, where the checker
   knows only that a path was touched at some time. Against the two runs' logs, each of the eleven verdicts is right.
 
+## Three fleets
+
+Machines differ between fleets by more than our changes do, so only rows of one fleet compare. The older reports are in folders named for the servers' commit.
+
+| Fleet | Code | Land-to-checkout p99, ms | Land p99 at home | Write-behind |
+|---|---|---|---|---|
+| [First](../reports/fleet/828af61) | 828af61 | 491, 496, 508 | 13 to 17 | Kept up |
+| [Second](../reports/fleet/afe2c68), slower | 47acb38 on the CI machines | 786, 733, 759, 679 | | Fell behind |
+| | afe2c68 | 871, 729, 785 | | Fell behind |
+| | a9be91a on the CI machines | 591, 624, 606 | 31, 28, 21 | Fell behind |
+| Third | 3d72733 | 517, 478, 503 | 15, 15, 28 | Kept up |
+
+On the third, all 13 runs were sound. We ran no older code and no smaller sizes on it, for want of machine time. Of its slowest 2% of jobs, 92 to 98% had overlapped
+another on their machine, and 34 to 40% named scattered files.
+
 ## What will limit 950 machines
 
-An estimate. A job costs the regional caches about 28 ms of CPU, the lands' share included, and 6.6 MB. At 1,000 jobs a second
-that is under 30 of the 120 cores allowed, but 6.6 GB a second: 220 MB/s from each of 30 four-core caches, over a third of what such
+An estimate. A job costs the regional caches about 23 ms of CPU, the lands' share included, and 6.4 MB. At 1,000 jobs a second
+that is under 30 of the 120 cores allowed, but 6.4 GB a second: over 200 MB/s from each of 30 four-core caches, over a third of what such
 a VM can send. So the network comes first. Half of a job's objects miss because the node cache holds plain bytes; one that
 held them compressed would hit more, but overlays could not point into it. The origin's load does not grow with the machines.

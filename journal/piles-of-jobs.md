@@ -80,7 +80,7 @@ can claim is about a tenth**. The last row says that with more lands between job
 nothing for the tail. They are kept for lone and warm jobs. They are the likely reason why a job that repeats 150 folders exactly costs 12% more. Empty machines were worse off too (880 to 1,399 ms at p99, against 639 to 836).
 
 What is left is mostly the kernel's: with 80 lands a second, two thirds of a job's lookups are in folders that have changed and are merged. An image that
-is rebuilt with the few landed files copied into it would end that, and is not built.
+is rebuilt with the few landed files copied into it would end that, and [would gain little](what-is-left-of-a-job.md#not-built-rebuilding-a-folders-image-after-lands).
 
 ## Also tried, or not
 

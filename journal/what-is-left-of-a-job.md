@@ -28,6 +28,7 @@ The disk writes 600 MB/s, so that host could not have served many more than thos
 | Segments in memory first, whatever the capacity | A large cache would tie up memory and write nearly as much. Not built |
 | **In a private tmpfs, if the whole cache is small** | Chosen. Segments never outlived the daemon, so nothing is lost |
 
+[By turns on a quiet host](../reports/one-host-burst.md), with other changes, jobs then had a p99 of 330 to 360 ms against 376 to 1,578, and lands 33 to 35 against 106 to 1,010.
 On the 2-core machines, under random arrivals, that changed a job's CPU by -6.0 ± 0.4% and its time by -1.9 ± 1.1%. The price is memory that the
 kernel cannot take back: at most twice the cache's limit, and only if that limit is at most 1 GiB and a sixteenth of what is available. A cache at the default of 8 GiB gains nothing.
 
