@@ -15,6 +15,7 @@ caches of 4, over loopback with TLS, on a **busy** machine. [The report](../repo
 | | Long lists of paths are sought on up to four cores | To 8.4 ms; p99 from 27 to 14 |
 | Listing a folder copied each entry to a stack, as comparing two does | A new folder is walked in place | 5.3 to 4.7 ms, and 4.9 to 4.6 |
 
+Those are single runs. In three by turns, the empty machine's gain shrank to between nothing and a tenth; only the scattered jobs' was clear.
 An ordinary job still costs the caches about 11.5 ms, as before: copying (18%), the cipher (7%), lookups (12%), and the kernel.
 
 Tried and dropped: huge pages for the cache's heap (`thp:always`). One run gave 10.8 against 12.1 ms, but only 78 of 636 MB had become huge, the unchanged code

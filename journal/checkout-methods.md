@@ -90,7 +90,7 @@ The fleet's records then showed that the slowest jobs pile up on one machine, so
 behind. A profile of an ordinary job with a 10% cache: unpacking 22%, the reader 25%, the preloader 19%, unmounting 14%, writing 5%.
 
 These figures are from two cores of a busy machine, with the variants taking turns job by job. Equal code differed by up to 10 ms,
-so they chose between ideas and prove little; [the quiet ones](../reports/job-machine.md) are for all changes together.
+so they chose between ideas and prove little; [the quiet ones](../reports/job-machine.md), its "earlier" figures, are for all changes together.
 
 | Tried | Measured, ms | Kept |
 |---|---|---|
