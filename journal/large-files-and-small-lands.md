@@ -25,7 +25,8 @@ lasts half a second, which is 2% of the lands. Any cache that shares a disk with
 - **A thread that follows the writer** with `sync_file_range`, 2 MiB at a time (chosen). The page cache stays the buffer, and an fsync
   finds one step ahead of it. On a disk too slow to keep up, the kernel takes over as before.
 
-[The report](../reports/trunk.md) has the figures.
+By turns, the p99 went from 221, 342 and 548 ms to 40, 42 and 40 ([report](../reports/trunk.md)). The price is that a cache's bytes always reach the disk,
+even those that it would soon have replaced.
 
 **What it does not cure.** CI machines that keep their files on the replicas' disk. Unmounting an overlay syncs the whole file system, and
 with it each machine's copy of the file. With five or six such machines the disk wrote 2 GB/s for six seconds, and small lands took up to a second.

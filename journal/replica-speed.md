@@ -64,18 +64,18 @@ takes 45 µs a land (the example `apply_speed`); among the other nodes it took 1
 
 | Step | Evidence |
 |---|---|
-| Write-behind took most of the leader's 7 to 8 cores. It now writes a folder in batches ([blob-store.md](blob-store.md)) | Not measured apart here |
+| Write-behind took most of the leader's 7 to 8 cores. It now writes a folder in batches ([storing-in-bulk.md](storing-in-bulk.md)) | Not measured apart here |
 | The digest hashed each row by itself, which BLAKE3 cannot spread over its lanes. It now takes a command in one piece, to the same value | By turns, µs a land: 44.9, 54.3, 45.0 before; 37.2, 48.7, 35.8 after |
 | A cache fetched 16,384 of 50,000 files a second ahead, for nobody. It now fetches none at twice that limit | Each cache wrote 68 MB/s before, and nothing after |
 | The engine keeps values under 1 KiB with their keys, so compaction copied a backlog of packed source files again and again. The limit is now 256 bytes | 60,000 lands wrote 342 MiB of that table's files before; 240 after, with twice the backlog |
 
-Then 10,900 a second were accepted. Applying took 70 µs a land there, so it would be full near 14,000, and 9 of the 32 cores were idle.
+By turns, the rate went from 7,586-8,616 a second to 9,847-10,942. In a profiled run at 10,900, applying took 70 µs a land, so it would be full near 14,000, and 9 of the 32 cores were idle.
 
 **A follower still writes about 22 KB a land** at that rate, on 100,000 files. Of 60,000 lands on 20,000 files it wrote, besides its log, 283 MiB of the engine's
 journal, 240 of contents, 31 of history and 146 of derived data. We read how `fjall` ingests rows past its journal, which would save a quarter. It
 bypasses the seals that show a lost flush, and the simulation does not cover the engine's files, so we left it. Serving the backlog from the log was not tried either.
 
-**A million lands.** Nothing degraded. At 4,000 one-file lands a second, applying took 43 to 49 µs a land in every 20 s up to 800,000, and a replica stayed under 1 GiB.
+**A million lands.** Nothing degraded. At 4,000 one-file lands a second, applying took 42 to 50 µs a land in every 20 s up to 820,000, and 77 in the next as the backlog grew, and a replica stayed under 1 GiB.
 Our first try ran out of room at 500,000: each cache had given a 4 KiB page to every small object and tree node.
 
 **A cache's memory** with 11,500 writers. hyper doubles an HTTP/1 connection's buffer, up to our 64 KiB, whenever a read fills it, and keeps it. Reads now stop
