@@ -57,7 +57,7 @@ Machines differ between fleets by more than our changes do, so only rows of one 
 | | a9be91a on the CI machines | 591, 624, 606 | 31, 28, 21 | Fell behind |
 | Third | 3d72733 | 517, 478, 503 | 15, 15, 28 | Kept up |
 
-On the third, all 13 runs were sound. We ran no older code and no smaller sizes on it, for want of machine time. Of its slowest 2% of jobs, 92 to 98% had overlapped
+On the third, all 13 runs were sound, though the first cold one lacks one cache's metrics. We ran no older code and no smaller sizes on it, for want of machine time. Of its slowest 2% of jobs, 92 to 98% had overlapped
 another on their machine, and 34 to 40% named scattered files.
 
 ## What will limit 950 machines

@@ -8,7 +8,7 @@ share of the standard burst, 167 jobs in 10 s, three times. One run each.
 
 | Lands of up to 100 KB, ms | p50 | p99 |
 |---|---|---|
-| Before this round's changes to write-behind | 4.9 | 10.0 |
+| Before the changes to write-behind, at 6f3e804 | 4.9 | 10.0 |
 | After | 5.2 | 9.8 |
 | At 147 a second, with Garage nearly full out | 5.0 | 11.8 |
 | During the bursts | 5.1 | 10.5 |

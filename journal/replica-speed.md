@@ -51,7 +51,7 @@ and bounded the bytes under way to a folder; then the jobs' disk, and gave them 
 157 ms or more. On a busy machine the slow seconds were those of the jobs and not of the upload. Lands pass through the caches that are
 then sending 10 GiB, which we would look at next.
 
-At 2,400 lands a second on a small trunk, none of this shows in latency against the round's first commit.
+At 2,400 lands a second on a small trunk, none of this shows in latency against 47acb38.
 
 ## The third round
 
