@@ -103,8 +103,9 @@ All product code that changed after 6f3e804 was read, and then that of the 90 mi
 
 **Left as it is**, and listed in [status.md](../docs/status.md#known-faults):
 
-- A node that starts before its folder store's volume is mounted still makes the folder anew. Refusing that needs a mark in the store which only founding writes.
 - `pull` now stages all its files before it renames the first, and so needs more room. Known by reading.
+
+A node that started before its folder store's volume was mounted still made the folder anew. Since 8de1cb0 a replica refuses to start there.
 
 The leader tells of a flood by the mark for parcel 0. A new trunk whose first parcel is large can log that mark in earnest; followers then put off deriving for a second, which does no harm.
 
