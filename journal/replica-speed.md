@@ -75,7 +75,8 @@ By turns, the rate went from 7,586-8,616 a second to 9,847-10,942. In a profiled
 journal, 240 of contents, 31 of history and 146 of derived data. We read how `fjall` ingests rows past its journal, which would save a quarter. It
 bypasses the seals that show a lost flush, and the simulation does not cover the engine's files, so we left it. Serving the backlog from the log was not tried either.
 
-**A million lands.** Nothing degraded. At 4,000 one-file lands a second, applying took 42 to 50 µs a land in every 20 s up to 820,000, and 77 in the next as the backlog grew, and a replica stayed under 1 GiB.
+**A million lands.** The median held, but the p99 rose from 20 to 34 ms in the one quiet run. We had not expected that, and did not trace it. Every land there adds a file,
+so the repository grows a hundredfold, and larger trees and compactions on the shared disk are our guess. It is probably not the verdict. At 4,000 one-file lands a second, applying took 42 to 50 µs a land in every 20 s up to 820,000, and 77 in the next as the backlog grew, and a replica stayed under 1 GiB.
 Our first try ran out of room at 500,000: each cache had given a 4 KiB page to every small object and tree node.
 
 **A cache's memory** with 11,500 writers. hyper doubles an HTTP/1 connection's buffer, up to our 64 KiB, whenever a read fills it, and keeps it. Reads now stop
