@@ -21,6 +21,11 @@ An ordinary job still costs the caches about 11.5 ms, as before: copying (18%), 
 Tried and dropped: huge pages for the cache's heap (`thp:always`). One run gave 10.8 against 12.1 ms, but only 78 of 636 MB had become huge, the unchanged code
 ranged from 10.0 to 12.1, and the allocator takes that setting only for the whole binary, whose start it would slow.
 
+**The larger reads were probably a mistake.** One "after" run had a p99 of 136 ms, so the two clients took turns against the same caches. Over all runs of
+folder jobs with loopback's MTU of 64 KiB, the new client had a p99 of 136 to 161 ms in 4 of 17, and the old one in none of 17 (36 at most). With an MTU of 1,500 the new one had none in 11.
+In the last 11 pairs its median was no better either: 10.2 against 9.4 ms. `ss` showed senders that had been busy for over 200 ms, so the wait seems to be in TCP, here with BBR.
+The reads are the only change that TCP can notice, but they were not tried alone.
+
 ## Hot keys
 
 The design says that hot keys spread from their owner. Three things could be hot.
