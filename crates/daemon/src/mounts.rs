@@ -99,6 +99,12 @@ impl Mounts {
         serving.get(root).cloned().ok_or_else(unknown)
     }
 
+    /// Whether this daemon has a mount at the real path `root`. It must then not look inside: killed
+    /// while it waits for its own answer, it would never end, and would keep its socket.
+    pub fn serves(&self, root: &Path) -> bool {
+        self.get(root).is_ok()
+    }
+
     /// Uncovers `folder` if it is a mount, dead or ours. This blocks.
     pub fn unmount(&self, folder: &Path) -> Result<()> {
         let root = real_path(folder);

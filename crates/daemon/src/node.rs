@@ -70,7 +70,11 @@ impl Node {
                 checkouts::create(&self.checkouts, &remote, request).await.map(Reply::CheckedOut)
             }
             Request::Resume(access, folder) => {
-                let _turn = self.resuming.take(real_path(folder.as_ref())).await;
+                let root = real_path(folder.as_ref());
+                if self.mounts.serves(&root) {
+                    return Ok(Reply::Done);
+                }
+                let _turn = self.resuming.take(root).await;
                 checkouts::resume(&self.checkouts, &self.remote(access)?, folder.as_ref()).await?;
                 Ok(Reply::Done)
             }
@@ -83,6 +87,11 @@ impl Node {
                     let unmounted =
                         tokio::task::spawn_blocking(move || mounts.unmount(folder.as_ref()));
                     unmounted.await.map_err(|_| Failure::Lost)??;
+                } else if let root = real_path(folder.as_ref())
+                    && self.mounts.serves(&root)
+                {
+                    // The command then looks for itself.
+                    return Err(trunkline_checkout::Error::UnlandedWork(root).into());
                 }
                 self.checkouts.release(folder.into(), force).await?;
                 Ok(Reply::Done)

@@ -364,3 +364,27 @@ fn a_mount_whose_daemon_dies_under_its_first_request_says_try_again() {
     );
     assert_eq!(cluster.shell(&script).ok(), "exit 75\n1\n1\n");
 }
+
+/// Found on separate machines. A daemon that is killed while it waits for its own answer never ends,
+/// and keeps its socket, so that every later command hangs.
+#[test]
+fn release_and_resume_keep_the_daemon_out_of_its_own_mount() {
+    if !(needs::programs(&["strace"]) && needs::root() && needs::fuse()) {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("echo 1 > a");
+    let pid = cluster.run("daemon status --json").json()["pid"].clone();
+    let script = format!(
+        "echo 2 > work/a
+        strace -f -o calls -e trace=openat,statx,newfstatat,sendto -p {pid} 2> attached &
+        until grep -qs attached attached; do sleep 0.01; done
+        trunkline release work 2> /dev/null || echo exit $?
+        trunkline checkout --resume work > /dev/null
+        kill $!; wait $! || true
+        grep -q sendto calls && echo traced
+        # This one thread may, since it has given up the process's descriptors.
+        apart=$(grep -lx refresh /proc/{pid}/task/*/comm | cut -d/ -f5)
+        grep -F \"$PWD/work\" calls | grep -v -e sendto -e \"^$apart \" || cat work/a"
+    );
+    assert_eq!(cluster.shell(&script).ok(), "exit 1\ntraced\n2\n");
+}
