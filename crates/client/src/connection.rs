@@ -14,7 +14,7 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
@@ -26,8 +26,6 @@ const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// So large that streams whose readers are busy never hold up the others.
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 const FRAME_BYTES_MAX: u32 = 1 << 20;
-/// rustls alone would read 4 KiB at a time.
-const READ_BYTES: usize = 128 << 10;
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -102,7 +100,6 @@ impl Endpoint {
         let sender = match &self.tls {
             None => speak_http2(socket).await,
             Some((connector, name)) => {
-                let socket = BufReader::with_capacity(READ_BYTES, socket);
                 let socket = connector.connect(name.clone(), socket).await;
                 speak_http2(socket.map_err(|cause| self.handshake_failed(&cause))?).await
             }
