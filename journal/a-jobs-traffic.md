@@ -26,8 +26,7 @@ folder jobs with loopback's MTU of 64 KiB, the new client had a p99 of 136 to 16
 In the last 11 pairs its median was no better either: 10.2 against 9.4 ms. `ss` showed senders that had been busy for over 200 ms, so the wait seems to be in TCP, here with BBR.
 The reads are the only change that TCP can notice, but they were not tried alone.
 
-**The larger reads were taken back.** On loopback, 4 of 17 runs with them had a p99 of 136 to 161 ms, against none of 17 with the older client, and the median
-was no better. The read size was not tested alone, and nothing was timed after its removal: every report at 3d72733 or 23fb970 still had it.
+**So they were taken back.** Nothing was timed after that: every report at 3d72733 or 23fb970 still had it.
 
 ## Hot keys
 
