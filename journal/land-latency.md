@@ -26,3 +26,10 @@ A land is three round trips and one fsync, which are 3.7 of these 6.4 ms. The re
 median is 4.8 ms under 10 KB and 6.5 over 40. On the fleet each of the three legs took about twice as long, whether it had a disk in it or not. That points to those
 machines and their network, but we cannot prove it. **Nothing was changed.** The one design that would save a third is for writers in that region to
 pass the cache by, which they can by naming the replicas' URLs; a cache would then not shield the leader from a flood.
+
+## The one run that missed 25 ms
+
+At 3d72733 run 3 had a p99 of 28 ms, and the other two 15. Its raw records, which are not kept here, show 22 small lands of the home region over 25 ms. Eleven were due within
+0.11 s of each other, four within another 0.13 s, and both far regions had slow lands at those same two moments. So the replicas, or the links between them, stalled twice,
+for up to 70 ms; the caches and the load generators are not shared. The mean land and the mean write to the log were no slower than in the other runs.
+Whether it was an fsync behind a flush of the state, or the host, we cannot tell. A disk for the log alone would rule out the first, and was not tried.
