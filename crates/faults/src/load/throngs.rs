@@ -6,6 +6,7 @@ use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::{Signal, kill_process};
+use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -57,7 +58,10 @@ async fn cut_a_release_short(machine: &Machine, random: &mut StdRng) {
         if timeout(delay, machine.command(&["release", &root.to_string_lossy()])).await.is_err() {
             let _ = kill_process(daemon, Signal::KILL);
             let landed = machine.command_in(&root, &["land", "-m", "Remains"]).await;
-            let stuck = landed.ok().map(|answer| format!("its remains landed: {answer}"));
+            let stuck = match landed {
+                Ok(answer) => Some(format!("its remains landed: {answer}")),
+                Err(error) => error.is::<Elapsed>().then(|| format!("{error:#}")),
+            };
             let call = Call::Fault { name: "node cache: kill under a release".into(), stuck };
             recorder.add("node cache", sent_us, Phase::Faulty, call);
         }
