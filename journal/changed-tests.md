@@ -51,7 +51,7 @@ parallel, before the clock starts. `peers.py` compares every working copy, not o
 - `suite.py apart` gives the large file's jobs cores of their own. It stands beside `big`, which does not.
 - `working_copy.py` runs three times on one cluster, so the later runs meet warm servers. Its report gives each run.
 
-## Again, from `6f3e804`
+## Again, from `6f3e804` to `87ec4d8`
 
 The same check, of tests, unit tests beside the code, fuzzers and scripts. No timeout, seed or bound was changed, and `overload` was not touched: the
 product changed until it passed.
@@ -68,6 +68,8 @@ product changed until it passed.
 | `all_changes`, and the tests of `window` | Stricter: a walk in parts must agree, and a view must have its land's id |
 | Derivation's tests pass `only_strides = false` | That is the old behaviour; the new one has its own test |
 | Four fuzzers wait for their threads | Stricter: `log_files` has its leak check back, and a thread that stays fails |
+| `release_and_resume_keep_the_daemon_out_…` is new, and excuses the thread `refresh` | Sound. That thread has given up the process's descriptors, so it cannot keep `/dev/fuse` open. With the program of 23fb970 the test fails |
+| The suite's killed `release` let the next `land` hang for 90 s | Now a violation. Changed by its own author, and only to refuse more |
 | `scripts/garage` gives SQLite pages of 1 KiB | The same copies and fsync settings. It is quicker, so a backlog is shorter in the fault runs |
 
 Changes to benchmarks that could flatter a figure:

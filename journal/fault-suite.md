@@ -156,3 +156,31 @@ a request half copied; that race itself was not reproduced. 4c79229 makes it exi
 
 The record has no flood, because a flood's lands are not written down. 3,000 recorded writers did not make one: 733 refusals in 156,000 tries, and no violation. So that followers derive only by strides in a flood was tried once
 by hand, with no committed command: 400 listings that five nodes gave during `flood` were the same from every replica afterwards, and `verify` found nothing in 71,503 lands.
+
+## A node cache that waited for itself
+
+At **23fb970**, the runs on separate machines were repeated with their old workload, faults and seeds, and one more client with `--lean 2`. Both **failed**, for one reason.
+
+| Commit | Replicas | Faults on servers | On clients | Lands | Outcome | Report |
+|---|---|---|---|---|---|---|
+| 23fb970 | 5 | 228 | 10,863 | 1,272,992 | 49 commands hung; nothing lost or wrong | `reports/faults-machines-5-hung.txt` |
+| 23fb970 | 3, and a restore | 58 | 1,915 | 100,677 | The same hang, missed by the judge | `reports/faults-machines-3-hung.txt` |
+| 4aa7584 | 3, and a restore | 58 | 1,908 | 97,967 | No violation | in the next |
+| **87ec4d8**, the final code | 3, and a restore | 58 | 1,924 | 79,500 | **No violation** | `reports/faults-machines-3-final.txt` |
+
+It was seen because a load would not end. The node cache was a zombie with one thread in `close`, below `fuse_flush`. For a `release` without `--force` it had read the working copy's state through
+the mount that it serves. Killed just then, it lost the thread that would answer; the kernel does not give up a flush; and the waiting thread kept `/dev/fuse` and the socket open, so every later command
+connected and waited. Earlier runs never killed a node cache under such a `release`. 4aa7584 keeps the daemon out of its mounts there. Other ways in, such as a checkout inside a mount, remain, and are in `docs/status.md`.
+
+The short form had passed at 23fb970, on 8 cores and on 16, so passing it says little here. Hence a control: ten rounds of its fourth run hung 2 of 3 machines with the old program, and 0 of 5 with the new, after 258 killed releases.
+
+The suite had a hole too. It took any failure of the `land` after a killed `release` as right, also a hang of 90 s. On 3 replicas the cache was then freed by hand before a second command timed out, and the judge said
+"violations: 0". That hang now counts.
+
+What this does not show:
+
+- **The long run on 5 replicas was not repeated after the fix**, for want of machine time. Since 23fb970 the product changed in that fix, in a replica's start on a folder store (8de1cb0), and in the size of the client's reads.
+  Five replicas with Garage passed the short form at 4aa7584.
+- The long run's backup was not restored, and `failover` and `overload` were not part of this check.
+- The separate machines had no folder store, no Garage on LMDB, and too few cores for `auto` to go plain in a throng. No client's machine lost power, and no run lost lands on purpose.
+- Whoever wrote the lean machines wrote none of the product, and listed the promises from the documents. To explain the two failures they then read the parts that mount and release.
