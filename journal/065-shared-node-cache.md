@@ -111,7 +111,7 @@ The tests are in `crates/cli/tests/e2e/containers`.
 
 | The attacker tries to | What stops it | Tested |
 |---|---|---|
-| Read cached contents with no token, or a forged, foreign or revoked one | The cluster must have accepted the token within 2 s. This is checked before each read by id, each piece of a stream, each mount of an overlay and each connection that the daemon relays to the cluster (a *tunnel*). Cached contents are kept apart by the token's trunk id | Yes |
+| Read cached contents with no token, or a forged, foreign or revoked one | The cluster must have accepted the token within 2 s. This is checked before and after each read by id, and before each piece of a stream, each mount of an overlay and each connection that the daemon relays to the cluster (a *tunnel*). Cached contents are kept apart by the token's trunk id | Yes |
 | Make the daemon connect to another host, or read a file as its CA | The shared socket ignores the caller's settings. A tunnel leads only to a configured URL | Yes |
 | Mount over a folder that is not its own | The root, the upper folder and the work folder must belong to the user that the kernel reports for the socket | Yes |
 | Lead the daemon elsewhere with symlinks or renames | The daemon gets a descriptor, and resolves two fixed paths beneath it with no symlinks and no mount crossings | Symlinks |
@@ -171,7 +171,7 @@ These were found by reading, and were neither tried nor fixed:
 - An overlay is charged for its files' sizes. Its image is not charged, nor is the rest of a segment from which it uses one file.
 - One job can fill the cache's memory. Other jobs' files then go to the disk.
 - A job whose requests the cluster delays also delays those who have joined its fetches.
-- A read by id checks the token before it waits for quota, so a request that began in time can be answered more than 5 s after a revocation.
+- A read by id checks the token before it waits for quota, so a request that began in time could be answered more than 5 s after a revocation. This has since been fixed: the daemon checks the token again before it replies.
 - Detaching an overlay removes the topmost mount at that place. If an administrator has mounted something over a job's overlay, the job can have that unmounted.
 
 ## What failed

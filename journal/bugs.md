@@ -31,6 +31,7 @@ story is in that decision.
 | **The daemon survived SIGKILL** | A job had sent a FUSE file together with its device | The same | `…_although_the_jobs_fuse_server_never_answers` |
 | A job made another job's checkout fail | Each attempt joined a fetch that the attacker had started with false sizes | The last two attempts join no other fetch | `a_caller_whose_fetches_always_fail_…` |
 | Starting a fetch and hanging up evicted the whole cache | The fetch went on outside any quota | A fetch that nobody waits for ends | `a_fetch_that_nobody_waits_for_ends_…` |
+| A revoked token read cached contents after other reads of it were refused | The read had waited for quota after its token was checked | The daemon checks the token again before it replies | `a_read_that_waited_for_quota_…` |
 
 ## Found while making large lands and large jobs faster
 

@@ -135,6 +135,34 @@ fn cached_contents_need_a_token_that_the_cluster_accepts_now() {
 }
 
 #[test]
+fn a_read_that_waited_for_quota_gives_no_bytes_once_its_token_is_refused() {
+    let Some(machine) = Machine::start() else { return };
+    let file = a_cached_file(&machine);
+    // Each header announces a request of 7 MiB that never comes. Together they hold most of Bob's memory.
+    let socket = machine.socket();
+    let hold = || {
+        let mut stream = UnixStream::connect(&socket).unwrap();
+        stream.write_all(b"\x05\0\x05\0\0\0\x70\0").map(|()| stream).unwrap()
+    };
+    let held = as_user(User::BOB, || [(); 4].map(|()| hold()));
+    let read = |mut connection: Connection| {
+        code(connection.call(&ReadFiles { files: vec![file; 256] }, &[]))
+    };
+    let bob = || connect(&machine, User::BOB, &machine.token);
+    wait_until("Bob's reads wait for quota", || read(bob()) == Some(ErrorCode::Overloaded));
+
+    std::thread::scope(|scope| {
+        let connection = bob();
+        let waiting = scope.spawn(|| read(connection));
+        machine.cluster.run("token revoke ci").ok();
+        let alice = || connect(&machine, User::ALICE, &machine.token);
+        wait_until("the token is refused", || read(alice()) == Some(ErrorCode::Unauthenticated));
+        drop(held);
+        assert!(waiting.join().unwrap().is_some(), "a revoked token read cached contents");
+    });
+}
+
+#[test]
 fn a_tunnel_leads_only_to_the_daemons_own_cluster() {
     let Some(machine) = Machine::start() else { return };
     let secret = TcpListener::bind("127.0.0.1:0").unwrap();

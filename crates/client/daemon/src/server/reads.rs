@@ -60,7 +60,8 @@ impl Request<'_> {
     pub async fn read_range(&mut self, call: ReadRange) -> Result<FileBytes> {
         let (ReadRange { file, offset, length }, remote) = (call, self.checked_remote().await?);
         self.charge_read(length.min(file.size)).await?;
-        Ok(FileBytes { bytes: remote.contents.read(&file, offset, length as usize).await? })
+        let bytes = remote.contents.read(&file, offset, length as usize).await?;
+        self.reply_if_still_allowed(&remote, FileBytes { bytes }).await
     }
 
     pub async fn read_files(&mut self, ReadFiles { files }: ReadFiles) -> Result<FilesBytes> {
@@ -70,7 +71,12 @@ impl Request<'_> {
             let reads = files.iter().map(|file| remote.contents.read(file, 0, usize::MAX));
             read.extend(try_join_all(reads).await?);
         }
-        Ok(FilesBytes { files: read })
+        self.reply_if_still_allowed(&remote, FilesBytes { files: read }).await
+    }
+
+    /// A read may wait for quota and for fetches, and its token may be revoked during that wait.
+    async fn reply_if_still_allowed<T>(&self, remote: &Remote, reply: T) -> Result<T> {
+        self.daemon.clusters.check_token(remote).await.map(|()| reply)
     }
 
     /// Fetches a whole manifest, and returns both its encoded pages and its items. The caller is
