@@ -70,6 +70,7 @@ pub fn sample_land(id: &str, base: u64, paths: &[&str]) -> LandRequest {
         message: "why".into(),
         authorship: None,
         changes: Changes::new(changes.collect()).unwrap(),
+        git_commit: None,
     };
     let objects = objects.into_iter().map(PackedObject::from).collect();
     LandRequest { base: Seq(base), base_id: None, stack: vec![draft], objects }

@@ -71,6 +71,7 @@ pub(crate) fn request(index: usize, land: &Land, delivery: Delivery) -> LandRequ
         // Otherwise the replica would read the machine's clock.
         authorship: Some(Authorship { author: "ada".into(), time: Timestamp(index as i64 / 400) }),
         changes: land.changes.clone(),
+        git_commit: None,
     };
     let old = if let Delivery::NewOnly = delivery { &[] } else { &land.old_contents[..] };
     let objects = land.new_contents.iter().chain(old).cloned().map(PackedObject::from).collect();

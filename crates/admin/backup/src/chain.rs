@@ -67,7 +67,7 @@ pub(crate) async fn next_batch(
         if tip.id != landed.summary.id {
             return Err(damaged("does not match its hash"));
         }
-        weight += changeset.changes.len() + changeset.header.message.len() / 100;
+        weight += changeset.changes.len() + changeset.header.variable_bytes() / 100;
         run.push(changeset);
     }
     Ok(run)

@@ -3,7 +3,8 @@
 //! [`import`] lands the first-parent history of one commit. A merge becomes its difference from
 //! its first parent. Renames and copies are recorded as Git detects them. The repository is read
 //! through the `git` program. Each commit's change id is `git:` followed by its hash, so the trunk
-//! itself records how far an import has come.
+//! itself records how far an import has come. Each land also carries its Git commit, so that a Git
+//! gateway can serve the commit under its old id.
 //!
 //! [`export`] writes a `git fast-import` stream. The exported trees equal the imported trees. The
 //! commit ids differ, because committers, time zones, signatures and second parents are not kept.
@@ -11,7 +12,6 @@
 mod error;
 mod export;
 mod import;
-mod mode;
 
 pub use error::GitError;
 pub use export::{ExportReport, export};

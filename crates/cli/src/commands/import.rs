@@ -86,7 +86,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
 }
 
 fn describe(report: &ImportReport, options: &ImportOptions) -> Vec<String> {
-    let ImportReport { head, commits, split_commits, copy_search, left_out } = report;
+    let ImportReport { head, commits, split_commits, copy_search, left_out, .. } = report;
     if *commits == 0 {
         return vec![format!("Nothing new to import. The head is {head}.")];
     }
@@ -94,6 +94,11 @@ fn describe(report: &ImportReport, options: &ImportOptions) -> Vec<String> {
     if *split_commits > 0 {
         let commits = count(split_commits, "very large commit");
         lines.push(format!("Split {commits} over several numbers."));
+    }
+    if let Some(commit) = &report.first_malformed_commit {
+        lines.push(format!(
+            "Git finds commit {commit} malformed, so it and all later commits get new Git ids."
+        ));
     }
     let mut omitted = Vec::new();
     if left_out.merges > 0 {

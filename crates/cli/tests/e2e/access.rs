@@ -163,7 +163,13 @@ async fn a_writer_cannot_pass_off_false_contents_or_authors() {
     let land = |file: FileEntry, objects: Vec<PackedObject>, authorship| {
         let changes = Changes::new(vec![Change::write("a".parse().unwrap(), file)]).unwrap();
         let change_id = ChangeId::new("id").unwrap();
-        let stack = vec![NewChangeset { change_id, message: String::new(), authorship, changes }];
+        let stack = vec![NewChangeset {
+            change_id,
+            message: String::new(),
+            authorship,
+            changes,
+            git_commit: None,
+        }];
         client.land(LandRequest { base: Seq::ZERO, base_id: None, stack, objects })
     };
     let (file, mut objects) = pack_content(b"the real thing", Mode::File);

@@ -26,6 +26,7 @@ async fn cache_that_lacks_early_lands() -> Cluster {
         message: String::new(),
         authorship: None,
         changes: Changes::default(),
+        git_commit: None,
     };
     let stack = (0..LANDS).map(draft).collect();
     let client = Client::new(Config::new(&url, &token)).unwrap();

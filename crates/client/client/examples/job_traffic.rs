@@ -136,7 +136,13 @@ async fn hot(config: &Config, machine_count: usize, rounds: u32) -> Result<()> {
         let file = staging.add(FileSource::Bytes(bytes.into()), Mode::File).await?;
         let changes = Changes::new(vec![Change::write("hot".parse()?, file)])?;
         let change_id = ChangeId::new(file.content.to_string())?;
-        let draft = NewChangeset { change_id, message: "Hot".into(), authorship: None, changes };
+        let draft = NewChangeset {
+            change_id,
+            message: "Hot".into(),
+            authorship: None,
+            changes,
+            git_commit: None,
+        };
         staging.land(base, vec![draft]).await?;
 
         let (start, mut tasks) = (Instant::now(), Vec::new());

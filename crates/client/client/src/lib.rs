@@ -26,6 +26,7 @@
 //!     message: "Say hello".into(),
 //!     authorship: None,
 //!     changes: Changes::new(vec![Change::write("hello.txt".parse()?, file)])?,
+//!     git_commit: None,
 //! };
 //! let landed = staging.land(base, vec![changeset]).await?;
 //! # Ok(()) }

@@ -61,12 +61,16 @@ pub struct Header {
 ///
 /// A header gains fields only here. The changeset's id covers them, so a node must store and pass
 /// on the fields that it does not understand, and a node would drop an ordinary unknown field.
-/// Declare each number as a constant of this type. None is in use yet.
+/// Declare each number as a constant of this type.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Extensions(#[n(0)] BTreeMap<u32, ByteVec>);
 
 impl Extensions {
+    /// The Git commit that was pushed or imported, byte for byte. Any writer can set this field, so
+    /// only `landed_by` proves who landed the change.
+    pub const GIT_COMMIT: u32 = 1;
+
     /// Whether there is no field.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -89,6 +93,12 @@ impl Extensions {
 }
 
 impl Header {
+    /// The size of the fields that have no small bound: the message, the author and the extensions.
+    pub fn variable_bytes(&self) -> usize {
+        let extensions: usize = self.extensions.iter().map(|(_, bytes)| bytes.len()).sum();
+        self.message.len() + self.author.len() + extensions
+    }
+
     /// The author without the address that Git adds.
     pub fn author_name(&self) -> &str {
         self.author.split_once(" <").map_or(&self.author, |(name, _)| name)

@@ -60,6 +60,12 @@ impl LandCost {
         header + Self::of_each(changes).sum()
     }
 
+    /// Adds the Git commit that a changeset carries beside its message.
+    #[must_use]
+    pub fn with_git_commit(self, git_commit: Option<&[u8]>) -> Self {
+        LandCost { list_bytes: self.list_bytes + git_commit.map_or(0, <[u8]>::len) as u64, ..self }
+    }
+
     /// What each change adds to the cost of the changes before it, for cutting a list into parts.
     /// The first change of a part also pays for all the folders above it.
     pub fn of_each(changes: &[Change]) -> impl Iterator<Item = LandCost> {

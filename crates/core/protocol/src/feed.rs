@@ -48,10 +48,8 @@ impl Landed {
     pub fn memory_bytes(&self) -> usize {
         // Its own fields, its short strings, and its entry in an index.
         const FIXED_BYTES: usize = 640;
-        let Header { message, author, extensions, .. } = &self.summary.header;
-        let extensions: usize = extensions.iter().map(|(_, bytes)| bytes.len()).sum();
         let changes = self.changes.as_deref().map_or(0, list_memory_bytes);
-        FIXED_BYTES + message.len() + author.len() + extensions + changes
+        FIXED_BYTES + self.summary.header.variable_bytes() + changes
     }
 }
 

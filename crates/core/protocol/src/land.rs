@@ -1,7 +1,7 @@
 //! What a writer sends to land.
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{ChangeId, Changes, ChangesetId, Seq, Timestamp};
+use trunkline_model::{ChangeId, Changes, ChangesetId, LandCost, Seq, Timestamp};
 
 use crate::{Error, PackedObject, Result};
 
@@ -61,11 +61,20 @@ pub struct NewChangeset {
     /// The files.
     #[n(3)]
     pub changes: Changes,
+    /// The Git commit that was pushed or imported, which lets that commit keep its id. An older
+    /// server drops it, and Git gateways then build the commit from the other fields.
+    #[cbor(n(4), with = "minicbor::bytes")]
+    pub git_commit: Option<Vec<u8>>,
 }
 
 impl NewChangeset {
     /// How the change id of a commit imported from Git begins. No other land may use it.
     pub const GIT_ID_PREFIX: &str = "git:";
+
+    /// What the changeset costs the replicas.
+    pub fn cost(&self) -> LandCost {
+        LandCost::of(&self.message, &self.changes).with_git_commit(self.git_commit.as_deref())
+    }
 
     /// Whether it comes from another system's history, which only an administrator may claim.
     pub fn is_imported(&self) -> bool {

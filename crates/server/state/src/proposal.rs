@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::io;
 
 use bytes::Bytes;
-use trunkline_model::{ChangeId, Changes, Header, LandCost, LandTooLarge, Seq, codec};
+use trunkline_model::{ChangeId, Changes, Extensions, Header, LandCost, LandTooLarge, Seq, codec};
 
 use crate::limits::{ENTRY_BYTES, MESSAGE_BYTES_MAX};
 use crate::rule::{self, Verdict};
@@ -65,10 +65,11 @@ impl Proposal {
             if !ids.insert(&header.change_id) {
                 return Err(InvalidProposal::RepeatedChangeId(header.change_id.clone()));
             }
-            if header.message.len() + header.author.len() > MESSAGE_BYTES_MAX {
+            if header.variable_bytes() > MESSAGE_BYTES_MAX {
                 return Err(InvalidProposal::MessageTooLong);
             }
-            cost = cost + LandCost::of(&header.message, changes);
+            let git_commit = header.extensions.get(Extensions::GIT_COMMIT);
+            cost = cost + LandCost::of(&header.message, changes).with_git_commit(git_commit);
         }
         if stack.is_empty() {
             return Err(InvalidProposal::EmptyStack);

@@ -133,7 +133,13 @@ impl LargeLand {
             });
         }
         let (change_id, changes) = (model::ChangeId::new(&land.id)?, model::Changes::new(changes)?);
-        let draft = NewChangeset { change_id, message: MESSAGE.into(), authorship: None, changes };
+        let draft = NewChangeset {
+            change_id,
+            message: MESSAGE.into(),
+            authorship: None,
+            changes,
+            git_commit: None,
+        };
         Ok(staging.land(model::Seq(base), vec![draft]).await?.0)
     }
 

@@ -2,9 +2,9 @@
 
 use std::io::{self, Write};
 
+use trunkline_git_format::commit::person;
+use trunkline_git_format::tree::EntryKind;
 use trunkline_model::{FileEntry, Header, RepoPath};
-
-use crate::mode;
 
 /// Makes Git refuse a stream that was cut short, instead of importing a part of it.
 pub(super) const START: &[u8] = b"feature done\n";
@@ -26,18 +26,17 @@ pub(super) fn delete(out: &mut impl Write, path: &RepoPath) -> io::Result<()> {
 
 /// The file's bytes must follow.
 pub(super) fn file(out: &mut impl Write, path: &RepoPath, entry: &FileEntry) -> io::Result<()> {
-    writeln!(out, "M {} inline {}\ndata {}", mode::to_git(entry.mode), quoted(path), entry.size)
+    writeln!(
+        out,
+        "M {} inline {}\ndata {}",
+        EntryKind::File(entry.mode).octal(),
+        quoted(path),
+        entry.size
+    )
 }
 
 pub(super) fn gitlink(out: &mut impl Write, path: &RepoPath, commit: &str) -> io::Result<()> {
     writeln!(out, "M 160000 {commit} {}", quoted(path))
-}
-
-/// `Name <email>`, from an imported author or from the bare name on a token.
-fn person(author: &str) -> String {
-    let (name, email) = author.split_once('<').unwrap_or((author, ""));
-    let plain = |text: &str| text.replace(['<', '>', '\n', '\0'], "").trim().to_owned();
-    format!("{} <{}>", plain(name), plain(email)).trim_start().to_owned()
 }
 
 fn quoted(path: &RepoPath) -> String {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use trunkline_client::Client;
+use trunkline_git_format::commit::COMMIT_BYTES_MAX;
 use trunkline_model::{Change, Changes, FileEntry, LandCost, Mode, ObjectId, Seq, pack_content};
 use trunkline_protocol::{LandRequest, NewChangeset, PackedObject};
 
@@ -12,7 +13,7 @@ use super::repository::GitId;
 use super::resume::{Position, commit_change_id, part_change_id};
 use super::sources::SourceFinders;
 use super::split::{is_within, split};
-use crate::{GitError, OnProgress, TransferProgress};
+use crate::{GitError, ImportReport, OnProgress, TransferProgress};
 
 /// A batch is read, packed and held in memory as a whole, so its size is bounded.
 const BATCH_COMMITS_MAX: usize = 256;
@@ -39,6 +40,7 @@ pub(super) struct Batcher<'a> {
     finders: SourceFinders,
     packers: Packers,
     split_commits: u64,
+    first_malformed_commit: Option<String>,
     progress: TransferProgress,
     on_progress: OnProgress<'a>,
 }
@@ -66,6 +68,7 @@ impl<'a> Batcher<'a> {
             finders,
             packers,
             split_commits: 0,
+            first_malformed_commit: None,
             progress: TransferProgress { commits, ..TransferProgress::default() },
             on_progress,
         }
@@ -86,9 +89,11 @@ impl<'a> Batcher<'a> {
         Ok(Some(LandRequest { base, base_id: None, stack, objects }))
     }
 
-    /// Gives the number of commits that were split, and the paths of the skipped files.
-    pub(super) fn finish(self) -> (u64, BTreeSet<String>) {
-        (self.split_commits, self.reader.into_skipped())
+    /// Adds to the report the commits that were split or malformed, and the skipped files.
+    pub(super) fn finish(self, report: &mut ImportReport) {
+        report.split_commits = self.split_commits;
+        report.first_malformed_commit = self.first_malformed_commit;
+        report.left_out.files = self.reader.into_skipped();
     }
 
     async fn prepare_batch(&mut self) -> Result<(), GitError> {
@@ -97,6 +102,9 @@ impl<'a> Batcher<'a> {
         self.progress.commits_done += commits.len() as u64;
         (self.on_progress)(self.progress);
         for commit in commits {
+            if commit.raw.is_none() {
+                self.first_malformed_commit.get_or_insert_with(|| commit.id.to_string());
+            }
             let changesets = changesets_of(commit, &entries)?;
             self.split_commits += u64::from(changesets.len() > 1);
             self.pending.extend(changesets);
@@ -159,7 +167,7 @@ impl<'a> Batcher<'a> {
         while let Some(next) = self.pending.front() {
             let is_unfinished = next.change_id.as_str().matches(':').count() > 1;
             let is_part = is_unfinished || self.is_inside_commit;
-            total = total + LandCost::of(&next.message, &next.changes);
+            total = total + next.cost();
             if !stack.is_empty() && (is_part || !is_within(total, LandCost::MAX)) {
                 break;
             }
@@ -184,7 +192,7 @@ impl<'a> Batcher<'a> {
 
 /// One changeset, unless the commit is too large for one land.
 fn changesets_of(commit: Commit, entries: &Entries) -> Result<Vec<NewChangeset>, GitError> {
-    let Commit { id, authorship, message, files, .. } = commit;
+    let Commit { id, authorship, message, raw, files, .. } = commit;
     let changes = files.into_iter().map(|file| Change {
         file: file.new.map(|(mode, id)| FileEntry { mode, ..entries[&id] }),
         path: file.path,
@@ -192,13 +200,15 @@ fn changesets_of(commit: Commit, entries: &Entries) -> Result<Vec<NewChangeset>,
     });
     let changes = Changes::new(changes.collect())
         .map_err(|cause| GitError::InvalidCommit { commit: id.to_string(), cause: cause.into() })?;
-    let parts = split(&message, changes, LandCost::MAX);
+    let list_bytes = LandCost::MAX.list_bytes - COMMIT_BYTES_MAX as u64;
+    let parts = split(&message, changes, LandCost { list_bytes, ..LandCost::MAX });
     let last = parts.len() as u64;
     let changeset = |(changes, part)| NewChangeset {
         change_id: if part == last { commit_change_id(&id) } else { part_change_id(&id, part) },
         message: message.clone(),
         authorship: Some(authorship.clone()),
         changes,
+        git_commit: raw.clone().filter(|_| part == last),
     };
     Ok(parts.into_iter().zip(1..).map(changeset).collect())
 }

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::io;
 
+use trunkline_git_format::commit::GitCommit;
+use trunkline_git_format::tree::EntryKind;
 use trunkline_model::{Mode, RepoPath, Timestamp, is_git_commit_id};
 use trunkline_protocol::Authorship;
 
@@ -14,6 +16,8 @@ pub(super) struct Commit {
     pub(super) first_parent: Option<GitId>,
     pub(super) authorship: Authorship,
     pub(super) message: String,
+    /// The commit's bytes, or `None` if `git fsck --strict` would refuse them.
+    pub(super) raw: Option<Vec<u8>>,
     pub(super) files: Vec<ChangedFile>,
 }
 
@@ -52,7 +56,8 @@ impl CommitReader {
 
     /// Reads a commit. Its files have no sources yet.
     pub(super) fn read(&mut self, id: &GitId, parent: Option<&GitId>) -> Result<Commit, GitError> {
-        let (authorship, message) = read_metadata(&mut self.objects, id)?;
+        let (authorship, message, raw) = read_metadata(&mut self.objects, id)?;
+        let raw = GitCommit::parse_for_land(&raw, &message).is_ok().then_some(raw);
         let mut files = Vec::new();
         for record in self.differ.diff(id, parent)? {
             let [old, new] = parse_versions(&record.summary)?;
@@ -73,7 +78,14 @@ impl CommitReader {
             let is_added = old_path.is_none();
             files.extend(path.map(|path| ChangedFile { path, new, is_added, source: None }));
         }
-        Ok(Commit { id: id.clone(), first_parent: parent.cloned(), authorship, message, files })
+        Ok(Commit {
+            id: id.clone(),
+            first_parent: parent.cloned(),
+            authorship,
+            message,
+            raw,
+            files,
+        })
     }
 }
 
@@ -87,14 +99,15 @@ fn check_file(path: &[u8], (mode, id): &Version) -> Result<RepoPath, String> {
     Ok(path)
 }
 
-/// The author, the time and the message of a commit.
+/// The author, the time, the message and the bytes of a commit.
 pub(super) fn read_metadata(
     objects: &mut ObjectReader,
     id: &GitId,
-) -> io::Result<(Authorship, String)> {
+) -> io::Result<(Authorship, String, Vec<u8>)> {
     let mut raw = Vec::new();
     objects.read(id, |object| object.read_to_end(&mut raw))?;
-    Ok(parse_commit(&String::from_utf8_lossy(&raw)))
+    let (authorship, message) = parse_commit(&String::from_utf8_lossy(&raw));
+    Ok((authorship, message, raw))
 }
 
 /// Parses the text both as a commit and as a changed file, for the fuzzers.
@@ -125,10 +138,10 @@ fn parse_versions(summary: &str) -> io::Result<[Option<Version>; 2]> {
     let unexpected = || io::Error::other(format!("git described a change as {summary:?}"));
     let fields = Vec::from_iter(summary.trim_start_matches(':').split(' '));
     let [old_mode, new_mode, old_id, new_id, _] = fields[..] else { return Err(unexpected()) };
-    let version = |mode: &str, id: &str| match (mode, crate::mode::from_git(mode)) {
+    let version = |mode: &str, id: &str| match (mode, EntryKind::from_octal(mode.as_bytes())) {
         ("000000", _) => Ok(None),
-        (_, Some(mode)) => Ok(Some((mode, GitId(id.into())))),
-        (_, None) => Err(unexpected()),
+        (_, Some(EntryKind::File(mode))) => Ok(Some((mode, GitId(id.into())))),
+        _ => Err(unexpected()),
     };
     Ok([version(old_mode, old_id)?, version(new_mode, new_id)?])
 }

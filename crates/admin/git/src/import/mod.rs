@@ -45,6 +45,9 @@ pub struct ImportReport {
     pub commits: u64,
     /// How many of those commits were too large for one land, and took several numbers.
     pub split_commits: u64,
+    /// The first commit of this run that `git fsck --strict` refuses. A Git gateway gives new ids to
+    /// that commit and to all later ones.
+    pub first_malformed_commit: Option<String>,
     /// Where the sources of copied files were looked for.
     pub copy_search: CopySearch,
     /// What the repository holds and the trunk does not.
@@ -89,7 +92,14 @@ pub async fn import(
     let head = client.head(Freshness::Confirmed).await?;
     let start = resume::find_position(client, &repository, &history, head).await?;
     let commits = (history.len() - start.commits) as u64;
-    let mut report = ImportReport { head, commits, split_commits: 0, copy_search, left_out };
+    let mut report = ImportReport {
+        head,
+        commits,
+        split_commits: 0,
+        first_malformed_commit: None,
+        copy_search,
+        left_out,
+    };
     if commits == 0 {
         return Ok(report);
     }
@@ -105,7 +115,7 @@ pub async fn import(
         report.head = landed?;
         next = prepared?;
     }
-    (report.split_commits, report.left_out.files) = batcher.finish();
+    batcher.finish(&mut report);
     Ok(report)
 }
 

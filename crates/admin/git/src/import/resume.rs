@@ -48,7 +48,7 @@ pub(super) async fn find_position(
         let Some(commit) = history.get(position.commits) else { break };
         let landed = lands.try_next().await?.expect("the feed ends only with an error");
         let Header { change_id, author, time, .. } = &landed.summary.header;
-        let (authorship, _) = tokio::task::block_in_place(|| read_metadata(&mut objects, commit))?;
+        let (authorship, ..) = tokio::task::block_in_place(|| read_metadata(&mut objects, commit))?;
         let is_by_author = authorship == Authorship { author: author.clone(), time: *time };
         if is_by_author && *change_id == commit_change_id(commit) {
             position = Position { commits: position.commits + 1, seq };

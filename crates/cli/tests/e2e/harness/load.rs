@@ -65,6 +65,7 @@ impl Load {
                 message: "Load".into(),
                 authorship: None,
                 changes: Changes::new(vec![Change::write(path.parse().unwrap(), file)]).unwrap(),
+                git_commit: None,
             };
             base = staging.land(base, vec![draft]).await.expect("no land fails");
             self.lands.lock().unwrap().push((base, path.clone(), text));

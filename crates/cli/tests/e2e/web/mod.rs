@@ -79,6 +79,7 @@ fn a_rename_onto_an_existing_file_shows_what_it_replaced() {
         message: String::new(),
         authorship: None,
         changes: Changes::new(vec![Change::delete(path("decoy")), renamed]).unwrap(),
+        git_commit: None,
     };
     let manifest = cluster.manifest();
     tokio::runtime::Runtime::new().unwrap().block_on(async {

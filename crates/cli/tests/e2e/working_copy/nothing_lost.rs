@@ -363,6 +363,7 @@ fn land_in_other_chunks(cluster: &Cluster, bytes: &[u8]) {
         message: "Large".to_owned(),
         authorship: None,
         changes: Changes::new(vec![Change::write("large".parse().unwrap(), file)]).unwrap(),
+        git_commit: None,
     };
     let manifest = cluster.manifest();
     tokio::runtime::Runtime::new().unwrap().block_on(async {

@@ -116,7 +116,13 @@ impl<'b> Reader<'b> {
         let changes = self.list(|it| {
             Some(Change { path: it.path()?, file: it.file()?, copied_from: it.option(Self::path)? })
         })?;
-        Some(NewChangeset { change_id, message, authorship, changes: Changes::new(changes).ok()? })
+        Some(NewChangeset {
+            change_id,
+            message,
+            authorship,
+            changes: Changes::new(changes).ok()?,
+            git_commit: None,
+        })
     }
 
     fn land_status(&mut self) -> Option<LandStatus> {

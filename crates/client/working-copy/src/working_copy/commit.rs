@@ -128,6 +128,7 @@ impl WorkingCopy<'_> {
             message: message.to_owned(),
             authorship: None,
             changes,
+            git_commit: None,
         });
         self.state.land_status = LandStatus::Idle;
         self.save()?;

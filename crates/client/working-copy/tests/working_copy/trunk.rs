@@ -52,6 +52,7 @@ impl MemoryTrunk {
             message: "Theirs".into(),
             authorship: None,
             changes,
+            git_commit: None,
         });
     }
 

@@ -61,6 +61,7 @@ proptest! {
             message: "why".into(),
             authorship: None,
             changes: Changes::new(vec![Change::write(path, file)]).unwrap(),
+            git_commit: None,
         };
         let sent = LandRequest { base: Seq(3), base_id: Some(ChangesetId([3; 32])), stack: vec![draft; 2], objects };
         let got = round_trip(&sent);

@@ -60,6 +60,7 @@ pub fn samples() -> Vec<Sample> {
         message: "why".into(),
         authorship: Some(Authorship { author: "eve".into(), time: Timestamp(-1) }),
         changes: changes.clone(),
+        git_commit: None,
     };
     let land =
         LandRequest { base: Seq(8), base_id: Some(id), stack: vec![changeset], objects: objects() };

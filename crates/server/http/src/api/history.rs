@@ -136,7 +136,7 @@ pub(super) async fn changeset(Extension(repo): Extension<Repo>, uri: Uri) -> Api
     let log = repo.log(LogRequest { from: seq, path: RepoPath::root(), limit: 1 }).await?;
     let summary = log.first().filter(|summary| summary.seq == seq);
     let summary = summary.ok_or_else(|| Error::unavailable(format!("this node lacks {seq}")))?;
-    let _message = repo.context().budget.try_reserve(summary.header.message.len())?;
+    let _message = repo.context().budget.try_reserve(summary.header.variable_bytes())?;
     let first_page = repo.changes(seq, RepoPath::root()).await?;
 
     // A land may have millions of paths, so the list is left open and written a page at a time.

@@ -126,7 +126,13 @@ pub fn parse_json_land(body: &[u8]) -> Result<LandRequest> {
     let changes = Changes::new(changes.collect())?;
     let mut seen = std::collections::HashSet::new();
     objects.retain(|object| seen.insert(object.id));
-    let draft = NewChangeset { change_id, message: land.message, authorship: None, changes };
+    let draft = NewChangeset {
+        change_id,
+        message: land.message,
+        authorship: None,
+        changes,
+        git_commit: None,
+    };
     Ok(LandRequest { base: Seq(land.base), base_id: None, stack: vec![draft], objects })
 }
 

@@ -121,7 +121,7 @@ pub fn client(nodes: &[Arc<Node>]) -> Client {
 
 pub fn draft(changes: Vec<Change>) -> NewChangeset {
     let (change_id, changes) = (ChangeId::new("id").unwrap(), Changes::new(changes).unwrap());
-    NewChangeset { change_id, message: String::new(), authorship: None, changes }
+    NewChangeset { change_id, message: String::new(), authorship: None, changes, git_commit: None }
 }
 
 pub fn summary(seq: u64) -> Summary {

@@ -255,6 +255,7 @@ pub fn draft(id: &str, changes: Vec<Change>) -> NewChangeset {
         message: format!("Change {id}"),
         authorship: None,
         changes: Changes::new(changes).unwrap(),
+        git_commit: None,
     }
 }
 

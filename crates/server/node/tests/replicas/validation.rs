@@ -112,6 +112,26 @@ async fn messages_authors_and_times_must_fit_in_a_git_commit() {
 }
 
 #[tokio::test]
+async fn a_carried_git_commit_must_be_sound_and_is_kept_in_the_header() {
+    let cluster = Cluster::start(1).await;
+    let carrying = |raw: &str| {
+        let mut land = one_file("a", "", Mode::File);
+        (land.stack[0].message, land.stack[0].git_commit) = ("Why".into(), Some(raw.into()));
+        land
+    };
+    let id = "1".repeat(40);
+    let sound = format!("tree {id}\nauthor A <a> 1 +0000\ncommitter A <a> 1 +0000\n\nWhy");
+    let merge = sound.replace("author", &format!("parent {id}\nparent {id}\nauthor"));
+    for raw in ["junk", &sound.replace("Why", "Other"), &sound.replace("<a>", "a"), &merge] {
+        assert_eq!(verdict(&cluster.client, carrying(raw)).await, Err(Invalid), "{raw}");
+    }
+    assert_eq!(verdict(&cluster.client, carrying(&sound)).await, Ok(1));
+    let newest = trunkline_protocol::LogRequest { from: Seq(1), path: RepoPath::root(), limit: 1 };
+    let extensions = &cluster.client.log(newest).await.unwrap()[0].header.extensions;
+    assert_eq!(extensions.get(trunkline_model::Extensions::GIT_COMMIT), Some(sound.as_bytes()));
+}
+
+#[tokio::test]
 async fn only_an_import_may_use_a_change_id_that_starts_with_git() {
     let cluster = Cluster::start(1).await;
     let squat = request(&format!("git:{}", "a".repeat(40)), 0, &[("src/a", "")]);

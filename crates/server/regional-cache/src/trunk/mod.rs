@@ -271,7 +271,7 @@ impl TrunkState {
             let mut bytes = 0;
             let fits = |Summary { header, .. }: &&Summary| {
                 let had_room = bytes < LogRequest::PAGE_BYTES;
-                bytes += header.message.len() + header.author.len();
+                bytes += header.variable_bytes();
                 had_room
             };
             lands.map(|land| land.summary()).take_while(fits).cloned().collect::<Vec<_>>()

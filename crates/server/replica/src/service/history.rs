@@ -145,7 +145,7 @@ fn summaries(live: &LiveState, numbers: Vec<Seq>) -> io::Result<Vec<Summary>> {
     let (mut summaries, mut bytes) = (Vec::new(), 0);
     for seq in numbers {
         let summary = summary(live.record(seq)?);
-        bytes += summary.header.message.len() + summary.header.author.len();
+        bytes += summary.header.variable_bytes();
         summaries.push(summary);
         if bytes >= LogRequest::PAGE_BYTES {
             break;

@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::{counter, histogram};
 use tokio::time::timeout;
 use trunkline_admission::Budget;
-use trunkline_model::{ChangesetId, Header, LandCost, Seq};
+use trunkline_model::{ChangesetId, Extensions, Header, LandCost, Seq};
 use trunkline_protocol::{Authorship, Caller, Error, ErrorCode, LandRequest, NewChangeset, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{Command, InlineObject, LandEntries, Outcome, Proposal, Refusal};
@@ -76,7 +76,7 @@ pub(super) async fn land(
 async fn decide(replica: &Replica, context: &RequestContext, request: LandRequest) -> Result<Seq> {
     replica.check_ready()?;
     let budget = &context.budget;
-    let cost = request.stack.iter().map(|it| LandCost::of(&it.message, &it.changes)).sum();
+    let cost = request.stack.iter().map(NewChangeset::cost).sum();
     budget.keep(budget.reserve(memory_bytes(&request, cost)).await?);
     let (own_context, base) = (context.clone(), request.base);
     let first_step = move |replica: &Replica, live: &LiveState| {
@@ -154,7 +154,11 @@ fn header(Caller { grant, issuer, .. }: &Caller, draft: &mut NewChangeset) -> He
     let own = || Authorship { author: grant.name.clone(), time: trunkline_auth::now() };
     let Authorship { author, time } = draft.authorship.take().unwrap_or_else(own);
     let (change_id, message) = (draft.change_id.clone(), std::mem::take(&mut draft.message));
-    Header { change_id, author, landed_by, time, message, extensions: Default::default() }
+    let mut extensions = Extensions::default();
+    if let Some(git_commit) = draft.git_commit.take() {
+        extensions.insert(Extensions::GIT_COMMIT, git_commit);
+    }
+    Header { change_id, author, landed_by, time, message, extensions }
 }
 
 fn next_step(replica: &Replica, live: &LiveState, mut candidate: Candidate) -> Result<Step> {

@@ -3,6 +3,7 @@
 //! They run before the land enters the log. They do not apply to history that is restored or
 //! replayed, so a rule can be added here without making an old history unreadable.
 
+use trunkline_git_format::commit::GitCommit;
 use trunkline_model::{Change, Changes, FileEntry, GIT_COMMIT_ID_BYTES, Mode, RepoPath};
 use trunkline_protocol::{Authorship, Error, Grant, NewChangeset, Result, Role};
 
@@ -44,6 +45,7 @@ fn check_form(changeset: &NewChangeset, limits: &Limits) -> Result<()> {
         return Err(Error::invalid("a message may not contain NUL; remove it"));
     }
     changeset.authorship.iter().try_for_each(Authorship::validate)?;
+    check_git_commit(changeset)?;
     for Change { path, file, copied_from } in changeset.changes.iter() {
         file.iter().try_for_each(|file| check_file(path, file, limits))?;
         // The land rule refuses to delete a file that is not there. So a source that is deleted
@@ -58,6 +60,17 @@ fn check_form(changeset: &NewChangeset, limits: &Limits) -> Result<()> {
                  delete; delete that file, or leave out the mark"
             )));
         }
+    }
+    Ok(())
+}
+
+fn check_git_commit(changeset: &NewChangeset) -> Result<()> {
+    let Some(raw) = &changeset.git_commit else { return Ok(()) };
+    let commit = GitCommit::parse_for_land(raw, &changeset.message).map_err(|reason| {
+        Error::invalid(format!("the Git commit cannot land, because {reason}; amend the commit"))
+    })?;
+    if commit.parents.len() > 1 && !changeset.is_imported() {
+        return Err(Error::invalid("only an import may land a merge; rebase the commits instead"));
     }
     Ok(())
 }

@@ -42,7 +42,7 @@ struct BySize;
 
 impl Weighter<Key, Arc<Blame>> for BySize {
     fn weight(&self, _: &Key, blame: &Arc<Blame>) -> u64 {
-        let lands: usize = blame.lands.iter().map(|land| 512 + land.header.message.len()).sum();
+        let lands: usize = blame.lands.iter().map(|land| 512 + land.header.variable_bytes()).sum();
         (256 + size_of_val(&blame.lines[..]) + lands) as u64
     }
 }
@@ -61,7 +61,7 @@ struct Version {
 
 /// The memory for one land in a blame: as it is, and twice more while the response is encoded.
 fn land_bytes(land: &Summary) -> usize {
-    3 * (size_of::<Summary>() + land.header.message.len())
+    3 * (size_of::<Summary>() + land.header.variable_bytes())
 }
 
 impl Repo {
