@@ -142,7 +142,7 @@ fn retire(world: &mut World, spare: usize) -> Result<(), Violation> {
     world.calm();
     world.start(spare);
     for _ in 0..10 {
-        world.run_until("the founders are ready", |world| {
+        world.run_until("the members are ready", |world| {
             world.hosts[..spare].iter().all(Host::is_ready)
         })?;
         if world.call(0, |replica| async move { replica.remove_member(SPARE).await }).is_ok() {
@@ -158,7 +158,7 @@ fn change_membership(world: &mut World, host: usize, is_addition: bool) {
     let spare = world.options.replicas;
     let member = world.hosts[spare].config.me.clone();
     if is_addition {
-        // A replica asks for its seat when it starts.
+        // A replica asks to join when it starts.
         world.kill(spare);
         world.start(spare);
     }

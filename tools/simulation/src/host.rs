@@ -99,10 +99,10 @@ fn threads(disk: Disk, seed: u64) -> Threads {
 }
 
 impl Host {
-    pub fn found(&self, founders: &[Member]) {
+    pub fn found(&self, members: &[Member]) {
         let (config, disk) = (&self.config, &self.disk);
         let state = State::new(DiskFolder::state(disk, None), threads(disk.clone(), 0));
-        let created = create_cluster(&config.cluster_id, founders, &config.me.name, disk, &state);
+        let created = create_cluster(&config.cluster_id, members, &config.me.name, disk, &state);
         drive(&runtime(0), created).expect("the disk is new");
         disk.write_back();
     }

@@ -45,7 +45,7 @@ pub enum Bug {
 /// What to simulate.
 #[derive(Clone, Copy)]
 pub struct Options {
-    /// The number of founders.
+    /// The number of members.
     pub replicas: usize,
     /// The last word on each replica's configuration.
     pub configure: fn(&mut Config),
@@ -83,10 +83,10 @@ impl World {
             options,
             now: Duration::ZERO,
         };
-        let founders: Vec<Member> =
+        let members: Vec<Member> =
             (0..options.replicas).map(|number| world.add_host(&format!("r{number}")).1).collect();
         for host in 0..options.replicas {
-            world.hosts[host].found(&founders);
+            world.hosts[host].found(&members);
             world.start(host);
         }
         world

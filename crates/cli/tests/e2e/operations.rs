@@ -13,12 +13,12 @@ fn status(cluster: &Cluster) -> Value {
 }
 
 pub fn wait_for_voters(cluster: &Cluster, names: &[&str]) {
-    let seat = |seat: &Value| (seat["name"].clone(), seat["is_voter"].clone());
+    let member = |member: &Value| (member["name"].clone(), member["is_voter"].clone());
     let expected = Vec::from_iter(names.iter().map(|name| (json!(name), json!(true))));
     wait_until("exactly these replicas vote", || {
         status(cluster)["members"]
             .as_array()
-            .is_some_and(|s| s.iter().map(seat).eq(expected.clone()))
+            .is_some_and(|s| s.iter().map(member).eq(expected.clone()))
     });
 }
 

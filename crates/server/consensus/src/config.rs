@@ -5,7 +5,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-/// A seat in the cluster. The name outlives the disks that fill it.
+/// A member of the cluster. It keeps its name when its disk is replaced.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
 pub struct Member {
     /// Unique in the cluster. A replica with an empty disk replaces the member of its name.

@@ -11,7 +11,7 @@ use tokio_util::sync::DropGuard;
 
 use crate::disk::Disk;
 use crate::node::Node;
-use crate::peer::{self, Lane, LeaderRequest, Request, Response};
+use crate::peer::{Lane, LeaderRequest, Request, Response, unexpected};
 use crate::route::{ask_leader, ask_leader_within};
 use crate::types::{LogId, term_of};
 use crate::{
@@ -35,7 +35,7 @@ pub struct Consensus {
 
 impl Consensus {
     /// Opens the disk and returns; [`Self::status`] tells when the replica has caught up. Its
-    /// tasks run on the current runtime. Fails if the disk belongs to another cluster or seat.
+    /// tasks run on the current runtime. Fails if the disk belongs to another cluster or member.
     pub async fn start(
         config: Config,
         machine: Arc<dyn Machine>,
@@ -43,7 +43,7 @@ impl Consensus {
         transport: Arc<dyn Transport>,
     ) -> io::Result<Self> {
         let node = Arc::new(Node::new(config, machine, log, transport.clone()));
-        let opened = match Disk::open(&node).await {
+        let opened = match Disk::open(&node.config, &node.store, &*node.machine).await {
             Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error),
             opened => opened,
         };
@@ -51,7 +51,7 @@ impl Consensus {
             node.wait_as(Role::Rebuilding, "a leader to copy from");
         }
         let (barriers, waiting) = mpsc::channel(BARRIERS_WAITING_MAX);
-        node.spawn(peer::serve(node.clone(), transport));
+        node.spawn(crate::peer_server::serve(node.clone(), transport));
         node.spawn(guard::look_for_members(node.clone()));
         node.spawn(fetch_read_indexes(node.clone(), waiting));
         tokio::spawn(supervisor::supervise(node.clone(), opened));
@@ -84,7 +84,7 @@ impl Consensus {
         let patience = config.request_timeout + work;
         match ask_leader_within(&self.node, LeaderRequest::Propose(command), patience).await? {
             Response::Reply(reply) => Ok(reply),
-            _ => Err(peer::unexpected()),
+            _ => Err(unexpected()),
         }
     }
 
@@ -147,17 +147,17 @@ impl Consensus {
         }
     }
 
-    /// Opens a seat. A replica started under that name, before or after, learns the state and
+    /// Adds a member. A replica started under that name, before or after, learns the state and
     /// then becomes a voter.
     ///
     /// Replacing a member needs no call: start an empty replica under its name, at any address.
     pub async fn add_member(&self, member: Member) -> Result<(), Error> {
-        ask_leader(&self.node, LeaderRequest::AddSeat(member)).await.map(drop)
+        ask_leader(&self.node, LeaderRequest::AddMember(member)).await.map(drop)
     }
 
-    /// Closes a seat, if it is there. Its replica should then be stopped.
+    /// Removes a member, if there is one of that name. Its replica should then be stopped.
     pub async fn remove_member(&self, name: &str) -> Result<(), Error> {
-        ask_leader(&self.node, LeaderRequest::RemoveSeat(name.to_owned())).await.map(drop)
+        ask_leader(&self.node, LeaderRequest::RemoveMember(name.to_owned())).await.map(drop)
     }
 
     /// If this replica leads others, has the most advanced of them take over.

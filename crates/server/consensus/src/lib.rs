@@ -11,6 +11,10 @@
 //! A replica's life, in `supervisor`: open the disk, get a floor from the `guard`, then run a
 //! `session` of Raft until a fault ends it, and start over.
 //!
+//! The modules `log`, `state_machine`, `disk` and `peer` are the lower layer, and know nothing of the
+//! rest. Above them, `node` holds what all tasks share, including the running `session`. The
+//! modules `guard`, `route` and `session` work on that node.
+//!
 //! The crate touches clock, network and disk only through tokio's timer and those three traits,
 //! and takes its randomness from [`Config::entropy`], so a simulation runs it unchanged.
 
@@ -18,6 +22,7 @@
 #[cfg(test)]
 extern crate self as trunkline_consensus;
 
+mod alarm;
 mod anchor;
 mod config;
 mod disk;
@@ -29,6 +34,7 @@ mod log;
 mod machine;
 mod node;
 mod peer;
+mod peer_server;
 mod route;
 mod session;
 mod state_machine;

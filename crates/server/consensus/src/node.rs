@@ -1,7 +1,6 @@
 //! What all of a replica's tasks share.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,46 +12,10 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::disk::Disk;
-use crate::guard::Override;
-use crate::peer::{Peers, Staging};
-use crate::route::Route;
-use crate::session::Session;
+use crate::peer::{Override, Peers};
+use crate::session::{Session, Staging};
 use crate::types::ReplicaId;
-use crate::{Config, Error, LogStore, Machine, Role, Status, Transport};
-
-/// Why a disk went out of use.
-#[derive(Clone, Debug)]
-pub(crate) enum Fault {
-    /// What it holds is wrong, and must be replaced from peers.
-    Damaged(String),
-    /// It cannot be read or written for now.
-    Failed(String),
-}
-
-impl From<&io::Error> for Fault {
-    fn from(error: &io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::InvalidData => Self::Damaged(error.to_string()),
-            _ => Self::Failed(error.to_string()),
-        }
-    }
-}
-
-/// Carries a disk's first fault to the supervisor, since `openraft` passes on only its text.
-#[derive(Clone, Default)]
-pub(crate) struct Alarm(watch::Sender<Option<Fault>>);
-
-impl Alarm {
-    pub fn raise(&self, error: &io::Error) {
-        self.0.send_modify(|fault| _ = fault.get_or_insert_with(|| error.into()));
-    }
-
-    pub async fn raised(&self) -> Fault {
-        let mut faults = self.0.subscribe();
-        let fault = faults.wait_for(Option::is_some).await.ok().and_then(|fault| fault.clone());
-        fault.expect("the sender is alive, and the wait ends only with a fault")
-    }
-}
+use crate::{Config, Error, LogStore, Machine, Member, Role, Status, Transport};
 
 /// What the replica has to work with.
 #[derive(Clone)]
@@ -64,6 +27,32 @@ pub(crate) enum Stage {
     /// Its disk is open, and it is out of Raft.
     Guarded(Disk),
     Running(Arc<Session>),
+}
+
+/// Where requests go.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    Here {
+        term: u64,
+    },
+    Via {
+        term: u64,
+        leader: Member,
+    },
+    /// A leader is expected soon, so requests wait.
+    Electing,
+    /// None is expected, so requests fail at once and their clients can try another replica.
+    CutOff,
+}
+
+impl Route {
+    pub fn has_leader(&self) -> bool {
+        matches!(self, Self::Here { .. } | Self::Via { .. })
+    }
+
+    pub fn ready_role(&self) -> Role {
+        if matches!(self, Self::Here { .. }) { Role::Leader } else { Role::Follower }
+    }
 }
 
 pub(crate) struct Node {
@@ -197,7 +186,7 @@ impl Node {
         });
     }
 
-    /// Founders have the small numbers.
+    /// The first members of a cluster have the ids below this range.
     pub fn new_replica_id(&self) -> ReplicaId {
         self.random.lock().random_range(1 << 16..1 << 53)
     }

@@ -4,37 +4,11 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
-use crate::node::Node;
+use crate::Error;
+use crate::node::{Node, Route};
 use crate::peer::{Lane, LeaderRequest, Request, Response};
-use crate::{Error, Member, Role};
 
 const RESEND_PAUSE: Duration = Duration::from_millis(20);
-
-/// Where requests go.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Route {
-    Here {
-        term: u64,
-    },
-    Via {
-        term: u64,
-        leader: Member,
-    },
-    /// A leader is expected soon, so requests wait.
-    Electing,
-    /// None is expected, so requests fail at once and their clients can try another replica.
-    CutOff,
-}
-
-impl Route {
-    pub fn has_leader(&self) -> bool {
-        matches!(self, Self::Here { .. } | Self::Via { .. })
-    }
-
-    pub fn ready_role(&self) -> Role {
-        if matches!(self, Self::Here { .. }) { Role::Leader } else { Role::Follower }
-    }
-}
 
 pub(crate) async fn ask_leader(node: &Node, request: LeaderRequest) -> Result<Response, Error> {
     ask_leader_within(node, request, node.config.request_timeout).await

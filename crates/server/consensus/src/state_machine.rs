@@ -16,8 +16,8 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, watch};
 
+use crate::alarm::Alarm;
 use crate::encoding::{encode, mirror};
-use crate::node::Alarm;
 use crate::types::{LogId, StoredMembership, Types};
 use crate::{Digest, Machine, StagedState};
 

@@ -45,7 +45,7 @@ pub struct Status {
 pub struct MemberStatus {
     /// Its name and address.
     pub member: Member,
-    /// The id of the disk that fills the seat.
+    /// The id of the disk that the member runs on.
     pub replica_id: u64,
     /// False while it is a learner.
     pub is_voter: bool,

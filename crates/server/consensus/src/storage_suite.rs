@@ -9,8 +9,8 @@ use openraft::StorageError;
 use openraft::testing::log::{StoreBuilder, Suite};
 use tempfile::TempDir;
 
+use crate::alarm::Alarm;
 use crate::log::{Header, Log};
-use crate::node::Alarm;
 use crate::state_machine::{Meta, Progress, StateMachine};
 use crate::types::Types;
 use crate::{DiskLog, LogStore};

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Role;
+use crate::alarm::Fault;
 use crate::disk::Disk;
-use crate::guard::{self, Floor};
-use crate::node::{Fault, Node, Stage};
-use crate::route::Route;
+use crate::guard;
+use crate::node::{Node, Route, Stage};
+use crate::peer::Floor;
 use crate::session::{Ending, Session};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -46,14 +47,14 @@ async fn start_afresh(node: &Node, cause: &str) -> io::Result<(Disk, Option<Floo
     node.set_stage(Stage::Empty);
     node.wait_as(Role::Rebuilding, format!("a leader to copy from, because {cause}"));
     let floor = guard::floor_from_marker(node).await;
-    Ok((Disk::start_afresh(node).await?, Some(floor)))
+    Ok((Disk::start_afresh(&node.config, &node.store, node.new_replica_id()).await?, Some(floor)))
 }
 
 async fn reopen(node: &Node, cause: &str) -> io::Result<(Disk, Option<Floor>)> {
     node.set_stage(Stage::Closed);
     node.wait_as(Role::Failed, format!("its disk to work again: {cause}"));
     tokio::time::sleep(RETRY_PAUSE).await;
-    match Disk::open(node).await? {
+    match Disk::open(&node.config, &node.store, &*node.machine).await? {
         Some(disk) => Ok((disk, None)),
         None => start_afresh(node, "its disk is empty").await,
     }

@@ -6,9 +6,8 @@ use bytes::Bytes;
 use openraft::alias;
 
 use crate::Member;
-use crate::state_machine::StateMachine;
 
-/// Names one disk's life in a seat. An empty disk gets a new one.
+/// Identifies the disk that a member runs on. A member that starts with an empty disk gets a new id.
 pub(crate) type ReplicaId = u64;
 
 /// No replica has this id, so a vote for it closes a term to every candidate.
@@ -41,7 +40,6 @@ openraft::declare_raft_types!(
         Responder<T> = openraft::impls::OneshotResponder<Self, T>,
 );
 
-pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
-use axum::middleware::Next;
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
+use axum::routing::MethodRouter;
 use bytes::Bytes;
 use futures::poll;
 use http::header::EXPECT;
@@ -30,6 +31,7 @@ use crate::auth::is_own_client;
 use crate::connection_state::ConnectionState;
 use crate::read_pacer::TimeUnread;
 use crate::response_body::guard_body;
+use crate::route_policy::RoutePolicy;
 
 /// A body may pause for this long, and fall this far behind [`BODY_BYTES_PER_S_MIN`].
 const BODY_GRACE: Duration = Duration::from_secs(15);
@@ -45,42 +47,6 @@ const HEADER_OVERHEAD_BYTES: usize = 128;
 const UNCHARGED_RESPONSE_BYTES_MAX: u64 = 1024;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(3);
 const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
-/// What a route requires of a request, and which pools the request is charged to.
-#[derive(Clone, Copy)]
-pub(crate) struct RoutePolicy {
-    pub(crate) role: Role,
-    pub(crate) workload: Workload,
-    pub(crate) body_bytes_max: usize,
-    /// The time from the end of the request's body to the start of the response.
-    pub(crate) timeout: Duration,
-    /// Whether a node serves the route even before it has heard which tokens are revoked.
-    pub(crate) while_recovering: bool,
-}
-
-impl RoutePolicy {
-    pub(crate) const READ: Self = RoutePolicy {
-        role: Role::Read,
-        workload: Workload::Read,
-        body_bytes_max: 4096,
-        timeout: Duration::from_secs(60),
-        while_recovering: false,
-    };
-    pub(crate) const STATUS: Self = RoutePolicy { while_recovering: true, ..Self::READ };
-    pub(crate) const HISTORY: Self = RoutePolicy { workload: Workload::History, ..Self::READ };
-    pub(crate) const WATCH: Self = RoutePolicy { workload: Workload::Watch, ..Self::READ };
-    pub(crate) const LAND: Self =
-        RoutePolicy { role: Role::Land, workload: Workload::Land, ..Self::READ };
-    pub(crate) const UPLOAD: Self = RoutePolicy { workload: Workload::Upload, ..Self::LAND };
-    /// An operator must reach a cluster that cannot recover, so replicas check revocation themselves.
-    pub(crate) const ADMIN: Self =
-        RoutePolicy { role: Role::Admin, while_recovering: true, ..Self::LAND };
-
-    /// For requests that are promised an answer, if only a retryable error, within 5 s.
-    pub(crate) const fn prompt(self) -> Self {
-        RoutePolicy { timeout: Duration::from_millis(4700), ..self }
-    }
-}
 
 impl App {
     /// Opens a budget for a request, or refuses if its caller has too many requests open.
@@ -99,10 +65,30 @@ impl App {
             self.admission.admit(&token.caller.account().into(), workload, is_administrator)?;
         Ok(RequestContext { token, budget })
     }
+
+    /// Makes a handler require a token, and charges its requests to that token.
+    pub(crate) fn protect(
+        self: &Arc<Self>,
+        policy: RoutePolicy,
+        handler: MethodRouter,
+    ) -> MethodRouter {
+        handler.route_layer(from_fn_with_state((self.clone(), policy), admit))
+    }
+}
+
+/// Puts the handlers of other crates behind the server's token check and admission control.
+pub struct AuthLayer(pub(crate) Arc<App>);
+
+impl AuthLayer {
+    /// Lets in any valid token, and charges the request to it under `workload`. The handler may
+    /// take an `Extension<Repo>`.
+    pub fn protect(&self, workload: Workload, handler: MethodRouter) -> MethodRouter {
+        self.0.protect(RoutePolicy { workload, ..RoutePolicy::READ }, handler)
+    }
 }
 
 /// The middleware in front of every handler that needs a token.
-pub(crate) async fn admit(
+async fn admit(
     State((app, policy)): State<(Arc<App>, RoutePolicy)>,
     request: Request,
     next: Next,

@@ -8,8 +8,8 @@ use trunkline_auth::VerifiedToken;
 use trunkline_protocol::wire::{TRUNK_HEADER, VERSION_HEADER};
 use trunkline_protocol::{Error, ErrorCode, Result, VersionRange};
 
-use crate::admission::RoutePolicy;
 use crate::app::App;
+use crate::route_policy::RoutePolicy;
 
 static VERSION: HeaderName = HeaderName::from_static(VERSION_HEADER);
 static TRUNK: HeaderName = HeaderName::from_static(TRUNK_HEADER);

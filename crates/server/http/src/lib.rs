@@ -26,13 +26,15 @@ mod poll_throttle;
 mod previous_process;
 mod read_pacer;
 mod response_body;
+mod route_policy;
+mod router;
 mod rpc;
 mod socket;
 mod telemetry;
 
+pub use admission::AuthLayer;
 pub use api::parse_json_land;
 pub use api_error::{ApiError, ApiResult};
-pub use app::AuthLayer;
 pub use listener::{Server, StartError};
 pub use previous_process::wait_for_previous_process;
 pub use telemetry::metrics_text;

@@ -17,10 +17,12 @@ use trunkline_admission::{Admission, BackgroundPriority, Limits};
 use trunkline_auth::{KeyError, ListenConfig, PublicKey, TlsFiles};
 use trunkline_repo::Service;
 
-use crate::app::{App, AuthLayer};
+use crate::admission::AuthLayer;
+use crate::app::App;
 use crate::connection::ConnectionHandler;
 use crate::connection_table::ConnectionTable;
 use crate::load_shedder::LoadShedder;
+use crate::router::router;
 
 /// Thousands of writers reconnect at once after a failover. The kernel caps this at `somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
@@ -129,7 +131,7 @@ impl Server {
         let app = App::new(service, key, self.admission, connections, shutdown.clone());
         let extra_routes = self.extra_routes.into_iter().map(|make| make(&AuthLayer(app.clone())));
         let handler = Arc::new(ConnectionHandler {
-            router: app.router(extra_routes.fold(Router::new(), Router::merge)),
+            router: router(&app, extra_routes.fold(Router::new(), Router::merge)),
             app: app.clone(),
             load_shedder: LoadShedder::new(),
             tls: self.tls,

@@ -17,8 +17,8 @@ use trunkline_auth::VerifiedToken;
 use trunkline_protocol::wire::Call;
 use trunkline_protocol::{Error, ErrorBody, LandRequest};
 
-use crate::admission::RoutePolicy;
 use crate::app::App;
+use crate::route_policy::RoutePolicy;
 use crate::telemetry;
 
 const LAND_ROUTES: [&str; 2] = ["/v1/land", LandRequest::ROUTE];

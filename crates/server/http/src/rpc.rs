@@ -21,10 +21,10 @@ use trunkline_protocol::{
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
-use crate::admission::RoutePolicy;
 use crate::api_error::ApiResult;
 use crate::app::App;
 use crate::response_body::charge_events;
+use crate::route_policy::RoutePolicy;
 
 /// A body up to this size is decoded in less time than a hop to another thread takes.
 const INLINE_BYTES_MAX: usize = 64 << 10;

@@ -206,12 +206,12 @@ fn lay_out(plan: &Plan, program: &Path, dir: &Path, is_confined: bool) -> Result
         (Role::Store, stores),
         (Role::FarCache, far_caches),
     ];
-    let seats = counts.into_iter().flat_map(|(role, count)| (1..=count).map(move |n| (role, n)));
+    let names = counts.into_iter().flat_map(|(role, count)| (1..=count).map(move |n| (role, n)));
     // Below the ports that the kernel hands to outgoing connections.
     let mut ports = (rand::random_range(10_000..30_000)..32_000)
         .filter(|port| is_confined || TcpListener::bind(("127.0.0.1", *port)).is_ok());
     let mut nodes = Vec::new();
-    for (role, n) in seats {
+    for (role, n) in names {
         let host = if is_confined { Host(nodes.len() + 1) } else { Host::CLIENTS };
         let kind = format!("{role:?}").to_lowercase();
         let mut command: Vec<String> = host.prefix().split_whitespace().map(String::from).collect();

@@ -37,7 +37,7 @@ fn three_grow_to_five_and_then_lose_their_leader_for_good() -> Outcome {
 }
 
 #[test]
-fn an_empty_replica_elsewhere_takes_the_seat_of_its_name() -> Outcome {
+fn an_empty_replica_elsewhere_replaces_the_member_of_its_name() -> Outcome {
     for place in 0..2 {
         let (mut world, hosts) = cluster::<3>()?;
         let old = hosts[place];

@@ -131,7 +131,7 @@ fn a_majority_restarts_and_one_of_it_is_rolled_back() -> Outcome {
 }
 
 #[test]
-fn a_disk_from_before_a_replacement_takes_its_seat_back() -> Outcome {
+fn a_disk_from_before_a_replacement_becomes_the_member_again() -> Outcome {
     let (mut world, [_, follower, _]) = cluster()?;
     let first_life = world.copy_disk(follower);
     for image in [Image::default(), first_life] {

@@ -4,32 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use minicbor::{Decode, Encode};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::sync::watch;
 
+use super::report;
 use super::survey::gather;
-use super::{Floor, Report, report};
 use crate::Error;
 use crate::disk::Disk;
 use crate::node::Node;
-use crate::peer::{Lane, Request, Response};
+use crate::peer::{Floor, Lane, Override, Report, Request, Response};
 use crate::types::{Entry, Membership, is_quorum, log_id, spent_vote};
 
 /// Puts the new history beyond any term of the missing replicas, so that when they return they
 /// follow it, and notice where their own differs.
 const TERM_LEAP: u64 = 1 << 20;
-
-#[derive(Clone, Copy, Encode, Decode)]
-pub(crate) struct Override {
-    #[n(0)]
-    floor: Floor,
-    /// Too few voters are left to elect anyone, so the receiver becomes the only one. The other
-    /// seats stay, and their replicas become voters again as they catch up.
-    #[n(1)]
-    as_sole_voter: bool,
-}
 
 pub(crate) async fn accept_data_loss(node: &Node, asker: Bytes) -> Result<(), Error> {
     // The first round only finds members that this replica has not heard of.
@@ -88,9 +77,9 @@ impl Override {
             if let Some(applied) = last.filter(|_| last > disk.log.last()) {
                 disk.log.clone().purge(applied).await?;
             }
-            let seats: BTreeMap<_, _> =
+            let members: BTreeMap<_, _> =
                 disk.membership().nodes().map(|(id, member)| (*id, member.clone())).collect();
-            let membership = Membership::new(vec![BTreeSet::from([disk.id])], seats);
+            let membership = Membership::new(vec![BTreeSet::from([disk.id])], members);
             let entry = Entry {
                 log_id: log_id(self.floor.term, last.next_index()),
                 payload: EntryPayload::Membership(membership.map_err(io::Error::other)?),

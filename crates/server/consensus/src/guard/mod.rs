@@ -27,30 +27,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use forced::{Override, accept_data_loss, era, next_override};
+pub(crate) use forced::{accept_data_loss, era, next_override};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use minicbor::{Decode, Encode};
-pub(crate) use survey::{Report, floor_from_survey, report};
+pub(crate) use survey::{floor_from_survey, report};
 use tokio::time::sleep;
 
 use crate::Role;
 use crate::disk::Disk;
-use crate::encoding::mirror;
 use crate::node::Node;
-use crate::peer::{Lane, LeaderRequest, Request, Response};
-use crate::types::{LogId, term_of};
+use crate::peer::{Floor, Lane, LeaderRequest, Request, Response};
+use crate::types::term_of;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-
-/// At least as strict as every promise that the replica made before it started.
-#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
-pub(crate) struct Floor {
-    #[n(0)]
-    pub term: u64,
-    #[cbor(n(1), with = "mirror")]
-    pub log: Option<LogId>,
-}
 
 pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
     #[cfg(feature = "planted-bugs")]

@@ -2,7 +2,7 @@
 //!
 //! Each forgotten promise was made to someone: an acknowledgement to a leader that holds the
 //! entry, a vote to a candidate that holds the term. That may be any one replica, so a majority of
-//! answers is not enough, and all must answer. A successor answers for its predecessor's seat.
+//! answers is not enough, and all must answer. A member's new disk answers for its old disk.
 //!
 //! They are asked twice, because that someone may be rolled back too. If it still remembers in the
 //! first round, its answer covers the promise. If not, it has restarted, and whatever it achieved
@@ -15,36 +15,15 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use minicbor::{Decode, Encode};
 use tokio::time::timeout;
 
-use super::Floor;
 use crate::disk::Disk;
-use crate::encoding::mirror;
 use crate::node::{Node, Stage};
-use crate::peer::{Lane, Request, Response, unexpected};
-use crate::types::{LogId, Membership, ReplicaId, is_voter};
+use crate::peer::{Floor, Lane, Report, Request, Response, unexpected};
+use crate::types::is_voter;
 use crate::{Error, Member};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// How far a replica is. An empty or damaged disk reports nothing but its seat.
-#[derive(Clone, Default, Encode, Decode)]
-pub(crate) struct Report {
-    #[n(0)]
-    pub member: Member,
-    #[n(1)]
-    pub id: Option<ReplicaId>,
-    #[n(2)]
-    pub term: u64,
-    /// `None` also for a learner: its log counts towards no commit, and it could not lead with it.
-    #[cbor(n(3), with = "mirror")]
-    pub log: Option<LogId>,
-    #[cbor(n(4), with = "mirror")]
-    pub membership: Membership,
-    #[n(5)]
-    pub has_leader: bool,
-}
 
 pub(crate) fn report(node: &Node) -> Result<Report, Error> {
     match node.stage() {
@@ -91,7 +70,7 @@ async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
         let Some(awaited) = missing.first().cloned() else {
             return Ok(Floor { term, log: best.log });
         };
-        // The seeds may know where a seat has moved to.
+        // The seeds may know where a member has moved to.
         for address in missing.into_iter().map(|m| m.address).chain(node.peer_addresses()) {
             if asked.insert(address.clone()) {
                 answers.push(async move { (ask(node, &address).await, address) });

@@ -20,8 +20,8 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use window::{Window, size_of_entry};
 
+use crate::alarm::Alarm;
 use crate::encoding::{Mirrored, decode, encode, mirror};
-use crate::node::Alarm;
 use crate::types::{Entry, LogId, ReplicaId, StoredMembership, Types, Vote, damaged};
 
 /// The most that one read, and so one append to a peer, carries beyond its first entry.
@@ -40,7 +40,7 @@ pub(crate) struct Header {
     pub vote: Option<Vote>,
     #[cbor(n(4), with = "mirror")]
     pub committed: Option<LogId>,
-    /// `None` only until a newcomer has its first snapshot: founders start past index 0.
+    /// `None` only until a newcomer has its first snapshot: a cluster's first members start past index 0.
     #[cbor(n(5), with = "mirror")]
     pub purged: Option<LogId>,
     #[cbor(n(6), with = "mirror")]

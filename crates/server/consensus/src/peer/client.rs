@@ -46,7 +46,7 @@ struct Call {
 
 /// Opens links to peers of the same cluster.
 #[derive(Clone)]
-pub(super) struct Dialer {
+pub(crate) struct Dialer {
     transport: Arc<dyn Transport>,
     cluster_id: String,
 }
@@ -70,7 +70,7 @@ impl Dialer {
 }
 
 pub(crate) struct Peers {
-    pub(super) dialer: Dialer,
+    pub(crate) dialer: Dialer,
     connections: Mutex<BTreeMap<(String, Lane), mpsc::Sender<Call>>>,
     next_number: AtomicU64,
     stop: CancellationToken,

@@ -17,11 +17,11 @@ const FRAME_BYTES_MAX: usize = 32 << 20;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// The limit on connecting, with the transport's handshake and ours.
-pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) type Frames = Framed<Link, LengthDelimitedCodec>;
+pub(crate) type Frames = Framed<Link, LengthDelimitedCodec>;
 
-pub(super) fn frames(link: Link) -> Frames {
+pub(crate) fn frames(link: Link) -> Frames {
     let mut frames =
         LengthDelimitedCodec::builder().max_frame_length(FRAME_BYTES_MAX).new_framed(link);
     // Gather small frames into few writes.
@@ -29,7 +29,7 @@ pub(super) fn frames(link: Link) -> Frames {
     frames
 }
 
-pub(super) async fn send(
+pub(crate) async fn send(
     frames: &mut Frames,
     message: &(impl Encode<()> + Sync),
 ) -> io::Result<()> {
@@ -37,7 +37,7 @@ pub(super) async fn send(
 }
 
 /// The next message. The end of the link, or `silence_max` without any frame, is an error.
-pub(super) async fn receive<T: for<'b> Decode<'b, ()>>(
+pub(crate) async fn receive<T: for<'b> Decode<'b, ()>>(
     frames: &mut (impl Stream<Item = io::Result<BytesMut>> + Unpin),
     silence_max: Duration,
 ) -> io::Result<T> {
@@ -50,7 +50,7 @@ pub(super) async fn receive<T: for<'b> Decode<'b, ()>>(
     }
 }
 
-pub(super) fn keepalives() -> BoxStream<'static, io::Result<Bytes>> {
+pub(crate) fn keepalives() -> BoxStream<'static, io::Result<Bytes>> {
     stream::repeat(())
         .then(|()| async {
             sleep(KEEPALIVE_INTERVAL).await;

@@ -4,16 +4,12 @@
 //! snapshot, so nothing large is ever ahead of a heartbeat or a vote.
 
 mod client;
-mod framing;
+pub(crate) mod framing;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) mod fuzzing;
-mod raft_network;
-mod server;
-mod snapshot;
-mod wire;
+mod recovery;
+pub(crate) mod wire;
 
 pub(crate) use client::{Lane, Peers};
-pub(crate) use raft_network::Network;
-pub(crate) use server::serve;
-pub(crate) use snapshot::Staging;
+pub(crate) use recovery::{Floor, Override, Report};
 pub(crate) use wire::{LeaderRequest, RaftRequest, Request, Response, unexpected};

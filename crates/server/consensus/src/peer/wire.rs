@@ -12,18 +12,18 @@ use openraft::raft::{
 };
 use trunkline_model::codec::{self, Extensible};
 
+use super::{Override, Report};
 use crate::encoding::mirror;
-use crate::guard::{Override, Report};
 use crate::types::{LogId, ReplicaId, Types, Vote};
 use crate::{Digest, Error, Member, Software};
 
 /// The oldest version that a peer may have, and this replica's own. Peers connect if their ranges
 /// overlap. Version 1 had a positional encoding.
-pub(super) const VERSIONS: RangeInclusive<u32> = 2..=2;
+pub(crate) const VERSIONS: RangeInclusive<u32> = 2..=2;
 
 /// The first frame of a connection. It is answered with a [`Welcome`].
 #[derive(Encode, Decode)]
-pub(super) struct Hello {
+pub(crate) struct Hello {
     #[n(0)]
     pub oldest_version: u32,
     #[n(1)]
@@ -35,7 +35,7 @@ pub(super) struct Hello {
 }
 
 #[derive(Encode, Decode)]
-pub(super) struct Welcome {
+pub(crate) struct Welcome {
     /// Why the connection is refused, if it is.
     #[n(0)]
     pub refusal: Option<String>,
@@ -43,7 +43,7 @@ pub(super) struct Welcome {
 
 /// A request or an outcome, with the number that pairs the two.
 #[derive(Encode, Decode)]
-pub(super) struct Numbered<T> {
+pub(crate) struct Numbered<T> {
     #[n(0)]
     pub number: u64,
     #[n(1)]
@@ -57,14 +57,14 @@ impl<T> Numbered<T> {
 }
 
 #[derive(Encode, Decode)]
-pub(super) struct SnapshotPart {
+pub(crate) struct SnapshotPart {
     /// `None` ends the snapshot.
     #[cbor(n(0), with = "codec::foreign")]
     pub chunk: Option<Bytes>,
 }
 
 #[derive(Encode, Decode)]
-pub(super) enum Purpose {
+pub(crate) enum Purpose {
     #[n(0)]
     Calls,
     #[n(1)]
@@ -130,18 +130,18 @@ pub(crate) enum LeaderRequest {
     /// Commit a new, blank entry.
     #[n(2)]
     Marker,
-    /// Take the next step towards making this replica the voter of its seat.
+    /// Take the next step towards making this replica the voter of its name.
     #[n(3)]
-    TakeSeat {
+    Join {
         #[n(0)]
         id: ReplicaId,
         #[n(1)]
         member: Member,
     },
     #[n(4)]
-    AddSeat(#[n(0)] Member),
+    AddMember(#[n(0)] Member),
     #[n(5)]
-    RemoveSeat(#[n(0)] String),
+    RemoveMember(#[n(0)] String),
 }
 
 #[derive(Encode, Decode)]

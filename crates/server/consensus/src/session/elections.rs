@@ -19,9 +19,8 @@ use openraft::alias::SerdeInstantOf;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::{Ending, Session};
-use crate::node::Node;
+use crate::node::{Node, Route};
 use crate::peer::{Lane, RaftRequest, Request};
-use crate::route::Route;
 use crate::types::{LogId, ReplicaId, Types, Vote, is_quorum};
 
 /// The election timeout in ticks. A tick is `Config::election_timeout` divided by this number, and

@@ -8,9 +8,8 @@ use tokio::time::timeout;
 
 use super::Session;
 use crate::Error;
-use crate::node::Node;
+use crate::node::{Node, Route};
 use crate::peer::{LeaderRequest, Response};
-use crate::route::Route;
 use crate::types::{Command, LogId, ReplicaId};
 
 /// A peer counts as alive while its last answer to a ping is younger than this.
@@ -28,9 +27,11 @@ impl Session {
                 Ok(Response::Position(*read.map_err(Error::unavailable)?.read_log_id().log_id()))
             }
             LeaderRequest::Marker => self.write_marker().await.map(Response::Position),
-            LeaderRequest::TakeSeat { id, member } => self.take_seat(id, member).await,
-            LeaderRequest::AddSeat(member) => self.add_seat(node.new_replica_id(), member).await,
-            LeaderRequest::RemoveSeat(name) => self.remove_seat(&name).await,
+            LeaderRequest::Join { id, member } => self.join(id, member).await,
+            LeaderRequest::AddMember(member) => {
+                self.add_member(node.new_replica_id(), member).await
+            }
+            LeaderRequest::RemoveMember(name) => self.remove_member(&name).await,
         }
     }
 

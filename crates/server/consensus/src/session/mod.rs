@@ -4,8 +4,10 @@ mod audit;
 mod compaction;
 mod elections;
 mod leading;
+mod members;
+mod raft_network;
 mod recovery;
-mod seats;
+pub(crate) mod snapshot;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,16 +18,19 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
 use openraft::{RaftMetrics, SnapshotPolicy};
 use parking_lot::Mutex;
+use raft_network::Network;
+pub(crate) use snapshot::Staging;
 use tokio::task::unconstrained;
 use tokio::time::Instant;
 
 use crate::disk::Disk;
-use crate::guard::{Floor, Override};
 use crate::node::Node;
-use crate::peer::{Network, RaftRequest, Response};
+use crate::peer::{Floor, Override, RaftRequest, Response};
 use crate::state_machine::StateMachine;
-use crate::types::{LogId, Raft, ReplicaId, Types, Vote, damaged, spent_vote, term_of};
+use crate::types::{LogId, ReplicaId, Types, Vote, damaged, spent_vote, term_of};
 use crate::{Config, Error};
+
+type Raft = openraft::Raft<Types, StateMachine>;
 
 /// Why a session ended with its disk in good order.
 pub(crate) enum Ending {
@@ -43,7 +48,7 @@ pub(crate) struct Session {
     /// When each peer last answered this replica's ping.
     pongs: Mutex<BTreeMap<ReplicaId, Instant>>,
     /// Held while the membership is changed.
-    seating: tokio::sync::Mutex<()>,
+    membership_change: tokio::sync::Mutex<()>,
 }
 
 impl Session {
@@ -72,7 +77,7 @@ impl Session {
             floor: Mutex::new(floor),
             pings: AtomicU64::new(0),
             pongs: Mutex::default(),
-            seating: tokio::sync::Mutex::default(),
+            membership_change: tokio::sync::Mutex::default(),
         }))
     }
 
@@ -83,7 +88,7 @@ impl Session {
             error = audit::recover_then_audit(self, node) => Err(error),
             never = audit::write_checkpoints(self, node) => match never {},
             never = recovery::refresh_floor(self, node) => match never {},
-            never = seats::tend(self, node) => match never {},
+            never = members::finish_changes(self, node) => match never {},
             never = compaction::keep_log_short(self, node) => match never {},
         }
     }

@@ -19,7 +19,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const RESURVEY_INTERVAL: Duration = Duration::from_secs(1);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Returns once this replica is the voter of its seat, and has applied an entry newer than its
+/// Returns once this replica is the voter of its name, and has applied an entry newer than its
 /// start. That covers all that it may have shown to a client before.
 pub(super) async fn catch_up(session: &Session, node: &Node) {
     loop {
@@ -38,7 +38,7 @@ pub(super) async fn catch_up(session: &Session, node: &Node) {
 async fn try_to_catch_up(session: &Session, node: &Node) -> Result<bool, Error> {
     let (disk, member) = (&session.disk, node.config.me.clone());
     let Response::Done =
-        find_and_ask_leader(node, LeaderRequest::TakeSeat { id: disk.id, member }).await?
+        find_and_ask_leader(node, LeaderRequest::Join { id: disk.id, member }).await?
     else {
         return Ok(false);
     };

@@ -74,13 +74,13 @@ impl Cluster {
                 running: None,
             });
         }
-        let founders: Vec<Member> =
+        let members: Vec<Member> =
             replicas.iter().map(|replica| replica.config.me.clone()).collect();
         for replica in &mut replicas {
-            replica.config.seeds = founders.iter().map(|member| member.address.clone()).collect();
+            replica.config.seeds = members.iter().map(|member| member.address.clone()).collect();
             adjust(&mut replica.config);
             let (name, log) = (&replica.config.me.name, DiskLog::new(&replica.folder));
-            create_cluster("test", &founders, name, &log, &replica.machine).await.unwrap();
+            create_cluster("test", &members, name, &log, &replica.machine).await.unwrap();
             replica.start().await.unwrap();
         }
         for replica in &replicas {

@@ -154,8 +154,8 @@ async fn mistakes_are_refused() {
         assert_eq!(outcomes[4], Err(Error::Overloaded));
         replica.stop().await;
 
-        let (founders, log) = ([replica.config.me.clone()], DiskLog::new(&replica.folder));
-        let again = create_cluster("other", &founders, "r0", &log, &replica.machine).await;
+        let (members, log) = ([replica.config.me.clone()], DiskLog::new(&replica.folder));
+        let again = create_cluster("other", &members, "r0", &log, &replica.machine).await;
         assert_eq!(again.unwrap_err().kind(), ErrorKind::AlreadyExists);
         replica.config.cluster_id = "other".into();
         assert_eq!(replica.start().await.unwrap_err().kind(), ErrorKind::InvalidInput);

@@ -18,8 +18,8 @@ use serde::Serialize;
 use trunkline_model::{Mode, Seq};
 use utoipa::ToSchema;
 
-use crate::admission::RoutePolicy;
 use crate::app::App;
+use crate::route_policy::RoutePolicy;
 
 pub(crate) fn routes(app: &Arc<App>) -> Router {
     let land = RoutePolicy { body_bytes_max: land::BODY_BYTES_MAX, ..RoutePolicy::LAND.prompt() };

@@ -203,7 +203,7 @@ async fn a_log_or_a_state_that_is_deleted_under_a_replica_is_rebuilt() {
 }
 
 #[tokio::test]
-async fn a_founder_whose_disk_is_lost_cannot_found_the_same_trunk_again() {
+async fn a_replica_whose_disk_is_lost_cannot_bootstrap_the_same_trunk_again() {
     let cluster = Cluster::create(1, &[]).await;
     fs::remove_dir_all(&cluster.configs[0].data_dir).unwrap();
     let refusal = trunkline_node::create_replica(&cluster.configs[0], []).await.unwrap_err();

@@ -1,4 +1,4 @@
-//! Membership. A seat is a name; the disk that fills it has an id.
+//! Changes of membership. A member has a name, and the disk that it runs on has an id.
 //!
 //! A newcomer drives its own admission by asking again and again. The leader keeps nothing about
 //! it outside the log, so a change of leader loses nothing.
@@ -19,29 +19,29 @@ use crate::{Error, Member};
 
 /// A learner this close to the leader's end becomes a voter.
 const PROMOTION_LAG_MAX: u64 = 4096;
-const TEND_INTERVAL: Duration = Duration::from_millis(500);
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 type Change = ChangeMembers<ReplicaId, Member>;
 
-/// Finishes what a fallen leader or the operator's override left half done.
-pub(super) async fn tend(session: &Session, node: &Node) -> Infallible {
+/// Finishes what a deposed leader or the operator's override left half done.
+pub(super) async fn finish_changes(session: &Session, node: &Node) -> Infallible {
     loop {
-        sleep(TEND_INTERVAL).await;
+        sleep(CHECK_INTERVAL).await;
         let (membership, id) = (session.disk.membership(), session.disk.id);
         if session.raft.is_leader() && membership.get_joint_config().len() > 1 {
-            let _turn = session.seating.lock().await;
+            let _turn = session.membership_change.lock().await;
             session.settled_membership().await.ok();
         }
         if membership.get_node(&id).is_some() && !is_voter(&membership, id) {
             let member = node.config.me.clone();
-            ask_leader(node, LeaderRequest::TakeSeat { id, member }).await.ok();
+            ask_leader(node, LeaderRequest::Join { id, member }).await.ok();
         }
     }
 }
 
 impl Session {
-    pub(super) async fn take_seat(&self, id: ReplicaId, member: Member) -> Result<Response, Error> {
-        let _turn = self.seating.lock().await;
+    pub(super) async fn join(&self, id: ReplicaId, member: Member) -> Result<Response, Error> {
+        let _turn = self.membership_change.lock().await;
         let membership = self.settled_membership().await?;
         let mut rivals = ids_named(&membership, &member.name);
         if rivals.is_empty() {
@@ -50,9 +50,8 @@ impl Session {
         rivals.remove(&id);
         let voters: BTreeSet<ReplicaId> = membership.voter_ids().collect();
         if membership.get_node(&id) != Some(&member) {
-            let seated = Change::SetNodes(BTreeMap::from([(id, member)]));
-            self.change(Change::Batch(vec![Change::RemoveNodes(&rivals - &voters), seated]))
-                .await?;
+            let added = Change::SetNodes(BTreeMap::from([(id, member)]));
+            self.change(Change::Batch(vec![Change::RemoveNodes(&rivals - &voters), added])).await?;
         }
         if !voters.contains(&id) {
             let has_state = self.matched_count(id).is_some_and(|count| count > 0);
@@ -66,21 +65,21 @@ impl Session {
         Ok(Response::Done)
     }
 
-    /// The seat is held by a learner that does not exist, until a replica of that name takes it.
-    pub(super) async fn add_seat(
+    /// The new member starts as a learner that does not exist. A replica of that name replaces it.
+    pub(super) async fn add_member(
         &self,
         placeholder: ReplicaId,
         member: Member,
     ) -> Result<Response, Error> {
-        let _turn = self.seating.lock().await;
+        let _turn = self.membership_change.lock().await;
         if ids_named(&self.settled_membership().await?, &member.name).is_empty() {
             self.change(Change::AddNodes(BTreeMap::from([(placeholder, member)]))).await?;
         }
         Ok(Response::Done)
     }
 
-    pub(super) async fn remove_seat(&self, name: &str) -> Result<Response, Error> {
-        let _turn = self.seating.lock().await;
+    pub(super) async fn remove_member(&self, name: &str) -> Result<Response, Error> {
+        let _turn = self.membership_change.lock().await;
         let membership = self.settled_membership().await?;
         let leaving = ids_named(&membership, name);
         if leaving.is_empty() {
@@ -89,7 +88,7 @@ impl Session {
         let voters: BTreeSet<ReplicaId> = membership.voter_ids().collect();
         let staying = &voters - &leaving;
         // A leader that has only just begun has not heard from anyone yet.
-        sleep(TEND_INTERVAL).await;
+        sleep(CHECK_INTERVAL).await;
         let alive = staying.iter().filter(|id| **id == self.disk.id || self.is_alive(**id)).count();
         if alive * 2 <= staying.len() {
             return Err(Error::Refused(format!(

@@ -15,9 +15,9 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 
-use super::wire::{RaftRequest, Request, Response, unexpected};
-use super::{Lane, snapshot};
+use super::snapshot;
 use crate::node::Node;
+use crate::peer::{Lane, RaftRequest, Request, Response, unexpected};
 use crate::state_machine::SnapshotData;
 use crate::types::{ReplicaId, Types, Vote};
 use crate::{Error, Member};

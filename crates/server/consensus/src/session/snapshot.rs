@@ -12,11 +12,11 @@ use openraft::alias::SnapshotOf;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use super::framing::{self, Frames};
-use super::wire::{Purpose, SnapshotPart, Welcome};
+use super::Session;
 use crate::encoding::{Mirrored, decode, encode};
 use crate::node::Node;
-use crate::session::Session;
+use crate::peer::framing::{self, Frames};
+use crate::peer::wire::{Purpose, SnapshotPart, Welcome};
 use crate::state_machine::{Meta, SnapshotData};
 use crate::types::{ReplicaId, Types, Vote, term_of};
 
@@ -41,7 +41,7 @@ impl Staging {
     }
 }
 
-pub(super) async fn send(
+pub(crate) async fn send(
     node: &Node,
     address: &str,
     to: ReplicaId,
@@ -68,7 +68,7 @@ pub(super) async fn send(
     }
 }
 
-pub(super) async fn receive(
+pub(crate) async fn receive(
     node: &Node,
     mut frames: Frames,
     to: ReplicaId,

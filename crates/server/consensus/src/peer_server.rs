@@ -1,4 +1,4 @@
-//! The answering side of a connection.
+//! Accepts connections from other replicas, and answers their requests.
 
 use std::io;
 use std::sync::Arc;
@@ -8,11 +8,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use super::framing::{self, Frames, HANDSHAKE_TIMEOUT};
-use super::snapshot;
-use super::wire::{Hello, LeaderRequest, Numbered, Purpose, Request, Response, VERSIONS, Welcome};
 use crate::encoding::encode;
 use crate::node::Node;
+use crate::peer::framing::{self, Frames, HANDSHAKE_TIMEOUT};
+use crate::peer::wire::{
+    Hello, LeaderRequest, Numbered, Purpose, Request, Response, VERSIONS, Welcome,
+};
+use crate::session::snapshot;
 use crate::{Error, Incoming, Transport, guard};
 
 const PEER_TOO_OLD: &str = "a replica is too old for this request; upgrade it";
@@ -28,8 +30,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(20);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 pub(crate) async fn serve(node: Arc<Node>, transport: Arc<dyn Transport>) {
-    let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-    while let Ok(place) = room.clone().acquire_owned().await {
+    let permits = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
         match transport.accept().await {
             Ok(incoming) => {
                 let connection = serve_connection(node.clone(), incoming);
@@ -37,7 +39,7 @@ pub(crate) async fn serve(node: Arc<Node>, transport: Arc<dyn Transport>) {
                     if let Err(error) = connection.await {
                         tracing::debug!(%error, "a peer's connection ended");
                     }
-                    drop(place);
+                    drop(permit);
                 });
             }
             Err(error) => {

@@ -1,0 +1,42 @@
+//! What each kind of route requires of a request.
+
+use std::time::Duration;
+
+use trunkline_admission::Workload;
+use trunkline_protocol::Role;
+
+/// What a route requires of a request, and which pools the request is charged to.
+#[derive(Clone, Copy)]
+pub(crate) struct RoutePolicy {
+    pub(crate) role: Role,
+    pub(crate) workload: Workload,
+    pub(crate) body_bytes_max: usize,
+    /// The time from the end of the request's body to the start of the response.
+    pub(crate) timeout: Duration,
+    /// Whether a node serves the route even before it has heard which tokens are revoked.
+    pub(crate) while_recovering: bool,
+}
+
+impl RoutePolicy {
+    pub(crate) const READ: Self = RoutePolicy {
+        role: Role::Read,
+        workload: Workload::Read,
+        body_bytes_max: 4096,
+        timeout: Duration::from_secs(60),
+        while_recovering: false,
+    };
+    pub(crate) const STATUS: Self = RoutePolicy { while_recovering: true, ..Self::READ };
+    pub(crate) const HISTORY: Self = RoutePolicy { workload: Workload::History, ..Self::READ };
+    pub(crate) const WATCH: Self = RoutePolicy { workload: Workload::Watch, ..Self::READ };
+    pub(crate) const LAND: Self =
+        RoutePolicy { role: Role::Land, workload: Workload::Land, ..Self::READ };
+    pub(crate) const UPLOAD: Self = RoutePolicy { workload: Workload::Upload, ..Self::LAND };
+    /// An operator must reach a cluster that cannot recover, so replicas check revocation themselves.
+    pub(crate) const ADMIN: Self =
+        RoutePolicy { role: Role::Admin, while_recovering: true, ..Self::LAND };
+
+    /// For requests that are promised an answer, if only a retryable error, within 5 s.
+    pub(crate) const fn prompt(self) -> Self {
+        RoutePolicy { timeout: Duration::from_millis(4700), ..self }
+    }
+}
