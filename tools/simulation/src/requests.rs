@@ -24,7 +24,7 @@ pub(crate) const UPLOAD_KEEP: Duration = Duration::from_secs(1);
 
 /// Every simulated client uses this token.
 static ADMIN: LazyLock<RequestContext> = LazyLock::new(|| {
-    let grant = Grant { name: "ada".into(), role: Role::Admin, paths: Vec::new() };
+    let grant = Grant { name: "ada".into(), role: Role::Admin, paths: Vec::new(), acts_for: None };
     let caller =
         Caller { grant, serial: 1, issuer: None, expires: Timestamp::MAX, token: String::new() };
     let token = Arc::new(VerifiedToken { caller });
@@ -75,7 +75,13 @@ pub(crate) fn request(index: usize, land: &Land, delivery: Delivery) -> LandRequ
     };
     let old = if let Delivery::NewOnly = delivery { &[] } else { &land.old_contents[..] };
     let objects = land.new_contents.iter().chain(old).cloned().map(PackedObject::from).collect();
-    LandRequest { base: Seq(land.base), base_id: None, stack: vec![draft], objects }
+    LandRequest {
+        base: Seq(land.base),
+        base_id: None,
+        stack: vec![draft],
+        objects,
+        ..Default::default()
+    }
 }
 
 pub(crate) async fn land(replica: Replica, mut request: LandRequest, delivery: Delivery) -> Answer {

@@ -45,7 +45,7 @@ pub enum GitError {
         /// The commit's hash.
         commit: String,
         /// What is wrong with the commit.
-        cause: trunkline_protocol::Error,
+        cause: Box<trunkline_protocol::Error>,
     },
     /// The trunk holds lands that the Git history does not.
     #[error(

@@ -32,6 +32,11 @@ enum Action {
         /// tokens within them, and revoking it also revokes those tokens.
         #[arg(long = "path", value_name = "PREFIX", value_parser = repo_path())]
         paths: Vec<RepoPath>,
+        /// Make the token for an agent of the person whose token has this name
+        ///
+        /// In a review the two count as one author, so neither can approve the other's draft.
+        #[arg(long = "for", value_name = "NAME")]
+        acts_for: Option<String>,
         /// How long the token lasts, such as `12h` or `30days`
         ///
         /// The new token never expires later than the token that creates it.
@@ -56,8 +61,8 @@ fn role() -> impl TypedValueParser<Value = Role> {
 pub async fn run(context: &Context, args: Args) -> Result {
     let client = context.client()?;
     match args.action {
-        Action::Create { name, role, paths, expires_in } => {
-            let grant = Grant { name, role, paths };
+        Action::Create { name, role, paths, acts_for, expires_in } => {
+            let grant = Grant { name, role, paths, acts_for };
             let request = AdminRequest::CreateToken { grant, lifetime_s: expires_in.as_secs() };
             let AdminReply::Token(token) = client.admin(request).await? else {
                 return Err(CommandError::failed("the cluster answered with no token"));

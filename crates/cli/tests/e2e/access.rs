@@ -170,7 +170,13 @@ async fn a_writer_cannot_pass_off_false_contents_or_authors() {
             changes,
             git_commit: None,
         }];
-        client.land(LandRequest { base: Seq::ZERO, base_id: None, stack, objects })
+        client.land(LandRequest {
+            base: Seq::ZERO,
+            base_id: None,
+            stack,
+            objects,
+            ..Default::default()
+        })
     };
     let (file, mut objects) = pack_content(b"the real thing", Mode::File);
     let real = PackedObject::from(objects.remove(0));

@@ -31,7 +31,13 @@ async fn cache_that_lacks_early_lands() -> Cluster {
     let stack = (0..LANDS).map(draft).collect();
     let client = Client::new(Config::new(&url, &token)).unwrap();
     client
-        .land(LandRequest { base: Seq::ZERO, base_id: None, stack, objects: Vec::new() })
+        .land(LandRequest {
+            base: Seq::ZERO,
+            base_id: None,
+            stack,
+            objects: Vec::new(),
+            ..Default::default()
+        })
         .await
         .unwrap();
     cluster.land_numbered(0..5000);

@@ -13,7 +13,7 @@ use trunkline_protocol::wire::{
     Call, Frame, FrameReader, REQUEST_ID_HEADER, TRUNK_HEADER, UploadCall, VERSION_HEADER,
 };
 use trunkline_protocol::{
-    Error, ErrorBody, ErrorCode, LandRequest, RequestId, Result, VersionRange,
+    Error, ErrorBody, ErrorCode, LandRequest, RequestId, Result, SaveRequest, VersionRange,
 };
 
 use crate::Client;
@@ -46,7 +46,8 @@ impl EncodedCall {
             let message = format!("the request has {bytes} bytes, over {limit}; send less at once");
             return Err(Error::too_large(message));
         }
-        let is_write = [UploadCall::ROUTE, LandRequest::ROUTE].contains(&C::ROUTE);
+        let is_write =
+            [UploadCall::ROUTE, LandRequest::ROUTE, SaveRequest::ROUTE].contains(&C::ROUTE);
         let kind = match (body.len() > QUICK_BYTES_MAX, is_write) {
             (false, _) => ConnectionKind::Interactive,
             (true, false) => ConnectionKind::Bulk,

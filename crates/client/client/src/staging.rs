@@ -148,7 +148,15 @@ impl Staging {
     /// Lands a stack whose new contents have all been added, and gives its last number.
     pub async fn land(self, base: Seq, stack: Vec<NewChangeset>) -> Result<Seq> {
         let client = self.client.clone();
-        client.land(LandRequest { base, base_id: None, stack, objects: self.finish().await? }).await
+        client
+            .land(LandRequest {
+                base,
+                base_id: None,
+                stack,
+                objects: self.finish().await?,
+                ..Default::default()
+            })
+            .await
     }
 
     fn start_upload(&mut self) {

@@ -25,11 +25,20 @@ pub enum Workload {
     Watch,
     /// Requests that need no token and have none.
     Anonymous,
+    /// Saves of drafts, votes, comments and check results. They give way to lands.
+    Draft,
 }
 
 impl Workload {
-    pub(crate) const ALL: [Workload; 6] =
-        [Self::Land, Self::Upload, Self::Read, Self::History, Self::Watch, Self::Anonymous];
+    pub(crate) const ALL: [Workload; 7] = [
+        Self::Land,
+        Self::Upload,
+        Self::Read,
+        Self::History,
+        Self::Watch,
+        Self::Anonymous,
+        Self::Draft,
+    ];
 
     /// The workload of a land whose body has this length, if the length is declared.
     pub fn of_land(body_bytes: Option<u64>) -> Self {
@@ -41,7 +50,7 @@ impl Workload {
 
     /// The word for it in settings and metrics.
     pub fn name(self) -> &'static str {
-        ["land", "upload", "read", "history", "watch", "anonymous"][self as usize]
+        ["land", "upload", "read", "history", "watch", "anonymous", "draft"][self as usize]
     }
 }
 
@@ -105,6 +114,11 @@ pub struct Limits {
     pub upload_cores_percent: usize,
     pub upload_bytes_per_day: u64,
 
+    pub draft_requests: usize,
+    pub draft_running: usize,
+    pub draft_memory_bytes: usize,
+    pub draft_cores_percent: usize,
+
     pub read_requests: usize,
     pub read_memory_bytes: usize,
     pub read_cores_percent: usize,
@@ -144,6 +158,12 @@ impl Default for Limits {
             upload_memory_bytes: 768 << 20,
             upload_cores_percent: 50,
             upload_bytes_per_day: 32 << 30,
+
+            draft_requests: 1024,
+            // A save waits for the blob store. This carries 500 saves a second at 250 ms each.
+            draft_running: 128,
+            draft_memory_bytes: 768 << 20,
+            draft_cores_percent: 50,
 
             read_requests: 8192,
             read_memory_bytes: 512 << 20,
@@ -195,6 +215,12 @@ impl Limits {
                 self.upload_running,
                 self.upload_memory_bytes,
                 self.upload_cores_percent,
+            ),
+            Workload::Draft => (
+                self.draft_requests,
+                self.draft_running,
+                self.draft_memory_bytes,
+                self.draft_cores_percent,
             ),
             Workload::Read => {
                 (read_requests, read_requests, self.read_memory_bytes, self.read_cores_percent)

@@ -57,6 +57,9 @@ impl Admission {
         workload: Workload,
         is_administrator: bool,
     ) -> Result<Budget, Refusal> {
+        if workload == Workload::Draft && self.background.must_yield() {
+            return Err(self.refuse(workload, Resource::Requests));
+        }
         match self.pool(workload, Resource::Requests).try_acquire(caller, 1) {
             Some(permit) => {
                 Ok(Budget::new(self.clone(), caller.clone(), workload, is_administrator, permit))

@@ -54,7 +54,7 @@ impl SigningKey {
     /// A token that is good for `lifetime_s` from now, and for less than a second more.
     pub fn sign(&self, grant: &Grant, serial: u64, lifetime_s: u64) -> String {
         let (grant, expires) = (grant.clone(), expiry_after(lifetime_s));
-        self.sign_fields(&Claims { grant, serial, expires, version_min: None, issuer: None })
+        self.sign_claims(grant, serial, expires, None)
     }
 
     /// A token that `issuer` has asked for. It expires no later than the issuer's own token.
@@ -65,7 +65,18 @@ impl SigningKey {
         let (grant, expires) = (grant.clone(), expiry_after(lifetime_s).min(issuer.expires));
         let issuer = (!issuer.grant.is_full_admin())
             .then(|| Issuer { name: issuer.grant.name.clone(), serial: issuer.serial });
-        self.sign_fields(&Claims { grant, serial, expires, version_min: None, issuer })
+        self.sign_claims(grant, serial, expires, issuer)
+    }
+
+    fn sign_claims(
+        &self,
+        grant: Grant,
+        serial: u64,
+        expires: Timestamp,
+        issuer: Option<Issuer>,
+    ) -> String {
+        let version_min = grant.acts_for.as_ref().map(|_| VersionRange::REVIEW);
+        self.sign_fields(&Claims { grant, serial, expires, version_min, issuer })
     }
 
     fn sign_fields(&self, claims: &impl Encode<()>) -> String {
@@ -197,7 +208,8 @@ mod tests {
     #[test]
     fn a_newer_token_is_honoured_unless_it_needs_a_newer_node() {
         let key = SigningKey::generate(TrunkId([7; 16]));
-        let grant = Grant { name: "ada".into(), role: Role::Land, paths: Vec::new() };
+        let grant =
+            Grant { name: "ada".into(), role: Role::Land, paths: Vec::new(), acts_for: None };
         let verify = |token: String| {
             assert_eq!(claimed_trunk(&token), Ok(key.trunk()));
             TokenVerifier::new(key.public()).verify(&token).map(drop).map_err(|error| error.code)

@@ -18,6 +18,7 @@ mod changeset;
 pub mod codec;
 mod content;
 mod cost;
+mod draft;
 mod git_rules;
 mod id;
 mod object;
@@ -33,6 +34,10 @@ pub use content::{
     Chunk, ChunkList, Content, WrongContent, identify_content, pack_content, pack_content_from,
 };
 pub use cost::{LandCost, LandTooLarge};
+pub use draft::{
+    Actor, CheckReport, CheckResult, Comment, DraftChange, DraftEvent, DraftEventKind, DraftState,
+    DraftVersion, EventNumber, RetryId, Review, Vote,
+};
 pub use git_rules::{GIT_COMMIT_ID_BYTES, is_git_commit_id};
 pub use id::{
     ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, Seq, TreeId, TrunkId,
@@ -41,7 +46,7 @@ pub use object::{
     BLOB_BYTES_MAX, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind, UnpackedObject,
 };
 pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath};
-pub use revision::Revision;
+pub use revision::{InvalidRevision, Revision, VersionNumber};
 pub use selection::Selection;
 pub use tree::{
     DerivedTree, MissingNodes, TreeEntry, TreeFetcher, TreeItem, TreeNode, TreeShard, TreeSource,

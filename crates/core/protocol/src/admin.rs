@@ -5,7 +5,7 @@ use std::fmt;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use trunkline_model::{RepoPath, Timestamp};
+use trunkline_model::{Actor, RepoPath, Timestamp};
 
 /// What a token may do. Each role includes those before it.
 #[derive(
@@ -36,6 +36,10 @@ pub struct Grant {
     /// Where it may land. Empty means anywhere.
     #[n(2)]
     pub paths: Vec<RepoPath>,
+    /// The person whose agent holds the token. In a review, the two count as one author.
+    #[n(3)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acts_for: Option<String>,
 }
 
 impl Grant {
@@ -83,6 +87,20 @@ impl Caller {
     /// allowance, so that it can neither multiply its own nor use up that of another name.
     pub fn account(&self) -> &str {
         self.issuer.as_ref().map_or(&self.grant.name, |issuer| &issuer.name)
+    }
+
+    /// Who the caller is to a policy.
+    ///
+    /// An admin token with paths may create a token with an owner's name. So such a token is known
+    /// as `ISSUER/NAME`, and counts as an agent of its issuer.
+    pub fn actor(&self) -> Actor {
+        let Grant { name, acts_for, .. } = &self.grant;
+        match &self.issuer {
+            None => Actor { name: name.clone(), acts_for: acts_for.clone() },
+            Some(Issuer { name: issuer, .. }) => {
+                Actor { name: format!("{issuer}/{name}"), acts_for: Some(issuer.clone()) }
+            }
+        }
     }
 }
 

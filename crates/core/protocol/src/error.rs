@@ -6,8 +6,10 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trunkline_admission::Refusal;
 use trunkline_model::{
-    InvalidChanges, InvalidId, InvalidPath, RepoPath, Seq, WrongContent, encode_as,
+    InvalidChanges, InvalidId, InvalidPath, InvalidRevision, RepoPath, Seq, WrongContent, encode_as,
 };
+
+use crate::Need;
 
 /// The result of asking a node.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -38,13 +40,22 @@ pub enum ErrorCode {
     Unavailable,
     /// The caller or the node is too old for this request. Upgrade the older one.
     Unsupported,
+    /// Something that the request relies on has changed: a path that it asserts to be unchanged,
+    /// or the newest version of a draft.
+    Stale,
+    /// The change does not meet the policy of its folders.
+    Policy,
+    /// The draft has expired.
+    Expired,
+    /// The draft has landed, so it can no longer change.
+    Landed,
     /// A refusal whose code comes from a newer version of Trunkline. Its message still applies.
     #[serde(other)]
     Unknown,
 }
 
 /// The number of a code on the wire is its position in this list, so add new codes at the end.
-const CODES: [ErrorCode; 12] = {
+const CODES: [ErrorCode; 16] = {
     use ErrorCode::*;
     [
         Unknown,
@@ -59,6 +70,10 @@ const CODES: [ErrorCode; 12] = {
         Overloaded,
         Unavailable,
         Unsupported,
+        Stale,
+        Policy,
+        Expired,
+        Landed,
     ]
 };
 
@@ -93,7 +108,13 @@ impl ErrorCode {
             ErrorCode::Unauthenticated => 401,
             ErrorCode::Forbidden => 403,
             ErrorCode::NotFound => 404,
-            ErrorCode::Conflict | ErrorCode::ChangeIdReused | ErrorCode::WrongTrunk => 409,
+            ErrorCode::Conflict
+            | ErrorCode::ChangeIdReused
+            | ErrorCode::WrongTrunk
+            | ErrorCode::Stale
+            | ErrorCode::Policy
+            | ErrorCode::Landed => 409,
+            ErrorCode::Expired => 410,
             ErrorCode::TooLarge => 413,
             ErrorCode::Overloaded => 429,
             ErrorCode::Unavailable => 503,
@@ -111,7 +132,8 @@ pub struct Error {
     /// For people: what failed and what to do next.
     #[n(1)]
     pub message: String,
-    /// Of a conflict: every path of the change that conflicts, and no other.
+    /// Of a conflict: every path of the change that conflicts, and no other. Of `stale`: the
+    /// asserted paths that have changed.
     #[n(2)]
     pub paths: Vec<RepoPath>,
     /// Of a conflict: for each of `paths`, the newest land that touched it.
@@ -120,7 +142,14 @@ pub struct Error {
     /// The number that a reused change id landed as; or, with no quorum, the newest readable one.
     #[n(4)]
     pub seq: Option<Seq>,
+    /// Of a refusal by the policy: what the change needs. It is boxed to keep every result small.
+    #[n(5)]
+    pub needs: Option<Box<Needs>>,
 }
+
+/// All that keeps a change from landing.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct Needs(#[n(0)] pub Vec<Need>);
 
 impl Error {
     /// An error with no details beyond its message.
@@ -131,6 +160,7 @@ impl Error {
             paths: Vec::new(),
             touched_by: Vec::new(),
             seq: None,
+            needs: None,
         }
     }
 
@@ -203,6 +233,15 @@ impl Error {
         Error { paths, touched_by, ..Error::new(ErrorCode::Conflict, message) }
     }
 
+    /// A refusal by the policy. `advice` says how to go on, and the needs follow it in the message.
+    pub fn policy(advice: &str, needs: Vec<Need>) -> Self {
+        let lines: String = needs.iter().map(|need| format!("\n- {}", need.message)).collect();
+        Error {
+            needs: Some(Box::new(Needs(needs))),
+            ..Error::new(ErrorCode::Policy, format!("{advice}:{lines}"))
+        }
+    }
+
     /// Adds the number that the error is about.
     #[must_use]
     pub fn with_seq(self, seq: Seq) -> Self {
@@ -236,4 +275,4 @@ macro_rules! invalid_from {
     )*};
 }
 
-invalid_from!(InvalidChanges, InvalidId, InvalidPath, WrongContent);
+invalid_from!(InvalidChanges, InvalidId, InvalidPath, InvalidRevision, WrongContent);

@@ -4,7 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use trunkline_model::{RepoPath, Seq};
 
-use crate::{Error, ErrorCode};
+use crate::{Error, ErrorCode, Need, Needs};
 
 /// A refusal or a failure.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -15,7 +15,7 @@ pub struct ErrorBody {
     pub message: String,
     /// Whether the same request may succeed later.
     pub retryable: bool,
-    /// Of a conflict: the paths of the change that conflict.
+    /// Of a conflict: the paths of the change that conflict. Of `stale`: the paths that changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub paths: Option<Vec<String>>,
     /// Of a conflict: the conflicting paths that are not UTF-8.
@@ -27,6 +27,9 @@ pub struct ErrorBody {
     /// The number that a reused change id landed as; or, with no quorum, the newest readable one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seq: Option<u64>,
+    /// Of `policy`: what the change needs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub needs: Option<Vec<Need>>,
 }
 
 impl From<&Error> for ErrorBody {
@@ -45,6 +48,7 @@ impl From<&Error> for ErrorBody {
                 .collect(),
             touched_by: touched_by.map(|seq| seq.0).collect(),
             seq: error.seq.map(|seq| seq.0),
+            needs: error.needs.as_ref().map(|needs| needs.0.clone()),
         }
     }
 }
@@ -59,6 +63,7 @@ impl From<ErrorBody> for Error {
             paths: text.chain(binary).filter_map(|path| RepoPath::new(path).ok()).collect(),
             touched_by: body.touched_by.into_iter().map(Seq).collect(),
             seq: body.seq.map(Seq),
+            needs: body.needs.map(|needs| Box::new(Needs(needs))),
         }
     }
 }

@@ -1,12 +1,12 @@
 //! What a writer sends to land.
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{ChangeId, Changes, ChangesetId, LandCost, Seq, Timestamp};
+use trunkline_model::{ChangeId, Changes, ChangesetId, LandCost, RepoPath, Seq, Timestamp};
 
 use crate::{Error, PackedObject, Result};
 
 /// A stack of changesets that lands whole, with consecutive numbers, or not at all.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct LandRequest {
     /// The number that the first changeset was written against.
     pub base: Seq,
@@ -16,9 +16,17 @@ pub struct LandRequest {
     pub stack: Vec<NewChangeset>,
     /// Contents sent inline. Any other content that the stack names must have been uploaded or landed.
     pub objects: Vec<PackedObject>,
+    /// Files, absent files or folders that no land after `base` may have touched. If one was
+    /// touched, the land is refused as `stale`.
+    pub unchanged: Vec<RepoPath>,
+    /// Lands the stack whatever the policy says, and records this reason. Only for administrators.
+    pub override_reason: Option<String>,
 }
 
 impl LandRequest {
+    /// The most paths that a land may assert to be unchanged.
+    pub const UNCHANGED_MAX: usize = 1000;
+
     /// About how much memory its lists take, beside the texts and contents that they hold.
     pub fn list_bytes(&self) -> usize {
         let changes: usize = self.stack.iter().map(|draft| draft.changes.len()).sum();

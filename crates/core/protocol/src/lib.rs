@@ -4,6 +4,7 @@
 //! `http` answers them.
 
 mod admin;
+mod draft;
 mod error;
 mod error_body;
 mod feed;
@@ -16,7 +17,12 @@ mod version;
 pub mod wire;
 
 pub use admin::{AdminReply, AdminRequest, Caller, Grant, Issuer, MemberInfo, Revocations, Role};
-pub use error::{Error, ErrorCode, Result};
+pub use draft::{
+    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftSummary, DraftUpdate, Need,
+    NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted, Thread,
+    new_retry_id,
+};
+pub use error::{Error, ErrorCode, Needs, Result};
 pub use error_body::ErrorBody;
 pub use feed::{
     ChangesPage, FEED_BATCH_BYTES, FEED_BATCH_LANDS_MAX, FeedEvent, Landed, Summary, Uploaded,

@@ -31,6 +31,7 @@ impl RoutePolicy {
     pub(crate) const LAND: Self =
         RoutePolicy { role: Role::Land, workload: Workload::Land, ..Self::READ };
     pub(crate) const UPLOAD: Self = RoutePolicy { workload: Workload::Upload, ..Self::LAND };
+    pub(crate) const DRAFT: Self = RoutePolicy { workload: Workload::Draft, ..Self::LAND };
     /// An operator must reach a cluster that cannot recover, so replicas check revocation themselves.
     pub(crate) const ADMIN: Self =
         RoutePolicy { role: Role::Admin, while_recovering: true, ..Self::LAND };

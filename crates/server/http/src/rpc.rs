@@ -12,12 +12,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::Budget;
 use trunkline_model::Seq;
 use trunkline_protocol::wire::{
-    Call, ChangesCall, FeedCall, FindChangeCall, Frame, HeadCall, MissingBlobsCall, ObjectsCall,
-    RevisionsCall, StatusCall, UploadCall, ViewCall, Wire, encode_objects,
+    Call, ChangesCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftVersionCall, FeedCall,
+    FindChangeCall, Frame, HeadCall, MissingBlobsCall, ObjectsCall, RevisionsCall, StatusCall,
+    UploadCall, ViewCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
-    AdminRequest, BlameRequest, LandRequest, LogRequest, ManifestRequest, PackedObject, Result,
-    Stream,
+    AdminRequest, BlameRequest, DraftQuery, DraftUpdate, LandRequest, LogRequest, ManifestRequest,
+    PackedObject, Result, SaveRequest, Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -70,6 +71,30 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         })
         .write(RoutePolicy::LAND, |node, context, request: LandRequest| async move {
             node.land(&context, request).await
+        })
+        .write(RoutePolicy::DRAFT, |node, context, request: SaveRequest| async move {
+            node.save_drafts(&context, request).await
+        })
+        .write(RoutePolicy::DRAFT, |node, context, update: DraftUpdate| async move {
+            node.update_draft(&context, update).await
+        })
+        .write(RoutePolicy::LAND, |node, context, request: SubmitRequest| async move {
+            node.submit_draft(&context, request).await
+        })
+        .write(RoutePolicy::READ, |node, context, DraftCall(id)| async move {
+            node.draft(&context, id).await
+        })
+        .write(RoutePolicy::HISTORY, |node, context, query: DraftQuery| async move {
+            node.list_drafts(&context, query).await
+        })
+        .write(RoutePolicy::READ, |node, context, DraftVersionCall(number)| async move {
+            node.draft_version(&context, number).await
+        })
+        .write(RoutePolicy::READ, |node, context, DraftChangesCall(number, after)| async move {
+            node.draft_changes(&context, number, after).await
+        })
+        .write(RoutePolicy::WATCH, |node, context, DraftEventsCall(from)| async move {
+            node.draft_events(&context, from).await
         })
         .write(RoutePolicy::ADMIN, |node, context, request: AdminRequest| async move {
             node.admin(&context, request).await
@@ -134,7 +159,7 @@ impl Routes<'_> {
         })
     }
 
-    /// Adds a call that changes something, and so goes to the node itself.
+    /// Adds a call that changes something or is about drafts, and so goes to the node itself.
     fn write<C, F>(
         self,
         policy: RoutePolicy,

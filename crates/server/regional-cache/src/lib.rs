@@ -17,6 +17,7 @@
 
 mod config;
 mod congestion;
+mod drafts;
 mod follow;
 mod limits;
 mod memory;

@@ -57,7 +57,9 @@ impl ReadService for RegionalCache {
     }
 
     async fn view(&self, context: &RequestContext, at: Revision) -> Result<HeldView> {
-        let Revision::Trunk(at) = at;
+        let Revision::Trunk(at) = at else {
+            return Err(trunkline_protocol::Error::unsupported("this node reads only the trunk"));
+        };
         self.trunk.view(|| self.replicas.client_for(context.caller()), &context.budget, at).await
     }
 
@@ -172,7 +174,10 @@ impl AdminService for RegionalCache {
 }
 
 /// Forwarding a request encodes its contents once more.
-async fn charge_for_copy(context: &RequestContext, objects: &[PackedObject]) -> Result<()> {
+pub(crate) async fn charge_for_copy(
+    context: &RequestContext,
+    objects: &[PackedObject],
+) -> Result<()> {
     let bytes = objects.iter().map(|object| object.packed.len()).sum();
     context.budget.keep(context.budget.reserve(bytes).await?);
     Ok(())

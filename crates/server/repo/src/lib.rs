@@ -1,6 +1,6 @@
 //! The repository as one caller may read it, on a replica or a regional cache alike.
 //!
-//! A node implements [`ReadService`], [`WriteService`] and [`AdminService`]. Those give only what
+//! A node implements [`ReadService`], [`WriteService`], [`DraftService`] and [`AdminService`]. Those give only what
 //! the node stores: views, tree nodes, objects and the log. A [`Repo`] builds everything else from
 //! them, for one request: files and manifests (`files`), the history of a path across renames
 //! (`history`), `diff` and `blame`. The HTTP API, the RPC routes and the web view all read through a `Repo`,
@@ -20,4 +20,4 @@ pub use context::RequestContext;
 pub use diff::{DIFF_BYTES_PER_TEXT_BYTE, Hunk, diff_lines};
 pub use files::RequestTrees;
 pub use repo::{Repo, RepoFactory};
-pub use service::{AdminService, HeldView, ReadService, Service, WriteService};
+pub use service::{AdminService, DraftService, HeldView, ReadService, Service, WriteService};

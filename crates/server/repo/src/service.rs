@@ -8,12 +8,13 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use trunkline_admission::Permit;
 use trunkline_model::{
-    Change, ChangeId, Chunk, ObjectId, Page, RepoPath, Revision, Seq, TreeId, TreeNode, TreeSource,
-    View,
+    Change, ChangeId, Chunk, DraftChange, DraftVersion, EventNumber, ObjectId, Page, RepoPath,
+    Revision, Seq, TreeId, TreeNode, TreeSource, VersionNumber, View,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, FeedEvent, Freshness, LandRequest, LogRequest, ObjectRequester,
-    PackedObject, PathRevision, Result, Revocations, Status, Stream, Summary,
+    AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, FeedEvent,
+    Freshness, LandRequest, LogRequest, ObjectRequester, PackedObject, PathRevision, Result,
+    Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary,
 };
 
 use crate::RequestContext;
@@ -40,9 +41,9 @@ impl Deref for HeldView {
 }
 
 /// A whole node.
-pub trait Service: ReadService + WriteService + AdminService {}
+pub trait Service: ReadService + WriteService + DraftService + AdminService {}
 
-impl<T: ReadService + WriteService + AdminService> Service for T {}
+impl<T: ReadService + WriteService + DraftService + AdminService> Service for T {}
 
 /// What a node stores. Front ends do not call this; they read through a [`Repo`](crate::Repo).
 ///
@@ -123,6 +124,55 @@ pub trait WriteService: Send + Sync + 'static {
 
     /// Lands a stack, and gives the number of its last changeset.
     async fn land(&self, context: &RequestContext, request: LandRequest) -> Result<Seq>;
+}
+
+/// Drafts and their review. A regional cache forwards these calls to a replica.
+#[async_trait]
+pub trait DraftService: Send + Sync + 'static {
+    /// Saves a stack of drafts, and gives the newest version of each.
+    async fn save_drafts(
+        &self,
+        context: &RequestContext,
+        request: SaveRequest,
+    ) -> Result<Vec<VersionNumber>>;
+
+    /// Reviews, checks, rebases or abandons a draft, and gives the draft after that.
+    async fn update_draft(&self, context: &RequestContext, update: DraftUpdate) -> Result<Draft>;
+
+    /// Lands a draft and the drafts beneath it, now or once they need nothing more.
+    async fn submit_draft(
+        &self,
+        context: &RequestContext,
+        request: SubmitRequest,
+    ) -> Result<Submitted>;
+
+    /// A draft with its whole review. It covers every record acknowledged before the call.
+    async fn draft(&self, context: &RequestContext, id: ChangeId) -> Result<Draft>;
+
+    /// One page of the drafts that match a query.
+    async fn list_drafts(&self, context: &RequestContext, query: DraftQuery) -> Result<DraftPage>;
+
+    /// One version of any draft, without its files.
+    async fn draft_version(
+        &self,
+        context: &RequestContext,
+        number: VersionNumber,
+    ) -> Result<DraftVersion>;
+
+    /// The changes of one version whose paths sort after `after`. Pass the root for the first page.
+    async fn draft_changes(
+        &self,
+        context: &RequestContext,
+        number: VersionNumber,
+        after: RepoPath,
+    ) -> Result<Page<DraftChange, RepoPath>>;
+
+    /// The next events from `from` on, after a short wait. Without `from`, the next event's number.
+    async fn draft_events(
+        &self,
+        context: &RequestContext,
+        from: Option<EventNumber>,
+    ) -> Result<DraftEvents>;
 }
 
 /// Tokens and cluster membership. A regional cache forwards these calls to a replica.

@@ -94,6 +94,6 @@ fn main() {
         seed("configuration", &fs::read(file.unwrap().path()).unwrap());
     }
 
-    let grant = Grant { name: "ada".into(), role: Role::Land, paths: vec!["a".parse().unwrap()] };
+    let grant = Grant { name: "ada".into(), role: Role::Land, paths: vec!["a".parse().unwrap()], acts_for: None };
     seed("token", KEY.sign(&grant, 1, 3600).as_bytes());
 }

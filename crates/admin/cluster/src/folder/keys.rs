@@ -100,7 +100,7 @@ impl ClusterKeys {
     }
 
     fn token(&self, name: &str, role: Role, lifetime_s: u64) -> String {
-        let grant = Grant { name: name.to_owned(), role, paths: Vec::new() };
+        let grant = Grant { name: name.to_owned(), role, paths: Vec::new(), acts_for: None };
         self.signing.sign(&grant, 0, lifetime_s)
     }
 }

@@ -86,7 +86,7 @@ impl<'a> Batcher<'a> {
         let base = self.base;
         self.base = Seq(base.0 + stack.len() as u64);
         let objects = self.take_objects(&stack);
-        Ok(Some(LandRequest { base, base_id: None, stack, objects }))
+        Ok(Some(LandRequest { base, base_id: None, stack, objects, ..Default::default() }))
     }
 
     /// Adds to the report the commits that were split or malformed, and the skipped files.
@@ -198,8 +198,10 @@ fn changesets_of(commit: Commit, entries: &Entries) -> Result<Vec<NewChangeset>,
         path: file.path,
         copied_from: file.source,
     });
-    let changes = Changes::new(changes.collect())
-        .map_err(|cause| GitError::InvalidCommit { commit: id.to_string(), cause: cause.into() })?;
+    let changes = Changes::new(changes.collect()).map_err(|cause| GitError::InvalidCommit {
+        commit: id.to_string(),
+        cause: Box::new(cause.into()),
+    })?;
     let list_bytes = LandCost::MAX.list_bytes - COMMIT_BYTES_MAX as u64;
     let parts = split(&message, changes, LandCost { list_bytes, ..LandCost::MAX });
     let last = parts.len() as u64;

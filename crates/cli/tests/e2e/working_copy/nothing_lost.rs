@@ -375,7 +375,13 @@ fn land_in_other_chunks(cluster: &Cluster, bytes: &[u8]) {
         staging.add_object(list).await.unwrap();
         let objects = staging.finish().await.unwrap();
         client
-            .land(LandRequest { base: Seq::ZERO, base_id: None, stack: vec![draft], objects })
+            .land(LandRequest {
+                base: Seq::ZERO,
+                base_id: None,
+                stack: vec![draft],
+                objects,
+                ..Default::default()
+            })
             .await
             .unwrap();
     });

@@ -93,7 +93,13 @@ impl WorkingCopy<'_> {
     fn send(&mut self, objects: Vec<PackedObject>) -> Result<Seq> {
         let (base, base_id) = (self.state.origin.base, Some(self.state.origin.base_id));
         let stack = self.state.commits_to_land().cloned().collect();
-        let verdict = match self.host.land(LandRequest { base, base_id, stack, objects }) {
+        let verdict = match self.host.land(LandRequest {
+            base,
+            base_id,
+            stack,
+            objects,
+            ..Default::default()
+        }) {
             Ok(seq) => Ok(seq),
             Err(Error::Trunk(refusal)) if !refusal.is_retryable() => self.confirm(refusal)?,
             Err(unanswered) => return Err(unanswered),

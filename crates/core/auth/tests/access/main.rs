@@ -14,7 +14,12 @@ use trunkline_protocol::{ErrorCode, Grant, Role};
 const TRUNK: TrunkId = TrunkId([7; 16]);
 
 fn grant() -> Grant {
-    Grant { name: "ada".into(), role: Role::Land, paths: vec!["src".parse().unwrap()] }
+    Grant {
+        name: "ada".into(),
+        role: Role::Land,
+        paths: vec!["src".parse().unwrap()],
+        acts_for: None,
+    }
 }
 
 #[test]

@@ -3,15 +3,18 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Change, ChangeId, Chunk, ObjectId, Page, RepoPath, Revision, Seq, View, codec,
+    Change, ChangeId, Chunk, DraftChange, DraftVersion, EventNumber, ObjectId, Page, RepoPath,
+    Revision, Seq, VersionNumber, View, codec,
 };
 
 use super::reader::{NoFields, Reader, put_objects};
 use super::{Call, Frame, Wire};
 use crate::land::object_bytes;
 use crate::{
-    AdminReply, AdminRequest, Blame, BlameRequest, Freshness, LandRequest, LogRequest, Manifest,
-    ManifestRequest, ObjectRequester, PackedObject, PathRevision, Result, Status, Summary,
+    AdminReply, AdminRequest, Blame, BlameRequest, Draft, DraftEvents, DraftPage, DraftQuery,
+    DraftUpdate, Freshness, LandRequest, LogRequest, Manifest, ManifestRequest, ObjectRequester,
+    PackedObject, PathRevision, Result, SaveRequest, Status, SubmitRequest, Submitted, Summary,
+    VersionRange,
 };
 
 /// The most objects that one call may ask for.
@@ -53,6 +56,22 @@ pub struct FeedCall(#[n(0)] pub Seq);
 #[derive(Debug, Encode, Decode)]
 pub struct MissingBlobsCall(#[n(0)] pub Vec<Chunk>);
 
+/// Asks for a draft with its whole review.
+#[derive(Debug, Encode, Decode)]
+pub struct DraftCall(#[n(0)] pub ChangeId);
+
+/// Asks for one version of a draft, without its files.
+#[derive(Debug, Encode, Decode)]
+pub struct DraftVersionCall(#[n(0)] pub VersionNumber);
+
+/// Asks for the changes of one version whose paths sort after this path.
+#[derive(Debug, Encode, Decode)]
+pub struct DraftChangesCall(#[n(0)] pub VersionNumber, #[n(1)] pub RepoPath);
+
+/// Asks for the next events of drafts from this number on, or else for the next event's number.
+#[derive(Debug, Encode, Decode)]
+pub struct DraftEventsCall(#[n(0)] pub Option<EventNumber>);
+
 /// Stores objects for a later land to name.
 #[derive(Debug)]
 pub struct UploadCall(pub Vec<PackedObject>);
@@ -80,23 +99,32 @@ impl Wire for UploadCall {
 }
 
 macro_rules! calls {
-    ($($route:literal: $call:ty => $reply:ty $(, up to $bytes_max:expr)?;)*) => {$(
+    ($($route:literal: $call:ty => $reply:ty $(, up to $bytes_max:expr)? $(, version $version:path)?;)*) => {$(
         impl Call for $call {
             const ROUTE: &'static str = concat!("/rpc/", $route);
             $(const BYTES_MAX: usize = $bytes_max;)?
             type Reply = $reply;
+            $(fn version_min(&self) -> u32 { $version(self) })?
         }
     )*};
 }
 
 calls! {
-    "admin": AdminRequest => AdminReply;
+    "admin": AdminRequest => AdminReply, version admin_version;
     "blame": BlameRequest => Blame;
     "changes": ChangesCall => Page<Change, RepoPath>;
+    "draft": DraftCall => Draft;
+    "draft-changes": DraftChangesCall => Page<DraftChange, RepoPath>;
+    "draft-events": DraftEventsCall => DraftEvents;
+    "draft-list": DraftQuery => DraftPage;
+    "draft-save": SaveRequest => Vec<VersionNumber>, up to 256 << 20;
+    "draft-submit": SubmitRequest => Submitted;
+    "draft-update": DraftUpdate => Draft, up to 256 << 10;
+    "draft-version": DraftVersionCall => DraftVersion;
     "feed": FeedCall => Frame;
     "find-change": FindChangeCall => Option<Seq>;
     "head": HeadCall => Seq;
-    "land": LandRequest => Seq, up to 1 << 30;
+    "land": LandRequest => Seq, up to 1 << 30, version land_version;
     "log": LogRequest => Vec<Summary>;
     "manifest": ManifestRequest => Manifest, up to 64 << 20;
     "missing-blobs": MissingBlobsCall => Vec<ObjectId>, up to 4 << 20;
@@ -105,6 +133,18 @@ calls! {
     "status": StatusCall => Status;
     "upload": UploadCall => (), up to 64 << 20;
     "view": ViewCall => View;
+}
+
+fn admin_version(request: &AdminRequest) -> u32 {
+    match request {
+        AdminRequest::CreateToken { grant, .. } if grant.acts_for.is_some() => VersionRange::REVIEW,
+        _ => VersionRange::SUPPORTED.oldest,
+    }
+}
+
+fn land_version(request: &LandRequest) -> u32 {
+    let is_plain = request.unchanged.is_empty() && request.override_reason.is_none();
+    if is_plain { VersionRange::SUPPORTED.oldest } else { VersionRange::REVIEW }
 }
 
 /// Implements [`Wire`] for a struct or an enum, which is its own message.
@@ -123,6 +163,8 @@ macro_rules! as_message {
 }
 
 as_message! {
+    DraftCall, DraftChangesCall, DraftEventsCall, DraftQuery, DraftUpdate, DraftVersionCall,
+    SubmitRequest, Draft, DraftEvents, DraftPage, DraftVersion, Page<DraftChange, RepoPath>, Submitted,
     AdminRequest, BlameRequest, ChangesCall, FeedCall, FindChangeCall, HeadCall, LogRequest,
     MissingBlobsCall, ObjectsCall, RevisionsCall, StatusCall, ViewCall,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
@@ -147,7 +189,7 @@ macro_rules! as_single_field {
     )*};
 }
 
-as_single_field! { Option<Seq>, Seq, Vec<ObjectId>, Vec<PathRevision>, Vec<Summary>, }
+as_single_field! { Option<Seq>, Seq, Vec<ObjectId>, Vec<PathRevision>, Vec<Summary>, Vec<VersionNumber>, }
 
 impl Wire for () {
     fn encode(&self) -> Bytes {

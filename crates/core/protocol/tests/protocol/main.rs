@@ -63,7 +63,7 @@ proptest! {
             changes: Changes::new(vec![Change::write(path, file)]).unwrap(),
             git_commit: None,
         };
-        let sent = LandRequest { base: Seq(3), base_id: Some(ChangesetId([3; 32])), stack: vec![draft; 2], objects };
+        let sent = LandRequest { base: Seq(3), base_id: Some(ChangesetId([3; 32])), stack: vec![draft; 2], objects, ..Default::default() };
         let got = round_trip(&sent);
         prop_assert_eq!((got.base, got.stack, got.objects), (sent.base, sent.stack, sent.objects));
     }

@@ -54,7 +54,7 @@ pub fn samples() -> Vec<Sample> {
         version: "1.0".into(),
         feature_levels: Some(FeatureLevels { cluster: 1, supported: 2 }),
     };
-    let grant = Grant { name: "ada".into(), role: Role::Land, paths: vec![path()] };
+    let grant = Grant { name: "ada".into(), role: Role::Land, paths: vec![path()], acts_for: None };
     let changeset = NewChangeset {
         change_id: change_id(),
         message: "why".into(),
@@ -62,8 +62,13 @@ pub fn samples() -> Vec<Sample> {
         changes: changes.clone(),
         git_commit: None,
     };
-    let land =
-        LandRequest { base: Seq(8), base_id: Some(id), stack: vec![changeset], objects: objects() };
+    let land = LandRequest {
+        base: Seq(8),
+        base_id: Some(id),
+        stack: vec![changeset],
+        objects: objects(),
+        ..Default::default()
+    };
     let landed = Arc::new(Landed { summary: summary(), changes: Some(changes.clone()) });
     let changes_page = ChangesPage {
         seq: Seq(7),

@@ -133,7 +133,13 @@ pub fn parse_json_land(body: &[u8]) -> Result<LandRequest> {
         changes,
         git_commit: None,
     };
-    Ok(LandRequest { base: Seq(land.base), base_id: None, stack: vec![draft], objects })
+    Ok(LandRequest {
+        base: Seq(land.base),
+        base_id: None,
+        stack: vec![draft],
+        objects,
+        ..Default::default()
+    })
 }
 
 /// Land a change

@@ -74,7 +74,7 @@ async fn tls_serves_only_clients_that_trust_the_cluster() {
 #[tokio::test]
 async fn another_trunk_or_wire_version_is_refused() {
     let nodes = start::<1>().await;
-    let grant = Grant { name: "ada".into(), role: Role::Read, paths: Vec::new() };
+    let grant = Grant { name: "ada".into(), role: Role::Read, paths: Vec::new(), acts_for: None };
     let foreign = SigningKey::generate(TrunkId([9; 16])).sign(&grant, 1, 3600);
     let of_another = Client::new(trunkline_client::Config::new(&nodes[0].url, &foreign)).unwrap();
     let refusal = of_another.with_token(&token("ada")).unwrap().status().await.unwrap_err();

@@ -20,13 +20,19 @@ use trunkline_client::Client;
 use trunkline_http::Server;
 use trunkline_model::*;
 use trunkline_protocol::*;
-use trunkline_repo::{AdminService, HeldView, ReadService, Repo, RequestContext, WriteService};
+use trunkline_repo::{
+    AdminService, DraftService, HeldView, ReadService, Repo, RequestContext, WriteService,
+};
 
 pub const HEAD: Seq = Seq(50);
 pub static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::generate(TrunkId([1; 16])));
 
 pub fn token(name: &str) -> String {
-    KEY.sign(&Grant { name: name.into(), role: Role::Land, paths: Vec::new() }, 1, 3600)
+    KEY.sign(
+        &Grant { name: name.into(), role: Role::Land, paths: Vec::new(), acts_for: None },
+        1,
+        3600,
+    )
 }
 
 /// What a node does once it has sent [`Script::good_items`] of a stream, or is asked to land.
@@ -138,7 +144,13 @@ pub fn summary(seq: u64) -> Summary {
 }
 
 pub fn empty_land() -> LandRequest {
-    LandRequest { base: HEAD, base_id: None, stack: vec![draft(Vec::new())], objects: Vec::new() }
+    LandRequest {
+        base: HEAD,
+        base_id: None,
+        stack: vec![draft(Vec::new())],
+        objects: Vec::new(),
+        ..Default::default()
+    }
 }
 
 impl Node {
@@ -292,6 +304,50 @@ impl WriteService for Node {
 #[async_trait]
 impl AdminService for Node {
     async fn admin(&self, _: &RequestContext, _: AdminRequest) -> Result<AdminReply> {
+        unscripted()
+    }
+}
+
+#[async_trait]
+impl DraftService for Node {
+    async fn save_drafts(&self, _: &RequestContext, _: SaveRequest) -> Result<Vec<VersionNumber>> {
+        unscripted()
+    }
+
+    async fn update_draft(&self, _: &RequestContext, _: DraftUpdate) -> Result<Draft> {
+        unscripted()
+    }
+
+    async fn submit_draft(&self, _: &RequestContext, _: SubmitRequest) -> Result<Submitted> {
+        unscripted()
+    }
+
+    async fn draft(&self, _: &RequestContext, _: ChangeId) -> Result<Draft> {
+        unscripted()
+    }
+
+    async fn list_drafts(&self, _: &RequestContext, _: DraftQuery) -> Result<DraftPage> {
+        unscripted()
+    }
+
+    async fn draft_version(&self, _: &RequestContext, _: VersionNumber) -> Result<DraftVersion> {
+        unscripted()
+    }
+
+    async fn draft_changes(
+        &self,
+        _: &RequestContext,
+        _: VersionNumber,
+        _: RepoPath,
+    ) -> Result<Page<DraftChange, RepoPath>> {
+        unscripted()
+    }
+
+    async fn draft_events(
+        &self,
+        _: &RequestContext,
+        _: Option<EventNumber>,
+    ) -> Result<DraftEvents> {
         unscripted()
     }
 }

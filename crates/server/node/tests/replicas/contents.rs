@@ -13,7 +13,7 @@ use crate::harness::{Cluster, cat, draft, grant, many_files, path, request, sett
 
 fn naming(id: &str, file: FileEntry) -> LandRequest {
     let stack = vec![draft(id, vec![Change::write(path(id), file)])];
-    LandRequest { base: Seq::ZERO, base_id: None, stack, objects: Vec::new() }
+    LandRequest { base: Seq::ZERO, base_id: None, stack, objects: Vec::new(), ..Default::default() }
 }
 
 #[tokio::test]

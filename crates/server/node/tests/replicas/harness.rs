@@ -235,7 +235,12 @@ pub fn path(text: &str) -> RepoPath {
 }
 
 pub fn grant(name: &str, role: Role, paths: &[&str]) -> Grant {
-    Grant { name: name.into(), role, paths: paths.iter().copied().map(path).collect() }
+    Grant {
+        name: name.into(),
+        role,
+        paths: paths.iter().copied().map(path).collect(),
+        acts_for: None,
+    }
 }
 
 /// A land that writes these files, with their contents riding.
@@ -246,7 +251,13 @@ pub fn request(id: &str, base: u64, files: &[(impl AsRef<str>, impl AsRef<[u8]>)
         changes.push(Change::write(path(name.as_ref()), file));
         objects.extend(packed.into_iter().map(PackedObject::from));
     }
-    LandRequest { base: Seq(base), base_id: None, stack: vec![draft(id, changes)], objects }
+    LandRequest {
+        base: Seq(base),
+        base_id: None,
+        stack: vec![draft(id, changes)],
+        objects,
+        ..Default::default()
+    }
 }
 
 pub fn draft(id: &str, changes: Vec<Change>) -> NewChangeset {

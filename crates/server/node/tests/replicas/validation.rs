@@ -32,7 +32,13 @@ async fn delegate(issuer: &Client, grant: Grant, lifetime_s: u64) -> Result<Clie
 
 fn land_of(id: &str, base: u64, changes: Vec<Change>, objects: Vec<Object>) -> LandRequest {
     let objects = objects.into_iter().map(PackedObject::from).collect();
-    LandRequest { base: Seq(base), base_id: None, stack: vec![draft(id, changes)], objects }
+    LandRequest {
+        base: Seq(base),
+        base_id: None,
+        stack: vec![draft(id, changes)],
+        objects,
+        ..Default::default()
+    }
 }
 
 fn one_file(name: &str, content: &str, mode: Mode) -> LandRequest {

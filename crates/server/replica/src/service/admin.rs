@@ -89,6 +89,8 @@ fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
             match grant.role {
                 // Replicas trust a regional cache's token further than an ordinary reader's.
                 _ if grant.is_regional_cache() => false,
+                // Such a token always counts as an agent of its issuer.
+                _ if grant.acts_for.is_some() => false,
                 Role::Read => true,
                 Role::Land => is_within,
                 // A token records only its direct issuer. Revoking this caller would not revoke the
@@ -119,6 +121,7 @@ fn check_form(request: &AdminRequest) -> Result<()> {
 
 fn check_grant(grant: &Grant) -> Result<()> {
     check_name(&grant.name)?;
+    grant.acts_for.as_deref().map_or(Ok(()), check_name)?;
     if grant.role == Role::Read && !grant.paths.is_empty() {
         return Err(Error::invalid(
             "paths limit only where a token may land, and a read token can read everything; \

@@ -138,7 +138,10 @@ async fn find_in_store_or_refuse(
 
 fn validate(context: &RequestContext, request: LandRequest, limits: &Limits) -> Result<Candidate> {
     let caller = context.caller();
-    let LandRequest { base, base_id, mut stack, objects } = request;
+    let LandRequest { base, base_id, mut stack, objects, unchanged, override_reason } = request;
+    if !unchanged.is_empty() || override_reason.is_some() {
+        return Err(Error::unsupported("this replica cannot judge a land with conditions"));
+    }
     validate_stack(&stack, &caller.grant, limits)?;
     let contents = Contents::new(&stack, objects, &context.budget)?;
     let drafts = stack.iter_mut().map(|draft| (header(caller, draft), &draft.changes));

@@ -2,6 +2,7 @@
 
 mod admin;
 mod contents;
+mod drafts;
 mod feed;
 mod history;
 mod land;
@@ -267,7 +268,9 @@ impl ReadService for Replica {
     }
 
     async fn view(&self, context: &RequestContext, at: Revision) -> Result<HeldView> {
-        let Revision::Trunk(at) = at;
+        let Revision::Trunk(at) = at else {
+            return Err(trunkline_protocol::Error::unsupported("this node reads only the trunk"));
+        };
         views::view(self, &context.budget, at).await
     }
 

@@ -1,0 +1,94 @@
+//! The calls about drafts and their review.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use trunkline_model::{
+    ChangeId, DraftChange, DraftEvent, DraftVersion, EventNumber, Page, RepoPath, VersionNumber,
+};
+use trunkline_protocol::wire::{DraftCall, DraftChangesCall, DraftEventsCall, DraftVersionCall};
+use trunkline_protocol::{
+    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, Freshness, Result,
+    SaveRequest, Stream, SubmitRequest, Submitted, new_retry_id,
+};
+
+use crate::Client;
+
+impl Client {
+    /// Saves a stack of drafts, and gives the newest version of each, in the order of the stack.
+    pub async fn save_drafts(&self, request: SaveRequest) -> Result<Vec<VersionNumber>> {
+        self.with_quorum().call(request).await
+    }
+
+    /// A draft with its whole review.
+    pub async fn draft(&self, id: ChangeId) -> Result<Draft> {
+        self.with_quorum().call(DraftCall(id)).await
+    }
+
+    /// Reviews, checks, rebases or abandons a draft, and gives the draft after that.
+    pub async fn update_draft(&self, id: ChangeId, action: DraftAction) -> Result<Draft> {
+        self.send_draft_update(DraftUpdate { id, retry_id: new_retry_id(), action }).await
+    }
+
+    /// Like [`Self::update_draft`], for a caller that chooses the retry id.
+    pub async fn send_draft_update(&self, update: DraftUpdate) -> Result<Draft> {
+        self.with_quorum().call(update).await
+    }
+
+    /// Lands a draft and the drafts beneath it, now or once they need nothing more.
+    pub async fn submit_draft(&self, request: SubmitRequest) -> Result<Submitted> {
+        let submitted = self.with_quorum().call(request).await?;
+        if let Submitted::Landed { seq } = submitted {
+            self.floor().raise(seq);
+        }
+        Ok(submitted)
+    }
+
+    /// One page of the drafts that match a query.
+    pub async fn list_drafts(&self, query: DraftQuery) -> Result<DraftPage> {
+        self.with_quorum().call(query).await
+    }
+
+    /// One version of any draft, without its files.
+    pub async fn draft_version(&self, number: VersionNumber) -> Result<DraftVersion> {
+        self.call(DraftVersionCall(number)).await
+    }
+
+    /// The changes of one version whose paths sort after `after` (the root, for the first page).
+    pub async fn draft_changes_page(
+        &self,
+        number: VersionNumber,
+        after: RepoPath,
+    ) -> Result<Page<DraftChange, RepoPath>> {
+        self.call_in_bulk(DraftChangesCall(number, after)).await
+    }
+
+    /// All changes of one version against its parent or base, in path order.
+    pub async fn draft_changes(&self, number: VersionNumber) -> Result<Vec<DraftChange>> {
+        let (mut changes, mut next) = (Vec::new(), Some(RepoPath::root()));
+        while let Some(after) = next {
+            let page = self.draft_changes_page(number, after).await?;
+            changes.extend(page.items);
+            next = page.next;
+        }
+        Ok(changes)
+    }
+
+    /// The next events from `from` on, after a wait of up to a second. Without `from`, the answer
+    /// comes at once and only tells the number of the next event.
+    pub async fn draft_events(&self, from: Option<EventNumber>) -> Result<DraftEvents> {
+        self.with_quorum().call(DraftEventsCall(from)).await
+    }
+
+    /// Every event of every draft from `from` on, with none missed or repeated, across the failures
+    /// of nodes. Without `from`, the feed starts with the next event to come.
+    pub fn draft_feed(&self, from: Option<EventNumber>) -> Stream<DraftEvent> {
+        let batches = stream::try_unfold((self.clone(), from), |(client, from)| async move {
+            let DraftEvents { events, next } = client.draft_events(from).await?;
+            Ok::<_, Error>(Some((stream::iter(events).map(Ok), (client, Some(next)))))
+        });
+        batches.try_flatten().boxed()
+    }
+
+    fn with_quorum(&self) -> Client {
+        self.asking_for(Freshness::Confirmed)
+    }
+}

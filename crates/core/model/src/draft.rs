@@ -1,0 +1,360 @@
+//! The records of drafts, which are changes that have not landed, and of their review.
+//!
+//! The replicated state stores these types, calls carry them, and the HTTP API shows them as JSON.
+
+use std::fmt;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize, Serializer};
+use utoipa::ToSchema;
+
+use crate::{
+    Change, ChangeId, ChangesDigest, FileEntry, RepoPath, Revision, Seq, Timestamp, VersionNumber,
+    encode_as,
+};
+
+/// The events of all drafts are numbered from 1, with no gaps.
+pub type EventNumber = u64;
+
+/// Who saved, voted, commented or reported.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct Actor {
+    /// The name by which a policy knows the token.
+    #[n(0)]
+    #[serde(rename = "by")]
+    pub name: String,
+    /// The person whose agent holds the token.
+    #[n(1)]
+    #[serde(rename = "for", skip_serializing_if = "Option::is_none")]
+    pub acts_for: Option<String>,
+}
+
+impl Actor {
+    /// The person behind the token. A person and all of their agents count as one.
+    pub fn person(&self) -> &str {
+        self.acts_for.as_ref().unwrap_or(&self.name)
+    }
+
+    /// The token's name, and the name of the person for whom it acts.
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        std::iter::once(&self.name).chain(&self.acts_for)
+    }
+}
+
+/// One immutable version of a draft, without its file list.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct DraftVersion {
+    /// The version's number, which is unique across all drafts.
+    #[n(0)]
+    #[serde(rename = "version")]
+    #[schema(value_type = String, example = "d7")]
+    pub number: VersionNumber,
+    /// The change id of the draft.
+    #[n(1)]
+    #[serde(rename = "id")]
+    #[schema(value_type = String)]
+    pub draft: ChangeId,
+    /// The trunk number on which the version, and its whole stack, was written.
+    #[n(2)]
+    #[schema(value_type = u64)]
+    pub base: Seq,
+    /// The version of another draft that lies directly beneath this one in a stack.
+    #[n(3)]
+    #[schema(value_type = Option<String>)]
+    pub parent: Option<VersionNumber>,
+    /// Why the change was made.
+    #[n(4)]
+    pub message: String,
+    /// Who saved the version, or asked for the rebase that made it.
+    #[n(5)]
+    #[serde(flatten)]
+    pub actor: Actor,
+    /// When it was saved, in seconds since 1970.
+    #[n(6)]
+    #[schema(value_type = i64)]
+    pub time: Timestamp,
+    /// How many paths it touches.
+    #[n(7)]
+    pub change_count: u64,
+    /// If the server made this version by clean rebases: the version that an author last saved.
+    #[n(8)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub rebase_of: Option<VersionNumber>,
+    /// The hash of the file list.
+    #[n(9)]
+    #[serde(skip)]
+    pub digest: ChangesDigest,
+    /// The oldest week of staging that holds contents of this version or of its parents.
+    #[n(10)]
+    #[serde(skip)]
+    pub week: u64,
+}
+
+impl DraftVersion {
+    /// Whether a check that tested `tested`, a version of the same draft, holds for this version.
+    pub fn inherits_checks_of(&self, tested: VersionNumber) -> bool {
+        (self.rebase_of.unwrap_or(self.number)..=self.number).contains(&tested)
+    }
+}
+
+/// One path that a version writes or deletes.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct DraftChange {
+    /// The change, as it would land.
+    #[n(0)]
+    pub change: Change,
+    /// The file that the change replaces: the one in the parent version, or else at the base.
+    #[n(1)]
+    pub before: Option<FileEntry>,
+    /// The oldest version of the draft whose approval still covers this path. `None` if the path's
+    /// base content, new content or mode is new in this version.
+    #[n(2)]
+    pub unchanged_since: Option<VersionNumber>,
+}
+
+/// What a reviewer says of a draft.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Vote {
+    /// The reviewer accepts the files of one version.
+    Approve,
+    /// No version may land until the reviewer votes again.
+    Block,
+    /// The reviewer takes back an approval or a block.
+    Withdraw,
+}
+
+// An unknown vote must be a plain error, because a derived decoder would read it as "no vote".
+encode_as!(Vote, |vote| *vote as u8, |number: usize| {
+    [Vote::Approve, Vote::Block, Vote::Withdraw].get(number).copied().ok_or("a vote is unknown")
+});
+
+/// A reviewer's newest vote on a draft.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct Review {
+    /// The reviewer.
+    #[n(0)]
+    #[serde(flatten)]
+    pub actor: Actor,
+    /// The vote.
+    #[n(1)]
+    pub vote: Vote,
+    /// The version that the reviewer looked at.
+    #[n(2)]
+    #[schema(value_type = String)]
+    pub version: VersionNumber,
+}
+
+/// What a run of a check found.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct CheckResult {
+    /// The check's name in the policy.
+    #[n(0)]
+    pub name: String,
+    /// The revision that was tested.
+    #[n(1)]
+    #[schema(value_type = String, example = "41+d7")]
+    pub at: Revision,
+    /// Whether the check passed.
+    #[n(2)]
+    pub passed: bool,
+    /// Where a person can read about the run. It begins with `http://` or `https://`.
+    #[n(3)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub link: Option<String>,
+}
+
+/// One reporter's newest result of one check on a draft.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct CheckReport {
+    /// The reporter.
+    #[n(0)]
+    #[serde(flatten)]
+    pub actor: Actor,
+    /// The result.
+    #[n(1)]
+    #[serde(flatten)]
+    pub result: CheckResult,
+    /// The version in the revision that was tested.
+    #[n(2)]
+    #[schema(value_type = String)]
+    pub version: VersionNumber,
+}
+
+/// A remark on a draft, on one of its files or on one line. Its id is the number of its event.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct Comment {
+    /// The remark, in Markdown.
+    #[n(0)]
+    pub text: String,
+    /// The file that the comment is about.
+    #[n(1)]
+    #[serde(serialize_with = "path_as_text", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub path: Option<RepoPath>,
+    /// The line of that file, counted from 1.
+    #[n(2)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub line: Option<u32>,
+    /// Whether `line` counts in the file before the change, and not in the file after it.
+    #[n(3)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub old_side: bool,
+    /// The id of the first comment of the thread, if this comment is a reply.
+    #[n(4)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub thread: Option<u64>,
+}
+
+fn path_as_text<S: Serializer>(path: &Option<RepoPath>, serializer: S) -> Result<S::Ok, S::Error> {
+    path.as_ref().map(RepoPath::to_string).serialize(serializer)
+}
+
+/// Where a draft is in its life.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum DraftState {
+    /// It can be reviewed and submitted.
+    Open,
+    /// Its change id has landed. This state is final.
+    Landed,
+    /// An author gave it up. A save opens it again.
+    Abandoned,
+    /// Nobody saved it for weeks, so its contents may be gone. A save opens it again.
+    Expired,
+}
+
+encode_as!(DraftState, |state| *state as u8, |number: usize| {
+    let states = [DraftState::Open, DraftState::Landed, DraftState::Abandoned, DraftState::Expired];
+    states.get(number).copied().ok_or("a draft's state is unknown")
+});
+
+impl fmt::Display for DraftState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(["open", "landed", "abandoned", "expired"][*self as usize])
+    }
+}
+
+/// One thing that happened to a draft.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct DraftEvent {
+    /// The event's place in the feed of all drafts.
+    #[n(0)]
+    #[serde(rename = "event")]
+    pub number: u64,
+    /// The change id of the draft.
+    #[n(1)]
+    #[serde(rename = "id")]
+    #[schema(value_type = String)]
+    pub draft: ChangeId,
+    /// The version that the event is about.
+    #[n(2)]
+    #[schema(value_type = String)]
+    pub version: VersionNumber,
+    /// Whose request caused the event.
+    #[n(3)]
+    #[serde(flatten)]
+    pub actor: Actor,
+    /// When it happened, in seconds since 1970.
+    #[n(4)]
+    #[schema(value_type = i64)]
+    pub time: Timestamp,
+    /// What happened.
+    #[n(5)]
+    #[serde(flatten)]
+    pub kind: DraftEventKind,
+}
+
+/// What happened to a draft.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum DraftEventKind {
+    /// An author saved a version.
+    #[n(0)]
+    Saved,
+    /// The server made a version by a clean rebase.
+    #[n(1)]
+    Rebased,
+    /// A reviewer voted.
+    #[n(2)]
+    Voted {
+        /// The vote.
+        #[n(0)]
+        vote: Vote,
+    },
+    /// Somebody commented.
+    #[n(3)]
+    Commented(#[n(0)] Comment),
+    /// Somebody resolved a thread of comments, or opened it again.
+    #[n(4)]
+    Resolved {
+        /// The id of the thread's first comment.
+        #[n(0)]
+        thread: u64,
+        /// False if the thread was opened again.
+        #[n(1)]
+        resolved: bool,
+    },
+    /// The policy requires a check that has not passed. CI should run it.
+    #[n(5)]
+    Run {
+        /// The check's name.
+        #[n(0)]
+        run: String,
+        /// The revision to test.
+        #[n(1)]
+        #[schema(value_type = String)]
+        at: Revision,
+    },
+    /// A check reported its result.
+    #[n(6)]
+    Checked(#[n(0)] CheckResult),
+    /// The server will land the draft once it needs nothing more.
+    #[n(7)]
+    SubmitWaiting,
+    /// The server will no longer land the draft by itself.
+    #[n(8)]
+    SubmitCancelled {
+        /// Why, for people.
+        #[n(0)]
+        reason: String,
+    },
+    /// The draft's change id landed.
+    #[n(9)]
+    Landed {
+        /// Its trunk number.
+        #[n(0)]
+        #[schema(value_type = u64)]
+        seq: Seq,
+        /// The reason that an administrator gave for overriding the policy.
+        #[n(1)]
+        #[serde(rename = "override", skip_serializing_if = "Option::is_none")]
+        override_reason: Option<String>,
+    },
+    /// An author or an administrator gave the draft up.
+    #[n(10)]
+    Abandoned,
+}
+
+/// Makes a request about a draft safe to repeat: one caller's requests with the same id take effect
+/// once on that draft. It is a hash, so that any text can serve as an id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct RetryId(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
+
+impl RetryId {
+    /// The id that a caller's own text or bytes stand for.
+    pub fn of(bytes: impl AsRef<[u8]>) -> Self {
+        let mut id = [0; 16];
+        blake3::Hasher::new().update(bytes.as_ref()).finalize_xof().fill(&mut id);
+        RetryId(id)
+    }
+
+    /// The id of one of the steps that a request takes.
+    #[must_use]
+    pub fn step(self, name: impl AsRef<[u8]>) -> Self {
+        RetryId::of([&self.0[..], name.as_ref()].concat())
+    }
+}

@@ -1,0 +1,365 @@
+//! Requests and answers about drafts, which are changes that are reviewed before they land.
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use trunkline_model::{
+    Actor, ChangeId, ChangesetId, CheckReport, CheckResult, Comment, DraftEvent, DraftState,
+    DraftVersion, EventNumber, RepoPath, RetryId, Review, Seq, Timestamp, VersionNumber, Vote,
+    encode_as,
+};
+use utoipa::ToSchema;
+
+use crate::{NewChangeset, PackedObject};
+
+/// An id for a request that has not been sent before.
+pub fn new_retry_id() -> RetryId {
+    RetryId(rand::random())
+}
+
+/// Saves a new version of each draft of a stack.
+///
+/// The drafts are saved one at a time, from the bottom. A draft whose newest version already has
+/// the same base, parent, message and files keeps that version.
+#[derive(Debug, Clone)]
+pub struct SaveRequest {
+    /// Makes the request safe to repeat.
+    pub retry_id: RetryId,
+    /// The number that the stack was written against. It must be the base of `parent` too.
+    pub base: Seq,
+    /// The id that the writer has for `base`. The save is refused if the trunk has another.
+    pub base_id: Option<ChangesetId>,
+    /// The saved version on which the first changeset of `stack` was written.
+    pub parent: Option<VersionNumber>,
+    /// Oldest first, and not empty. Each change id names a draft.
+    pub stack: Vec<NewChangeset>,
+    /// Versions that must still be the newest of their drafts. If one is not, the save is `stale`.
+    pub replaces: Vec<VersionNumber>,
+    /// Contents sent inline. Any other content must have been uploaded, saved or landed.
+    pub objects: Vec<PackedObject>,
+}
+
+/// Changes the records of one draft.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct DraftUpdate {
+    /// The draft.
+    #[n(0)]
+    pub id: ChangeId,
+    /// Makes the request safe to repeat.
+    #[n(1)]
+    pub retry_id: RetryId,
+    /// What to do.
+    #[n(2)]
+    pub action: DraftAction,
+}
+
+/// What a [`DraftUpdate`] does.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub enum DraftAction {
+    /// Votes, comments or resolves threads, all at once.
+    #[n(0)]
+    Review(#[n(0)] NewReview),
+    /// Reports the result of a check.
+    #[n(1)]
+    Check(#[n(0)] CheckResult),
+    /// Merges the draft and the drafts beneath it onto the head. A conflict changes nothing.
+    #[n(2)]
+    Rebase,
+    /// Gives the draft up.
+    #[n(3)]
+    Abandon,
+    /// Takes back a waiting submit.
+    #[n(4)]
+    CancelSubmit,
+}
+
+/// What a reviewer sends.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
+pub struct NewReview {
+    /// The version that the reviewer looked at. An approval needs it. The default is the newest.
+    #[n(0)]
+    pub version: Option<VersionNumber>,
+    /// Replaces the reviewer's earlier vote.
+    #[n(1)]
+    pub vote: Option<Vote>,
+    /// New comments and replies.
+    #[n(2)]
+    pub comments: Vec<Comment>,
+    /// Threads to resolve, each named by the id of its first comment.
+    #[n(3)]
+    pub resolve: Vec<EventNumber>,
+    /// Threads to open again.
+    #[n(4)]
+    pub reopen: Vec<EventNumber>,
+}
+
+/// Lands a draft together with the drafts beneath it.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct SubmitRequest {
+    /// The draft.
+    #[n(0)]
+    pub id: ChangeId,
+    /// Makes the request safe to repeat.
+    #[n(1)]
+    pub retry_id: RetryId,
+    /// If this is not the draft's newest version, the request is `stale`.
+    #[n(2)]
+    pub version: Option<VersionNumber>,
+    /// If the draft needs more, the server lands it later instead of refusing with `policy`.
+    #[n(3)]
+    pub wait: bool,
+    /// Lands the draft whatever the policy says, and records this reason. Only for administrators.
+    #[n(4)]
+    pub override_reason: Option<String>,
+}
+
+impl SubmitRequest {
+    /// Asks to land the newest version now.
+    pub fn new(id: ChangeId) -> Self {
+        let retry_id = new_retry_id();
+        SubmitRequest { id, retry_id, version: None, wait: false, override_reason: None }
+    }
+}
+
+/// The answer to a [`SubmitRequest`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+#[serde(untagged)]
+pub enum Submitted {
+    /// The draft has landed, now or earlier.
+    #[n(0)]
+    Landed {
+        /// Its trunk number.
+        #[n(0)]
+        #[schema(value_type = u64)]
+        seq: Seq,
+    },
+    /// The server will land the draft once it needs nothing more.
+    #[n(1)]
+    Waiting {
+        /// What it needs now.
+        #[n(0)]
+        needs: Vec<Need>,
+    },
+}
+
+/// A draft with its whole review, as a quorum confirms it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct Draft {
+    /// The draft's change id.
+    #[n(0)]
+    #[schema(value_type = String)]
+    pub id: ChangeId,
+    /// Where the draft is in its life.
+    #[n(1)]
+    pub state: DraftState,
+    /// The trunk number of a landed draft.
+    #[n(2)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub seq: Option<Seq>,
+    /// Everyone who saved a version, and the people for whom they act.
+    #[n(3)]
+    pub authors: Vec<String>,
+    /// Oldest first, and not empty.
+    #[n(4)]
+    pub versions: Vec<DraftVersion>,
+    /// The newest vote of each reviewer. `needs` tells whether the votes still count.
+    #[n(5)]
+    pub reviews: Vec<Review>,
+    /// The newest result of each check from each reporter, perhaps of an old version.
+    #[n(6)]
+    pub checks: Vec<CheckReport>,
+    /// The comments, oldest thread first.
+    #[n(7)]
+    pub threads: Vec<Thread>,
+    /// Everything that happened to the draft except its comments, oldest first.
+    #[n(8)]
+    pub events: Vec<DraftEvent>,
+    /// What this draft and those beneath it need before they can land. Empty unless it is open.
+    #[n(9)]
+    pub needs: Vec<Need>,
+    /// Whose submit is waiting for those needs.
+    #[n(10)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub waiting: Option<Actor>,
+}
+
+impl Draft {
+    /// The newest version.
+    pub fn newest(&self) -> &DraftVersion {
+        self.versions.last().expect("a draft has a version")
+    }
+}
+
+/// A comment and the replies to it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct Thread {
+    /// The id of the first comment.
+    #[n(0)]
+    pub id: u64,
+    /// Whether somebody has marked the thread as resolved.
+    #[n(1)]
+    pub resolved: bool,
+    /// Oldest first, and not empty. The first comment says which file and line the thread is about.
+    #[n(2)]
+    pub comments: Vec<PostedComment>,
+}
+
+/// A comment with its author.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct PostedComment {
+    /// The number of the comment's event.
+    #[n(0)]
+    pub id: u64,
+    /// The version that the author looked at.
+    #[n(1)]
+    #[schema(value_type = String)]
+    pub version: VersionNumber,
+    /// The author.
+    #[n(2)]
+    #[serde(flatten)]
+    pub actor: Actor,
+    /// When it was posted, in seconds since 1970.
+    #[n(3)]
+    #[schema(value_type = i64)]
+    pub time: Timestamp,
+    /// The text and its place.
+    #[n(4)]
+    #[serde(flatten)]
+    pub comment: Comment,
+}
+
+/// One thing that keeps a change from landing, and who can give it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, Encode, Decode)]
+pub struct Need {
+    /// For programs.
+    #[n(0)]
+    pub kind: NeedKind,
+    /// For people: one sentence that says all of the rest.
+    #[n(1)]
+    pub message: String,
+    /// The change id of the draft or changeset that has the need.
+    #[n(2)]
+    pub id: String,
+    /// The token names and `@groups` that can meet the need. Empty if no particular name can.
+    #[n(3)]
+    pub who: Vec<String>,
+    /// The first of the paths that have the need.
+    #[n(4)]
+    pub paths: Vec<String>,
+    /// How many paths have the need.
+    #[n(5)]
+    pub path_count: u64,
+    /// Of a check: its name.
+    #[n(6)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check: Option<String>,
+    /// Of approvals: how many are still missing.
+    #[n(7)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub approvals: Option<u32>,
+}
+
+/// What kind of thing a [`Need`] is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NeedKind {
+    /// An owner who is not an author must approve.
+    Approval,
+    /// An owner must withdraw a block.
+    Unblock,
+    /// A check must pass. It has no result yet, or it failed.
+    Check,
+    /// A file must be smaller.
+    SmallerFile,
+    /// The draft must be rebased, because the trunk or the draft beneath it has moved on.
+    Rebase,
+    /// A draft beneath this one was abandoned or has expired, and must be saved again.
+    Reopen,
+    /// A need from a newer version of Trunkline. Its message still applies.
+    #[serde(other)]
+    Unknown,
+}
+
+encode_as!(
+    NeedKind,
+    |kind| (*kind != NeedKind::Unknown).then_some(*kind as u8),
+    |number: Option<usize>| {
+        use NeedKind::*;
+        let kinds = [Approval, Unblock, Check, SmallerFile, Rebase, Reopen];
+        Ok::<_, std::convert::Infallible>(
+            number.and_then(|it| kinds.get(it).copied()).unwrap_or(Unknown),
+        )
+    }
+);
+
+/// Asks for the drafts that meet all of the given conditions, most recently saved first.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
+pub struct DraftQuery {
+    /// The default is [`DraftState::Open`].
+    #[n(0)]
+    pub state: Option<DraftState>,
+    /// Drafts that this name, or one of its agents, has saved.
+    #[n(1)]
+    pub author: Option<String>,
+    /// Drafts on which this name has voted, or which still need an approval that it can give.
+    #[n(2)]
+    pub reviewer: Option<String>,
+    /// Drafts whose newest version touches this file, or anything in this folder.
+    #[n(3)]
+    pub path: Option<RepoPath>,
+    /// The last page's `next`.
+    #[n(4)]
+    pub after: Option<VersionNumber>,
+}
+
+/// One page of the answer to a [`DraftQuery`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct DraftPage {
+    /// There may be none although more follow.
+    #[n(0)]
+    pub drafts: Vec<DraftSummary>,
+    /// The cursor for the next page, or `None` on the last page.
+    #[n(1)]
+    #[schema(value_type = Option<String>)]
+    pub next: Option<VersionNumber>,
+}
+
+/// A draft in a list.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct DraftSummary {
+    /// The newest version. Its message is cut to the first line.
+    #[n(0)]
+    #[serde(flatten)]
+    pub newest: DraftVersion,
+    /// Where the draft is in its life.
+    #[n(1)]
+    pub state: DraftState,
+    /// The trunk number of a landed draft.
+    #[n(2)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub seq: Option<Seq>,
+    /// Everyone who saved a version, and the people for whom they act.
+    #[n(3)]
+    pub authors: Vec<String>,
+    /// The newest vote of each reviewer.
+    #[n(4)]
+    pub reviews: Vec<Review>,
+    /// What this draft itself needs by the policy. The drafts beneath it may need more.
+    #[n(5)]
+    pub needs: Vec<NeedKind>,
+    /// Whether the draft waits for an approval that the query's `reviewer` can give.
+    #[n(6)]
+    pub awaits_reviewer: bool,
+}
+
+/// Consecutive events from the feed of all drafts.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct DraftEvents {
+    /// Empty if nothing happened for about a second.
+    #[n(0)]
+    pub events: Vec<DraftEvent>,
+    /// The number to ask for next.
+    #[n(1)]
+    pub next: EventNumber,
+}

@@ -1,0 +1,76 @@
+//! Forwards the calls about drafts to the replicas, with the caller's own token.
+
+use async_trait::async_trait;
+use trunkline_model::{
+    ChangeId, DraftChange, DraftVersion, EventNumber, Page, RepoPath, VersionNumber,
+};
+use trunkline_protocol::{
+    Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Freshness, Result, SaveRequest,
+    SubmitRequest, Submitted,
+};
+use trunkline_repo::{DraftService, RequestContext};
+
+use crate::RegionalCache;
+use crate::service::charge_for_copy;
+
+#[async_trait]
+impl DraftService for RegionalCache {
+    async fn save_drafts(
+        &self,
+        context: &RequestContext,
+        request: SaveRequest,
+    ) -> Result<Vec<VersionNumber>> {
+        charge_for_copy(context, &request.objects).await?;
+        self.replicas.client_for(context.caller())?.save_drafts(request).await
+    }
+
+    async fn update_draft(&self, context: &RequestContext, update: DraftUpdate) -> Result<Draft> {
+        self.replicas.client_for(context.caller())?.send_draft_update(update).await
+    }
+
+    async fn submit_draft(
+        &self,
+        context: &RequestContext,
+        request: SubmitRequest,
+    ) -> Result<Submitted> {
+        let submitted = self.replicas.client_for(context.caller())?.submit_draft(request).await?;
+        if let Submitted::Landed { seq } = submitted {
+            // As for a land, this cache must not report an older head afterwards.
+            self.trunk.head(seq, Freshness::Confirmed).await?;
+        }
+        Ok(submitted)
+    }
+
+    async fn draft(&self, context: &RequestContext, id: ChangeId) -> Result<Draft> {
+        self.replicas.client_for(context.caller())?.draft(id).await
+    }
+
+    async fn list_drafts(&self, context: &RequestContext, query: DraftQuery) -> Result<DraftPage> {
+        self.replicas.client_for(context.caller())?.list_drafts(query).await
+    }
+
+    async fn draft_version(
+        &self,
+        context: &RequestContext,
+        number: VersionNumber,
+    ) -> Result<DraftVersion> {
+        self.replicas.client_for(context.caller())?.draft_version(number).await
+    }
+
+    async fn draft_changes(
+        &self,
+        context: &RequestContext,
+        number: VersionNumber,
+        after: RepoPath,
+    ) -> Result<Page<DraftChange, RepoPath>> {
+        self.replicas.client_for(context.caller())?.draft_changes_page(number, after).await
+    }
+
+    async fn draft_events(
+        &self,
+        context: &RequestContext,
+        from: Option<EventNumber>,
+    ) -> Result<DraftEvents> {
+        self.replicas.client_for(context.caller())?.draft_events(from).await
+    }
+}
