@@ -264,6 +264,9 @@ pub struct Inherited {
     pub path: String,
     /// Its mode, size and hash, unless it was deleted.
     pub file: Option<(Mode, u64, u64)>,
+    /// Its size once compressed.
+    #[serde(default)]
+    pub compressed_bytes: u64,
 }
 
 /// One changeset of the trunk.

@@ -14,11 +14,16 @@ use crate::git;
 const PIECE_BYTES: u64 = 1 << 20;
 const ZSTD_LEVEL: i32 = 3;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Measured {
     pub hash: u64,
-    /// Zero if the bytes are not at hand.
     pub compressed_bytes: u64,
+}
+
+impl Measured {
+    pub fn of(bytes: &[u8]) -> Result<Self> {
+        scan(bytes, &mut zstd::bulk::Compressor::new(ZSTD_LEVEL)?)
+    }
 }
 
 /// Measures the wanted sources. The others get zeros.
@@ -43,7 +48,7 @@ fn measure_batch(
     for &index in batch {
         match &sources[index] {
             Source::Made(made) => measured.push((index, scan(made.reader(), &mut compressor)?)),
-            &Source::Hashed(hash) => measured.push((index, Measured { hash, compressed_bytes: 0 })),
+            &Source::Measured(known) => measured.push((index, known)),
             Source::Git(id) => blobs.push((index, id)),
         }
     }

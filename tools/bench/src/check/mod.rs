@@ -17,6 +17,7 @@ use std::fmt;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
+pub(crate) use self::contents::Measured;
 pub use self::reads::{Amount, Demand, Warmth};
 pub use self::start::Start;
 use crate::record::{Audit, JobRecord, LandRecord, Record};

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Bound;
 
+use super::contents::Measured;
 use crate::content::Content;
 use crate::trace::{Change, Mode};
 
@@ -13,8 +14,8 @@ pub enum Source {
     Made(Content),
     /// From the Git blob with this id.
     Git(Box<str>),
-    /// Nowhere: an earlier run landed them, and only their hash is known.
-    Hashed(u64),
+    /// Nowhere: an earlier run landed them, and only their measurements are known.
+    Measured(Measured),
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
+use super::contents::Measured;
 use super::model::{Model, Source};
 use crate::git;
 use crate::record::Audit;
@@ -28,7 +29,7 @@ impl Start {
             let fields: Vec<_> = str::from_utf8(&line[..tab])?.split_whitespace().collect();
             let (id, size) = (Source::Git(fields[2].into()), fields[3]);
             let file = match fields[0] {
-                "160000" => (Mode::Gitlink, 0, Source::Hashed(0)),
+                "160000" => (Mode::Gitlink, 0, Source::Measured(Measured::default())),
                 "120000" => (Mode::Symlink, size.parse()?, id),
                 "100755" => (Mode::Exec, size.parse()?, id),
                 _ => (Mode::File, size.parse()?, id),
@@ -52,7 +53,10 @@ impl Start {
             "the repository has {commits} commits, but the run took the import to end at {imported}"
         );
         for inherited in &audit.inherited {
-            let file = inherited.file.map(|(mode, size, hash)| (mode, size, Source::Hashed(hash)));
+            let compressed_bytes = inherited.compressed_bytes;
+            let file = inherited.file.map(|(mode, size, hash)| {
+                (mode, size, Source::Measured(Measured { hash, compressed_bytes }))
+            });
             self.model.set(audit.start, inherited.path.as_bytes(), file);
         }
         Ok((self.model, self.repo))

@@ -86,6 +86,9 @@ pub struct Options {
     /// CI machines at any one time
     #[arg(long)]
     pub machines: Option<usize>,
+    /// Put all CI machines in region 1. With --scale 0.3337, `burst` is then one region at full size
+    #[arg(long)]
+    pub one_region: bool,
     /// Bursts of jobs
     #[arg(long)]
     pub bursts: Option<usize>,
@@ -406,6 +409,7 @@ impl Workload {
         self.writers = options.writers.unwrap_or(scaled(self.writers));
         self.base_lag_mean = options.base_lag.unwrap_or(self.base_lag_mean);
         fleet.machines = options.machines.unwrap_or(scaled(fleet.machines));
+        fleet.in_one_region |= options.one_region;
         fleet.background_per_s = match fleet.background_per_s * scale {
             rate if rate > 1.0 => rate.round(),
             rate => rate,

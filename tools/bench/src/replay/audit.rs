@@ -9,9 +9,9 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::now_us;
+use crate::check::Measured;
 use crate::cluster::{Cluster, Pool, escape};
 use crate::record::{Audit, CatchUp, Inherited, Logged, listing_digest};
 use crate::trace::Mode;
@@ -90,12 +90,14 @@ async fn inherited(pool: &Pool, imported: u64, start: u64) -> Result<Vec<Inherit
     });
     earlier.await?;
     let hashed = |change: Listed| async move {
-        let Some((mode, size)) = change.written() else {
-            return Ok(Inherited { path: change.path, file: None });
-        };
-        let bytes =
-            pool.get(&format!("/v1/file/{start}/{}", escape(&change.path))).await?.found()?;
-        Ok(Inherited { path: change.path, file: bytes.map(|bytes| (mode, size, xxh3_64(&bytes))) })
+        let (written, path) = (change.written(), change.path);
+        let deleted = |path| Ok(Inherited { path, file: None, compressed_bytes: 0 });
+        let Some((mode, size)) = written else { return deleted(path) };
+        let bytes = pool.get(&format!("/v1/file/{start}/{}", escape(&path))).await?.found()?;
+        let Some(bytes) = bytes else { return deleted(path) };
+        let Measured { hash, compressed_bytes } =
+            tokio::task::spawn_blocking(move || Measured::of(&bytes)).await??;
+        Ok(Inherited { path, file: Some((mode, size, hash)), compressed_bytes })
     };
     stream::iter(last.into_values()).map(hashed).buffered(REQUESTS_AT_ONCE).try_collect().await
 }

@@ -44,6 +44,19 @@ fn logged(seq: u64, land: &Land) -> Logged {
     Logged { seq, change_id: land.id.clone(), listing: listing_digest(listed) }
 }
 
+#[test]
+fn files_from_earlier_runs_count_among_the_bytes_that_a_machine_lacked() {
+    let (mut trace, mut record) = (Trace::default(), Record::default());
+    let file = Some((Mode::File, SIZE, content(1).hash()));
+    let inherited = vec![Inherited { path: "a".into(), file, compressed_bytes: 1234 }];
+    record.audit = Some(Audit { start: 1, head: 1, inherited, ..Audit::default() });
+    trace.jobs.push(Job { at_ms: 0, job: 0, machine: 0, after: None, paths: vec!["a".into()] });
+    let outcome = Ok(JobRead { seq: 1, checkout_us: 9_000, ..JobRead::default() });
+    record.jobs.push(JobRecord { job: 0, due_us: 0, target: Target::At(1), outcome });
+    let report = Report::new(&trace, &[record], &[], Start::default(), None).unwrap();
+    assert_eq!(serde_json::to_value(report).unwrap()["jobs"]["lacked_bytes"], 1234);
+}
+
 /// A run in which every answer is right.
 struct Story {
     trace: Trace,

@@ -196,6 +196,15 @@ fn a_crowded_region_is_as_the_table_says() {
 }
 
 #[test]
+fn one_region_can_have_all_machines_of_a_burst() {
+    let options = Options { scale: Some(0.02), one_region: true, ..Options::default() };
+    let Generated { trace, manifest, .. } = generate(Name::Burst, options, 11);
+    let hosts: HashSet<_> =
+        trace.jobs.iter().map(|job| job.machine % manifest.machine_stride).collect();
+    assert_eq!(hosts, (0..19).map(|host| 3 * host + 1).collect());
+}
+
+#[test]
 fn every_workload_survives_its_file_and_follows_its_seed() {
     let dir = tempfile::tempdir().unwrap();
     let file = dir.path().join("trace.jsonl");
