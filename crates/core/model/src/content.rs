@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::id::encode;
 use crate::{
-    BLOB_BYTES_MAX, ContentId, FileEntry, Mode, Object, ObjectId, ObjectKind, UnpackedObject,
+    BLOB_BYTES_MAX, Compression, ContentId, FileEntry, Mode, Object, ObjectId, ObjectKind,
+    UnpackedObject,
 };
 
 // Part of the format: other bounds would give large files other ids.
@@ -127,13 +128,23 @@ pub fn pack_content(bytes: &[u8], mode: Mode) -> (FileEntry, Vec<Object>) {
 pub fn pack_content_from(
     reader: impl Read,
     mode: Mode,
+    on_chunk: impl FnMut(Object) -> io::Result<()>,
+) -> io::Result<(FileEntry, Object)> {
+    pack_content_with(Compression::Fast, reader, mode, on_chunk)
+}
+
+/// Like [`pack_content_from`], with a choice of compression.
+pub fn pack_content_with(
+    compression: Compression,
+    reader: impl Read,
+    mode: Mode,
     mut on_chunk: impl FnMut(Object) -> io::Result<()>,
 ) -> io::Result<(FileEntry, Object)> {
     let mut last = None;
     let entry = split(reader, mode, |kind, plain| {
         // An object is known to be a chunk once another follows it.
         last.take().map_or(Ok(()), &mut on_chunk)?;
-        Ok(last.insert(Object::pack(kind, plain)).id())
+        Ok(last.insert(Object::pack(kind, plain, compression)).id())
     })?;
     Ok((entry, last.expect("every file has an object")))
 }

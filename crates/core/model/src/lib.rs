@@ -32,6 +32,7 @@ pub use change::{Change, Changes, FileEntry, InvalidChanges, Mode};
 pub use changeset::{Changeset, Extensions, Header, Timestamp};
 pub use content::{
     Chunk, ChunkList, Content, WrongContent, identify_content, pack_content, pack_content_from,
+    pack_content_with,
 };
 pub use cost::{LandCost, LandTooLarge};
 pub use draft::{
@@ -43,7 +44,8 @@ pub use id::{
     ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, Seq, TreeId, TrunkId,
 };
 pub use object::{
-    BLOB_BYTES_MAX, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind, UnpackedObject,
+    BLOB_BYTES_MAX, Compression, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind,
+    UnpackedObject,
 };
 pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath};
 pub use revision::{InvalidRevision, Revision, VersionNumber};

@@ -20,23 +20,42 @@ pub const BLOB_BYTES_MAX: usize = 1 << 20;
 pub const OBJECT_BYTES_MAX: usize = 16 << 20;
 
 const HEADER_BYTES: usize = 5;
-const ZSTD_LEVEL: i32 = 3;
 
 thread_local! {
     // Making a zstd context costs more than packing a typical source file.
     static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
 }
 
-/// A compressor takes 1 MiB of memory, and a server packs on hundreds of threads. Compressors are
-/// therefore pooled, and the pool grows only to the number that are in use at once.
-static IDLE_COMPRESSORS: Mutex<Vec<zstd::bulk::Compressor<'static>>> = Mutex::new(Vec::new());
+/// How much time to spend on making a blob small. The choice changes neither its id nor its format.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Compression {
+    /// For a land, which a writer and its CI jobs wait for.
+    Fast,
+    /// For an import, whose contents are packed once and then fetched by every machine. It takes
+    /// about three times as long, and makes source code 8% smaller.
+    Dense,
+}
 
-fn compress(plain: &[u8]) -> Option<Vec<u8>> {
-    let idle = IDLE_COMPRESSORS.lock().ok()?.pop();
-    let mut zstd = idle.or_else(|| zstd::bulk::Compressor::new(ZSTD_LEVEL).ok())?;
-    let compressed = zstd.compress(plain).ok();
-    IDLE_COMPRESSORS.lock().ok()?.push(zstd);
-    compressed
+impl Compression {
+    fn zstd_level(self) -> i32 {
+        match self {
+            Self::Fast => 3,
+            Self::Dense => 7,
+        }
+    }
+
+    fn compress(self, plain: &[u8]) -> Option<Vec<u8>> {
+        /// A compressor takes a few MiB of memory, and a server packs on hundreds of threads.
+        /// Compressors are therefore pooled, and a pool grows only to the number in use at once.
+        static IDLE: [Mutex<Vec<zstd::bulk::Compressor<'static>>>; 2] =
+            [const { Mutex::new(Vec::new()) }; 2];
+        let pool = &IDLE[self as usize];
+        let idle = pool.lock().ok()?.pop();
+        let mut zstd = idle.or_else(|| zstd::bulk::Compressor::new(self.zstd_level()).ok())?;
+        let compressed = zstd.compress(plain).ok();
+        pool.lock().ok()?.push(zstd);
+        compressed
+    }
 }
 
 /// What an object holds.
@@ -108,11 +127,11 @@ pub struct UnpackedObject {
 
 impl Object {
     /// Hashes and compresses. The caller keeps within the kind's size limit.
-    pub(crate) fn pack(kind: ObjectKind, plain: &[u8]) -> Self {
+    pub(crate) fn pack(kind: ObjectKind, plain: &[u8], compression: Compression) -> Self {
         assert!(plain.len() <= kind.plain_bytes_max(), "{kind:?} of {} bytes", plain.len());
         // Trees and chunk lists are mostly hashes, which do not compress.
         let compressed = (kind == ObjectKind::Blob)
-            .then(|| compress(plain))
+            .then(|| compression.compress(plain))
             .flatten()
             .filter(|compressed| compressed.len() < plain.len());
         let length = (plain.len() as u32).to_le_bytes();

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use tokio::sync::mpsc;
-use trunkline_model::{FileEntry, Mode, Object, pack_content_from};
+use trunkline_model::{Compression, FileEntry, Mode, Object, pack_content_with};
 
 use super::repository::{GitId, ObjectReader, Repository, process_count};
 
@@ -56,6 +56,7 @@ fn pack_blob(reader: &mut ObjectReader, id: GitId, chunks: &Sender) -> io::Resul
     let emit = |chunk| {
         chunks.blocking_send(Ok(Packed::Chunk(chunk))).map_err(|_| io::ErrorKind::BrokenPipe.into())
     };
-    let (entry, named) = reader.read(&id, |blob| pack_content_from(blob, Mode::File, emit))?;
+    let (entry, named) =
+        reader.read(&id, |blob| pack_content_with(Compression::Dense, blob, Mode::File, emit))?;
     Ok(Packed::File(id, entry, named))
 }
