@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use trunkline_model::{Mode, pack_content};
 use trunkline_store::{BlobStore, DiskCache};
 
-use crate::harness::{Cluster, Running, numbered, wait_until};
+use crate::harness::{Cluster, Network, Running, numbered, wait_until};
 
 /// Enough that their land is a checkpoint, so that tree nodes are in play.
 const FILES: u64 = 1100;
@@ -118,6 +118,49 @@ fn a_silent_owner_is_passed_over() {
     cluster.signal("cache-1", Signal::CONT);
     let reads = cluster.total("cache", FROM_STORE);
     assert!(reads <= FILES * 11 / 10, "{reads} reads of {FILES} files");
+}
+
+#[test]
+fn jobs_on_a_congested_link_outlast_a_silent_cache_and_spare_the_origin() {
+    // The jobs fetch about 15 MB, which takes the link 8 s.
+    const FILES: u64 = 5000;
+    const MACHINES: u64 = 5;
+    Network::with(|network| {
+        let cluster = &Cluster::with("--replicas 1 --caches 3");
+        cluster.wait_until_stored(cluster.land_numbered(0..FILES));
+        cluster.expect_checkout("before", 1, 0..FILES);
+        let contents = r#"trunkline_cache_upstream_objects_total{kind="content"}"#;
+        wait_until("every file is on two caches", || cluster.total("cache", contents) >= 2 * FILES);
+        let contents_from_origin = || {
+            let sources =
+                [r#"{source="store",kind="content"}"#, r#"{source="replica",kind="content"}"#];
+            let survivors = ["cache-2", "cache-3"].into_iter();
+            let reads = survivors.flat_map(|cache| {
+                sources.map(|labels| cluster.metric(cache, &format!("{FROM_ANYWHERE}{labels}")))
+            });
+            reads.sum::<u64>()
+        };
+        let before = contents_from_origin();
+        assert!(before > 0);
+        let hits = |cache| cluster.metric(cache, "trunkline_cache_hits_total");
+        let hits_before = ["cache-1", "cache-2", "cache-3"].map(hits);
+
+        network.narrow(16);
+        std::thread::scope(|scope| {
+            for machine in 0..MACHINES {
+                scope
+                    .spawn(move || cluster.expect_checkout(&format!("job-{machine}"), 1, 0..FILES));
+            }
+            wait_until("the cache is answering most of the jobs", || {
+                hits("cache-1") - hits_before[0] > MACHINES * FILES / 5
+            });
+            cluster.signal("cache-1", Signal::STOP);
+        });
+        let survivors_hits = hits("cache-2") + hits("cache-3") - hits_before[1] - hits_before[2];
+        assert!(survivors_hits > MACHINES * FILES * 3 / 4, "the standbys took over too little");
+        assert_eq!(contents_from_origin(), before);
+        cluster.signal("cache-1", Signal::CONT);
+    });
 }
 
 #[test]

@@ -46,7 +46,7 @@ impl Network {
                 ));
             }
             test(&Network(()));
-        } else if needs::root() && needs::programs(&["ip", "nft", "setpriv", "unshare"]) {
+        } else if needs::root() && needs::programs(&["ip", "nft", "setpriv", "tc", "unshare"]) {
             let name = std::thread::current().name().unwrap().to_owned();
             let mut again = Command::new("unshare");
             again.arg("--net").arg(std::env::current_exe().unwrap()).args(["--exact", &name]);
@@ -78,6 +78,13 @@ impl Network {
         let rules = Command::new("nft").args(["list chain faults input"]).output().unwrap().stdout;
         let rules = String::from_utf8(rules).unwrap();
         rules.contains("counter packets") && !rules.contains("counter packets 0 ")
+    }
+
+    /// Makes all processes share one link of this rate. Packets wait in its queue for up to 100 ms.
+    pub fn narrow(&self, mbit_per_s: u32) {
+        run(&format!(
+            "tc qdisc replace dev lo root tbf rate {mbit_per_s}mbit burst 16k latency 100ms"
+        ));
     }
 
     pub fn heal(&self) {
