@@ -92,7 +92,9 @@ impl ObjectStore for Store {
     async fn put_opts(&self, key: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
         self.travel().await?;
         let done = self.objects.put_opts(key, bytes, how).await?;
-        self.ids.lock().extend(key.filename().and_then(|name| name.parse::<ObjectId>().ok()));
+        // A staged copy does not count as stored.
+        let id = key.filename().and_then(|name| name.parse::<ObjectId>().ok());
+        self.ids.lock().extend(id.filter(|id| BlobStore::key(*id) == key.as_ref()));
         self.travel().await.map(|()| done)
     }
 

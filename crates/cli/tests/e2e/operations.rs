@@ -89,6 +89,7 @@ fn status_shows_the_leader_lag_backlog_and_hit_rates() {
         let nodes = status(&cluster)["nodes"].as_array().unwrap().clone();
         nodes.iter().any(|node| node["hit_rate"].as_f64() > Some(0.0))
             && nodes[0]["backlog_objects"] == 0
+            && nodes[0]["feature_level"] == nodes[0]["supported_feature_level"]
     });
     let filters = vec![
         (r"\d+\.\d% +", "[RATE]  "),
@@ -101,7 +102,7 @@ fn status_shows_the_leader_lag_backlog_and_hit_rates() {
         assert_snapshot!(cluster.run("cluster status --dir cluster"), @"
         Head 1. Waiting for the blob store: 0 objects, 0 B.
         Members: replica-1.
-        Feature level 1.
+        Feature level 2.
 
         NODE       ROLE    HEAD  LAG  HITS    VERSION  URL
         replica-1  leader  1     0    -       X.Y.Z    http://127.0.0.1:$PORT+0

@@ -4,8 +4,8 @@ use trunkline_model::{
     Change, ChangeId, Chunk, ObjectId, Page, RepoPath, Revision, Selection, Seq, View,
 };
 use trunkline_protocol::wire::{
-    ChangesCall, FindChangeCall, HeadCall, MissingBlobsCall, RevisionsCall, StatusCall, UploadCall,
-    ViewCall,
+    ChangesCall, DraftUploadCall, FindChangeCall, HeadCall, MissingBlobsCall,
+    MissingDraftBlobsCall, RevisionsCall, StatusCall, UploadCall, ViewCall,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, Freshness, LandRequest, LogRequest,
@@ -141,6 +141,16 @@ impl Client {
     /// [`Self::stage`] takes any amount.
     pub async fn upload(&self, objects: Vec<PackedObject>) -> Result<()> {
         self.call(UploadCall(objects)).await
+    }
+
+    /// Like [`Self::missing_blobs`], for a draft that is about to be saved.
+    pub async fn missing_draft_blobs(&self, blobs: Vec<Chunk>) -> Result<Vec<ObjectId>> {
+        self.call(MissingDraftBlobsCall(blobs)).await
+    }
+
+    /// Sends up to 64 MiB of objects for a draft to name. [`Self::stage_draft`] takes any amount.
+    pub async fn upload_for_draft(&self, objects: Vec<PackedObject>) -> Result<()> {
+        self.call(DraftUploadCall(UploadCall(objects))).await
     }
 
     /// Lands a stack, and gives its last number. After a retryable error it may or may not have

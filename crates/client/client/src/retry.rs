@@ -51,6 +51,11 @@ impl Backoff {
     /// spent, so that a call notices the end of an election quickly and does not hammer a cluster
     /// that is down.
     pub(crate) fn after(&mut self, error: &Error) -> Option<Instant> {
+        if error.made_progress == Some(true) {
+            // A node that relays the request passes the progress on to its own caller.
+            self.reset();
+            return matches!(self.retry_policy, RetryPolicy::For(_)).then(Instant::now);
+        }
         self.failures += 1;
         // During an upgrade, another node may support the request.
         let may_pass_elsewhere =

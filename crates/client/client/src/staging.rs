@@ -1,4 +1,4 @@
-//! Sends a land's contents. They are uploaded in batches while the rest are still being packed.
+//! Sends the contents of a land or a draft. They are uploaded in batches while the rest are still being packed.
 //! Before a batch is sent, the replicas say which of its contents they have already. A
 //! land that fits in one batch sends its contents inline instead, which saves a round trip.
 
@@ -53,6 +53,7 @@ pub struct Staging {
     /// Whether the land's contents are uploaded, as opposed to sent inline.
     is_uploading: bool,
     sends_known_blobs: bool,
+    is_for_draft: bool,
     uploads: JoinSet<Result<()>>,
 }
 
@@ -73,8 +74,14 @@ impl Client {
             batch_bytes: 0,
             is_uploading: false,
             sends_known_blobs: false,
+            is_for_draft: false,
             uploads: JoinSet::new(),
         }
+    }
+
+    /// Starts to gather the contents of a draft, or of a stack of drafts.
+    pub fn stage_draft(&self) -> Staging {
+        Staging { is_for_draft: true, ..self.stage() }
     }
 }
 
@@ -162,7 +169,9 @@ impl Staging {
     fn start_upload(&mut self) {
         self.batch_bytes = 0;
         let batch = std::mem::take(&mut self.batch);
-        self.uploads.spawn(upload(self.client.clone(), batch, self.sends_known_blobs));
+        let Staging { sends_known_blobs, is_for_draft, .. } = *self;
+        let client = self.client.clone();
+        self.uploads.spawn(BatchUpload { client, batch, sends_known_blobs, is_for_draft }.run());
     }
 
     async fn wait_until_fewer_than(&mut self, uploads: usize) -> Result<()> {
@@ -177,30 +186,45 @@ impl Staging {
     }
 }
 
-async fn upload(client: Client, objects: Vec<Object>, sends_known_blobs: bool) -> Result<()> {
-    let deadline = Instant::now() + OVERLOAD_PATIENCE;
-    loop {
-        let outcome = match sends_known_blobs {
-            true => client.upload(objects.iter().cloned().map(PackedObject::from).collect()).await,
-            false => upload_missing(&client, &objects).await,
-        };
-        match outcome {
-            Err(error) if error.code == ErrorCode::Overloaded && Instant::now() < deadline => {
-                sleep(OVERLOAD_PAUSE).await;
-            }
-            outcome => return outcome,
-        }
-    }
+struct BatchUpload {
+    client: Client,
+    batch: Vec<Object>,
+    sends_known_blobs: bool,
+    is_for_draft: bool,
 }
 
-async fn upload_missing(client: &Client, objects: &[Object]) -> Result<()> {
-    let is_blob = |object: &&Object| object.kind() == ObjectKind::Blob;
-    let describe = |blob: &Object| Chunk { blob: blob.id(), size: blob.plain_len() as u32 };
-    let blobs = objects.iter().filter(is_blob).map(describe).collect();
-    let missing: HashSet<_> = client.missing_blobs(blobs).await?.into_iter().collect();
-    let needed = objects.iter().filter(|object| !is_blob(object) || missing.contains(&object.id()));
-    let needed = Vec::from_iter(needed.cloned().map(PackedObject::from));
-    if needed.is_empty() { Ok(()) } else { client.upload(needed).await }
+impl BatchUpload {
+    async fn run(self) -> Result<()> {
+        let deadline = Instant::now() + OVERLOAD_PATIENCE;
+        loop {
+            match self.attempt().await {
+                Err(error) if error.code == ErrorCode::Overloaded && Instant::now() < deadline => {
+                    sleep(OVERLOAD_PAUSE).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn attempt(&self) -> Result<()> {
+        let mut needed = self.batch.clone();
+        if !self.sends_known_blobs {
+            let is_blob = |object: &Object| object.kind() == ObjectKind::Blob;
+            let describe = |blob: &Object| Chunk { blob: blob.id(), size: blob.plain_len() as u32 };
+            let blobs = needed.iter().filter(|it| is_blob(it)).map(describe).collect();
+            let missing: HashSet<_> = HashSet::from_iter(match self.is_for_draft {
+                true => self.client.missing_draft_blobs(blobs).await?,
+                false => self.client.missing_blobs(blobs).await?,
+            });
+            needed.retain(|object| !is_blob(object) || missing.contains(&object.id()));
+        }
+        let needed = Vec::from_iter(needed.into_iter().map(PackedObject::from));
+        match self.is_for_draft {
+            _ if needed.is_empty() => Ok(()),
+            true => self.client.upload_for_draft(needed).await,
+            false => self.client.upload(needed).await,
+        }
+    }
 }
 
 /// Sends a large file's chunks as they are made, and returns what is left.

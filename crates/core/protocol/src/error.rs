@@ -145,6 +145,10 @@ pub struct Error {
     /// Of a refusal by the policy: what the change needs. It is boxed to keep every result small.
     #[n(5)]
     pub needs: Option<Box<Needs>>,
+    /// Set if the request takes too long for one attempt, and this attempt has done a part of the work.
+    /// The next attempt continues from there, so the caller should not give up.
+    #[n(9)]
+    pub made_progress: Option<bool>,
 }
 
 /// All that keeps a change from landing.
@@ -161,6 +165,7 @@ impl Error {
             touched_by: Vec::new(),
             seq: None,
             needs: None,
+            made_progress: None,
         }
     }
 

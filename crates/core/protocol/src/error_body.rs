@@ -58,6 +58,7 @@ impl From<ErrorBody> for Error {
         let text = body.paths.into_iter().flatten().map(String::into_bytes);
         let binary = body.paths_base64.iter().filter_map(|path| BASE64_STANDARD.decode(path).ok());
         Error {
+            made_progress: None,
             code: body.error.as_received(body.retryable),
             message: body.message,
             paths: text.chain(binary).filter_map(|path| RepoPath::new(path).ok()).collect(),

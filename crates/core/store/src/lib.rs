@@ -1,7 +1,8 @@
 //! Where objects are kept: permanently in the blob store, and temporarily in caches.
 //!
 //! - [`BlobStore`] holds one object for each id, in a local folder or behind any S3 endpoint. An
-//!   object is durable once its put returns, and every get verifies the object.
+//!   object is durable once its put returns, and every get verifies the object. Contents that have
+//!   not landed are *staged* under a separate prefix for each week, which is deleted as a whole.
 //! - [`DiskCache`] keeps a bounded number of bytes on a local disk, and may drop any of them.
 //! - [`SingleFlight`] merges concurrent cache misses, so that a key which many callers want is
 //!   fetched once.

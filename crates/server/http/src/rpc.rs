@@ -12,9 +12,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::Budget;
 use trunkline_model::Seq;
 use trunkline_protocol::wire::{
-    Call, ChangesCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftVersionCall, FeedCall,
-    FindChangeCall, Frame, HeadCall, MissingBlobsCall, ObjectsCall, RevisionsCall, StatusCall,
-    UploadCall, ViewCall, Wire, encode_objects,
+    Call, ChangesCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftUploadCall,
+    DraftVersionCall, FeedCall, FindChangeCall, Frame, HeadCall, MissingBlobsCall,
+    MissingDraftBlobsCall, ObjectsCall, RevisionsCall, StatusCall, UploadCall, ViewCall, Wire,
+    encode_objects,
 };
 use trunkline_protocol::{
     AdminRequest, BlameRequest, DraftQuery, DraftUpdate, LandRequest, LogRequest, ManifestRequest,
@@ -69,6 +70,15 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         .write(RoutePolicy::UPLOAD, |node, context, UploadCall(objects)| async move {
             node.upload(&context, objects).await
         })
+        .write(RoutePolicy::UPLOAD, |node, context, MissingDraftBlobsCall(blobs)| async move {
+            node.missing_draft_blobs(&context, blobs).await
+        })
+        .write(
+            RoutePolicy::UPLOAD,
+            |node, context, DraftUploadCall(UploadCall(objects))| async move {
+                node.upload_for_draft(&context, objects).await
+            },
+        )
         .write(RoutePolicy::LAND, |node, context, request: LandRequest| async move {
             node.land(&context, request).await
         })

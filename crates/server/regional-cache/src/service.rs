@@ -150,6 +150,23 @@ impl WriteService for RegionalCache {
         self.replicas.client_for(context.caller())?.upload(objects).await
     }
 
+    async fn missing_draft_blobs(
+        &self,
+        context: &RequestContext,
+        blobs: Vec<Chunk>,
+    ) -> Result<Vec<ObjectId>> {
+        self.replicas.client_for(context.caller())?.missing_draft_blobs(blobs).await
+    }
+
+    async fn upload_for_draft(
+        &self,
+        context: &RequestContext,
+        objects: Vec<PackedObject>,
+    ) -> Result<()> {
+        charge_for_copy(context, &objects).await?;
+        self.replicas.client_for(context.caller())?.upload_for_draft(objects).await
+    }
+
     async fn land(&self, context: &RequestContext, request: LandRequest) -> Result<Seq> {
         let client = self.replicas.client_for(context.caller())?;
         charge_for_copy(context, &request.objects).await?;

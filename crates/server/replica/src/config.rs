@@ -10,10 +10,13 @@ pub struct Limits {
     /// lands that bring more are refused as overloaded.
     pub backlog_bytes_max: u64,
     /// While the blob store lacks this many bytes of uploads, further uploads wait. From half of
-    /// this on, the oldest uploads are stored even if no land has named them.
+    /// this on, the oldest uploads that no land has named move to the blob store's staging area.
     pub upload_backlog_bytes_max: u64,
     /// An upload that no land names is kept at least this long, and about twice as long at most.
     pub upload_keep_s: u64,
+    /// The length of the weeks by which drafts and staged contents expire. A draft lives for five to
+    /// six weeks after its last save. The leader's setting applies.
+    pub week_s: u64,
     /// The largest file that may land.
     pub file_bytes_max: u64,
     /// The most that the files of one land may add up to, which bounds what the land adds to a
@@ -34,6 +37,7 @@ impl Default for Limits {
             backlog_bytes_max: 4 << 30,
             upload_backlog_bytes_max: 4 << 30,
             upload_keep_s: 3 * 60 * 60,
+            week_s: 7 * 24 * 60 * 60,
             file_bytes_max: 8 << 30,
             land_file_bytes_max: 32 << 30,
             tree_cache_bytes: 128 << 20,

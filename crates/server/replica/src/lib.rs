@@ -16,6 +16,7 @@
 
 mod config;
 mod feature_level;
+mod garbage;
 mod maintenance;
 mod service;
 mod state;
@@ -24,6 +25,6 @@ mod write_behind;
 
 pub use config::Limits;
 pub use feature_level::software;
-pub use service::{Replica, ReplicaComponents};
+pub use service::{Replica, ReplicaComponents, stage_draft_contents};
 pub use state::{State, state_folder};
 pub use threads::Threads;

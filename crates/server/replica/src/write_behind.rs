@@ -19,8 +19,8 @@ use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::Role;
 use trunkline_model::{Object, ObjectId};
 use trunkline_state::{
-    BacklogBatch, BatchNumber, Command, InlineObject, StateInfo, Tables, Upload, UploadNumber,
-    UploadStatus, backlog_object, uploaded_object,
+    BacklogBatch, BatchNumber, Command, InlineObject, STAGING_FEATURE_LEVEL, StateInfo, Tables,
+    Upload, UploadNumber, UploadStatus, backlog_object, uploaded_object,
 };
 
 use crate::service::Replica;
@@ -49,7 +49,7 @@ const MARK_DELAY: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How many named uploads are chosen at a time. The store idles briefly between two choices.
 const NAMED_UPLOADS_AT_ONCE: usize = 1024;
-/// Likewise for uploads that are stored only to make room.
+/// Likewise for uploads that move to staging to make room.
 const HELD_UPLOADS_AT_ONCE: usize = 64;
 
 #[derive(Default)]
@@ -120,48 +120,43 @@ fn read_backlog(
     Ok((groups.finish(), through))
 }
 
-/// Stores the uploads that lands have named. While uploads take half of their room, it also stores
-/// the oldest others, so that a land may be larger than that room.
+/// Stores the uploads that lands have named. While uploads take half of their room, it also moves
+/// the oldest others to staging, so that a land may be larger than that room.
 async fn store_uploads(replica: &Replica) -> io::Result<()> {
-    let (grouping, held_bytes_max) =
-        (grouping(replica), replica.limits.upload_backlog_bytes_max / 2);
-    let mut none_held_through = 0;
+    let held_bytes_max = replica.limits.upload_backlog_bytes_max / 2;
+    let mut staged_through = 0;
     loop {
-        let has_work = |info: &StateInfo| {
-            info.uploads.named_objects > 0 || info.uploads.unstored_bytes > held_bytes_max
+        let is_crowded = |info: &StateInfo| {
+            info.uploads.unstored_bytes > held_bytes_max
+                && info.feature_level >= STAGING_FEATURE_LEVEL
         };
-        replica.state.reach(has_work).await;
-        let choose =
-            move |live: &LiveState| choose_uploads(live, none_held_through, held_bytes_max);
-        let chosen;
-        (chosen, none_held_through) = replica.state.read(choose).await?;
-        if chosen.is_empty() {
+        replica.state.reach(|info| info.uploads.named_objects > 0 || is_crowded(info)).await;
+        let named = replica.state.read(|live| Upload::oldest_named(live, NAMED_UPLOADS_AT_ONCE));
+        let (named, before) = (named.await?, replica.state.info());
+        if !named.is_empty() {
+            store_and_mark(replica, upload_groups(replica, named), Command::UploadsStored).await?;
+            continue;
+        }
+        if is_crowded(&before) {
+            // An expiry stops early at an upload that a land has named meanwhile.
+            if staged_through <= before.uploads.expired_through {
+                staged_through = stage_oldest_uploads(replica, held_bytes_max).await?;
+            }
+            propose(replica, Command::ExpireUploads(staged_through)).await;
+        }
+        if replica.state.info().uploads.expired_through == before.uploads.expired_through {
             // An earlier leader's mark or an expiry took the work away.
             sleep(RETRY_PAUSE).await;
         }
-        let reads = stream::try_unfold(VecDeque::from(chosen), move |chosen| async move {
-            if chosen.is_empty() {
-                return io::Result::Ok(None);
-            }
-            let (groups, rest) =
-                replica.state.read(move |live| read_uploads(live, chosen, grouping)).await?;
-            Ok(Some((stream::iter(groups).map(io::Result::Ok), rest)))
-        });
-        store_and_mark(replica, reads.try_flatten().boxed(), Command::UploadsStored).await?;
     }
 }
 
-/// The uploads to store next, and the new `none_held_through`: the number up to which no upload
-/// is held once the chosen uploads are stored.
-fn choose_uploads(
-    live: &LiveState,
-    none_held_through: UploadNumber,
-    held_bytes_max: u64,
-) -> io::Result<(Vec<UploadNumber>, UploadNumber)> {
-    let mut chosen = Upload::oldest_named(live, NAMED_UPLOADS_AT_ONCE)?;
-    let totals = StateInfo::read(live)?.uploads;
-    let mut through = none_held_through.max(totals.expired_through);
-    if chosen.is_empty() {
+/// Copies the oldest held uploads to staging, where a land can still find their contents once they
+/// have expired. Returns the number up to which every held upload has been copied.
+async fn stage_oldest_uploads(replica: &Replica, held_bytes_max: u64) -> io::Result<UploadNumber> {
+    let choose = move |live: &LiveState| {
+        let totals = StateInfo::read(live)?.uploads;
+        let (mut chosen, mut through) = (Vec::new(), totals.expired_through);
         let mut excess_bytes = totals.unstored_bytes.saturating_sub(held_bytes_max);
         while excess_bytes > 0 && through < totals.last && chosen.len() < HELD_UPLOADS_AT_ONCE {
             through += 1;
@@ -171,8 +166,42 @@ fn choose_uploads(
                 chosen.push(through);
             }
         }
-    }
-    Ok((chosen, through))
+        Ok((chosen, through))
+    };
+    let (chosen, through) = replica.state.read(choose).await?;
+    let stage = |group: Group| async move {
+        while replica
+            .store
+            .stage_all(replica.state.info().week(), group.objects.clone())
+            .await
+            .is_err()
+        {
+            counter!("trunkline_write_behind_failures_total").increment(1);
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
+    };
+    upload_groups(replica, chosen)
+        .try_for_each_concurrent(grouping(replica).at_once, stage)
+        .await?;
+    Ok(through)
+}
+
+/// The contents of these uploads, read from the state as they are needed.
+fn upload_groups(
+    replica: &Replica,
+    uploads: Vec<UploadNumber>,
+) -> BoxStream<'_, io::Result<Group>> {
+    let grouping = grouping(replica);
+    let reads = stream::try_unfold(VecDeque::from(uploads), move |chosen| async move {
+        if chosen.is_empty() {
+            return io::Result::Ok(None);
+        }
+        let (groups, rest) =
+            replica.state.read(move |live| read_uploads(live, chosen, grouping)).await?;
+        Ok(Some((stream::iter(groups).map(io::Result::Ok), rest)))
+    });
+    reads.try_flatten().boxed()
 }
 
 /// Reads whole uploads, until they have filled a group. Also returns the uploads that are left.

@@ -122,6 +122,20 @@ pub trait WriteService: Send + Sync + 'static {
     /// Verifies objects and makes them durable, for a later land to name.
     async fn upload(&self, context: &RequestContext, objects: Vec<PackedObject>) -> Result<()>;
 
+    /// Like [`Self::missing_blobs`], for a draft that is about to be saved.
+    async fn missing_draft_blobs(
+        &self,
+        context: &RequestContext,
+        blobs: Vec<Chunk>,
+    ) -> Result<Vec<ObjectId>>;
+
+    /// Verifies objects and stages them in the blob store, for a draft to name.
+    async fn upload_for_draft(
+        &self,
+        context: &RequestContext,
+        objects: Vec<PackedObject>,
+    ) -> Result<()>;
+
     /// Lands a stack, and gives the number of its last changeset.
     async fn land(&self, context: &RequestContext, request: LandRequest) -> Result<Seq>;
 }

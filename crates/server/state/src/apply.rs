@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, Refusal, Reply, StateInfo, Tables, Writes, backlog,
-    check_feature_level, rule, staging, tokens, uploads,
+    check_feature_level, rule, staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -84,6 +84,8 @@ fn execute(state: &mut Transaction<'_>, command: Command) -> io::Result<Reply> {
             check_feature_level(level)?;
             state.info.feature_level = state.info.feature_level.max(level);
         }
+        Command::Tick(number) => weeks::tick(&mut state.info, number),
+        Command::BlobsStored(blobs) => uploads::add_lasting_receipts(state, &blobs)?,
         Command::Noop => {}
     }
     Ok(Ok(Outcome::Done))

@@ -4,7 +4,9 @@ use std::io;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use trunkline_model::{ChangesDigest, Header, Object, ObjectId, ObjectKind, RepoPath, Seq, codec};
+use trunkline_model::{
+    ChangesDigest, Chunk, Header, Object, ObjectId, ObjectKind, RepoPath, Seq, codec,
+};
 
 use crate::limits::{DROP_CONTENTS_MEMORY_BYTES, WRITE_OVERHEAD_BYTES};
 use crate::tables::{decode, encode};
@@ -24,7 +26,10 @@ use crate::{BatchNumber, UploadNumber};
 /// Raise this constant when you add a command, add a field that affects a command's outcome, or
 /// change what a command writes. A new field of a row must stay absent below the new level, because
 /// replicas compare digests of the bytes that they write.
-pub const FEATURE_LEVEL: u32 = 1;
+pub const FEATURE_LEVEL: u32 = 2;
+
+/// From this level on, every replica looks for contents in the blob store's staging area.
+pub const STAGING_FEATURE_LEVEL: u32 = 2;
 
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
@@ -144,6 +149,14 @@ pub enum Command {
     /// forgets some more.
     #[n(11)]
     ExpireUploads(#[n(0)] UploadNumber),
+    /// Records that a part of a [week](crate::Week) has passed. Only the tick after the state's last
+    /// tick has an effect, so a duplicate has none.
+    #[n(20)]
+    Tick(#[n(0)] u64),
+    /// Records that the blob store holds these blobs for good, although no upload brought them. A
+    /// duplicate is harmless, because the blob store still holds them.
+    #[n(21)]
+    BlobsStored(#[n(0)] Vec<Chunk>),
 }
 
 /// A well-formed stack of changesets that land together. Only a [`Proposal`](crate::Proposal) makes
@@ -308,6 +321,7 @@ impl Command {
             | Command::Revoke { .. }
             | Command::RaiseFeatureLevel(_)
             | Command::Noop => 1,
+            Command::Tick(_) | Command::BlobsStored(_) => STAGING_FEATURE_LEVEL,
         }
     }
 }

@@ -41,6 +41,9 @@ pub struct StateInfo {
     /// The contents that came ahead of lands.
     #[n(9)]
     pub uploads: UploadTotals,
+    /// The last [tick](crate::Command::Tick), from which the [week](Self::week) follows.
+    #[n(20)]
+    pub ticks: Option<u64>,
 }
 
 /// Backlog batches are numbered from 1, in the order of the log.
@@ -99,6 +102,7 @@ impl Default for StateInfo {
             digest: [0; 32],
             uploads: UploadTotals::default(),
             turn: 0,
+            ticks: None,
         }
     }
 }
@@ -129,6 +133,7 @@ impl StateInfo {
         assert!(self.feature_level >= before.feature_level, "the feature level fell");
         assert!(self.backlog.last >= before.backlog.last, "a backlog batch number would be reused");
         assert!(self.backlog.stored_through >= before.backlog.stored_through);
+        assert!(self.ticks >= before.ticks, "a closed week would be reopened");
         assert!(self.uploads.last >= before.uploads.last, "an upload number would be reused");
         assert!(self.uploads.expired_through >= before.uploads.expired_through);
     }

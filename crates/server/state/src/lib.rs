@@ -48,16 +48,17 @@ mod tables;
 mod tokens;
 mod transaction;
 mod uploads;
+mod weeks;
 
 pub use apply::{Applied, apply};
 pub use backlog::{BacklogBatch, backlog_object};
 pub use command::{
-    Command, EntryHeader, FEATURE_LEVEL, Fragment, InlineObject, PreparedLand, StagingId, TokenId,
-    UploadedObject, check_feature_level,
+    Command, EntryHeader, FEATURE_LEVEL, Fragment, InlineObject, PreparedLand,
+    STAGING_FEATURE_LEVEL, StagingId, TokenId, UploadedObject, check_feature_level,
 };
 pub use history::{LandRecord, find_change};
 pub use info::{Backlog, BatchNumber, StateInfo, UploadNumber, UploadTotals};
-pub use limits::{ENTRY_BYTES, PAGE_CHANGES_MAX};
+pub use limits::{ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
 pub use memory::MemoryTables;
 pub use path_key::{PathKey, PathWalk};
 pub use proposal::{InvalidProposal, LandEntries, Proposal};
@@ -66,6 +67,7 @@ pub use staging::{StagedLand, staged_lands};
 pub use tables::{KeyRange, Rows, Table, Tables, Writes};
 pub use tokens::revocations;
 pub use uploads::{Upload, UploadReceipt, UploadStatus, uploaded_object};
+pub use weeks::Week;
 
 /// Reads an object that came in the log, with a land or ahead of one. If an accepted land names the
 /// object and this gives `None`, the blob store has it.

@@ -36,3 +36,9 @@ pub(crate) const EXPIRE_OBJECTS_MAX: u64 = 2048;
 /// no file list names, so an edit of such a file does not send them again. It costs one row for at
 /// least 256 KiB of history.
 pub(crate) const LASTING_RECEIPT_BYTES_MIN: u32 = 256 << 10;
+
+/// A restart of every replica loses the tick that was under way, which delays expiry by 6 hours.
+pub const TICKS_PER_WEEK: u64 = 28;
+
+/// A draft's version lives for the rest of the week in which it was saved, and this many more.
+pub(crate) const VERSION_LIFETIME_WEEKS: u64 = 5;

@@ -2,7 +2,7 @@
 //!
 //! An upload is durable once it is committed, so no land waits for the blob store. The upload is
 //! *held* until an accepted land names one of its objects. The leader then copies the upload to the
-//! blob store. An upload that no land names expires, and the blob store never sees it.
+//! blob store. An upload that no land names expires, and never gets a permanent key there.
 //!
 //! One object can be in many uploads, and the state keeps one copy of it. Two rules make that safe
 //! without a reference count:
@@ -15,7 +15,7 @@ use std::io;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use trunkline_model::ObjectId;
+use trunkline_model::{Chunk, ObjectId};
 
 use crate::limits::{EXPIRE_OBJECTS_MAX, LASTING_RECEIPT_BYTES_MIN};
 use crate::tables::{damaged, read};
@@ -59,7 +59,8 @@ struct ObjectList(#[n(0)] Vec<ObjectId>);
 /// What a land needs to know about an uploaded object, so that it does not have to read the object.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
 pub struct UploadReceipt {
-    /// The newest upload that lists the object. `None` if that upload was stored and has expired.
+    /// The newest upload that lists the object. `None` if no upload lists the object, and the blob
+    /// store holds it for good.
     #[n(0)]
     pub upload: Option<UploadNumber>,
     /// The object's plain size, if the object is a blob.
@@ -190,6 +191,18 @@ pub(crate) fn mark_stored(state: &mut Transaction<'_>, numbers: &[UploadNumber])
         state.put(Table::Pending, &upload_key(UPLOAD, number), &stored);
         for id in existing_objects(state, number)? {
             state.set(Table::Contents, &object_key(CONTENT, id), None);
+        }
+    }
+    Ok(())
+}
+
+/// Gives large blobs that were copied out of staging the receipts that an upload would have left.
+pub(crate) fn add_lasting_receipts(state: &mut Transaction<'_>, blobs: &[Chunk]) -> io::Result<()> {
+    for Chunk { blob, size } in blobs {
+        // A receipt that names an upload must stay, because that upload's expiry drops the content.
+        if *size >= LASTING_RECEIPT_BYTES_MIN && UploadReceipt::read(state, *blob)?.is_none() {
+            let receipt = UploadReceipt { upload: None, blob_size: Some(*size) };
+            state.put(Table::Pending, &object_key(RECEIPT, *blob), &receipt);
         }
     }
     Ok(())

@@ -98,6 +98,28 @@ impl Wire for UploadCall {
     }
 }
 
+/// Asks which of these blobs a writer must send before it saves a draft.
+#[derive(Debug, Encode, Decode)]
+pub struct MissingDraftBlobsCall(#[n(0)] pub Vec<Chunk>);
+
+/// Stages objects for a draft to name.
+#[derive(Debug)]
+pub struct DraftUploadCall(pub UploadCall);
+
+impl Wire for DraftUploadCall {
+    fn encode(&self) -> Bytes {
+        self.0.encode()
+    }
+
+    fn decode(bytes: Bytes) -> Result<Self> {
+        UploadCall::decode(bytes).map(DraftUploadCall)
+    }
+
+    fn decoded_bytes(bytes: &Bytes) -> Result<usize> {
+        UploadCall::decoded_bytes(bytes)
+    }
+}
+
 macro_rules! calls {
     ($($route:literal: $call:ty => $reply:ty $(, up to $bytes_max:expr)? $(, version $version:path)?;)*) => {$(
         impl Call for $call {
@@ -128,10 +150,12 @@ calls! {
     "log": LogRequest => Vec<Summary>;
     "manifest": ManifestRequest => Manifest, up to 64 << 20;
     "missing-blobs": MissingBlobsCall => Vec<ObjectId>, up to 4 << 20;
+    "missing-draft-blobs": MissingDraftBlobsCall => Vec<ObjectId>, up to 4 << 20;
     "objects": ObjectsCall => Frame, up to 34 * OBJECT_IDS_MAX + 1024;
     "revisions": RevisionsCall => Vec<PathRevision>;
     "status": StatusCall => Status;
     "upload": UploadCall => (), up to 64 << 20;
+    "upload-for-draft": DraftUploadCall => (), up to 64 << 20;
     "view": ViewCall => View;
 }
 
@@ -166,7 +190,7 @@ as_message! {
     DraftCall, DraftChangesCall, DraftEventsCall, DraftQuery, DraftUpdate, DraftVersionCall,
     SubmitRequest, Draft, DraftEvents, DraftPage, DraftVersion, Page<DraftChange, RepoPath>, Submitted,
     AdminRequest, BlameRequest, ChangesCall, FeedCall, FindChangeCall, HeadCall, LogRequest,
-    MissingBlobsCall, ObjectsCall, RevisionsCall, StatusCall, ViewCall,
+    MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall, StatusCall, ViewCall,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
 }
 

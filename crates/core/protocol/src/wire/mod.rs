@@ -15,9 +15,9 @@ mod reader;
 
 use bytes::Bytes;
 pub use calls::{
-    ChangesCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftVersionCall, FeedCall,
-    FindChangeCall, HeadCall, MissingBlobsCall, OBJECT_IDS_MAX, ObjectsCall, RevisionsCall,
-    StatusCall, UploadCall, ViewCall,
+    ChangesCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftUploadCall, DraftVersionCall,
+    FeedCall, FindChangeCall, HeadCall, MissingBlobsCall, MissingDraftBlobsCall, OBJECT_IDS_MAX,
+    ObjectsCall, RevisionsCall, StatusCall, UploadCall, ViewCall,
 };
 pub use frame::{Frame, FrameReader, encode_objects};
 

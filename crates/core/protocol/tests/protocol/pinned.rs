@@ -118,6 +118,11 @@ pub fn samples() -> Vec<Sample> {
             "MissingBlobsCall",
             MissingBlobsCall(vec![Chunk { blob: ObjectId([7; 32]), size: 9 }]),
         ),
+        message(
+            "MissingDraftBlobsCall",
+            MissingDraftBlobsCall(vec![Chunk { blob: ObjectId([7; 32]), size: 9 }]),
+        ),
+        message("DraftUploadCall", DraftUploadCall(UploadCall(objects()))),
         message("MissingBlobsReply", vec![ObjectId([7; 32])]),
         message("ObjectsCall", ObjectsCall(vec![file.content.into()], ObjectRequester::LocalOnly)),
         message("RevisionsCall", RevisionsCall(log())),

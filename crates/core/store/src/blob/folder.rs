@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use trunkline_model::Object;
 
 use super::endpoints::TIMEOUT;
-use super::{BlobStore, Error};
+use super::{Area, Error, staging};
 
 /// Each thread writes one batch at a time. An fsync of the Raft log may wait behind all those
 /// batches.
@@ -33,6 +33,8 @@ const BATCH_BYTES: usize = 512 << 10;
 pub(super) struct Folder {
     pub(super) path: PathBuf,
     threads: Arc<Semaphore>,
+    /// The week whose staging folder was most recently made durable.
+    prepared_week: Mutex<Option<u64>>,
 }
 
 impl Folder {
@@ -41,17 +43,35 @@ impl Folder {
     pub(super) fn open(path: &Path) -> io::Result<Self> {
         trunkline_auth::make_private_folder(path)?;
         (0..=u8::MAX).try_for_each(|first_byte| fs::create_dir_all(subfolder(path, first_byte)))?;
-        // Only writers need the staging folders, and a reader may lack the permission to create
+        // Only writers need the temporary folders, and a reader may lack the permission to create
         // them.
-        (0..THREADS).for_each(|number| _ = fs::create_dir_all(staging_folder(path, number)));
+        (0..THREADS).for_each(|number| _ = fs::create_dir_all(temporary_folder(path, number)));
         let path = path.canonicalize()?;
         path.ancestors().take(2).try_for_each(sync)?;
-        Ok(Folder { path, threads: Arc::new(Semaphore::new(THREADS)) })
+        Ok(Folder {
+            path,
+            threads: Arc::new(Semaphore::new(THREADS)),
+            prepared_week: Mutex::default(),
+        })
     }
 
-    pub(super) async fn put_all(&self, objects: Vec<Object>) -> Result<(), Error> {
+    pub(super) async fn put_all(&self, area: Area, objects: Vec<Object>) -> Result<(), Error> {
+        let write = move |path: &Path, batch: &[Object]| write_files(path, area, batch);
+        if let Area::Staging(week) = area {
+            let once = || vec![vec![week]];
+            if *self.prepared_week.lock() != Some(week) {
+                self.run_on_threads(once(), |path, week| make_week_folder(path, week[0])).await?;
+                *self.prepared_week.lock() = Some(week);
+            }
+            let written = self.run_on_threads(batches(objects), write).await;
+            // The folder may have been deleted, so the next put makes it again.
+            written.inspect_err(|_| *self.prepared_week.lock() = None)?;
+            return self
+                .run_on_threads(once(), |path, week| sync(&week_folder(path, week[0])))
+                .await;
+        }
         let touched: BTreeSet<u8> = objects.iter().map(|object| object.id().0[0]).collect();
-        self.run_on_threads(batches(objects), write_files).await?;
+        self.run_on_threads(batches(objects), write).await?;
         let touched = Vec::from_iter(touched);
         let batches = touched.chunks(BATCH_OBJECTS).map(<[u8]>::to_vec).collect();
         self.run_on_threads(batches, |path, batch| {
@@ -60,12 +80,31 @@ impl Folder {
         .await
     }
 
+    /// Deletes the staging folders of the weeks before `first_kept`, and returns those weeks.
+    pub(super) async fn delete_weeks_before(&self, first_kept: u64) -> Result<Vec<u64>, Error> {
+        let path = self.path.clone();
+        let delete = move || {
+            let entries = match fs::read_dir(path.join(staging::PREFIX)) {
+                Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+                entries => entries?.collect::<io::Result<Vec<_>>>()?,
+            };
+            let weeks = entries.iter().filter_map(|it| it.file_name().to_str()?.parse().ok());
+            let closed = Vec::from_iter(weeks.filter(|week| *week < first_kept));
+            closed.iter().try_for_each(|week| fs::remove_dir_all(week_folder(&path, *week)))?;
+            io::Result::Ok(closed)
+        };
+        let deleted = async { tokio::task::spawn_blocking(delete).await? };
+        deleted.await.map_err(|cause: io::Error| {
+            Error::Unavailable(format!("cannot delete from {}: {cause}", self.path.display()))
+        })
+    }
+
     /// Runs `work` on each batch. It never retries, because a second fsync can succeed although the
     /// data of the first was lost.
     async fn run_on_threads<T: Send + 'static>(
         &self,
         batches: Vec<Vec<T>>,
-        work: fn(&Path, &[T]) -> io::Result<()>,
+        work: impl Fn(&Path, &[T]) -> io::Result<()> + Copy + Send + 'static,
     ) -> Result<(), Error> {
         let one = |batch: Vec<T>| async move {
             let (path, permit) = (self.path.clone(), self.threads.clone().acquire_owned().await);
@@ -88,8 +127,23 @@ fn subfolder(path: &Path, first_byte: u8) -> PathBuf {
     path.join(format!("{first_byte:02x}"))
 }
 
-fn staging_folder(path: &Path, number: usize) -> PathBuf {
+fn temporary_folder(path: &Path, number: usize) -> PathBuf {
     path.join(format!("drafts/{number}"))
+}
+
+fn week_folder(path: &Path, week: u64) -> PathBuf {
+    path.join(staging::PREFIX).join(week.to_string())
+}
+
+fn make_week_folder(path: &Path, week: u64) -> io::Result<()> {
+    // `create_dir_all` would also make the store's own folder, which may be an unmounted volume.
+    for folder in [path.join(staging::PREFIX), week_folder(path, week)] {
+        match fs::create_dir(&folder) {
+            Err(cause) if cause.kind() != io::ErrorKind::AlreadyExists => return Err(cause),
+            _ => sync(folder.parent().expect("it is inside the store"))?,
+        }
+    }
+    Ok(())
 }
 
 fn sync(folder: &Path) -> io::Result<()> {
@@ -110,14 +164,15 @@ fn batches(objects: Vec<Object>) -> Vec<Vec<Object>> {
 }
 
 /// Writes, syncs and renames a file for each object. The caller must still sync the subfolders.
-fn write_files(path: &Path, objects: &[Object]) -> io::Result<()> {
+fn write_files(path: &Path, area: Area, objects: &[Object]) -> io::Result<()> {
     // Files created in one folder are adjacent on the disk. Threads use different folders to avoid
     // lock contention.
     static NEXT_FOLDER: AtomicUsize = AtomicUsize::new(0);
-    let staging = staging_folder(path, NEXT_FOLDER.fetch_add(1, Ordering::Relaxed) % THREADS);
+    let temporary = temporary_folder(path, NEXT_FOLDER.fetch_add(1, Ordering::Relaxed) % THREADS);
     let mut files = Vec::with_capacity(objects.len());
     for object in objects {
-        let mut file = tempfile::Builder::new().make_in(&staging, |name| File::create_new(name))?;
+        let mut file =
+            tempfile::Builder::new().make_in(&temporary, |name| File::create_new(name))?;
         file.as_file_mut().write_all(object.packed())?;
         files.push(file);
     }
@@ -130,7 +185,7 @@ fn write_files(path: &Path, objects: &[Object]) -> io::Result<()> {
     static MOVING: Mutex<()> = Mutex::new(());
     let _moving = MOVING.lock();
     for (file, object) in files.into_iter().zip(objects) {
-        file.persist(path.join(BlobStore::key(object.id())))?;
+        file.persist(path.join(area.key(object.id())))?;
     }
     Ok(())
 }

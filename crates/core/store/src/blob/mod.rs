@@ -5,6 +5,7 @@ mod config;
 mod endpoints;
 mod folder;
 mod read;
+mod staging;
 
 use std::sync::Arc;
 
@@ -40,6 +41,24 @@ pub enum Error {
 impl From<Error> for trunkline_protocol::Error {
     fn from(cause: Error) -> Self {
         Self::unavailable(cause.to_string())
+    }
+}
+
+/// A part of the blob store. One object may have a copy in several areas.
+#[derive(Debug, Clone, Copy)]
+enum Area {
+    /// The objects that are kept for good.
+    Permanent,
+    /// The objects that were staged in this week.
+    Staging(u64),
+}
+
+impl Area {
+    fn key(self, id: ObjectId) -> String {
+        match self {
+            Area::Permanent => BlobStore::key(id),
+            Area::Staging(week) => format!("{}/{week}/{id}", staging::PREFIX),
+        }
     }
 }
 
@@ -124,7 +143,11 @@ impl BlobStore {
     /// Stores the object durably, replacing any copy under its id, including a damaged one. An
     /// interrupted put never harms an existing copy.
     pub async fn put(&self, object: &Object) -> Result<(), Error> {
-        self.write(&Self::key(object.id()), object.packed()).await?;
+        self.put_in(Area::Permanent, object).await
+    }
+
+    async fn put_in(&self, area: Area, object: &Object) -> Result<(), Error> {
+        self.write(&area.key(object.id()), object.packed()).await?;
         count_written(1, object.packed().len());
         Ok(())
     }
@@ -149,11 +172,16 @@ impl BlobStore {
 
     /// Stores many objects. After an error, any of them may or may not have been stored.
     pub async fn put_all(&self, objects: Vec<Object>) -> Result<(), Error> {
+        self.put_all_in(Area::Permanent, objects).await
+    }
+
+    async fn put_all_in(&self, area: Area, objects: Vec<Object>) -> Result<(), Error> {
         if let Some(folder) = &self.folder {
             let (count, bytes) = (objects.len(), objects.iter().map(|it| it.packed().len()).sum());
-            return folder.put_all(objects).await.inspect(|()| count_written(count, bytes));
+            return folder.put_all(area, objects).await.inspect(|()| count_written(count, bytes));
         }
-        let puts = stream::iter(objects).map(|object| async move { self.put(&object).await });
+        let puts =
+            stream::iter(objects).map(|object| async move { self.put_in(area, &object).await });
         puts.buffer_unordered(self.writes.concurrency).try_collect().await
     }
 

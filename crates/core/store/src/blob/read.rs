@@ -13,7 +13,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_model::{OBJECT_BYTES_MAX, Object, ObjectId};
 
-use super::{BlobStore, Error};
+use super::{Area, BlobStore, Error};
 
 /// A folder is read in batches, each on one thread. Reading through `object_store` would switch
 /// threads twice per object, which costs several times as much as the read.
@@ -26,12 +26,20 @@ pub type ReadResult = (ObjectId, Result<Option<Object>, Error>);
 impl BlobStore {
     /// The verified object, or `None` if the store lacks it.
     pub async fn get(&self, id: ObjectId) -> Result<Option<Object>, Error> {
-        self.read_batch(vec![id]).await.remove(0).1
+        self.read_batch(Area::Permanent, vec![id]).await.remove(0).1
     }
 
     /// Reads every id, and returns the results in batches and in any order. Each read is a separate
     /// task, so a slow consumer holds none of the store's permits.
     pub fn get_all(&self, ids: Vec<ObjectId>) -> BoxStream<'static, Vec<ReadResult>> {
+        self.get_all_in(Area::Permanent, ids)
+    }
+
+    pub(super) fn get_all_in(
+        &self,
+        area: Area,
+        ids: Vec<ObjectId>,
+    ) -> BoxStream<'static, Vec<ReadResult>> {
         let (batch_objects, at_once) = match self.folder {
             Some(_) => (BATCH_OBJECTS, BATCHES_AT_ONCE),
             None => (1, self.reads.concurrency),
@@ -41,30 +49,38 @@ impl BlobStore {
         let read = move |batch: Vec<ObjectId>| {
             let (store, ids) = (store.clone(), batch.clone());
             let task =
-                AbortOnDropHandle::new(tokio::spawn(async move { store.read_batch(ids).await }));
+                AbortOnDropHandle::new(tokio::spawn(
+                    async move { store.read_batch(area, ids).await },
+                ));
             async move { task.await.unwrap_or_else(|cause| all_failed(batch, &cause)) }
         };
         let answers = stream::iter(batches).map(read).buffer_unordered(at_once);
         answers.ready_chunks(at_once).map(|batches| batches.concat()).fuse().boxed()
     }
 
-    async fn read_batch(&self, ids: Vec<ObjectId>) -> Vec<ReadResult> {
+    async fn read_batch(&self, area: Area, ids: Vec<ObjectId>) -> Vec<ReadResult> {
         let Some(folder) = self.folder.clone() else {
             let read = |id| async move {
-                (id, verify(id, self.circuit_breaker.guard(self.clone().read_remote(id)).await))
+                (
+                    id,
+                    verify(
+                        id,
+                        self.circuit_breaker.guard(self.clone().read_remote(area, id)).await,
+                    ),
+                )
             };
             return stream::iter(ids).then(read).collect().await;
         };
         let _permit = self.reads.permits.acquire().await.expect("the semaphore is never closed");
         counter!("trunkline_store_reads_total").increment(ids.len() as u64);
-        let read = move |id| (id, verify(id, read_file(&folder.path.join(Self::key(id)))));
+        let read = move |id| (id, verify(id, read_file(&folder.path.join(area.key(id)))));
         let batch = ids.clone();
         let answers = tokio::task::spawn_blocking(move || batch.into_iter().map(read).collect());
         answers.await.unwrap_or_else(|cause| all_failed(ids, &cause))
     }
 
-    async fn read_remote(self, id: ObjectId) -> Result<Option<Bytes>, Error> {
-        let key = &Path::from(Self::key(id));
+    async fn read_remote(self, area: Area, id: ObjectId) -> Result<Option<Bytes>, Error> {
+        let key = &Path::from(area.key(id));
         let read = |store: Arc<dyn ObjectStore>| async move {
             counter!("trunkline_store_reads_total").increment(1);
             match store.get(key).await {

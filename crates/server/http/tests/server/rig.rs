@@ -295,6 +295,18 @@ impl WriteService for Node {
         Ok(())
     }
 
+    async fn missing_draft_blobs(
+        &self,
+        _: &RequestContext,
+        _: Vec<Chunk>,
+    ) -> Result<Vec<ObjectId>> {
+        unscripted()
+    }
+
+    async fn upload_for_draft(&self, _: &RequestContext, _: Vec<PackedObject>) -> Result<()> {
+        unscripted()
+    }
+
     async fn land(&self, _: &RequestContext, request: LandRequest) -> Result<Seq> {
         self.script.lock().lands.push((RequestId::current(), request));
         self.strike().await.map(|()| HEAD)

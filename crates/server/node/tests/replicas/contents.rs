@@ -11,7 +11,7 @@ use trunkline_protocol::{
 
 use crate::harness::{Cluster, cat, draft, grant, many_files, path, request, settled, until};
 
-fn naming(id: &str, file: FileEntry) -> LandRequest {
+pub fn naming(id: &str, file: FileEntry) -> LandRequest {
     let stack = vec![draft(id, vec![Change::write(path(id), file)])];
     LandRequest { base: Seq::ZERO, base_id: None, stack, objects: Vec::new(), ..Default::default() }
 }
@@ -136,7 +136,7 @@ async fn contents_that_are_stored_in_batches_all_reach_the_store() {
 }
 
 /// A file whose content does not compress, and is too large to share a log entry with its land.
-fn incompressible(name: &str, seed: u8) -> [(&str, Vec<u8>); 1] {
+pub fn incompressible(name: &str, seed: u8) -> [(&str, Vec<u8>); 1] {
     let block = |index: u32| pack_content(format!("{seed} {index}").as_bytes(), Mode::File).0;
     [(name, (0..25_000).flat_map(|index| block(index).content.0).collect())]
 }
@@ -155,7 +155,7 @@ async fn a_large_land_that_is_sure_to_conflict_stores_nothing() {
     assert_eq!(answers.next().await.unwrap().map(drop).unwrap_err().code, ErrorCode::NotFound);
 }
 
-async fn writer(admin: &Client, name: &str) -> Client {
+pub async fn writer(admin: &Client, name: &str) -> Client {
     let create = AdminRequest::CreateToken { grant: grant(name, Role::Land, &[]), lifetime_s: 600 };
     match admin.admin(create).await {
         Ok(AdminReply::Token(token)) => admin.with_token(&token).unwrap(),
@@ -186,14 +186,14 @@ async fn what_a_token_stores_ahead_of_a_verdict_counts_against_its_own_quota() {
 }
 
 /// Lands a file of 12 MB that does not compress, as the client library does.
-async fn land_large_file(client: &Client, name: &str) -> Result<(Seq, FileEntry)> {
+pub async fn land_large_file(client: &Client, name: &str) -> Result<(Seq, FileEntry)> {
     let bytes: Vec<u8> = (0..15).flat_map(|seed| incompressible(name, seed)[0].1.clone()).collect();
     let mut staging = client.stage();
     let file = staging.add(FileSource::Bytes(bytes.into()), Mode::File).await?;
     Ok((staging.land(Seq::ZERO, naming(name, file).stack).await?, file))
 }
 
-async fn assert_file_reaches_the_store(cluster: &Cluster, file: FileEntry) {
+pub async fn assert_file_reaches_the_store(cluster: &Cluster, file: FileEntry) {
     let store = cluster.store();
     let list = until(async || store.get(file.content.into()).await.unwrap()).await;
     let Ok(Content::Chunked(list)) = file.open(list.unpack()) else { panic!("it is no list") };

@@ -6,4 +6,5 @@ mod harness;
 mod lands;
 mod large_lands;
 mod recovery;
+mod staging;
 mod validation;

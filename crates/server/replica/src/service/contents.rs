@@ -1,20 +1,27 @@
 //! The check that every content a land names exists and is what its file says.
 //!
 //! Once a land is accepted its files must be readable for good, and the log cannot look: applying
-//! never reads the blob store. So this is the only place where that is made sure of.
+//! never reads the blob store. So this is the only place where that is made sure of. A draft's
+//! contents pass the same check.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::io;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 use trunkline_admission::Budget;
 use trunkline_model::{
-    ChunkList, Content, ContentId, FileEntry, Mode, Object, ObjectId, ObjectKind, is_git_commit_id,
+    BLOB_BYTES_MAX, ChunkList, Content, ContentId, FileEntry, Mode, Object, ObjectId, ObjectKind,
+    is_git_commit_id,
 };
 use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
-use trunkline_state::{UploadNumber, UploadReceipt, backlog_object, uploaded_object};
+use trunkline_state::{
+    StateInfo, Upload, UploadNumber, UploadReceipt, UploadStatus, Week, backlog_object,
+    uploaded_object,
+};
 
+use super::staging::fresh_blob_size;
 use super::{Replica, disk_error};
 use crate::state::LiveState;
 
@@ -25,6 +32,10 @@ const PLAIN_BYTES_MAX: usize = 4 << 30;
 pub(super) const LOGGED_OBJECT_BYTES_MAX: usize = 2 << 20;
 /// A land is answered within seconds even if the store hangs. What was found by then is remembered.
 const STORE_SILENCE_MAX: Duration = Duration::from_secs(3);
+/// Contents move between uploads, staging and the permanent keys in batches of about this size.
+pub(super) const MOVE_BATCH_BYTES: usize = 8 << 20;
+/// Bounds the time of a batch of small contents, so that a request can report its progress in time.
+const STORE_BATCH_OBJECTS: usize = 512;
 
 /// What an object adds to a log entry.
 pub(super) fn logged_bytes(object: &Object) -> usize {
@@ -60,7 +71,7 @@ fn check_chunk_list(object: &Object) -> Result<()> {
     })
 }
 
-fn remember_stored(replica: &Replica, object: &Object) {
+pub(super) fn remember_stored(replica: &Replica, object: &Object) {
     if object.kind() == ObjectKind::Blob {
         replica.stored_blobs.insert(object.id(), object.plain_len() as u32);
     }
@@ -73,8 +84,14 @@ pub(super) struct Contents {
     offered: HashMap<ObjectId, Object>,
     /// Came with the request and are named, so they go into the log, always in one order.
     inline: BTreeMap<ObjectId, Object>,
-    /// The uploads in which named contents were found.
+    /// The named contents that were found in each upload.
+    found_in_uploads: BTreeMap<UploadNumber, BTreeSet<ObjectId>>,
+    /// The uploads that the land relies on, and that are stored whole if it is accepted.
     pub(super) uploads: BTreeSet<UploadNumber>,
+    /// Of a draft: the week in which it is saved. A land cannot rely on staged contents.
+    pub(super) draft_week: Option<Week>,
+    /// The size of the named files, each counted once.
+    size_bytes: u64,
     /// Files and chunks whose content has not been found yet.
     sought: Vec<FileEntry>,
     seen: HashSet<FileEntry>,
@@ -87,6 +104,18 @@ impl Contents {
         objects: Vec<PackedObject>,
         budget: &Budget,
     ) -> Result<Self> {
+        Self::of_files(Self::files_of(stack), objects, budget)
+    }
+
+    pub(super) fn files_of(stack: &[NewChangeset]) -> Vec<FileEntry> {
+        stack.iter().flat_map(|it| it.changes.iter()).filter_map(|change| change.file).collect()
+    }
+
+    pub(super) fn of_files(
+        files: Vec<FileEntry>,
+        objects: Vec<PackedObject>,
+        budget: &Budget,
+    ) -> Result<Self> {
         if objects.iter().any(|object| object.packed.len() > LOGGED_OBJECT_BYTES_MAX) {
             return Err(Error::too_large(
                 "an object over 2 MiB cannot be sent inline; upload it first",
@@ -95,8 +124,8 @@ impl Contents {
         let offered =
             verify(objects, budget)?.into_iter().map(|object| (object.id(), object)).collect();
         let mut contents = Contents { offered, ..Contents::default() };
-        let changes = stack.iter().flat_map(|draft| draft.changes.iter());
-        changes.filter_map(|change| change.file).for_each(|file| contents.seek(file));
+        files.into_iter().for_each(|file| contents.seek(file));
+        contents.size_bytes = contents.sought.iter().fold(0, |sum, it| it.size.saturating_add(sum));
         Ok(contents)
     }
 
@@ -118,9 +147,15 @@ impl Contents {
                 self.accept(file, &object)?;
                 continue;
             }
+            let staged = self.draft_week.and_then(|week| fresh_blob_size(replica, id, week));
+            if is_plain_blob(&file, staged) {
+                continue;
+            }
             // Uploads come first, so that landing a content again repairs a damaged copy.
             let receipt = UploadReceipt::read(live, id).map_err(disk_error)?;
-            self.uploads.extend(receipt.and_then(|receipt| receipt.upload));
+            if let Some(number) = receipt.and_then(|receipt| receipt.upload) {
+                self.found_in_uploads.entry(number).or_default().insert(id);
+            }
             if is_plain_blob(&file, receipt.and_then(|receipt| receipt.blob_size))
                 || is_plain_blob(&file, replica.stored_blobs.get(&id))
                 || derived.has_landed(&file).unwrap_or(false)
@@ -142,45 +177,99 @@ impl Contents {
         Ok(self.sought.is_empty())
     }
 
-    /// Reads what is still sought from the blob store, and refuses the land if a content is not there.
-    /// The chunks of the lists that were found are sought next.
-    pub(super) async fn find_in_store(&mut self, replica: &Replica, budget: &Budget) -> Result<()> {
-        let mut files = std::mem::take(&mut self.sought);
-        while !files.is_empty() {
-            let permit = budget.fetches(files.len()).await;
-            let batch = files.split_off(files.len() - permit.amount());
-            let missing = self.read_from_store(replica, batch).await?;
-            // One missing content refuses the land, so the search ends with the batch that lacks it.
-            if let Some(content) = missing.first() {
-                permit.release_with_penalty(missing.len());
-                return Err(Error::invalid(format!(
-                    "the content {content} was not sent with the land, and was not uploaded in the \
-                     last few hours; send it again"
-                )));
+    /// Chooses the uploads to rely on, once every content has been found.
+    ///
+    /// An upload is stored whole. So the contents are taken out of a held upload, and treated as
+    /// inline, if that upload also has objects that the land does not name. A draft takes its
+    /// contents out of every held upload. This stops early once it has taken a batch.
+    pub(super) fn settle_uploads(&mut self, live: &LiveState) -> io::Result<()> {
+        let mut taken_bytes = 0;
+        while taken_bytes < MOVE_BATCH_BYTES
+            && let Some((number, ids)) = self.found_in_uploads.pop_first()
+        {
+            let must_take = Upload::read(live, number)?.is_some_and(|upload| {
+                let is_partly_used = upload.object_count > ids.len() as u64;
+                upload.status == UploadStatus::Held && (is_partly_used || self.draft_week.is_some())
+            });
+            for id in ids.into_iter().filter(|_| must_take) {
+                if let Some(object) = live.verified(uploaded_object(live, id)?)? {
+                    taken_bytes += logged_bytes(&object);
+                    self.inline.insert(id, object);
+                }
+            }
+            // An object that is absent from an unexpired upload is in the blob store. An expired
+            // upload stays in the list, so that the request is refused and sent again.
+            let has_expired = number <= StateInfo::read(live)?.uploads.expired_through;
+            if has_expired || !must_take && self.draft_week.is_none() {
+                self.uploads.insert(number);
             }
         }
         Ok(())
     }
 
-    /// Returns the contents that the blob store lacks.
+    /// Whether [`Self::settle_uploads`] has more to do.
+    pub(super) fn has_unsettled_uploads(&self) -> bool {
+        !self.found_in_uploads.is_empty()
+    }
+
+    /// The size of the named files, whether or not their contents are new.
+    pub(super) fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// Reads from the blob store until nothing is sought, or until it has found staged contents.
+    /// It returns those with their weeks, and the caller must make them as durable as it needs them.
+    /// The chunks of the lists that were found are sought next.
+    pub(super) async fn find_in_store(
+        &mut self,
+        replica: &Replica,
+        budget: &Budget,
+    ) -> Result<Vec<(Week, Object)>> {
+        let mut files = std::mem::take(&mut self.sought);
+        let mut staged = Vec::new();
+        while !files.is_empty() && staged.is_empty() {
+            let permit = budget.fetches(batch_length(&files)).await;
+            let batch = files.split_off(files.len() - permit.amount());
+            let mut missing = self.read_from_store(replica, batch).await?;
+            let ids = BTreeSet::from_iter(missing.iter().map(|file| ObjectId::from(file.content)));
+            let weeks = replica.state.info().open_weeks();
+            let search = replica.store.find_staged(weeks, Vec::from_iter(ids));
+            staged = timeout(STORE_SILENCE_MAX, search).await.map_err(|_| silent_store())??;
+            let by_id: HashMap<_, _> = staged.iter().map(|(_, it)| (it.id(), it)).collect();
+            for file in missing.extract_if(.., |file| by_id.contains_key(&file.content.into())) {
+                self.accept(file, by_id[&file.content.into()])?;
+            }
+            // One missing content refuses the land, so the search ends with the batch that lacks it.
+            if let Some(FileEntry { content, .. }) = missing.first() {
+                permit.release_with_penalty(missing.len());
+                return Err(Error::invalid(format!(
+                    "the content {content} was not sent with the change, and was not uploaded in \
+                     the last few hours; send it again"
+                )));
+            }
+        }
+        self.sought.append(&mut files);
+        Ok(staged)
+    }
+
+    /// Returns the files whose contents have no permanent key in the blob store.
     async fn read_from_store(
         &mut self,
         replica: &Replica,
         files: Vec<FileEntry>,
-    ) -> Result<Vec<ContentId>> {
+    ) -> Result<Vec<FileEntry>> {
         let get =
             |file: FileEntry| async move { (file, replica.store.get(file.content.into()).await) };
         let mut answers = stream::iter(files).map(get).buffer_unordered(replica.store.reads_max());
-        let silent = |_| Error::unavailable("the blob store does not answer; retry shortly");
         let mut missing = Vec::new();
         while let Some((file, answer)) =
-            timeout(STORE_SILENCE_MAX, answers.next()).await.map_err(silent)?
+            timeout(STORE_SILENCE_MAX, answers.next()).await.map_err(|_| silent_store())?
         {
             if let Some(object) = answer? {
                 remember_stored(replica, &object);
                 self.accept(file, &object)?;
             } else {
-                missing.push(file.content);
+                missing.push(file);
             }
         }
         Ok(missing)
@@ -213,6 +302,11 @@ impl Contents {
         self.inline.values().map(logged_bytes).sum()
     }
 
+    /// Sends contents that [`Self::find_in_store`] returned into the log with the land.
+    pub(super) fn add_inline(&mut self, objects: Vec<Object>) {
+        self.inline.extend(objects.into_iter().map(|object| (object.id(), object)));
+    }
+
     pub(super) fn take_inline(&mut self) -> Vec<Object> {
         std::mem::take(&mut self.inline).into_values().collect()
     }
@@ -221,6 +315,21 @@ impl Contents {
     pub(super) fn are_all_found(&self) -> bool {
         self.sought.is_empty()
     }
+}
+
+/// How many of the last files to read from the blob store at once.
+fn batch_length(files: &[FileEntry]) -> usize {
+    let mut bytes = 0;
+    let fits = |file: &&FileEntry| {
+        let had_room = bytes < MOVE_BATCH_BYTES as u64;
+        bytes += file.size.min(BLOB_BYTES_MAX as u64);
+        had_room
+    };
+    files.iter().rev().take(STORE_BATCH_OBJECTS).take_while(fits).count()
+}
+
+fn silent_store() -> Error {
+    Error::unavailable("the blob store does not answer; retry shortly")
 }
 
 /// Whether a blob of this size fits the file, with no need to see its bytes.

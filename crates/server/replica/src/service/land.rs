@@ -8,13 +8,14 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::{counter, histogram};
 use tokio::time::timeout;
 use trunkline_admission::Budget;
-use trunkline_model::{ChangesetId, Extensions, Header, LandCost, Seq};
+use trunkline_model::{ChangesetId, Extensions, Header, LandCost, Object, Seq};
 use trunkline_protocol::{Authorship, Caller, Error, ErrorCode, LandRequest, NewChangeset, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Command, InlineObject, LandEntries, Outcome, Proposal, Refusal};
+use trunkline_state::{Command, InlineObject, LandEntries, Outcome, Proposal, Refusal, Week};
 
-use super::contents::Contents;
+use super::contents::{Contents, MOVE_BATCH_BYTES};
 use super::pacing::{charge_until_caught_up, propose_verdict};
+use super::staging::{self, CopyProgress};
 use super::validate::validate_stack;
 use super::{Replica, disk_error, unexpected, uploads};
 use crate::Limits;
@@ -33,6 +34,21 @@ struct Candidate {
     /// The base's number, and the id of the changeset that the client has for that number.
     known_base: Option<(Seq, ChangesetId)>,
     contents: Contents,
+    /// Staged contents that must get their permanent keys before the land is proposed.
+    to_store: Vec<Object>,
+}
+
+impl Candidate {
+    /// Decides how contents that are only staged become durable for good.
+    fn add_staged(&mut self, staged: Vec<(Week, Object)>, limits: &Limits) {
+        let objects = staged.into_iter().map(|(_, object)| object).collect();
+        // Uploads that take half of their room are moved to staging. A larger land would push its
+        // own contents out of the log again, and never have all of them there.
+        match self.contents.size_bytes() <= limits.upload_backlog_bytes_max / 4 {
+            true => self.contents.add_inline(objects),
+            false => self.to_store = objects,
+        }
+    }
 }
 
 /// A land as it goes into the log.
@@ -51,7 +67,8 @@ enum Step {
     Ready(Box<Ready>),
     /// It names a base or a content that this replica does not know of.
     Unresolved(Box<Candidate>),
-    /// Its inline contents are too large for its log entry, so they must be uploaded first.
+    /// Its inline contents are too large for its log entry, so they must be uploaded first. Or it
+    /// has staged contents to store.
     Oversized(Box<Candidate>),
 }
 
@@ -84,7 +101,7 @@ async fn decide(replica: &Replica, context: &RequestContext, request: LandReques
     };
     let mut step = replica.compute(budget, first_step).await?;
 
-    let mut is_confirmed = false;
+    let (mut progress, mut is_confirmed) = (CopyProgress::start(), false);
     loop {
         let candidate = match step {
             Step::Landed(seq) => return Ok(seq),
@@ -93,16 +110,27 @@ async fn decide(replica: &Replica, context: &RequestContext, request: LandReques
                 return propose(replica, budget, *ready, cost).await;
             }
             Step::Oversized(mut candidate) => {
-                let objects = candidate.contents.take_inline();
-                let numbers = uploads::replicate(replica, context, objects).await?;
-                candidate.contents.uploads.extend(numbers);
+                let to_store = std::mem::take(&mut candidate.to_store);
+                if to_store.is_empty() {
+                    let objects = candidate.contents.take_inline();
+                    let numbers = uploads::replicate(replica, context, objects).await?;
+                    candidate.contents.uploads.extend(numbers);
+                } else {
+                    staging::store_for_good(replica, context, to_store).await?;
+                }
+                if !candidate.contents.are_all_found() {
+                    progress.check()?;
+                }
                 candidate
             }
             Step::Unresolved(mut candidate) => {
                 let has_base = replica.state.reach(|info| info.head >= base);
                 let has_base = timeout(CATCH_UP_TIMEOUT, has_base).await.is_ok();
                 if is_confirmed {
-                    find_in_store_or_refuse(replica, budget, &mut candidate, base).await?;
+                    let staged =
+                        find_in_store_or_refuse(replica, budget, &mut candidate, base).await?;
+                    progress.add(&staged);
+                    candidate.add_staged(staged, &replica.limits);
                 } else if !has_base || !candidate.contents.are_all_found() {
                     // The missing base or contents may have reached another replica a moment ago.
                     // This very land may have done so too. Catching up is far quicker than asking
@@ -126,7 +154,7 @@ async fn find_in_store_or_refuse(
     budget: &Budget,
     candidate: &mut Candidate,
     base: Seq,
-) -> Result<()> {
+) -> Result<Vec<(Week, Object)>> {
     // A land whose base is beyond the head must stay out of the log. A late duplicate of the entry
     // could be accepted once that base exists.
     match candidate.proposal.check_base(replica.state.info().head) {
@@ -147,7 +175,7 @@ fn validate(context: &RequestContext, request: LandRequest, limits: &Limits) -> 
     let drafts = stack.iter_mut().map(|draft| (header(caller, draft), &draft.changes));
     let known_base = base_id.filter(|_| base > Seq::ZERO).map(|id| (base, id));
     let proposal = Proposal::new(token_id(caller), base, drafts).map_err(proposal_error)?;
-    Ok(Candidate { proposal, known_base, contents })
+    Ok(Candidate { proposal, known_base, contents, to_store: Vec::new() })
 }
 
 fn header(Caller { grant, issuer, .. }: &Caller, draft: &mut NewChangeset) -> Header {
@@ -185,18 +213,29 @@ fn next_step(replica: &Replica, live: &LiveState, mut candidate: Candidate) -> R
     {
         return Err(Error::lost_base(base));
     }
-    if candidate.contents.find_nearby(replica, live)? && has_base {
-        if candidate.contents.inline_bytes() > replica.entry_bytes {
-            return Ok(match is_sure_to_be_refused(&candidate.proposal, live) {
-                true => ready(candidate.proposal, Vec::new()),
-                false => Step::Oversized(Box::new(candidate)),
-            });
-        }
-        let Candidate { proposal, mut contents, .. } = candidate;
-        let inline = contents.take_inline().into_iter().map(InlineObject::from).collect();
-        return Ok(ready(proposal.with_uploads(Vec::from_iter(contents.uploads)), inline));
+    let are_all_found = candidate.contents.find_nearby(replica, live)?;
+    if !has_base {
+        return Ok(Step::Unresolved(Box::new(candidate)));
     }
-    Ok(Step::Unresolved(Box::new(candidate)))
+    let Candidate { contents, to_store, .. } = &mut candidate;
+    if are_all_found {
+        contents.settle_uploads(live).map_err(disk_error)?;
+    }
+    // While contents are still sought, only a full batch is worth an upload.
+    let inline_bytes_max = if are_all_found { replica.entry_bytes } else { MOVE_BATCH_BYTES / 8 };
+    if contents.inline_bytes() > inline_bytes_max || !to_store.is_empty() {
+        return Ok(match is_sure_to_be_refused(&candidate.proposal, live) {
+            true => ready(candidate.proposal, Vec::new()),
+            false => Step::Oversized(Box::new(candidate)),
+        });
+    }
+    if !are_all_found {
+        return Ok(Step::Unresolved(Box::new(candidate)));
+    }
+    let Candidate { proposal, mut contents, .. } = candidate;
+    assert!(!contents.has_unsettled_uploads(), "settling stops early only with a full batch");
+    let inline = contents.take_inline().into_iter().map(InlineObject::from).collect();
+    Ok(ready(proposal.with_uploads(Vec::from_iter(contents.uploads)), inline))
 }
 
 /// Whether the log will refuse a land whose base exists, so that its contents need not be sent.

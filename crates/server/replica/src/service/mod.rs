@@ -8,6 +8,7 @@ mod history;
 mod land;
 mod objects;
 mod pacing;
+mod staging;
 mod uploads;
 mod validate;
 mod views;
@@ -39,8 +40,9 @@ use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteS
 use trunkline_state::{Outcome, Reply, decode_reply, find_change};
 use trunkline_store::BlobStore;
 
+pub use self::staging::stage as stage_draft_contents;
 use crate::state::{LiveState, State, refusal_error};
-use crate::{Limits, feature_level, maintenance, write_behind};
+use crate::{Limits, feature_level, garbage, maintenance, write_behind};
 
 /// How long a read waits for this replica to reach a trunk number, or to compute derived data.
 const READ_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -86,6 +88,8 @@ pub struct ReplicaInner {
     pub(crate) store: BlobStore,
     /// The uncompressed sizes of blobs that were recently found in the blob store.
     stored_blobs: Cache<ObjectId, u32>,
+    /// The blobs that this replica has recently staged, or has found in staging.
+    staged_blobs: Cache<ObjectId, staging::StagedBlob>,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
     upload_entries: Semaphore,
     views: views::ViewCache,
@@ -114,6 +118,7 @@ impl Replica {
             tasks.spawn(threads.clone().keep_running(worker.run(state.clone())));
         }
         tasks.spawn(write_behind::keep_storing(replica.clone()));
+        tasks.spawn(garbage::keep_collecting(replica.clone()));
         tasks.spawn(maintenance::run(replica.clone()));
         tasks.spawn(feature_level::keep_raising(replica.log.clone(), state.clone()));
         (replica, tasks)
@@ -142,6 +147,7 @@ impl Replica {
             derived,
             store,
             stored_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
+            staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             upload_entries: Semaphore::new(uploads::ENTRIES_AT_ONCE),
             views: views::cache(),
             far_view_lock: Mutex::default(),
@@ -347,6 +353,22 @@ impl WriteService for Replica {
 
     async fn upload(&self, context: &RequestContext, objects: Vec<PackedObject>) -> Result<()> {
         uploads::upload(self, context, objects).await
+    }
+
+    async fn missing_draft_blobs(
+        &self,
+        context: &RequestContext,
+        blobs: Vec<Chunk>,
+    ) -> Result<Vec<ObjectId>> {
+        staging::missing_blobs(self, context, blobs).await
+    }
+
+    async fn upload_for_draft(
+        &self,
+        context: &RequestContext,
+        objects: Vec<PackedObject>,
+    ) -> Result<()> {
+        staging::upload(self, context, objects).await
     }
 
     async fn land(&self, context: &RequestContext, request: LandRequest) -> Result<Seq> {

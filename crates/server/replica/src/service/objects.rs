@@ -1,5 +1,5 @@
 //! Serves objects by id. Tree nodes, and contents that are not in the blob store yet, come from
-//! this replica. All other objects come from the blob store.
+//! this replica. All other objects come from the blob store, which is searched for staged copies last.
 //!
 //! The replica is searched first and the blob store second. A content leaves the replica's state
 //! only after the blob store holds it, so this order cannot miss a content that the replica has
@@ -9,7 +9,7 @@
 //! A regional cache reads the blob store itself, so it first asks only for the objects that this
 //! replica holds.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -148,7 +148,8 @@ impl Search {
         let permit = self.context.budget.fetches(wanted * FETCHES_PER_OBJECT).await;
         let count = permit.amount().div_ceil(FETCHES_PER_OBJECT);
         let ids = self.not_here.split_off(self.not_here.len() - count);
-        let answers = self.replica.store.get_all(ids).concat().await;
+        let mut answers = self.replica.store.get_all(ids).concat().await;
+        self.add_staged(&mut answers).await;
         // A regional cache has already charged its own caller for missing objects. Do not charge
         // the cache again for those of all its callers.
         if !self.context.caller().grant.is_regional_cache() {
@@ -159,6 +160,21 @@ impl Search {
         let bytes = found.iter().map(|object| object.packed().len()).sum();
         self.batch_memory = Some(self.context.budget.try_reserve(bytes)?);
         Ok(found)
+    }
+
+    /// Looks in staging for the objects that have no permanent key, such as the contents of drafts.
+    async fn add_staged(&mut self, answers: &mut [ReadResult]) {
+        let absent = answers.iter_mut().filter(|(_, answer)| matches!(answer, Ok(None)));
+        let mut absent: BTreeMap<_, _> = absent.map(|(id, answer)| (*id, answer)).collect();
+        let (weeks, ids) =
+            (self.replica.state.info().open_weeks(), absent.keys().copied().collect());
+        match self.replica.store.find_staged(weeks, ids).await {
+            Ok(staged) => staged.into_iter().for_each(|(_, object)| {
+                **absent.get_mut(&object.id()).expect("it was asked for") =
+                    Ok(Some(object.clone()));
+            }),
+            Err(failure) => absent.into_values().for_each(|answer| *answer = Err(failure.clone())),
+        }
     }
 
     fn sort_answers(&mut self, answers: Vec<ReadResult>) -> Vec<Object> {

@@ -28,6 +28,16 @@ pub(super) async fn upload(
     context: &RequestContext,
     objects: Vec<PackedObject>,
 ) -> Result<()> {
+    let objects = check_upload(replica, context, objects).await?;
+    replicate(replica, context, objects).await.map(drop)
+}
+
+/// Checks the caller's role and the objects that it has sent.
+pub(super) async fn check_upload(
+    replica: &Replica,
+    context: &RequestContext,
+    objects: Vec<PackedObject>,
+) -> Result<Vec<Object>> {
     check_role(context)?;
     replica.check_ready()?;
     let budget = context.budget.clone();
@@ -42,7 +52,7 @@ pub(super) async fn upload(
              operator to raise `limits.file_bytes_max`",
         ));
     }
-    replicate(replica, context, objects).await.map(drop)
+    Ok(objects)
 }
 
 /// The blobs that a land could not name without sending them. A replica that lags, or whose derived
@@ -107,7 +117,7 @@ async fn wait_for_room(replica: &Replica) -> Result<()> {
 }
 
 /// Charges the caller's quota, and logs who sent the objects, because no land may ever name them.
-fn charge_and_log(context: &RequestContext, objects: &[Object]) -> Result<()> {
+pub(super) fn charge_and_log(context: &RequestContext, objects: &[Object]) -> Result<()> {
     let bytes: usize = objects.iter().map(|it| STORED_BYTES_MIN.max(it.packed().len())).sum();
     context.budget.spend_upload_quota(bytes as u64)?;
     let ids = Vec::from_iter(objects.iter().map(|it| format!("{:.12}", it.id().to_string())));

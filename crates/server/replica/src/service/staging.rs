@@ -1,0 +1,194 @@
+//! Puts the contents of drafts into the blob store's staging area, and takes staged contents out
+//! again for a land.
+//!
+//! Staged contents are deleted after some weeks, so a land never relies on them. The land sends
+//! them through the log like any other contents, and they get permanent keys only if it is accepted.
+
+use std::time::Duration;
+
+use metrics::counter;
+use tokio::time::{Instant, timeout};
+use trunkline_model::{Chunk, Object, ObjectId, ObjectKind};
+use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
+use trunkline_repo::RequestContext;
+use trunkline_state::{Command, Refusal, STAGING_FEATURE_LEVEL, Week};
+
+use super::contents::{Contents, MOVE_BATCH_BYTES, remember_stored};
+use super::{Replica, disk_error, uploads};
+use crate::state::{LiveState, refusal_error};
+
+/// A request starts no further batch after this time, so that it is answered before a regional
+/// cache gives up on it.
+const COPY_TIME_SLICE: Duration = Duration::from_secs(2);
+/// A new cluster raises its feature level about a second after it starts.
+const FEATURE_LEVEL_WAIT: Duration = Duration::from_secs(3);
+/// A save is answered within seconds even if the blob store hangs.
+const PUT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A large batch gets more time, as if the blob store took 256 KiB a second.
+const PUT_TIME_PER_KIB: Duration = Duration::from_millis(4);
+
+/// A blob that this replica knows to be staged. That stays true until the week is closed.
+#[derive(Clone, Copy)]
+pub(super) struct StagedBlob {
+    week: Week,
+    plain_bytes: u32,
+}
+
+/// Whether a version that is saved in `saved_in` may rely on a copy in the week `staged_in`.
+fn is_fresh(staged_in: Week, saved_in: Week) -> bool {
+    staged_in + 1 >= saved_in
+}
+
+/// The size of a blob, if a version that is saved in this week may rely on a known staged copy.
+pub(super) fn fresh_blob_size(replica: &Replica, id: ObjectId, saved_in: Week) -> Option<u32> {
+    let staged = replica.staged_blobs.get(&id)?;
+    is_fresh(staged.week, saved_in).then_some(staged.plain_bytes)
+}
+
+fn remember_staged(replica: &Replica, week: Week, object: &Object) {
+    if object.kind() == ObjectKind::Blob {
+        let plain_bytes = object.plain_len() as u32;
+        replica.staged_blobs.insert(object.id(), StagedBlob { week, plain_bytes });
+    }
+}
+
+async fn current_week(replica: &Replica) -> Result<Week> {
+    replica.check_ready()?;
+    let enabled = replica.state.reach(|info| info.feature_level >= STAGING_FEATURE_LEVEL);
+    let too_old = |_| refusal_error(Refusal::FeatureNotEnabled(STAGING_FEATURE_LEVEL));
+    Ok(timeout(FEATURE_LEVEL_WAIT, enabled).await.map_err(too_old)?.week())
+}
+
+/// Ends a request that has copied contents for a while. Each batch leaves a record, so the same
+/// request continues from there when it is sent again.
+pub(super) struct CopyProgress {
+    started: Instant,
+    copied_bytes: u64,
+}
+
+impl CopyProgress {
+    pub(super) fn start() -> Self {
+        CopyProgress { started: Instant::now(), copied_bytes: 0 }
+    }
+
+    pub(super) fn add(&mut self, staged: &[(Week, Object)]) {
+        self.copied_bytes += staged.iter().map(|(_, it)| it.packed().len() as u64).sum::<u64>();
+    }
+
+    /// Call this only once the contents that were added are recorded.
+    pub(super) fn check(&self) -> Result<()> {
+        // Chunk lists and the inline contents of a land are read again by each attempt.
+        if self.copied_bytes < MOVE_BATCH_BYTES as u64 / 8
+            || self.started.elapsed() < COPY_TIME_SLICE
+        {
+            return Ok(());
+        }
+        let message = "the contents are still being copied; send the request again to continue";
+        Err(Error { made_progress: Some(true), ..Error::unavailable(message) })
+    }
+}
+
+/// The blobs that a draft could not name without sending them.
+pub(super) async fn missing_blobs(
+    replica: &Replica,
+    context: &RequestContext,
+    blobs: Vec<Chunk>,
+) -> Result<Vec<ObjectId>> {
+    let week = current_week(replica).await?;
+    let mut missing = uploads::missing_blobs(replica, context, blobs).await?;
+    missing.retain(|id| fresh_blob_size(replica, *id, week).is_none());
+    Ok(missing)
+}
+
+/// Stages contents ahead of a draft that is too large to carry them.
+pub(super) async fn upload(
+    replica: &Replica,
+    context: &RequestContext,
+    objects: Vec<PackedObject>,
+) -> Result<()> {
+    let objects = uploads::check_upload(replica, context, objects).await?;
+    put(replica, context, current_week(replica).await?, objects).await
+}
+
+/// Checks the contents of drafts, and makes sure that each has landed or is freshly staged. Returns
+/// the week in which the versions count as saved.
+pub async fn stage(
+    replica: &Replica,
+    context: &RequestContext,
+    stack: &[NewChangeset],
+    objects: Vec<PackedObject>,
+) -> Result<Week> {
+    let (week, budget) = (current_week(replica).await?, &context.budget);
+    let (files, own_budget) = (Contents::files_of(stack), budget.clone());
+    let verify = move |_: &Replica, _: &LiveState| Contents::of_files(files, objects, &own_budget);
+    let mut contents = replica.compute(budget, verify).await?;
+    contents.draft_week = Some(week);
+    let (mut progress, mut is_confirmed) = (CopyProgress::start(), false);
+    loop {
+        let look = move |replica: &Replica, live: &LiveState| {
+            contents.find_nearby(replica, live)?;
+            contents.settle_uploads(live).map_err(disk_error)?;
+            Ok(contents)
+        };
+        contents = replica.compute(budget, look).await?;
+        if !contents.uploads.is_empty() {
+            return Err(refusal_error(Refusal::UploadExpired));
+        }
+        put(replica, context, week, contents.take_inline()).await?;
+        if contents.has_unsettled_uploads() {
+            continue;
+        } else if contents.are_all_found() {
+            return Ok(week);
+        } else if !std::mem::replace(&mut is_confirmed, true) {
+            // The contents may have landed through another replica a moment ago.
+            replica.confirm().await?;
+            continue;
+        }
+        progress.check()?;
+        let staged = contents.find_in_store(replica, budget).await?;
+        progress.add(&staged);
+        for (staged_in, object) in staged {
+            match is_fresh(staged_in, week) {
+                true => remember_staged(replica, staged_in, &object),
+                false => contents.add_inline(vec![object]),
+            }
+        }
+    }
+}
+
+/// Stages the objects that have no fresh copy yet, and charges them to the caller's quota.
+async fn put(
+    replica: &Replica,
+    context: &RequestContext,
+    week: Week,
+    mut objects: Vec<Object>,
+) -> Result<()> {
+    objects.retain(|object| fresh_blob_size(replica, object.id(), week).is_none());
+    if objects.is_empty() {
+        return Ok(());
+    }
+    uploads::charge_and_log(context, &objects)?;
+    let bytes: usize = objects.iter().map(|object| object.packed().len()).sum();
+    let time_allowed = PUT_TIMEOUT + PUT_TIME_PER_KIB * (bytes >> 10) as u32;
+    let staged = timeout(time_allowed, replica.store.stage_all(week, objects.clone())).await;
+    staged.map_err(|_| Error::unavailable("the blob store does not answer; retry shortly"))??;
+    objects.iter().for_each(|object| remember_staged(replica, week, object));
+    counter!("trunkline_staged_bytes_total").increment(bytes as u64);
+    Ok(())
+}
+
+/// Gives staged contents their permanent keys, for a land that is too large to pass through the
+/// log at once. They stay in the blob store even if that land is then refused.
+pub(super) async fn store_for_good(
+    replica: &Replica,
+    context: &RequestContext,
+    objects: Vec<Object>,
+) -> Result<()> {
+    replica.store.put_all(objects.clone()).await?;
+    objects.iter().for_each(|object| remember_stored(replica, object));
+    let token = &context.caller().grant.name;
+    tracing::info!(token, objects = objects.len(), "copied staged contents ahead of a land");
+    let blobs = objects.iter().filter(|object| object.kind() == ObjectKind::Blob);
+    let blobs = blobs.map(|blob| Chunk { blob: blob.id(), size: blob.plain_len() as u32 });
+    replica.propose(Command::BlobsStored(blobs.collect()).encode()).await.map(drop)
+}
