@@ -7,11 +7,12 @@
 
 use std::collections::HashSet;
 
-use trunkline_model::{RepoPath, Selection, Seq};
+use trunkline_model::{ObjectId, RepoPath, Selection, Seq};
 use trunkline_protocol::{ErrorCode, Freshness, LandRequest, PackedObject};
 
 use super::WorkingCopy;
 use crate::error::{Error, Result};
+use crate::parallel;
 use crate::state::LandStatus;
 
 /// The outcome of a land that the trunk accepted.
@@ -60,12 +61,30 @@ impl WorkingCopy<'_> {
         // An unanswered land freezes the stack. If the trunk cannot be reached at all, it is better
         // to find out before that, so that local work can go on.
         self.host.head(self.state.origin.base, Freshness::Known)?;
-        let inline_objects = self.stage()?;
-        self.state.land_status = LandStatus::Unanswered;
-        self.save()?;
-        let seq = self.send(inline_objects)?;
+        let seq = self.upload_and_send()?;
         let base_move = self.move_base(seq).map(|pulled| pulled.unresolved);
         Ok(LandOutcome { seq, commit_count, base_move })
+    }
+
+    /// An upload leaves out the contents that the replicas hold from an earlier upload, and those can
+    /// expire before the land arrives. The land is then invalid, and a second upload sends them.
+    fn upload_and_send(&mut self) -> Result<Seq> {
+        let mut is_first_attempt = true;
+        loop {
+            let ids = self.local_objects()?;
+            let inline_objects = self.stage(&ids)?;
+            let may_retry = is_first_attempt && inline_objects.len() < ids.len();
+            self.state.land_status = LandStatus::Unanswered;
+            self.save()?;
+            match self.send(inline_objects) {
+                Err(Error::Trunk(refusal))
+                    if may_retry
+                        && refusal.code == ErrorCode::Invalid
+                        && self.state.land_status == LandStatus::Idle => {}
+                sent => return sent,
+            }
+            is_first_attempt = false;
+        }
     }
 
     /// Finishes a land that an earlier command left unfinished, and gives its number if it landed.
@@ -80,7 +99,7 @@ impl WorkingCopy<'_> {
                 let Some(seq) = found else { return self.save().map(|()| None) };
                 seq
             }
-            LandStatus::Unanswered => match self.send(self.stage()?) {
+            LandStatus::Unanswered => match self.send(self.stage(&self.local_objects()?)?) {
                 Err(_) if self.state.land_status == LandStatus::Idle => return Ok(None),
                 sent => sent?,
             },
@@ -129,18 +148,22 @@ impl WorkingCopy<'_> {
         self.host.find_change(&last.change_id)
     }
 
-    /// Uploads the stack's contents, or gives them back if they are to be sent with the land.
-    fn stage(&self) -> Result<Vec<PackedObject>> {
-        let (mut ids, mut seen) = (Vec::new(), HashSet::new());
+    /// The objects of the stack's contents that have not landed.
+    fn local_objects(&self) -> Result<Vec<ObjectId>> {
         let changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
-        for file in
-            changes.filter_map(|change| change.file).filter(|file| seen.insert(file.content))
-        {
-            ids.extend(self.contents.objects_of(&file)?);
-        }
-        self.host.stage(&mut ids.iter().map(|id| {
+        let (mut files, mut seen) =
+            (Vec::from_iter(changes.filter_map(|it| it.file)), HashSet::new());
+        files.retain(|file| seen.insert(file.content));
+        Ok(parallel::map(&files, 256, |file| self.contents.objects_of(file))?.concat())
+    }
+
+    /// Uploads objects while the rest are being read, or gives them back if they are to be sent with
+    /// the land.
+    fn stage(&self, ids: &[ObjectId]) -> Result<Vec<PackedObject>> {
+        let read = |id: &ObjectId| {
             self.host.progress("Uploading", ids.len());
             self.contents.object(*id)
-        }))
+        };
+        parallel::stream(ids, read, |objects| self.host.stage(objects))
     }
 }

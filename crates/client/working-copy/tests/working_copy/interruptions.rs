@@ -99,3 +99,15 @@ fn an_abort_goes_back_in_the_end() {
         assert_eq!((working_copy.origin().base, working_copy.stack().len()), (Seq(1), 2));
     });
 }
+
+#[test]
+fn a_land_whose_upload_has_expired_uploads_once_more() {
+    let sandbox = Sandbox::new(&[("list", "old")]);
+    sandbox.write("list", "new");
+    sandbox.commit("Edit");
+    sandbox.trunk.history().uploads_to_lose = 3;
+    assert!(matches!(sandbox.open().land(None), Err(Error::Trunk(_))));
+    assert_eq!(sandbox.trunk.history().uploads_to_lose, 1);
+    assert_eq!(sandbox.open().land(None).unwrap().seq, Seq(2));
+    assert_eq!(sandbox.trunk.texts_at(Seq(2))["list"], "new");
+}

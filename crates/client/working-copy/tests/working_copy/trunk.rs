@@ -23,6 +23,8 @@ pub struct History {
     contents: HashMap<ContentId, Bytes>,
     /// If set, this many more calls succeed, and all later ones fail.
     pub calls_left: Option<usize>,
+    /// This many more uploads expire before their land arrives.
+    pub uploads_to_lose: usize,
 }
 
 impl MemoryTrunk {
@@ -182,6 +184,12 @@ impl WorkingCopyHost for MemoryTrunk {
         &self,
         objects: &mut dyn Iterator<Item = Result<trunkline_model::Object>>,
     ) -> Result<Vec<PackedObject>> {
+        let mut history = self.history();
+        if history.uploads_to_lose > 0 {
+            history.uploads_to_lose -= 1;
+            return Ok(Vec::new());
+        }
+        drop(history);
         objects.map(|object| object.map(PackedObject::from)).collect()
     }
 
@@ -197,6 +205,10 @@ impl WorkingCopyHost for MemoryTrunk {
                 }
             }
             objects.into_iter().for_each(|object| history.store(&object.verify().unwrap()));
+            let mut files = stack.iter().flat_map(|it| it.changes.iter()).filter_map(|it| it.file);
+            if files.any(|file| !history.contents.contains_key(&file.content)) {
+                return Err(Error::invalid("a content was not sent").into());
+            }
             stack.iter().for_each(|commit| history.append(commit.clone()));
         }
         drop(history);
