@@ -15,6 +15,7 @@ mod garage;
 mod git;
 mod house_rules;
 mod http_api;
+mod large_lands;
 mod links_and_disks;
 mod local_cluster;
 mod main_job;
