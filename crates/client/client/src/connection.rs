@@ -1,6 +1,7 @@
 //! Dialling a node, and keeping one HTTP/2 connection to it.
 
 use std::net::IpAddr;
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
-use trunkline_protocol::{Error, Result};
+use trunkline_protocol::{Error, Result, grow_receive_buffer};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Lets one stream move 200 MB/s over a round trip of 40 ms.
@@ -123,6 +124,7 @@ impl Endpoint {
         let socket = socket.map_err(|cause| self.unreachable(&cause))?;
         let round_trip = started.elapsed();
         socket.set_nodelay(true).map_err(|cause| self.unreachable(&cause))?;
+        grow_receive_buffer(socket.as_raw_fd()).map_err(|cause| self.unreachable(&cause))?;
         let Some((connector, name)) = &self.tls else { return Ok((Box::new(socket), round_trip)) };
         let socket = connector.connect(name.clone(), socket).await;
         Ok((Box::new(socket.map_err(|cause| self.handshake_failed(&cause))?), round_trip))

@@ -11,6 +11,7 @@ mod feed;
 mod history;
 mod land;
 mod read;
+mod receive_buffer;
 mod region;
 mod request_id;
 mod version;
@@ -33,6 +34,7 @@ pub use read::{
     FeatureLevels, Freshness, LogRequest, Manifest, ManifestRequest, NodeRole, ObjectRequester,
     PackedObject, Status,
 };
+pub use receive_buffer::grow_receive_buffer;
 pub use region::Region;
 pub use request_id::RequestId;
 pub use version::VersionRange;

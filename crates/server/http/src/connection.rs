@@ -2,6 +2,7 @@
 
 use std::future::{poll_fn, ready};
 use std::io;
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -13,7 +14,7 @@ use futures::FutureExt;
 use futures::future::Either;
 use http::request::Parts;
 use http::{Request, StatusCode};
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::rt::Executor;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto;
@@ -24,7 +25,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
-use trunkline_protocol::Error;
+use trunkline_protocol::{Error, grow_receive_buffer};
 use trunkline_repo::RequestContext;
 
 use crate::admission::discard_body;
@@ -51,6 +52,8 @@ const HEADER_COUNT_MAX: usize = 100;
 /// Lets one upload move 100 MB/s over a round trip of 40 ms.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// A new socket's receive buffer would slow down a larger body.
+const LARGE_BODY_BYTES: u64 = 256 << 10;
 /// A frame is buffered whole before anyone can be charged for it.
 const FRAME_BYTES_MAX: u32 = 64 << 10;
 /// A regional cache forwards the lands of all its writers on one connection.
@@ -79,22 +82,26 @@ impl ConnectionHandler {
         socket.set_nodelay(true)?;
         SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         set_tcp_user_timeout(&socket, UNREAD_TIMEOUT_MS)?;
-        let Some(tls) = &self.tls else { return self.serve_http(socket, state).await };
+        let descriptor = socket.as_raw_fd();
+        let Some(tls) = &self.tls else { return self.serve_http(socket, descriptor, state).await };
         // The state of TLS is boxed, so that the task of a plain connection needs no space for it.
         let handshake =
             Box::pin(timeout(HANDSHAKE_TIMEOUT, tls.accept(ReadAheadSocket::new(socket))));
         match state.closing.run_until_cancelled(handshake).await {
-            Some(socket) => self.serve_http(Box::new(socket??), state).await,
+            Some(socket) => self.serve_http(Box::new(socket??), descriptor, state).await,
             None => Ok(()),
         }
     }
 
+    /// `descriptor` is that of the TCP socket which `socket` owns.
     async fn serve_http(
         &self,
         socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        descriptor: RawFd,
         state: &Arc<ConnectionState>,
     ) -> io::Result<()> {
-        let service = hyper::service::service_fn(|request| self.respond(request, state));
+        let service =
+            hyper::service::service_fn(|request| self.respond(request, descriptor, state));
         let socket = TokioIo::new(MonitoredSocket::new(socket, state.clone()));
         let http = http_builder(StreamExecutor(state.clone()));
         let mut connection = pin!(http.serve_connection(socket, service));
@@ -132,11 +139,18 @@ impl ConnectionHandler {
     fn respond(
         &self,
         mut request: Request<Incoming>,
+        descriptor: RawFd,
         state: &Arc<ConnectionState>,
     ) -> impl Future<Output = io::Result<Response>> + use<> {
         let token = self.app.authenticate(request.headers()).ok();
         if let Some(token) = &token {
             self.app.connections.attribute(state, token);
+            // Other connections keep a small buffer, so that a flood on them waits at its sender.
+            if request.body().size_hint().lower() > LARGE_BODY_BYTES
+                && let Err(cause) = grow_receive_buffer(descriptor)
+            {
+                return Either::Left(ready(Err(cause)));
+            }
         }
         let Some(open) = self.app.connections.open_request(state) else {
             state.record_early_refusal();
