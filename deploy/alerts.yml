@@ -46,6 +46,11 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations: { summary: "Trees are far behind the log on {{ $labels.instance }}" }
+      - alert: TrunklineGitGatewayBehind
+        expr: trunkline_git_trunk_lag > 5000
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "The whole trunk's Git repository is far behind on {{ $labels.instance }}" }
 
   - name: nodes
     rules:

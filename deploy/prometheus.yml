@@ -17,3 +17,4 @@ scrape_configs:
           - eu-2.example.com:7400
           - us-1.example.com:7400
           - us-2.example.com:7400
+          - git-1.example.com:7400

@@ -10,7 +10,7 @@ const GROUPS: [(&str, &str); 6] = [
     ("Make a change (developers)", "status diff commit pull land resolve revert drop backout"),
     ("Adjust a working copy (developers)", "paths track prefetch bypass"),
     ("Read the trunk (everyone; no working copy needed)", "head log show blame cat ls watch"),
-    ("Move to or from Git (administrators)", "import export"),
+    ("Work with Git", "git-url import export"),
     ("Run a cluster (operators)", "up down init serve cluster token backup restore verify"),
 ];
 /// The heading for every command that `GROUPS` does not name.

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use crate::description::{
-    CacheDescription, ClusterDescription, DEFAULT_PORT, Host, ReplicaDescription,
+    CacheDescription, ClusterDescription, DEFAULT_PORT, GitGatewayDescription, Host,
+    ReplicaDescription,
 };
 use crate::error::{ClusterError, Result};
 use crate::folder::ClusterFolder;
@@ -25,6 +26,15 @@ pub enum ClusterChange {
         /// Its region, which may be new. The default is the first region.
         region: Option<String>,
     },
+    /// Adds a Git gateway.
+    AddGitGateway {
+        /// Its name and address.
+        node: NewNode,
+        /// The region whose caches it uses. The default is the first region.
+        region: Option<String>,
+    },
+    /// Removes a Git gateway.
+    RemoveGitGateway(String),
     /// Removes a replica.
     RemoveReplica(String),
     /// Removes a regional cache, after the rest of its region has taken over its keys.
@@ -56,7 +66,7 @@ impl ClusterChange {
     /// The cluster's description after this change. Nothing is written.
     pub(crate) fn apply_to(&self, cluster: &ClusterFolder) -> Result<ClusterDescription> {
         let mut description = cluster.description.clone();
-        let ClusterDescription { replicas, caches, .. } = &mut description;
+        let ClusterDescription { replicas, caches, git_gateways, .. } = &mut description;
         let unknown = |role, name| {
             ClusterError::InvalidRequest(format!("the cluster has no {role} {name:?}"))
         };
@@ -77,6 +87,16 @@ impl ClusterChange {
                 let default = CacheDescription::new(name.clone(), region, host.clone(), port);
                 let template = sibling.unwrap_or(default);
                 caches.push(CacheDescription { name, host, port, data_dir, ..template });
+            }
+            ClusterChange::AddGitGateway { node, region } => {
+                let (host, port) = node.address(cluster)?;
+                let default = GitGatewayDescription::new(node.name.clone(), host, port);
+                let (region, data_dir) = (region.clone(), node.data_dir.clone());
+                git_gateways.push(GitGatewayDescription { region, data_dir, ..default });
+            }
+            ClusterChange::RemoveGitGateway(name) => {
+                let index = git_gateways.iter().position(|gateway| gateway.name == *name);
+                git_gateways.remove(index.ok_or_else(|| unknown("Git gateway", name))?);
             }
             ClusterChange::RemoveReplica(name) => {
                 let index = replicas.iter().position(|replica| replica.name == *name);

@@ -24,6 +24,9 @@ pub struct ClusterDescription {
     /// The regional caches. The first one's region is the default for clients.
     #[serde(default)]
     pub caches: Vec<CacheDescription>,
+    /// The Git gateways.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub git_gateways: Vec<GitGatewayDescription>,
     /// The limits of every replica.
     #[serde(default)]
     pub limits: trunkline_replica::Limits,
@@ -84,6 +87,32 @@ pub struct CacheDescription {
     pub reads_store: bool,
 }
 
+/// One Git gateway of a [`ClusterDescription`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GitGatewayDescription {
+    /// The name of the node, and of its folder and certificate.
+    pub name: String,
+    /// The region whose caches the gateway uses. The default is the first region.
+    pub region: Option<String>,
+    /// The machine that runs the node.
+    pub host: Host,
+    /// The port for clients.
+    #[serde(default = "default_port")]
+    pub port: u16,
+    /// The node's data folder. The default is `data` in the node's folder.
+    pub data_dir: Option<PathBuf>,
+    /// How much memory the gateway may use for Git trees.
+    #[serde(default = "trunkline_git_gateway::Config::default_memory_bytes")]
+    pub memory_bytes: u64,
+    /// Whether the gateway derives the whole trunk's repository when it starts, and not on first use.
+    #[serde(default)]
+    pub warm: bool,
+    /// The largest fetch that the gateway serves.
+    #[serde(default)]
+    pub fetch: trunkline_git_gateway::FetchLimits,
+}
+
 /// A host name or an IP address, by which other nodes and clients reach a node.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Host(pub String);
@@ -117,6 +146,22 @@ impl CacheDescription {
             warm: false,
             fills_from: None,
             reads_store: true,
+        }
+    }
+}
+
+impl GitGatewayDescription {
+    /// A gateway in the first region, with the default sizes and options.
+    pub(crate) fn new(name: String, host: Host, port: u16) -> Self {
+        GitGatewayDescription {
+            name,
+            region: None,
+            host,
+            port,
+            data_dir: None,
+            memory_bytes: trunkline_git_gateway::Config::default_memory_bytes(),
+            warm: false,
+            fetch: Default::default(),
         }
     }
 }
@@ -162,8 +207,9 @@ impl ClusterDescription {
         ensure!(!self.replicas.is_empty(), "it has no replica; add three or five `[[replicas]]`");
         let replicas = self.replicas.iter().map(|r| (&r.name, &r.host, vec![r.port, r.peer_port]));
         let caches = self.caches.iter().map(|cache| (&cache.name, &cache.host, vec![cache.port]));
+        let gateways = self.git_gateways.iter().map(|it| (&it.name, &it.host, vec![it.port]));
         let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
-        for (name, host, ports) in replicas.chain(caches) {
+        for (name, host, ports) in replicas.chain(caches).chain(gateways) {
             // A node's name becomes a file name, and the cluster folder uses these names itself.
             let is_reserved = ["", "blobs", "ca", "keys", "restored", "signing"].contains(&&**name);
             let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
@@ -190,6 +236,13 @@ impl ClusterDescription {
             ensure!(
                 sources.all(|it| self.source_region(it).is_none()),
                 "{name} fills from {source}, which fills from another; name a region that does not"
+            );
+        }
+        for gateway in &self.git_gateways {
+            ensure!(
+                !self.upstream_urls(gateway.region.as_deref()).is_empty(),
+                "the region of {} has no cache; name a region that exists",
+                gateway.name
             );
         }
         Ok(())
@@ -223,6 +276,20 @@ impl ClusterDescription {
 
     /// The value for `TRUNKLINE_URL`: the first region, or the replicas if there is no cache.
     pub fn client_url(&self) -> String {
-        self.regions().into_iter().next().unwrap_or_else(|| self.replica_urls()).join(",")
+        self.upstream_urls(None).join(",")
+    }
+
+    /// The nodes that a client in this region uses. `None` stands for the default region.
+    pub(crate) fn upstream_urls(&self, region: Option<&str>) -> Vec<String> {
+        let region = region.or(self.caches.first().map(|cache| &*cache.region));
+        region.map_or_else(|| self.replica_urls(), |region| self.region_urls(region))
+    }
+
+    /// The URLs of the Git gateways, with those of `region` first.
+    pub(crate) fn git_gateway_urls(&self, region: Option<&str>) -> Vec<String> {
+        let mut gateways = Vec::from_iter(&self.git_gateways);
+        let caches = self.upstream_urls(region);
+        gateways.sort_by_key(|gateway| self.upstream_urls(gateway.region.as_deref()) != caches);
+        gateways.iter().map(|gateway| self.url(&gateway.host, gateway.port)).collect()
     }
 }

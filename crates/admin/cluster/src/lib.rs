@@ -27,7 +27,9 @@ mod survey;
 pub use backups::{open_backup, open_or_create_backup, restore};
 pub use bootstrap::{bootstrap, has_bootstrap_file, needs_bootstrap};
 pub use change::{ClusterChange, NewNode};
-pub use description::{CacheDescription, ClusterDescription, Host, ReplicaDescription};
+pub use description::{
+    CacheDescription, ClusterDescription, GitGatewayDescription, Host, ReplicaDescription,
+};
 pub use error::ClusterError;
 pub use files::read_node_config;
 pub use folder::{ClusterFolder, FolderLock, NodeFolder};

@@ -35,7 +35,9 @@ impl Rollout {
     pub async fn prepare(old: ClusterFolder, change: ClusterChange) -> Result<Self> {
         let new = ClusterFolder { dir: old.dir.clone(), description: change.apply_to(&old)? };
         let mut steps = match &change {
-            ClusterChange::AddReplica { node, .. } | ClusterChange::AddCache { node, .. } => {
+            ClusterChange::AddReplica { node, .. }
+            | ClusterChange::AddCache { node, .. }
+            | ClusterChange::AddGitGateway { node, .. } => {
                 vec![add(&old, &new, named(&new, &node.name)).await?]
             }
             ClusterChange::ReplaceReplica { name, .. } => {
@@ -47,6 +49,7 @@ impl Rollout {
                 vec![Step::Stop(named(&old, name))]
             }
             ClusterChange::RemoveCache(_) => Vec::new(),
+            ClusterChange::RemoveGitGateway(name) => vec![Step::Stop(named(&old, name))],
             ClusterChange::RestartAll => {
                 require_ready_replicas(&old, None).await?;
                 let steps = old.nodes().into_iter().map(Step::Restart).collect();
@@ -64,9 +67,9 @@ impl Rollout {
         let before = configs(&old);
         let cluster = ClusterFolder::write(&new.dir, new.description)?;
         let after = configs(&cluster);
-        // Replicas learn of new members from the log. A cache reads them only when it starts.
+        // Replicas learn of new members from the log. Other nodes read them only at a start.
         let is_stale = |node: &NodeFolder| {
-            node.kind == NodeKind::Cache
+            node.kind != NodeKind::Replica
                 && before.get(&node.name).is_some_and(|old| *old != after[&node.name])
         };
         steps.extend(cluster.nodes().into_iter().filter(is_stale).map(Step::Restart));

@@ -14,7 +14,7 @@ use crate::survey::{SurveyedNode, survey};
 pub struct ClusterStatus {
     /// The newest head that any node reports.
     pub head: Seq,
-    /// The replicas, and then the caches.
+    /// The replicas, and then the other nodes.
     pub nodes: Vec<NodeStatus>,
     /// The members of the replicated log. Reading them needs a leader and an admin token.
     pub members: Option<Vec<MemberInfo>>,

@@ -15,6 +15,7 @@ mod diff;
 mod down;
 mod drop;
 mod export;
+mod git_url;
 mod head;
 mod highlight;
 mod import;
@@ -78,6 +79,7 @@ pub enum Command {
     // Git.
     Import(import::Args),
     Export(export::Args),
+    GitUrl(git_url::Args),
 
     // Running a cluster.
     Up(up::Args),
@@ -116,6 +118,7 @@ impl Command {
             Command::Down(args) => down::run(context, args),
             Command::Drop(args) => drop::run(context, args),
             Command::Export(args) => context.block_on(export::run(context, args)),
+            Command::GitUrl(args) => git_url::run(context, args),
             Command::Head(args) => head::run(context, args),
             Command::Highlight(args) => highlight::run(args),
             Command::Import(args) => context.block_on(import::run(context, args)),

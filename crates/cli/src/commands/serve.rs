@@ -35,6 +35,8 @@ enum NodeRole {
     Replica,
     /// A regional cache, which serves the reads of one region
     Cache,
+    /// A Git gateway, which serves Git clients
+    Git,
 }
 
 pub async fn run(context: &Context, Args { role, config: file }: Args) -> Result {
@@ -50,6 +52,7 @@ pub async fn run(context: &Context, Args { role, config: file }: Args) -> Result
         NodeRole::Cache => {
             trunkline_node::run_regional_cache(read_node_config(&file)?, stop).await?
         }
+        NodeRole::Git => trunkline_node::run_git_gateway(read_node_config(&file)?, stop).await?,
         NodeRole::Replica => {
             let config: trunkline_node::ReplicaConfig = read_node_config(&file)?;
             if needs_bootstrap(&file, &config.data_dir) {

@@ -1,7 +1,7 @@
 use console::style;
 use serde_json::{Value, json};
 use trunkline_model::{Change, RepoPath, Selection, Seq};
-use trunkline_protocol::{Error, LogRequest, Summary};
+use trunkline_protocol::{Error, Freshness, LogRequest, Summary};
 use trunkline_working_copy::{ContentStore, FileEdit, edits_between};
 
 use super::diff::{Detail, print_stored};
@@ -13,12 +13,14 @@ use crate::working_copy::{CurrentWorkingCopy, NodeHost, commit_json};
 
 /// A shorter run of digits is a trunk number, even if a local commit's id starts with it.
 const ID_DIGITS_MIN: usize = 8;
+/// Git abbreviates an id to no fewer digits than this by default.
+const GIT_ID_DIGITS: std::ops::RangeInclusive<usize> = 7..=40;
 
 /// Show the author, message and files of a landed change or a local commit
 #[derive(clap::Args)]
 pub struct Args {
-    /// A trunk number, or the start of a local commit's id [default: the newest local commit, or
-    /// else the change that the working copy is based on]
+    /// A trunk number, or the start of a local commit's id or of a Git commit id [default: the newest
+    /// local commit, or else the change that the working copy is based on]
     #[arg(value_name = "N")]
     which: Option<String>,
     /// Also show the changes line by line; in JSON they are in `patches`
@@ -29,8 +31,10 @@ pub struct Args {
 pub fn run(context: &Context, Args { which, patch }: Args) -> Result {
     let seq = which.as_ref().and_then(|text| text.parse::<Seq>().ok());
     let may_be_local = seq.is_none() || which.as_ref().is_some_and(|it| it.len() >= ID_DIGITS_MIN);
-    let current = match (may_be_local.then(|| CurrentWorkingCopy::here(context)), seq) {
-        (None | Some(Err(_)), Some(seq)) => return show_land(context, seq, patch),
+    let current = match (may_be_local.then(|| CurrentWorkingCopy::here(context)), &which) {
+        (None | Some(Err(_)), Some(name)) => {
+            return show_land(context, find_land(context, name)?, patch);
+        }
         (Some(Ok(current)), _) => current,
         _ => return Err(CommandError::usage("outside a working copy, give a land's number")),
     };
@@ -39,10 +43,7 @@ pub fn run(context: &Context, Args { which, patch }: Args) -> Result {
     let start = which.as_deref().unwrap_or_default();
     let Some(index) = stack.iter().rposition(|it| it.change_id.as_str().starts_with(start)) else {
         working_copy.unlock()?;
-        let seq = seq.or(which.is_none().then_some(working_copy.origin().base)).ok_or_else(|| {
-            CommandError::usage(format!("{start:?} is neither a number nor a local commit"))
-                .hint("`trunkline log` lists the lands, and `trunkline status` the local commits")
-        });
+        let seq = which.map_or(Ok(working_copy.origin().base), |name| find_land(context, &name));
         return show_land(context, seq?, patch);
     };
     let (commit, edits) = (stack[index], patch.then(|| working_copy.edits_of(index)).transpose()?);
@@ -50,6 +51,30 @@ pub fn run(context: &Context, Args { which, patch }: Args) -> Result {
     let header = [style(format!("Local commit {}", commit.change_id.as_str())).magenta().bold()];
     describe(&context.ui, &header.map(|line| line.to_string()), &commit.message, &commit.changes)?;
     finish(context, commit_json(commit), &commit.changes, edits, working_copy.contents())
+}
+
+/// The land with this number or this Git id.
+fn find_land(context: &Context, name: &str) -> Result<Seq> {
+    let number = name.parse::<Seq>().ok();
+    let may_be_git_id =
+        GIT_ID_DIGITS.contains(&name.len()) && name.bytes().all(|it| it.is_ascii_hexdigit());
+    let unknown = || {
+        CommandError::usage(format!("{name:?} is neither a number nor a local commit"))
+            .hint("`trunkline log` lists the lands, and `trunkline status` the local commits")
+    };
+    if !may_be_git_id {
+        return number.ok_or_else(unknown);
+    }
+    let client = context.client()?;
+    let found = context.block_on(async {
+        // Some Git ids start with decimal digits only.
+        match number {
+            Some(seq) if seq <= client.head(Freshness::Known).await? => Ok(Some(seq)),
+            _ => client.find_git_commit(&name.to_ascii_lowercase()).await,
+        }
+    });
+    let not_found = || Error::not_found(format!("no local commit or Git id starts with {name}"));
+    Ok(found?.or(number).ok_or_else(not_found)?)
 }
 
 fn show_land(context: &Context, seq: Seq, patch: bool) -> Result {

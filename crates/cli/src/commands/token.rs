@@ -9,7 +9,7 @@ use crate::flags::repo_path;
 
 /// Create and revoke access tokens
 ///
-/// These commands need a token with the role `admin`.
+/// All of these commands but `print` need a token with the role `admin`.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -43,6 +43,8 @@ enum Action {
         #[arg(long, value_name = "TIME", default_value = "1year")]
         expires_in: humantime::Duration,
     },
+    /// Print the token that commands use, for example as the password for Git
+    Print,
     /// Revoke every token with a given name
     ///
     /// The tokens cannot land from that moment on. Within 5 s, every connected node also refuses
@@ -68,6 +70,10 @@ pub async fn run(context: &Context, args: Args) -> Result {
                 return Err(CommandError::failed("the cluster answered with no token"));
             };
             context.ui.result(&json!({"token": token}), &token)
+        }
+        Action::Print => {
+            let token = context.settings()?.token()?;
+            context.ui.result(&json!({"token": token}), token)
         }
         Action::Revoke { name } => {
             client.admin(AdminRequest::RevokeToken { name: name.clone() }).await?;

@@ -37,7 +37,10 @@ pub struct Args {
     /// The number of regions [default: 1]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=16))]
     regions: Option<u16>,
-    /// The first port; each cache takes one and each replica two; 0 picks free ports [default: 7400]
+    /// The number of Git gateways [default: 1]
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(0..=16))]
+    git_gateways: Option<u16>,
+    /// The first port; each replica takes two and each other node one; 0 picks free ports [default: 7400]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
     /// Use TLS, with a certificate authority that is created for this cluster
@@ -56,9 +59,9 @@ pub struct Args {
 
 pub async fn run(context: &Context, args: Args) -> Result {
     let dir = args.dir.path();
-    let Args { replicas, caches, regions, port, tls, warm, .. } = args;
+    let Args { replicas, caches, regions, git_gateways, port, tls, warm, .. } = args;
     let store = args.store.as_deref().map(read_store).transpose()?;
-    let layout = LocalLayout { replicas, caches, regions, port, tls, warm, store };
+    let layout = LocalLayout { replicas, caches, regions, git_gateways, port, tls, warm, store };
     let (cluster, lock) = local::open_or_create(&dir, &layout)?;
     let stop = if args.detach { CancellationToken::new() } else { stop_requests()? };
     let was_running = cluster.nodes().iter().any(local::is_running);
@@ -114,13 +117,16 @@ fn welcome(cluster: &ClusterFolder, web_link: &str) -> String {
         setup = format!("  export TRUNKLINE_CONFIG={}\n", quoted(&cluster.settings_file()));
         down += &format!(" --dir {}", quoted(&cluster.dir));
     }
+    let git =
+        cluster.git_clone_command().map(|clone| format!("To use it with Git:\n\n  {clone}\n\n"));
     format!(
         "{} at {}\n\nTo see it in a browser:\n\n  {web_link}\n\n\
          To bring in a Git repository, check out a part of it and land an edit:\n\n\
          {setup}  trunkline import git PATH/TO/REPOSITORY\n  trunkline ls\n  \
          trunkline checkout work SOME/FOLDER\n  cd work     # and edit something\n  \
-         trunkline land -m 'My first change'\n\nTo stop it: {down}",
+         trunkline land -m 'My first change'\n\n{}To stop it: {down}",
         style("Trunkline is up").green().bold(),
         cluster.description.client_url(),
+        git.unwrap_or_default(),
     )
 }

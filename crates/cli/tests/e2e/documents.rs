@@ -35,7 +35,9 @@ fn the_reference_is_current() {
 fn the_steps_of_the_readme_work() {
     let readme = read("README.md");
     let blocks = readme.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
-    let [start, steps, test] = blocks.collect::<Vec<_>>()[..] else { panic!("three blocks") };
+    let [start, steps, git_steps, test] = blocks.collect::<Vec<_>>()[..] else {
+        panic!("four blocks")
+    };
     assert_eq!([start, test], ["scripts/start\n", "scripts/test\n"]);
     assert!(read("scripts/start").ends_with("trunkline\" up --detach \"$@\"\n"));
 
@@ -43,11 +45,14 @@ fn the_steps_of_the_readme_work() {
     sandbox.write("source/docs/guide.md", "A guide\n");
     sandbox.write("source/README.md", &readme);
     let commit = "git init -q; git add .; git -c user.name=A -c user.email=a@b commit -qm First";
+    let identity = "export GIT_{AUTHOR,COMMITTER}_{NAME,EMAIL}=a no_proxy='*'";
     let up = format!("trunkline up --detach --port {}", sandbox.port(0));
-    let script = format!("export TMPDIR=$PWD; cd source; {commit}\n{up}\n{steps}");
+    let script =
+        format!("export TMPDIR=$PWD; cd source; {commit}\n{identity}\n{up}\n{steps}{git_steps}");
     let output = sandbox.shell(&format!("{script} mv $demo/work ../work")).ok();
     assert!(output.contains("  First\nHello, trunk.\n"), "{output}");
-    assert!(output.ends_with("Stopped 5 of 5 nodes.\n"), "{output}");
+    assert!(output.ends_with("Stopped 6 of 6 nodes.\n"), "{output}");
+    assert!(output.contains("Hello from Git.\n"), "{output}");
     assert_eq!(sandbox.read("work/docs/guide.md"), "A guide\n");
     assert!(!sandbox.path("work/README.md").exists());
 

@@ -13,6 +13,7 @@ mod fairness;
 mod folder_store;
 mod garage;
 mod git;
+mod git_gateway;
 mod house_rules;
 mod http_api;
 mod large_lands;

@@ -56,7 +56,7 @@ fn every_replica_is_exchanged_under_load() {
         wait_for_voters(&cluster, &["replica-3", "replica-4", "replica-5"]);
     });
     assert_eq!(cluster.get("replica-3", "/v1/file/1/a").body, b"one");
-    assert_eq!(cluster.manifest().nodes.len(), 5);
+    assert_eq!(cluster.manifest().nodes.len(), 6);
     cluster.run("verify").ok();
 }
 
@@ -74,7 +74,7 @@ fn a_cache_is_added_and_another_drained_under_load() {
     let shown =
         cluster.run(&format!("cluster status --json --url {}", cluster.node("cache-2").url)).json();
     let names = Vec::from_iter(shown["nodes"].as_array().unwrap().iter().map(|node| &node["name"]));
-    assert_eq!(names, ["replica-1", "cache-2", "cache-3"]);
+    assert_eq!(names, ["replica-1", "cache-2", "cache-3", "git-1"]);
     assert_eq!(cluster.run(&format!("cluster status --url {drained}")).code(), 75);
 }
 
@@ -89,6 +89,7 @@ fn status_shows_the_leader_lag_backlog_and_hit_rates() {
         let nodes = status(&cluster)["nodes"].as_array().unwrap().clone();
         nodes.iter().any(|node| node["hit_rate"].as_f64() > Some(0.0))
             && nodes[0]["backlog_objects"] == 0
+            && nodes[3]["head"] == 1
             && nodes[0]["feature_level"] == nodes[0]["supported_feature_level"]
     });
     let filters = vec![
@@ -108,6 +109,7 @@ fn status_shows_the_leader_lag_backlog_and_hit_rates() {
         replica-1  leader  1     0    -       X.Y.Z    http://127.0.0.1:$PORT+0
         cache-1    cache   1     0    [RATE]  X.Y.Z    http://127.0.0.1:$PORT+1
         cache-2    down    -     -    -       -        http://127.0.0.1:$PORT+2  cannot reach http://127.0.0.1:$PORT+2: Connection refused (os error 111)
+        git-1      git     1     0    -       X.Y.Z    http://127.0.0.1:$PORT+4
         ");
     });
 }

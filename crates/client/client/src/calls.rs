@@ -4,12 +4,12 @@ use trunkline_model::{
     Change, ChangeId, Chunk, ObjectId, Page, RepoPath, Revision, Selection, Seq, View,
 };
 use trunkline_protocol::wire::{
-    ChangesCall, DraftUploadCall, FindChangeCall, HeadCall, MissingBlobsCall,
+    ChangesCall, DraftUploadCall, FindChangeCall, FindGitCommitCall, HeadCall, MissingBlobsCall,
     MissingDraftBlobsCall, RevisionsCall, StatusCall, UploadCall, ViewCall,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, Freshness, LandRequest, LogRequest,
-    Manifest, ManifestRequest, PackedObject, PathRevision, Result, Status, Summary,
+    Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, Result, Status, Summary,
 };
 
 use crate::Client;
@@ -130,6 +130,23 @@ impl Client {
     pub async fn find_change(&self, id: ChangeId, freshness: Freshness) -> Result<Option<Seq>> {
         let found = self.asking_for(freshness).call(FindChangeCall(id, freshness)).await?;
         self.note_seen(found.unwrap_or_default(), Ok(found))
+    }
+
+    /// The land whose Git commit id starts with these digits. The trunk itself knows the whole ids of
+    /// imported commits. Any other id is looked up by the first Git gateway that answers.
+    pub async fn find_git_commit(&self, digits: &str) -> Result<Option<Seq>> {
+        let imported = ChangeId::new(format!("{}{digits}", NewChangeset::GIT_ID_PREFIX))?;
+        if let Some(seq) = self.find_change(imported, Freshness::Known).await? {
+            return Ok(Some(seq));
+        }
+        let mut answer = Ok(None);
+        for url in self.status().await?.git_gateways.unwrap_or_default() {
+            answer = self.only(&url)?.call(FindGitCommitCall(digits.to_owned())).await;
+            if !answer.as_ref().is_err_and(Error::is_retryable) {
+                break;
+            }
+        }
+        answer
     }
 
     /// Tells which of up to 100,000 blobs must be sent. A land may name the others as they are.

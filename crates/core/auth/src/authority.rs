@@ -24,6 +24,8 @@ pub enum NodeKind {
     Replica,
     /// Only serves clients.
     Cache,
+    /// Only serves clients, in Git's protocol.
+    GitGateway,
 }
 
 /// Issues node certificates into its folder. No node needs the folder's `ca.key`.

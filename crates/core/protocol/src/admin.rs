@@ -128,6 +128,18 @@ impl fmt::Debug for Caller {
 pub struct Revocations(#[n(0)] pub BTreeMap<String, u64>);
 
 impl Revocations {
+    /// These revocations together with those already known. A node that lags may report fewer, and
+    /// must not undo any.
+    #[must_use]
+    pub fn merged_with(&self, known: Option<&Revocations>) -> Revocations {
+        let mut all = known.cloned().unwrap_or_default();
+        for (name, through) in &self.0 {
+            let highest = all.0.entry(name.clone()).or_default();
+            *highest = (*highest).max(*through);
+        }
+        all
+    }
+
     /// Whether the token with this name and serial has been revoked.
     pub fn voids(&self, name: &str, serial: u64) -> bool {
         self.0.get(name).is_some_and(|through| serial <= *through)

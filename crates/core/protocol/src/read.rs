@@ -33,18 +33,21 @@ pub enum NodeRole {
     Recovering,
     /// A regional cache.
     Cache,
+    /// A Git gateway.
+    Git,
     /// A role from a newer version of Trunkline.
     #[serde(other)]
     Unknown,
 }
 
 // The number of a role is its position in this list.
-const NODE_ROLES: [NodeRole; 5] = [
+const NODE_ROLES: [NodeRole; 6] = [
     NodeRole::Unknown,
     NodeRole::Leader,
     NodeRole::Follower,
     NodeRole::Recovering,
     NodeRole::Cache,
+    NodeRole::Git,
 ];
 
 encode_as!(NodeRole, |role| NODE_ROLES.iter().position(|it| it == role), |number: usize| {
@@ -84,6 +87,9 @@ pub struct Status {
     /// Only replicas report these.
     #[n(9)]
     pub feature_levels: Option<FeatureLevels>,
+    /// Of a cache: the URLs of the Git gateways, those of its own region first.
+    #[n(10)]
+    pub git_gateways: Option<Vec<String>>,
 }
 
 /// How far an upgrade has come. The cluster's level rises once every replica supports a higher one.

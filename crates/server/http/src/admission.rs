@@ -83,7 +83,12 @@ impl AuthLayer {
     /// Lets in any valid token, and charges the request to it under `workload`. The handler may
     /// take an `Extension<Repo>`.
     pub fn protect(&self, workload: Workload, handler: MethodRouter) -> MethodRouter {
-        self.0.protect(RoutePolicy { workload, ..RoutePolicy::READ }, handler)
+        self.protect_with(RoutePolicy { workload, ..RoutePolicy::READ }, handler)
+    }
+
+    /// Like [`Self::protect`], for a route that needs another role or other limits.
+    pub fn protect_with(&self, policy: RoutePolicy, handler: MethodRouter) -> MethodRouter {
+        self.0.protect(policy, handler)
     }
 }
 

@@ -7,7 +7,7 @@ use trunkline_protocol::Role;
 
 /// What a route requires of a request, and which pools the request is charged to.
 #[derive(Clone, Copy)]
-pub(crate) struct RoutePolicy {
+pub struct RoutePolicy {
     pub(crate) role: Role,
     pub(crate) workload: Workload,
     pub(crate) body_bytes_max: usize,
@@ -18,7 +18,8 @@ pub(crate) struct RoutePolicy {
 }
 
 impl RoutePolicy {
-    pub(crate) const READ: Self = RoutePolicy {
+    /// For what a checkout needs, with any valid token.
+    pub const READ: Self = RoutePolicy {
         role: Role::Read,
         workload: Workload::Read,
         body_bytes_max: 4096,
@@ -28,13 +29,19 @@ impl RoutePolicy {
     pub(crate) const STATUS: Self = RoutePolicy { while_recovering: true, ..Self::READ };
     pub(crate) const HISTORY: Self = RoutePolicy { workload: Workload::History, ..Self::READ };
     pub(crate) const WATCH: Self = RoutePolicy { workload: Workload::Watch, ..Self::READ };
-    pub(crate) const LAND: Self =
-        RoutePolicy { role: Role::Land, workload: Workload::Land, ..Self::READ };
+    /// For a land, which needs the role `land`.
+    pub const LAND: Self = RoutePolicy { role: Role::Land, workload: Workload::Land, ..Self::READ };
     pub(crate) const UPLOAD: Self = RoutePolicy { workload: Workload::Upload, ..Self::LAND };
     pub(crate) const DRAFT: Self = RoutePolicy { workload: Workload::Draft, ..Self::LAND };
     /// An operator must reach a cluster that cannot recover, so replicas check revocation themselves.
     pub(crate) const ADMIN: Self =
         RoutePolicy { role: Role::Admin, while_recovering: true, ..Self::LAND };
+
+    /// Sets the longest body, and the time from the end of the body to the start of the response.
+    #[must_use]
+    pub const fn with_limits(self, body_bytes_max: usize, timeout: Duration) -> Self {
+        RoutePolicy { body_bytes_max, timeout, ..self }
+    }
 
     /// For requests that are promised an answer, if only a retryable error, within 5 s.
     pub(crate) const fn prompt(self) -> Self {

@@ -42,6 +42,7 @@ pub struct RegionalCache {
     name: String,
     trunk_id: TrunkId,
     region: Vec<String>,
+    git_gateways: Vec<String>,
     replicas: Arc<replicas::Replicas>,
     trunk: Arc<trunk::TrunkState>,
     objects: Arc<objects::ObjectCache>,

@@ -34,6 +34,7 @@ impl ReadService for RegionalCache {
         Status {
             version: env!("CARGO_PKG_VERSION").into(),
             feature_levels: None,
+            git_gateways: Some(self.git_gateways.clone()),
             name: self.name.clone(),
             role: NodeRole::Cache,
             trunk: self.trunk_id,

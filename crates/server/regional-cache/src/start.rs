@@ -96,6 +96,7 @@ async fn assemble(
         name: config.name.clone(),
         trunk_id,
         region: config.region.clone(),
+        git_gateways: config.git_gateways.clone(),
         trunk: Arc::new(TrunkState::new(replicas.clone(), trunk_bytes, run.clone())),
         trees: Arc::new(TreeCache::new(objects.clone(), trees_bytes)),
         send_queues,

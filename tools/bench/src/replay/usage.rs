@@ -69,6 +69,7 @@ async fn first_reading(pool: &Pool, region: Option<usize>) -> Option<Tally> {
     let status: Status = serde_json::from_str(&read(pool, "/v1/status").await?).ok()?;
     let mut tally = match status.role.as_str() {
         "cache" => Tally::new("cache", region),
+        "git" => Tally::new("git", None),
         _ => Tally::new("replica", None),
     };
     tally.start_from(&read(pool, "/metrics").await?, now_us());

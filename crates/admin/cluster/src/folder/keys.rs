@@ -65,11 +65,10 @@ impl ClusterKeys {
         Ok("public.key".into())
     }
 
-    /// Writes a cache's read token, which `token revoke cache:NAME` revokes.
+    /// Writes a node's own read token, under the name by which `token revoke` revokes it.
     pub fn install_token(&self, node: &Path, name: &str) -> Result<PathBuf> {
         if !node.join("token").exists() {
-            let name = format!("{}{name}", Grant::CACHE_PREFIX);
-            let token = self.token(&name, Role::Read, FIRST_TOKENS_LIFETIME_S);
+            let token = self.token(name, Role::Read, FIRST_TOKENS_LIFETIME_S);
             replace_file(&node.join("token"), token)?;
         }
         Ok("token".into())

@@ -124,7 +124,7 @@ impl ClusterFolder {
         Ok(cluster)
     }
 
-    /// The replicas, then the caches.
+    /// The replicas, then the caches, then the Git gateways.
     pub fn nodes(&self) -> Vec<NodeFolder> {
         nodes::list(self)
     }
@@ -148,6 +148,19 @@ impl ClusterFolder {
         let token = ClusterKeys::open(&self.dir.join(KEYS), false, false)?.web_token();
         let urls = self.description.client_url();
         Ok(format!("{}/#token={token}", urls.split(',').next().unwrap_or_default()))
+    }
+
+    /// A command that clones the trunk from the first Git gateway, if there is one. The shell reads
+    /// the admin token from the settings, so the command shows no secret.
+    pub fn git_clone_command(&self) -> Option<String> {
+        let url = self.description.git_gateway_urls(None).into_iter().next()?;
+        let (scheme, address) = url.split_once("://")?;
+        let trust = self.ca().map(|ca| format!("-c http.sslCAInfo='{}' ", ca.display()));
+        let login = "git:$(trunkline token print)";
+        Some(format!(
+            "git clone {}{scheme}://{login}@{address}/trunk.git",
+            trust.unwrap_or_default()
+        ))
     }
 
     /// A client that asks the replicas directly, with the folder's admin token.

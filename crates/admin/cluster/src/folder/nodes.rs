@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use trunkline_auth::NodeKind;
 use trunkline_node::Member;
+use trunkline_protocol::Grant;
 use trunkline_store as store;
 
 use super::ClusterFolder;
 use super::keys::{ClusterKeys, SIGNING_KEY, copy_into};
-use crate::description::{CacheDescription, Host, ReplicaDescription};
+use crate::description::{CacheDescription, GitGatewayDescription, Host, ReplicaDescription};
 use crate::files::{ignore_not_found, replace_file};
 
 const CONFIG: &str = "node.toml";
@@ -20,7 +21,7 @@ const STORE_KEY: &str = "store.key";
 pub struct NodeFolder {
     /// The node's name.
     pub name: String,
-    /// Whether the node is a replica or a regional cache.
+    /// Whether the node is a replica, a regional cache or a Git gateway.
     pub kind: NodeKind,
     /// The machine that runs the node.
     pub host: Host,
@@ -40,6 +41,7 @@ impl NodeFolder {
         match self.kind {
             NodeKind::Replica => "replica",
             NodeKind::Cache => "cache",
+            NodeKind::GitGateway => "git",
         }
     }
 
@@ -68,7 +70,9 @@ pub(super) fn list(cluster: &ClusterFolder) -> Vec<NodeFolder> {
         .map(|r| node(&r.name, NodeKind::Replica, &r.host, vec![r.port, r.peer_port], &r.data_dir));
     let caches = (cluster.description.caches.iter())
         .map(|c| node(&c.name, NodeKind::Cache, &c.host, vec![c.port], &c.data_dir));
-    replicas.chain(caches).collect()
+    let gateways = (cluster.description.git_gateways.iter())
+        .map(|g| node(&g.name, NodeKind::GitGateway, &g.host, vec![g.port], &g.data_dir));
+    replicas.chain(caches).chain(gateways).collect()
 }
 
 pub(super) fn write_all(cluster: &ClusterFolder, keys: &ClusterKeys) -> Result<()> {
@@ -77,7 +81,8 @@ pub(super) fn write_all(cluster: &ClusterFolder, keys: &ClusterKeys) -> Result<(
         .replicas
         .iter()
         .try_for_each(|replica| write_replica(cluster, keys, replica))?;
-    cluster.description.caches.iter().try_for_each(|cache| write_cache(cluster, keys, cache))
+    cluster.description.caches.iter().try_for_each(|cache| write_cache(cluster, keys, cache))?;
+    cluster.description.git_gateways.iter().try_for_each(|it| write_git_gateway(cluster, keys, it))
 }
 
 fn write_replica(
@@ -128,8 +133,9 @@ fn write_cache(
         replicas: cluster.description.replica_urls(),
         fills_from: (cluster.description.source_region(cache))
             .map_or_else(Vec::new, |region| cluster.description.region_urls(region)),
+        git_gateways: cluster.description.git_gateway_urls(Some(&cache.region)),
         public_key_file: keys.install_public_key(&folder)?,
-        token_file: keys.install_token(&folder, name)?,
+        token_file: keys.install_token(&folder, &format!("{}{name}", Grant::CACHE_PREFIX))?,
         memory_bytes: cache.memory_bytes,
         disk_bytes: cache.disk_bytes,
         warm: cache.warm,
@@ -138,6 +144,35 @@ fn write_cache(
             tls: keys.install_certificate(&folder, name, NodeKind::Cache, host)?,
         },
         store: cache.reads_store.then(|| install_store(cluster, &folder)).transpose()?,
+        admission: cluster.description.admission,
+    };
+    replace_file(&folder.join(CONFIG), toml::to_string(&config)?)
+}
+
+fn write_git_gateway(
+    cluster: &ClusterFolder,
+    keys: &ClusterKeys,
+    gateway: &GitGatewayDescription,
+) -> Result<()> {
+    let GitGatewayDescription { name, host, .. } = gateway;
+    let folder = cluster.dir.join(name);
+    // A gateway must not keep a secret from an earlier node of the same name.
+    for secret in [SIGNING_KEY, STORE_KEY] {
+        ignore_not_found(fs::remove_file(folder.join(secret)))?;
+    }
+    let config = trunkline_git_gateway::Config {
+        name: name.clone(),
+        data_dir: data_dir(&gateway.data_dir),
+        upstream: cluster.description.upstream_urls(gateway.region.as_deref()),
+        public_key_file: keys.install_public_key(&folder)?,
+        token_file: keys.install_token(&folder, &format!("git:{name}"))?,
+        memory_bytes: gateway.memory_bytes,
+        warm: gateway.warm,
+        fetch: gateway.fetch,
+        server: trunkline_auth::ListenConfig {
+            listen: host.listen_address(gateway.port),
+            tls: keys.install_certificate(&folder, name, NodeKind::GitGateway, host)?,
+        },
         admission: cluster.description.admission,
     };
     replace_file(&folder.join(CONFIG), toml::to_string(&config)?)

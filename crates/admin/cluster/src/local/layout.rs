@@ -6,7 +6,8 @@ use trunkline_store as store;
 
 use super::ports;
 use crate::description::{
-    CacheDescription, ClusterDescription, DEFAULT_PORT, Host, ReplicaDescription,
+    CacheDescription, ClusterDescription, DEFAULT_PORT, GitGatewayDescription, Host,
+    ReplicaDescription,
 };
 use crate::error::{ClusterError, Result};
 use crate::folder::RestoredHistory;
@@ -22,6 +23,8 @@ pub struct LocalLayout {
     pub caches: Option<u16>,
     /// The number of regions. The default is 1.
     pub regions: Option<u16>,
+    /// The number of Git gateways. The default is 1.
+    pub git_gateways: Option<u16>,
     /// The first port, or 0 to pick free ports. The default is 7400.
     pub port: Option<u16>,
     /// Whether the nodes use TLS.
@@ -37,7 +40,8 @@ impl LocalLayout {
     pub(super) fn describe(&self, dir: &Path) -> Result<ClusterDescription> {
         let (replica_count, region_size) = (self.replicas.unwrap_or(3), self.caches.unwrap_or(2));
         let cache_count = region_size * self.regions.unwrap_or(1);
-        let port_count = 2 * replica_count + cache_count;
+        let gateway_count = self.git_gateways.unwrap_or(1);
+        let port_count = 2 * replica_count + cache_count + gateway_count;
         let first = match self.port.unwrap_or(DEFAULT_PORT) {
             0 => ports::pick(port_count)?,
             first if first.checked_add(port_count - 1).is_some() => first,
@@ -62,6 +66,10 @@ impl LocalLayout {
                 ..CacheDescription::new(name, region, Host::loopback(), port)
             }
         };
+        let gateway = |index| {
+            let port = first + 2 * replica_count + cache_count + index;
+            GitGatewayDescription::new(format!("git-{}", index + 1), Host::loopback(), port)
+        };
         Ok(ClusterDescription {
             tls: self.tls,
             store: self
@@ -71,6 +79,7 @@ impl LocalLayout {
                 .unwrap_or_else(local_store),
             replicas: (0..replica_count).map(replica).collect(),
             caches: (0..cache_count).map(cache).collect(),
+            git_gateways: (0..gateway_count).map(gateway).collect(),
             limits: Default::default(),
             admission: Default::default(),
         })
@@ -84,6 +93,7 @@ impl LocalLayout {
             ("replicas", differs(self.replicas, cluster.replicas.len())),
             ("caches", differs(self.caches, regions.first().map_or(0, Vec::len))),
             ("regions", !regions.is_empty() && differs(self.regions, regions.len())),
+            ("git-gateways", differs(self.git_gateways, cluster.git_gateways.len())),
             ("port", self.port.is_some_and(|port| port != 0 && port != cluster.replicas[0].port)),
             ("tls", self.tls && !cluster.tls),
             ("warm", self.warm && cluster.caches.iter().any(|cache| !cache.warm)),

@@ -79,10 +79,11 @@ pub fn is_running(node: &NodeFolder) -> bool {
 /// Stops every node, and says how many were running.
 pub fn stop(cluster: &ClusterFolder) -> Result<usize> {
     let nodes = cluster.nodes();
-    // The caches stop first, so that the lands which they are forwarding can finish.
-    let (caches, replicas): (Vec<_>, Vec<_>) =
-        nodes.iter().partition(|n| n.kind == NodeKind::Cache);
-    let stopped_count = process::stop(&caches)? + process::stop(&replicas)?;
+    let mut stopped_count = 0;
+    // The outer tiers stop first, so that the lands which they are forwarding can finish.
+    for kind in [NodeKind::GitGateway, NodeKind::Cache, NodeKind::Replica] {
+        stopped_count += process::stop(&Vec::from_iter(nodes.iter().filter(|n| n.kind == kind)))?;
+    }
     publish(cluster)?;
     Ok(stopped_count)
 }

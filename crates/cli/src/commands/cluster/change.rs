@@ -45,6 +45,16 @@ pub enum Change {
     },
     /// Remove a regional cache, once the others of its region have taken over its objects
     DrainCache(Node),
+    /// Add a Git gateway
+    AddGitGateway {
+        #[command(flatten)]
+        node: NewNode,
+        /// The region whose caches the gateway uses [default: the first region]
+        #[arg(long)]
+        region: Option<String>,
+    },
+    /// Remove a Git gateway
+    RemoveGitGateway(Node),
     /// Restart every node, one at a time, for example after an upgrade
     Restart(ClusterDir),
 }
@@ -104,6 +114,13 @@ impl Change {
             Change::AddCache { node, region } => {
                 let (dir, node) = node.into_parts();
                 (dir, ClusterChange::AddCache { node, region })
+            }
+            Change::AddGitGateway { node, region } => {
+                let (dir, node) = node.into_parts();
+                (dir, ClusterChange::AddGitGateway { node, region })
+            }
+            Change::RemoveGitGateway(Node { name, dir }) => {
+                (dir, ClusterChange::RemoveGitGateway(name))
             }
             Change::RemoveReplica(Node { name, dir }) => (dir, ClusterChange::RemoveReplica(name)),
             Change::DrainCache(Node { name, dir }) => (dir, ClusterChange::RemoveCache(name)),

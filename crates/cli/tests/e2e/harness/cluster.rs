@@ -129,7 +129,8 @@ impl Cluster {
         let id = format!("change-{}", self.land_count.fetch_add(1, Ordering::Relaxed) + 1);
         let base = self.run("head --json").json()["seq"].clone();
         let body = json!({"change_id": id, "base": base, "message": message, "changes": changes});
-        let mut nodes = self.manifest().nodes.into_iter().rev().cycle();
+        let nodes = self.manifest().nodes.into_iter().filter(|node| node.role != "git");
+        let mut nodes = nodes.rev().cycle();
         let mut verdict = None;
         wait_until("a node decides the land", || {
             let answer = self.post(&nodes.next().unwrap().name, "/v1/land", &body);

@@ -48,6 +48,10 @@ pub struct ChangesCall(#[n(0)] pub Seq, #[n(1)] pub RepoPath);
 #[derive(Debug, Encode, Decode)]
 pub struct FindChangeCall(#[n(0)] pub ChangeId, #[n(1)] pub Freshness);
 
+/// Asks a Git gateway for the land whose commit id starts with these digits.
+#[derive(Debug, Encode, Decode)]
+pub struct FindGitCommitCall(#[n(0)] pub String);
+
 /// Asks for every land from this number on, without end.
 #[derive(Debug, Encode, Decode)]
 pub struct FeedCall(#[n(0)] pub Seq);
@@ -145,6 +149,7 @@ calls! {
     "draft-version": DraftVersionCall => DraftVersion;
     "feed": FeedCall => Frame;
     "find-change": FindChangeCall => Option<Seq>;
+    "find-git-commit": FindGitCommitCall => Option<Seq>;
     "head": HeadCall => Seq;
     "land": LandRequest => Seq, up to 1 << 30, version land_version;
     "log": LogRequest => Vec<Summary>;
@@ -189,8 +194,9 @@ macro_rules! as_message {
 as_message! {
     DraftCall, DraftChangesCall, DraftEventsCall, DraftQuery, DraftUpdate, DraftVersionCall,
     SubmitRequest, Draft, DraftEvents, DraftPage, DraftVersion, Page<DraftChange, RepoPath>, Submitted,
-    AdminRequest, BlameRequest, ChangesCall, FeedCall, FindChangeCall, HeadCall, LogRequest,
-    MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall, StatusCall, ViewCall,
+    AdminRequest, BlameRequest, ChangesCall, FeedCall, FindChangeCall, FindGitCommitCall,
+    HeadCall, LogRequest, MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall,
+    StatusCall, ViewCall,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
 }
 

@@ -16,8 +16,8 @@ mod reader;
 use bytes::Bytes;
 pub use calls::{
     ChangesCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftUploadCall, DraftVersionCall,
-    FeedCall, FindChangeCall, HeadCall, MissingBlobsCall, MissingDraftBlobsCall, OBJECT_IDS_MAX,
-    ObjectsCall, RevisionsCall, StatusCall, UploadCall, ViewCall,
+    FeedCall, FindChangeCall, FindGitCommitCall, HeadCall, MissingBlobsCall, MissingDraftBlobsCall,
+    OBJECT_IDS_MAX, ObjectsCall, RevisionsCall, StatusCall, UploadCall, ViewCall,
 };
 pub use frame::{Frame, FrameReader, encode_objects};
 

@@ -206,6 +206,7 @@ impl ReadService for Node {
             waiting_for: None,
             version: String::new(),
             feature_levels: None,
+            git_gateways: None,
         }
     }
 

@@ -119,14 +119,9 @@ impl TrunkState {
         self.signal.send_modify(|heartbeats| *heartbeats += u64::from(is_heartbeat));
     }
 
-    /// Merges revocations. A replica that lags may know of fewer, and must not undo any.
     fn revoke(&self, received: &Revocations) {
         let mut known = self.revocations.write();
-        let mut all = known.as_deref().cloned().unwrap_or_default();
-        for (name, through) in &received.0 {
-            let highest = all.0.entry(name.clone()).or_default();
-            *highest = (*highest).max(*through);
-        }
+        let all = received.merged_with(known.as_deref());
         if known.as_deref() != Some(&all) {
             *known = Some(Arc::new(all));
         }

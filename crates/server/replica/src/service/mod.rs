@@ -255,6 +255,7 @@ impl ReadService for Replica {
             replicas: Vec::new(),
             waiting_for,
             version: self.log.software().version.clone(),
+            git_gateways: None,
             feature_levels: Some(FeatureLevels {
                 cluster: self.state.info().feature_level,
                 supported: self.log.software().feature_level,

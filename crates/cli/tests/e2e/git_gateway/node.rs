@@ -1,0 +1,123 @@
+//! The gateway as a node: tokens, TLS, its folder, and adding it to a cluster.
+
+use rustix::process::Signal;
+
+use super::{expect_refusal, for_git, small_cluster};
+use crate::harness::{Cluster, wait_until};
+
+#[test]
+fn the_clone_command_that_up_prints_works_over_tls() {
+    let cluster = for_git(Cluster::with("--replicas 1 --caches 1 --tls"));
+    cluster.land("Start", &[("a", "text")]);
+    let welcome = cluster.run("up --detach --dir cluster").ok();
+    let command = welcome.lines().find(|line| line.contains("git clone")).unwrap();
+    assert!(command.contains("https://") && !command.contains("tl1."), "{command}");
+    cluster
+        .shell(&format!(
+            "unset GIT_SSL_CAINFO; {command}; cd trunk; echo x > a; git commit -qam Edit; git push"
+        ))
+        .ok();
+    assert_eq!(cluster.cat("a"), "x\n");
+    assert_eq!(cluster.get("git-1", "/v1/status").json()["role"], "git");
+    assert_eq!(cluster.metric("git-1", r#"trunkline_git_pushes_total{verdict="accepted"}"#), 1);
+}
+
+#[test]
+fn a_token_is_needed_and_its_role_paths_and_revocation_apply() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let view = |token: &str| format!("{}/trunk.git:/app.git", cluster.git_url("git-1", token));
+    expect_refusal(
+        cluster.shell(&format!("git ls-remote {}", view("wrong"))),
+        "the token is malformed",
+    );
+    assert_eq!(cluster.curl("git-1", "/trunk.git/info/refs", &["--oauth2-bearer", ""]).status, 401);
+
+    let reader = view(&cluster.new_token("--name reader --role read"));
+    let limited = view(&cluster.new_token("--name limited --role land --path app/a"));
+    cluster.in_app("save a mine; save b mine").ok();
+    expect_refusal(cluster.in_app(&format!("git push {reader} main")), "this token may only read");
+    expect_refusal(
+        cluster.in_app(&format!("git push {limited} main")),
+        "may not land in \"app/b\"",
+    );
+    assert_eq!(cluster.head_seq(), 1);
+    cluster.in_app(&format!("git push {limited} HEAD~1:refs/heads/main")).ok();
+    assert_eq!(cluster.show(2)["landed_by"], "limited");
+
+    cluster.shell(&format!("git ls-remote {reader}; trunkline token revoke reader")).ok();
+    // Asking for the capabilities involves no other node, so the gateway itself must refuse it.
+    let ask = format!(
+        "curl -sf -H 'Git-Protocol: version=2' '{reader}/info/refs?service=git-upload-pack'"
+    );
+    wait_until("the gateway refuses the token", || cluster.shell(&ask).code() != 0);
+    expect_refusal(cluster.shell(&format!("git ls-remote {reader}")), "the token has been revoked");
+}
+
+#[test]
+fn a_partial_clone_goes_on_after_the_gateways_folder_is_deleted_or_damaged() {
+    let cluster = small_cluster();
+    cluster.land_numbered(0..30);
+    cluster.shell("git clone -q --filter=blob:none --sparse $GIT/trunk.git").ok();
+    std::fs::remove_dir_all(cluster.node("git-1").data_dir).unwrap();
+    wait_until("the gateway has a new database", || {
+        cluster.path("cluster/git-1/data/git").exists()
+            && cluster.get("git-1", "/healthz").status == 200
+    });
+    wait_until("a blob is fetched", || {
+        cluster.shell("git -C trunk sparse-checkout add folder-1").code() == 0
+    });
+
+    cluster.stop("git-1", Signal::TERM);
+    cluster.shell("find cluster/git-1/data -type f -exec shred -n 1 -s 4096 {} +").ok();
+    cluster.restart();
+    let files =
+        "cd trunk; git sparse-checkout add folder-2; git fsck --strict; ls folder-* | grep -c file";
+    assert_eq!(cluster.shell(files).ok(), "6\n");
+}
+
+#[test]
+fn a_gateway_forgets_lands_that_the_cluster_has_lost() {
+    let cluster = small_cluster();
+    cluster.land("Kept", &[("app/a", "kept")]);
+    cluster.stop("replica-1", Signal::TERM);
+    cluster.shell("cp -a cluster/replica-1/data older").ok();
+    let log = "rm -rf app; git clone -q $GIT/trunk.git:/app.git; git -C app log --format=%s";
+    for is_running_meanwhile in [true, false] {
+        cluster.restart();
+        cluster.land("Lost", &[("app/a", "lost")]);
+        assert!(cluster.shell(log).ok().starts_with("Lost"));
+        if !is_running_meanwhile {
+            cluster.stop("git-1", Signal::TERM);
+        }
+        cluster.wipe("replica-1");
+        cluster.stop("cache-1", Signal::TERM);
+        cluster.shell("cp -a older cluster/replica-1/data; rm -rf cache").ok();
+        cluster.restart();
+        cluster.land("New", &[("app/a", "new")]);
+        let mut shown = String::new();
+        wait_until("the gateway answers", || {
+            shown = cluster.shell(log).stdout();
+            !shown.is_empty()
+        });
+        assert_eq!(shown, "New\nKept\n");
+        cluster.wipe("replica-1");
+        cluster.stop("cache-1", Signal::TERM);
+        cluster.wipe("git-1");
+        cluster.shell("cp -a older cluster/replica-1/data; rm -rf cache").ok();
+    }
+}
+
+#[test]
+fn a_gateway_is_added_to_a_cluster_that_has_none_and_removed_again() {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --git-gateways 0");
+    cluster.land("Start", &[("a", "text")]);
+    cluster
+        .run(&format!("cluster add-git-gateway git-1 --port {} --dir cluster", cluster.port(9)))
+        .ok();
+    let cluster = for_git(cluster);
+    assert_eq!(cluster.shell("git clone -q $GIT/trunk.git; cat trunk/a").ok(), "text");
+    assert_eq!(cluster.run("cluster status --json").json()["nodes"][2]["role"], "git");
+    cluster.run("cluster remove-git-gateway git-1 --dir cluster").ok();
+    assert_eq!(cluster.run("cluster status --json").json()["nodes"].as_array().unwrap().len(), 2);
+}

@@ -1,0 +1,217 @@
+//! Pushes that land, and pushes that must not.
+
+use std::io::Write;
+
+use serde_json::json;
+use trunkline_git_format::pack::PackWriter;
+use trunkline_git_format::packet::{FLUSH, put_line};
+use trunkline_git_format::{GitId, GitKind};
+
+use super::{expect_refusal, small_cluster};
+use crate::harness::Cluster;
+
+#[test]
+fn a_stale_push_is_rebased_and_a_pull_drops_the_local_commits() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.land("Meanwhile", &[("app/b", "theirs\n")]);
+    let push =
+        cluster.in_app("save a one; git mv a moved; git commit -qm Move; git push 2>&1").ok();
+    assert!(push.contains("remote: Landed as 4."), "{push}");
+    assert_eq!(
+        (cluster.cat("app/moved"), cluster.cat("app/b")),
+        ("one\n".into(), "theirs\n".into())
+    );
+    assert!(cluster.run("show 4").ok().contains("app/moved (from app/a)"));
+    let original = cluster.in_app("git rev-parse HEAD").ok();
+    let pulled = cluster.in_app("git pull -q --rebase; git fsck --strict --no-dangling; git log --format='%an: %s' @{u}; git status -sb");
+    assert_eq!(
+        pulled.ok(),
+        "Ada: Move\nAda: Write a\nadmin: Meanwhile\nadmin: Start\n## main...origin/main\n"
+    );
+    assert_eq!(cluster.show(original.trim())["seq"], 4);
+}
+
+#[test]
+fn a_push_on_the_newest_commit_keeps_its_id_and_lands_once() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.land("In another folder", &[("other/c", "new")]);
+    cluster.in_app("save a one; git push -q; git push -q; git fetch -q; git diff --quiet @{u}; test $(git rev-parse @) = $(git rev-parse @{u})").ok();
+    cluster.land("Later", &[("app/b", "theirs")]);
+    let again = cluster.in_app(
+        "git push -q origin HEAD:refs/heads/land/x; save c two; git push -q; git push 2>&1",
+    );
+    assert!(again.ok().contains("Landed as 5."));
+    assert_eq!(cluster.head_seq(), 5);
+}
+
+#[test]
+fn a_conflict_names_its_paths_and_lands_nothing() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.land("Meanwhile", &[("app/a", "theirs\n")]);
+    insta::assert_snapshot!(cluster.in_app("save c fine; save a mine; git push 2>&1 | sed 's/ *$//'"), @"
+    remote: These paths have changed on the trunk since your last pull:
+    remote:   a (land 2)
+    remote: Run `git pull --rebase`, and push again. A forced push cannot replace what has landed.
+    To http://127.0.0.1:$PORT+3/trunk.git:/app.git
+     ! [remote rejected] main -> main (conflict in a; run `git pull --rebase`)
+    error: failed to push some refs to 'http://127.0.0.1:$PORT+3/trunk.git:/app.git'
+    [exit 1]
+    ");
+    assert_eq!(cluster.head_seq(), 2);
+    cluster.in_app("git pull -q --rebase -X theirs; git push -q").ok();
+    assert_eq!(cluster.cat("app/a"), "mine\n");
+}
+
+#[test]
+fn a_push_fills_a_new_folder() {
+    let cluster = small_cluster();
+    cluster.land("Start", &[("other/c", "c")]);
+    cluster.shell("git clone -q $GIT/trunk.git:/new/app.git").ok();
+    let pushed =
+        cluster.in_app("save a 1; save b 2; git push -q; git push -q; git rev-parse HEAD").ok();
+    assert_eq!((cluster.head_seq(), cluster.cat("new/app/b")), (3, "2\n".into()));
+    assert!(cluster.in_app("git ls-remote").ok().starts_with(pushed.trim()));
+}
+
+#[test]
+fn merges_forced_pushes_and_other_refs_are_refused_in_gits_own_output() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.land("Second", &[("app/a", "2\n")]);
+    cluster.in_app("git pull -q; git tag v1").ok();
+    let refusals = [
+        (
+            "git checkout -q HEAD~1; save x 1; git merge -q --no-edit main; git push origin HEAD:refs/heads/main",
+            "is a merge",
+        ),
+        ("git push -f origin main~1:refs/heads/main", "even if it is forced"),
+        (
+            "git checkout -q --orphan new; save x 1; git push -f origin HEAD:refs/heads/main",
+            "even if it is forced",
+        ),
+        (
+            "git checkout -q --detach main; git commit -q --amend -m New; git push -f origin HEAD:refs/heads/main",
+            "conflict in a",
+        ),
+        ("git checkout -q main; save x 1; git push origin HEAD:topic", "has no other branches"),
+        ("git push origin v1", "no tags"),
+        ("git push origin main v1", "one ref at a time"),
+        ("git push origin :refs/heads/main", "cannot be deleted"),
+        ("git push -o fast origin main", "no push option \"fast\""),
+        ("save .trunkline 1; git push", "are reserved"),
+    ];
+    for (script, words) in refusals {
+        expect_refusal(cluster.in_app(script), words);
+    }
+    assert_eq!(cluster.head_seq(), 2);
+}
+
+#[test]
+fn a_change_id_that_another_writer_took_does_not_hide_a_commit() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let ada = cluster.git_url("git-1", &cluster.new_token("--name ada --role land"));
+    let push = format!("git push {ada}/trunk.git:/app.git main");
+    cluster.in_app(&format!("save a 1; {push}; save b 2")).ok();
+    let commits = cluster.in_app("git rev-parse HEAD~1 HEAD").ok();
+    let (first, second) = commits.trim().split_once('\n').unwrap();
+    let id = cluster.show(2)["change_id"].as_str().unwrap().replace(first, second);
+    cluster.post("cache-1", "/v1/land", &json!({"change_id": id, "base": 2, "changes": []}));
+    expect_refusal(cluster.in_app(&push), "has taken the change id");
+}
+
+/// A pack that is put together by hand.
+#[derive(Default)]
+struct Objects(Vec<(GitKind, Vec<u8>)>);
+
+impl Objects {
+    fn add(&mut self, kind: GitKind, bytes: impl Into<Vec<u8>>) -> GitId {
+        self.0.push((kind, bytes.into()));
+        GitId::of(kind, &self.0.last().unwrap().1).unwrap()
+    }
+
+    fn tree(&mut self, entries: &[(&str, GitId)]) -> GitId {
+        let entry = |(name, id): &(&str, GitId)| [name.as_bytes(), b"\0", &id.0].concat();
+        self.add(GitKind::Tree, Vec::from_iter(entries.iter().flat_map(entry)))
+    }
+
+    fn pack(&self) -> Vec<u8> {
+        let mut writer = PackWriter::new(self.0.len() as u32);
+        self.0.iter().for_each(|(kind, bytes)| writer.add(*kind, bytes));
+        writer.finish()
+    }
+}
+
+/// Posts a push to the folder `app`, and gives the gateway's report.
+fn post_push(cluster: &Cluster, commit: GitId, pack: &[u8]) -> String {
+    let mut body = Vec::new();
+    put_line(&mut body, format!("{} {commit} refs/heads/main\0report-status", GitId::ZERO));
+    let mut file = std::fs::File::create(cluster.path("push")).unwrap();
+    file.write_all(&[&body, FLUSH, pack].concat()).unwrap();
+    let flags =
+        ["--data-binary", "@push", "-H", "Content-Type: application/x-git-receive-pack-request"];
+    String::from_utf8(cluster.curl("git-1", "/trunk.git:/app.git/git-receive-pack", &flags).body)
+        .unwrap()
+}
+
+#[test]
+fn hostile_and_truncated_packs_land_nothing() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let parent = cluster.in_app("git rev-parse HEAD").ok();
+    let build = |person: &str, make_tree: &dyn Fn(&mut Objects, GitId) -> GitId| {
+        let mut objects = Objects::default();
+        let blob = objects.add(GitKind::Blob, "text");
+        let tree = make_tree(&mut objects, blob);
+        let commit =
+            format!("tree {tree}\nparent {parent}author {person}\ncommitter {person}\n\nHi\n");
+        (objects.add(GitKind::Commit, commit), objects.pack())
+    };
+    let expect = |(commit, pack): (GitId, Vec<u8>), words: &str| {
+        let report = post_push(&cluster, commit, &pack);
+        assert!(
+            report.contains("ng refs/heads/main") && report.contains(words),
+            "{words}: {report}"
+        );
+    };
+    let with_tree =
+        |make_tree: &dyn Fn(&mut Objects, GitId) -> GitId| build("A <a> 1 +0000", make_tree);
+    let with_names = |names: &[&str]| {
+        with_tree(&|objects, blob| {
+            objects.tree(&Vec::from_iter(names.iter().map(|it| (*it, blob))))
+        })
+    };
+
+    expect(with_names(&["100644 .."]), "not a valid path");
+    expect(with_names(&["100644 .GIT"]), "not a valid path");
+    expect(with_names(&["120000 .gitmodules"]), "not a valid path");
+    expect(with_names(&["100644 x/y"]), "contains `/`");
+    expect(with_names(&["100644 x", "100644 x"]), "is repeated");
+    expect(with_names(&["100644 y", "100644 x"]), "not sorted");
+    expect(with_names(&["100666 x"]), "unknown mode");
+    expect(with_names(&["40000 x"]), "lacks the tree");
+    expect(
+        with_tree(&|objects, _| objects.tree(&[("100644 x", GitId([9; 20]))])),
+        "lacks the blob",
+    );
+    expect(build("A a 1 +0000", &|_, blob| blob), "`author` line");
+    // Forty small trees describe 2^40 files.
+    let bomb = |objects: &mut Objects, blob| {
+        let leaf = objects.tree(&[("100644 x", blob)]);
+        (0..40).fold(leaf, |tree, _| objects.tree(&[("40000 a", tree), ("40000 b", tree)]))
+    };
+    expect(with_tree(&bomb), "land it in parts");
+    let zeros = |objects: &mut Objects, _| objects.add(GitKind::Blob, vec![0; 257 << 20]);
+    expect(with_tree(&zeros), "holds over 256 MiB");
+
+    let (commit, pack) = with_names(&["100644 x"]);
+    for length in [5, 30, pack.len() - 1] {
+        expect((commit, pack[..length].to_vec()), "the pack cannot be read");
+    }
+    expect((commit, Vec::new()), "is not a commit of this repository");
+    assert_eq!(cluster.head_seq(), 1);
+    assert!(post_push(&cluster, commit, &pack).contains("ok refs/heads/main"));
+}

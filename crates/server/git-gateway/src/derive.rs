@@ -1,0 +1,128 @@
+//! Turns lands into Git objects: it hashes their contents, and patches the trees above them.
+//!
+//! Together with `git_format::commit`, this file decides Git ids. Its results can never change.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use trunkline_git_format::tree::{Edit, EntryKind, GitTree};
+use trunkline_git_format::{GitId, GitKind, ObjectHasher};
+use trunkline_model::{Change, FileEntry, Mode, RepoPath, is_git_commit_id};
+use trunkline_protocol::Result;
+
+use crate::Payer;
+use crate::limits::CONTENT_BATCHES_AT_ONCE;
+use crate::store::{Batch, Store};
+
+/// Gives each of these files a Git id in the store. Contents that have one are not fetched again.
+pub(crate) async fn hash_contents(
+    store: &Arc<Store>,
+    payer: &Payer,
+    files: HashSet<FileEntry>,
+) -> Result<()> {
+    let own_store = store.clone();
+    let find_new = move || {
+        let mut new = Vec::new();
+        for file in files {
+            new.extend(own_store.find_content(file)?.is_none().then_some(file));
+        }
+        Ok(new)
+    };
+    let files = payer.compute(find_new).await?;
+    let _memory = payer.reserve_for_reading(&files).await?;
+    let hash_batch = |small_files: crate::contents::SmallFiles| {
+        let store = store.clone();
+        payer.compute(move || {
+            let mut batch = Batch::default();
+            for unpacked in small_files.unpack() {
+                let (file, bytes) = unpacked?;
+                let id = match file.mode {
+                    Mode::Gitlink => GitId::from_hex(&bytes).filter(|_| is_git_commit_id(&bytes)),
+                    _ => GitId::of(GitKind::Blob, &bytes).ok(),
+                };
+                batch.put_content(file, id);
+            }
+            store.write(batch)
+        })
+    };
+    payer.small_files(&files).try_for_each_concurrent(CONTENT_BATCHES_AT_ONCE, hash_batch).await?;
+    for file in files.into_iter().filter(FileEntry::is_chunked) {
+        let id = if file.mode == Mode::Gitlink { None } else { hash_large(payer, file).await? };
+        let (store, mut batch) = (store.clone(), Batch::default());
+        batch.put_content(file, id);
+        payer.compute(move || store.write(batch)).await?;
+    }
+    Ok(())
+}
+
+async fn hash_large(payer: &Payer, file: FileEntry) -> Result<Option<GitId>> {
+    let mut hasher = ObjectHasher::new(GitKind::Blob, file.size);
+    let mut pieces = payer.client.read_file(file);
+    while let Some(piece) = pieces.try_next().await? {
+        let update = move || {
+            hasher.update(&piece);
+            Ok(hasher)
+        };
+        hasher = payer.compute(update).await?;
+    }
+    Ok(hasher.finish().ok())
+}
+
+/// A folder whose changes are being collected.
+struct OpenFolder<'a> {
+    name: &'a [u8],
+    old: GitTree,
+    edits: Vec<Edit<'a>>,
+}
+
+/// Applies sorted changes inside `folder` to its tree, and stores the new trees. Returns the id of
+/// the folder's new tree and the number of trees written. The contents must have been hashed.
+///
+/// A file that Git cannot hold is left out. That is a file from before the trunk checked names, or
+/// a file that was crafted for a SHA-1 collision.
+pub(crate) fn patch_tree(
+    store: &Store,
+    root: Option<GitId>,
+    folder: &RepoPath,
+    changes: &[Change],
+) -> Result<(GitId, u64)> {
+    let mut open = vec![OpenFolder { name: b"", old: store.tree(root)?, edits: Vec::new() }];
+    let (folder_depth, mut tree_count) = (folder.elements().count(), 1);
+    for change in changes {
+        let names = Vec::from_iter(change.path.elements().skip(folder_depth));
+        let (name, folders) = names.split_last().expect("a change lies inside the folder");
+        let shared = open[1..].iter().zip(folders).take_while(|(own, name)| own.name == **name);
+        let shared = shared.count();
+        close_folders(store, &mut open, 1 + shared)?;
+        for name in &folders[shared..] {
+            let old = store.tree(open[open.len() - 1].old.folder(name))?;
+            open.push(OpenFolder { name, old, edits: Vec::new() });
+            tree_count += 1;
+        }
+        let file = change.file.filter(|file| change.path.check_for_git(file.mode).is_ok());
+        let id = file.map(|file| store.required(store.find_content(file)?)).transpose()?.flatten();
+        let kind = EntryKind::File(file.map_or(Mode::File, |file| file.mode));
+        open.last_mut().expect("the root stays open").edits.push(Edit { name, kind, id });
+    }
+    close_folders(store, &mut open, 1)?;
+    let OpenFolder { old, edits, .. } = open.remove(0);
+    Ok((save(store, old.patched(edits))?, tree_count))
+}
+
+/// Finishes the innermost folders until `kept` are open. Git has no entry for an empty folder.
+fn close_folders(store: &Store, open: &mut Vec<OpenFolder<'_>>, kept: usize) -> Result<()> {
+    while open.len() > kept {
+        let OpenFolder { name, old, edits } = open.pop().expect("the length was checked");
+        let tree = Some(old.patched(edits)).filter(|tree| !tree.is_empty());
+        let id = tree.map(|tree| save(store, tree)).transpose()?;
+        let parent = open.last_mut().expect("the root stays open");
+        parent.edits.push(Edit { name, kind: EntryKind::Folder, id });
+    }
+    Ok(())
+}
+
+fn save(store: &Store, tree: Vec<u8>) -> Result<GitId> {
+    let id = GitId::of(GitKind::Tree, &tree).unwrap_or_else(|collision| collision.safe_id);
+    store.put_tree(id, tree.into()).map(|()| id)
+}

@@ -1,0 +1,236 @@
+//! Answers `git fetch` and `git clone`, in protocol versions 0 and 2.
+//!
+//! `history` works out which commits the client lacks, `objects` lists their trees and blobs, and
+//! `send` writes the pack. This file lists the refs, and answers each round of the negotiation.
+
+mod history;
+mod objects;
+mod send;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, future, stream};
+use trunkline_git_format::GitId;
+use trunkline_git_format::packet::{Band, DELIMITER, FLUSH, put_band, put_bare, put_line};
+use trunkline_git_format::request::{Fetch, ListRefs, Version0};
+use trunkline_protocol::{Error, ErrorCode, Result, Stream};
+
+use self::history::CommitSelection;
+use self::objects::{PackList, Wants};
+use crate::repository::{MAIN_BRANCH, Repository, RepositoryName};
+use crate::{FetchLimits, GitGateway, Payer};
+
+pub(crate) const AGENT: &str = concat!("agent=trunkline/", env!("CARGO_PKG_VERSION"));
+
+/// libgit2 fails if `object-format` comes last.
+const VERSION_0_CAPABILITIES: &str = "multi_ack_detailed side-band-64k ofs-delta shallow deepen-since \
+    deepen-relative no-progress include-tag filter allow-tip-sha1-in-want \
+    allow-reachable-sha1-in-want object-format=sha1 symref=HEAD:refs/heads/main";
+
+const BOUNDARY_NOTE: &str = "The history ends at an imported merge, so this clone becomes shallow.\n\
+    If Git rejects that, fetch with --update-shallow. For a history without merges,\n\
+    use the URL that ends in /trunk.git:/.git, where commits have other ids.\n";
+
+/// What the gateway offers in protocol version 2.
+pub(crate) fn capabilities() -> Vec<u8> {
+    let mut out = Vec::new();
+    let fetch = "fetch=shallow wait-for-done filter";
+    for line in ["version 2", AGENT, "ls-refs=unborn", fetch, "object-format=sha1"] {
+        put_line(&mut out, line);
+    }
+    [&out, FLUSH].concat()
+}
+
+/// Lists refs as protocol version 0 does. The capabilities follow the first ref.
+pub(crate) fn put_refs(out: &mut Vec<u8>, refs: &[(GitId, String)], capabilities: &str) {
+    let placeholder = (GitId::ZERO, "capabilities^{}".to_owned());
+    let ((id, name), others) = refs.split_first().unwrap_or((&placeholder, &[]));
+    put_line(out, format!("{id} {name}\0{capabilities} {AGENT}"));
+    others.iter().for_each(|(id, name)| put_line(out, format!("{id} {name}")));
+}
+
+/// The start of a response, and the pack that follows it if the negotiation is over.
+struct Answer {
+    opening: Vec<u8>,
+    pack: Option<PackList>,
+}
+
+impl GitGateway {
+    /// The refs and capabilities with which a fetch begins in protocol version 0.
+    pub(crate) async fn advertise_fetch(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+    ) -> Result<Vec<u8>> {
+        let repository = self.open_current(payer, name).await?;
+        let (mut out, tip) = (Vec::new(), repository.tip());
+        let refs =
+            tip.iter().flat_map(|tip| ["HEAD", MAIN_BRANCH].map(|name| (tip.id, name.into())));
+        put_refs(&mut out, &Vec::from_iter(refs), VERSION_0_CAPABILITIES);
+        if let Some(position) = tip.map(|tip| tip.boundary).filter(|position| *position > 0) {
+            let boundary = payer.compute(move || repository.commit(position)).await?;
+            put_bare(&mut out, &format!("shallow {}", boundary.id));
+        }
+        Ok([&out, FLUSH].concat())
+    }
+
+    pub(crate) async fn list_refs(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+        request: ListRefs,
+    ) -> Result<Vec<u8>> {
+        let (mut out, tip) = (Vec::new(), self.open_current(payer, name).await?.tip());
+        let is_wanted = |name: &str| {
+            request.prefixes.is_empty() || request.prefixes.iter().any(|it| name.starts_with(it))
+        };
+        let id = tip.as_ref().map_or("unborn".to_owned(), |tip| tip.id.to_string());
+        if is_wanted("HEAD") && (tip.is_some() || request.shows_unborn) {
+            let target = request.shows_symrefs.then(|| format!(" symref-target:{MAIN_BRANCH}"));
+            put_line(&mut out, format!("{id} HEAD{}", target.unwrap_or_default()));
+        }
+        if is_wanted(MAIN_BRANCH) && tip.is_some() {
+            put_line(&mut out, format!("{id} {MAIN_BRANCH}"));
+        }
+        Ok([&out, FLUSH].concat())
+    }
+
+    /// Answers one round of a fetch. `token_name` is recorded with the commit that it fetches.
+    pub(crate) async fn fetch(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+        token_name: &str,
+        request: Fetch,
+    ) -> Result<Stream<Bytes>> {
+        let request = Arc::new(request);
+        let attempt = |repository: Arc<Repository>| {
+            let (own_payer, request) = (payer.clone(), request.clone());
+            let (limits, token_name) = (self.fetch_limits, token_name.to_owned());
+            payer.compute(move || answer(&repository, &own_payer, limits, &token_name, &request))
+        };
+        let repository = self.open(payer, name).await?;
+        let Answer { opening, pack } = match attempt(repository.clone()).await {
+            // The client may have learned the id from another gateway, or before this one was wiped.
+            Err(error) if error.code == ErrorCode::NotFound => {
+                attempt(self.open_current(payer, name).await?).await?
+            }
+            answer => answer?,
+        };
+        let has_side_band = request.version_0.is_none_or(|client| client.has_side_band);
+        let pack = pack.map(|list| send::pack(repository, payer.clone(), list, has_side_band));
+        let opening = stream::once(future::ok(opening.into()));
+        Ok(opening.chain(stream::iter(pack).flatten()).boxed())
+    }
+}
+
+fn answer(
+    repository: &Repository,
+    payer: &Payer,
+    limits: FetchLimits,
+    token_name: &str,
+    request: &Fetch,
+) -> Result<Answer> {
+    let wants = Wants::find(repository, &request.wants)?;
+    let known = |ids: &[GitId]| -> Result<Vec<(GitId, u64)>> {
+        let found = ids.iter().map(|id| Ok(repository.position(*id)?.map(|at| (*id, at))));
+        found.filter_map(Result::transpose).collect()
+    };
+    let (common, haves): (Vec<GitId>, Vec<u64>) = known(&request.haves)?.into_iter().unzip();
+    let shallows = known(&request.shallows)?.into_iter().map(|(_, position)| position).collect();
+    let selection =
+        CommitSelection::new(repository, &wants.commits, &haves, shallows, request.deepen)?;
+
+    let mut opening = Vec::new();
+    let sends_pack = match request.version_0 {
+        Some(client) => negotiate_in_version_0(&mut opening, request, client, &common, &selection),
+        None => negotiate_in_version_2(&mut opening, request, &common, &selection),
+    };
+    if !sends_pack {
+        return Ok(Answer { opening, pack: None });
+    }
+    if request.wants.is_empty() {
+        return Err(Error::invalid("the fetch names no object that it wants"));
+    }
+    let pack =
+        PackList::new(repository, &payer.budget, limits, &wants, &selection, request.filter)?;
+    if let Some(newest) = wants.commits.last() {
+        repository.store.record_fetch(
+            repository.key,
+            token_name,
+            repository.commit(*newest)?.id,
+        )?;
+    }
+    let has_side_band = request.version_0.is_none_or(|client| client.has_side_band);
+    if has_side_band && request.deepen.is_none() && !selection.new_shallows.is_empty() {
+        put_band(&mut opening, Band::Message, BOUNDARY_NOTE.as_bytes());
+    }
+    Ok(Answer { opening, pack: Some(pack) })
+}
+
+/// Writes all that comes before the pack, and tells whether the pack follows.
+///
+/// History is a line, and clients name their newest commits first. So the first common commit is
+/// as good as any that later rounds would find.
+fn negotiate_in_version_2(
+    out: &mut Vec<u8>,
+    request: &Fetch,
+    common: &[GitId],
+    selection: &CommitSelection,
+) -> bool {
+    if !request.is_done && (request.waits_for_done || !request.haves.is_empty()) {
+        put_line(out, "acknowledgments");
+        common.iter().for_each(|id| put_line(out, format!("ACK {id}")));
+        if common.is_empty() {
+            put_line(out, "NAK");
+        }
+        if common.is_empty() || request.waits_for_done {
+            out.extend(FLUSH);
+            return false;
+        }
+        put_line(out, "ready");
+        out.extend(DELIMITER);
+    }
+    if request.deepen.is_some() || !selection.new_shallows.is_empty() {
+        put_line(out, "shallow-info");
+        put_shallow_changes(out, selection);
+        out.extend(DELIMITER);
+    }
+    put_line(out, "packfile");
+    true
+}
+
+fn negotiate_in_version_0(
+    out: &mut Vec<u8>,
+    request: &Fetch,
+    client: Version0,
+    common: &[GitId],
+    selection: &CommitSelection,
+) -> bool {
+    if request.deepen.is_some() {
+        put_shallow_changes(out, selection);
+        out.extend(FLUSH);
+    }
+    if client.ends_after_wants {
+        return false;
+    }
+    if client.has_multi_ack {
+        common.iter().for_each(|id| put_line(out, format!("ACK {id} common")));
+    }
+    match common.last() {
+        None => put_line(out, "NAK"),
+        Some(id) if request.is_done || !client.has_multi_ack => put_line(out, format!("ACK {id}")),
+        Some(id) => {
+            put_line(out, format!("ACK {id} ready"));
+            put_line(out, "NAK");
+        }
+    }
+    request.is_done
+}
+
+/// libgit2 fails if one of these lines ends in a newline.
+fn put_shallow_changes(out: &mut Vec<u8>, selection: &CommitSelection) {
+    selection.new_shallows.iter().for_each(|id| put_bare(out, &format!("shallow {id}")));
+    selection.unshallowed.iter().for_each(|id| put_bare(out, &format!("unshallow {id}")));
+}

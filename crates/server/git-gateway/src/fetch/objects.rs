@@ -1,0 +1,233 @@
+//! Lists the objects of a pack, which must be known before its first byte is sent.
+//!
+//! Each commit is compared with a neighbour that the client has or will have, so the work depends on
+//! what changed and not on the size of the tree. A file that was copied from an unchanged folder is
+//! sent again although the client has it. Git's own server does the same by default.
+
+use std::collections::hash_map::Entry as Slot;
+use std::collections::{BTreeSet, HashMap};
+
+use trunkline_admission::Budget;
+use trunkline_git_format::GitId;
+use trunkline_git_format::request::Filter;
+use trunkline_git_format::tree::{Entry, EntryKind};
+use trunkline_model::{FileEntry, Mode};
+use trunkline_protocol::{Error, Result};
+
+use super::history::CommitSelection;
+use crate::FetchLimits;
+use crate::limits::{LISTED_OBJECT_BYTES, MEMORY_STEP_BYTES};
+use crate::repository::Repository;
+use crate::store::Store;
+
+/// The objects that a client names.
+#[derive(Default)]
+pub(super) struct Wants {
+    pub(super) commits: BTreeSet<u64>,
+    trees: Vec<GitId>,
+    blobs: Vec<(GitId, FileEntry)>,
+}
+
+impl Wants {
+    /// Fails with `not_found` if an object has not been derived. Every token may read everything, so
+    /// a tree or a blob need not belong to this repository.
+    pub(super) fn find(repository: &Repository, ids: &[GitId]) -> Result<Self> {
+        let mut wants = Wants::default();
+        for &id in BTreeSet::from_iter(ids) {
+            if let Some(position) = repository.position(id)? {
+                wants.commits.insert(position);
+            } else if let Some(file) = repository.store.find_blob(id)? {
+                wants.blobs.push((id, file));
+            } else if repository.store.find_tree(id)?.is_some() {
+                wants.trees.push(id);
+            } else {
+                return Err(Error::not_found(format!("this repository has no object {id}")));
+            }
+        }
+        Ok(wants)
+    }
+}
+
+/// The objects of a pack, each listed once.
+#[derive(Default)]
+pub(super) struct PackList {
+    /// Positions, newest first.
+    pub(super) commits: Vec<u64>,
+    pub(super) trees: Vec<GitId>,
+    pub(super) blobs: Vec<FileEntry>,
+}
+
+impl PackList {
+    pub(super) fn len(&self) -> usize {
+        self.commits.len() + self.trees.len() + self.blobs.len()
+    }
+
+    /// Lists a pack. Its memory stays charged to `budget` until the request ends.
+    pub(super) fn new(
+        repository: &Repository,
+        budget: &Budget,
+        limits: FetchLimits,
+        wants: &Wants,
+        selection: &CommitSelection,
+        filter: Filter,
+    ) -> Result<Self> {
+        if estimate_objects(repository, selection, filter)? > limits.objects_max {
+            return Err(too_large());
+        }
+        let store = &*repository.store;
+        let (list, seen) = Default::default();
+        let mut walk =
+            Walk { store, budget, limits, filter, list, seen, bytes: 0, charged_bytes: 0 };
+        // What the client names is sent whatever the filter says.
+        for (id, file) in &wants.blobs {
+            walk.seen.insert(*id, 0);
+            walk.list.blobs.push(*file);
+            walk.count(file.size)?;
+        }
+        for id in &wants.trees {
+            walk.add_tree(None, *id, 0)?;
+        }
+        let newest_had = selection.had.ranges().last().map(|range| range.end - 1);
+        let mut neighbour =
+            newest_had.map(|at| repository.commit(at)).transpose()?.map(|it| it.tree);
+        for range in selection.sent.ranges() {
+            // Deepening sends the commits before one that the client has, so it walks backward.
+            let is_backward =
+                !selection.had.contains(range.start - 1) && selection.had.contains(range.end);
+            let edge = if is_backward { range.end } else { range.start - 1 };
+            if selection.had.contains(edge) {
+                neighbour = Some(repository.commit(edge)?.tree);
+            }
+            for step in 0..range.end - range.start {
+                let position = if is_backward { range.end - 1 - step } else { range.start + step };
+                let commit = repository.commit(position)?;
+                walk.list.commits.push(position);
+                walk.count(commit.bytes.len() as u64)?;
+                walk.add_tree(neighbour.replace(commit.tree), commit.tree, 1)?;
+            }
+        }
+        walk.list.commits.sort_unstable_by(|left, right| right.cmp(left));
+        Ok(walk.list)
+    }
+}
+
+/// An estimate from the commits' running totals, so that a hopeless clone is refused at once.
+fn estimate_objects(
+    repository: &Repository,
+    selection: &CommitSelection,
+    filter: Filter,
+) -> Result<u64> {
+    let mut objects = 0;
+    for range in selection.sent.ranges() {
+        let [first, last] = [repository.commit(range.start)?, repository.commit(range.end - 1)?];
+        objects += range.end - range.start;
+        if filter.depth_limit == u64::MAX {
+            objects += last.trees_written - first.trees_written;
+        }
+        if filter == Filter::default() {
+            objects += last.files_written - first.files_written;
+        }
+    }
+    Ok(objects)
+}
+
+fn too_large() -> Error {
+    Error::too_large(
+        "this fetch is too large; clone one folder with a URL that ends in \
+         /trunk.git:/SOME/FOLDER.git, or run `git clone --depth 1 --filter=blob:none --sparse URL`",
+    )
+}
+
+struct Walk<'a> {
+    store: &'a Store,
+    budget: &'a Budget,
+    limits: FetchLimits,
+    filter: Filter,
+    list: PackList,
+    /// The objects that the client has or gets, each with the lowest level at which it was met.
+    seen: HashMap<GitId, u64>,
+    bytes: u64,
+    charged_bytes: usize,
+}
+
+impl Walk<'_> {
+    /// Lists what `new` has and `old` lacks. A commit's tree has level 1, and a tree that the client
+    /// names has level 0. A filter `tree:N` keeps the levels up to N.
+    fn add_tree(&mut self, old: Option<GitId>, new: GitId, level: u64) -> Result<()> {
+        if let Some(old) = old {
+            self.mark_as_had(old, level);
+        }
+        // What was removed is marked before anything new is listed, so a moved file is not sent.
+        let (mut changed, mut added, mut blobs) = (vec![(old, new, level)], Vec::new(), Vec::new());
+        while let Some((old, new, level)) = changed.pop().or_else(|| added.pop()) {
+            self.budget.check_cancelled()?;
+            if level > self.filter.depth_limit {
+                continue;
+            }
+            // A tree that was met further down must be walked again, since the filter keeps more now.
+            let earlier_level = self.seen.get(&new).copied();
+            if earlier_level.is_some_and(|it| it <= level || self.filter.depth_limit == u64::MAX) {
+                continue;
+            }
+            self.seen.insert(new, level);
+            let new_tree = self.store.tree(Some(new))?;
+            if earlier_level.is_none() {
+                self.list.trees.push(new);
+                self.count(new_tree.bytes().len() as u64)?;
+            }
+            if level == self.filter.depth_limit {
+                continue;
+            }
+            for (old, new) in new_tree.changes_from(&self.store.tree(old)?) {
+                let old = old.filter(is_object);
+                old.iter().for_each(|old| self.mark_as_had(old.id, level + 1));
+                match (old, new.filter(is_object)) {
+                    (_, None) => {}
+                    (_, Some(new)) if !new.is_folder() => blobs.push(new.id),
+                    (None, Some(new)) => added.push((None, new.id, level + 1)),
+                    (Some(old), Some(new)) => changed.push((Some(old.id), new.id, level + 1)),
+                }
+            }
+            if self.filter.blob_bytes_limit == 0 {
+                blobs.clear();
+            } else if changed.is_empty() {
+                blobs.drain(..).try_for_each(|id| self.add_blob(id))?;
+            }
+        }
+        blobs.into_iter().try_for_each(|id| self.add_blob(id))
+    }
+
+    fn mark_as_had(&mut self, id: GitId, level: u64) {
+        if level <= self.filter.depth_limit {
+            self.seen.entry(id).or_insert(level);
+        }
+    }
+
+    fn add_blob(&mut self, id: GitId) -> Result<()> {
+        let Slot::Vacant(slot) = self.seen.entry(id) else { return Ok(()) };
+        slot.insert(0);
+        let file = self.store.required(self.store.find_blob(id)?)?;
+        let is_sent = file.size < self.filter.blob_bytes_limit;
+        self.list.blobs.extend(is_sent.then_some(file));
+        self.count(if is_sent { file.size } else { 0 })
+    }
+
+    /// Checks the limits after an object of this size was listed, and charges for the list.
+    fn count(&mut self, bytes: u64) -> Result<()> {
+        self.bytes += bytes;
+        let objects = self.seen.len().max(self.list.len());
+        if objects as u64 > self.limits.objects_max || self.bytes > self.limits.bytes_max {
+            return Err(too_large());
+        }
+        while self.charged_bytes + MEMORY_STEP_BYTES < objects * LISTED_OBJECT_BYTES {
+            self.budget.keep(self.budget.try_reserve(MEMORY_STEP_BYTES)?);
+            self.charged_bytes += MEMORY_STEP_BYTES;
+        }
+        Ok(())
+    }
+}
+
+/// A submodule link names a commit of another repository.
+fn is_object(entry: &Entry<'_>) -> bool {
+    entry.kind != EntryKind::File(Mode::Gitlink)
+}

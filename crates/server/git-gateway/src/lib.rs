@@ -1,0 +1,130 @@
+//! The Git gateway, which lets unmodified Git clients clone, pull and push.
+//!
+//! The gateway is an ordinary client of the regional caches. It serves *repositories*: the whole
+//! trunk, or one folder as a repository of its own. Each repository is a line of commits that is a
+//! pure function of the log, so all gateways agree on every id.
+//!
+//! - `trunk` follows the feed, for the head, the revoked tokens and the most recent lands.
+//! - `repository` brings a repository up to a head when a request needs it. `lands` finds the lands
+//!   that touched its folder, and `derive` turns them into Git objects. The request that needs this
+//!   work pays for it, so a repository that nobody uses costs nothing.
+//! - `store` keeps the commits, the trees and the ids of the blobs. It holds no file contents, and
+//!   all of it can be deleted.
+//! - `fetch` makes a pack for each request. `push` turns commits into a land with the pusher's token.
+//! - `routes` is Git's HTTP protocol, and `service` is what every node offers beside it.
+
+mod config;
+mod contents;
+mod derive;
+mod fetch;
+mod lands;
+mod limits;
+mod lookup;
+mod push;
+mod repository;
+mod routes;
+mod service;
+mod store;
+mod trunk;
+
+use std::fs;
+use std::sync::Arc;
+
+use anyhow::Context;
+pub use config::{Config, FetchLimits};
+use quick_cache::sync::Cache;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+use trunkline_admission::Budget;
+use trunkline_client::Client;
+use trunkline_model::TrunkId;
+use trunkline_protocol::Result;
+use trunkline_repo::RequestContext;
+
+use crate::limits::{REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR};
+use crate::repository::{Repository, RepositoryName};
+use crate::store::Store;
+use crate::trunk::TrunkFollower;
+
+/// A running Git gateway.
+pub struct GitGateway {
+    name: String,
+    fetch_limits: FetchLimits,
+    /// Has the gateway's own token.
+    client: Client,
+    store: Arc<Store>,
+    trunk: TrunkFollower,
+    repositories: Cache<RepositoryName, Arc<Repository>>,
+    /// Notified when the whole trunk's repository is asked for. It is kept current from then on.
+    trunk_is_used: Notify,
+}
+
+/// On whose behalf the gateway works. Both this node and the nodes behind it charge that caller.
+#[derive(Clone)]
+struct Payer {
+    client: Client,
+    budget: Budget,
+}
+
+impl Payer {
+    /// Runs blocking work on one of the payer's threads.
+    async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.budget.compute(work).await?
+    }
+}
+
+impl GitGateway {
+    /// Starts a gateway. Its background work runs until the set of tasks is dropped.
+    ///
+    /// The gateway cancels `restart` if its database is damaged, or holds lands that the replicas
+    /// have lost. The caller must then stop serving this gateway, and start another.
+    pub fn start(
+        config: &Config,
+        trunk: TrunkId,
+        restart: &CancellationToken,
+    ) -> anyhow::Result<(Arc<Self>, JoinSet<()>)> {
+        let token = fs::read_to_string(&config.token_file)
+            .with_context(|| format!("cannot read `token_file` {}", config.token_file.display()))?;
+        let client = Client::new(trunkline_client::Config {
+            ca_file: config.server.tls.as_ref().map(|tls| tls.ca.clone()),
+            ..trunkline_client::Config::new(&config.upstream.join(","), &token)
+        })?;
+        anyhow::ensure!(
+            client.trunk() == trunk,
+            "`token_file` and `public_key_file` are of different trunks; take both from one cluster"
+        );
+        let store = Store::open(&config.data_dir, trunk, config.memory_bytes, restart.clone());
+        let store = Arc::new(store.with_context(|| {
+            format!("cannot keep a database in {}; check `data_dir`", config.data_dir.display())
+        })?);
+        let gateway = Arc::new(GitGateway {
+            name: config.name.clone(),
+            fetch_limits: config.fetch,
+            trunk: TrunkFollower::new(store.clone()),
+            client,
+            store,
+            repositories: Cache::new(REPOSITORIES_OPEN_MAX),
+            trunk_is_used: Notify::new(),
+        });
+        if config.warm || matches!(gateway.store.tip(RepositoryName::Trunk.key()), Ok(Some(_))) {
+            gateway.trunk_is_used.notify_one();
+        }
+        let (mut tasks, follower) = (JoinSet::new(), gateway.clone());
+        tasks.spawn(async move { follower.trunk.follow(&follower.client).await });
+        tasks.spawn(gateway.clone().keep_trunk_current());
+        tasks.spawn(gateway.store.clone().watch_folder());
+        Ok((gateway, tasks))
+    }
+
+    fn payer(&self, context: &RequestContext) -> Result<Payer> {
+        let client = self.client.with_token(&context.caller().token)?;
+        Ok(Payer {
+            client: client.with_deadline(UPSTREAM_RETRY_FOR),
+            budget: context.budget.clone(),
+        })
+    }
+}

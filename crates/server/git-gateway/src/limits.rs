@@ -1,0 +1,60 @@
+//! The gateway's fixed limits, each with its reason.
+
+use std::time::Duration;
+
+/// Git does not retry a refusal, so a request waits at least this long for its turn.
+pub(crate) const QUEUE_WAIT_MS_MIN: u64 = 30_000;
+/// For the same reason, the gateway retries the nodes behind it for several elections.
+pub(crate) const UPSTREAM_RETRY_FOR: Duration = Duration::from_secs(15);
+/// Calls of Trunkline's own API are only passed on, and their callers retry by themselves.
+pub(crate) const RELAY_RETRY_FOR: Duration = Duration::from_secs(3);
+/// The pause before background work tries again after an error.
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// The time from a request to the start of its response.
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+/// A request waits this long for its repository. The work that is done by then is kept.
+pub(crate) const DERIVE_WAIT: Duration = Duration::from_secs(120);
+/// How long a request waits for the feed to deliver a head that the quorum has confirmed.
+pub(crate) const FEED_WAIT: Duration = Duration::from_secs(15);
+
+/// A repository within these recent lands catches up without asking the replicas for history.
+pub(crate) const RECENT_LANDS_BYTES: usize = 32 << 20;
+/// An open repository takes little memory. Opening one again costs two round trips.
+pub(crate) const REPOSITORIES_OPEN_MAX: usize = 16_384;
+/// The trunk's repository is derived in the background no more often than this, in larger batches.
+pub(crate) const BACKGROUND_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the gateway checks that its database's files still exist.
+pub(crate) const FOLDER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A repository is usually few lands behind, so the first page of its history is short.
+pub(crate) const LOG_PAGE_LANDS: [u32; 2] = [16, 1024];
+/// How many file lists are fetched at once. Each has at most about 1 MiB.
+pub(crate) const FILE_LISTS_AT_ONCE: usize = 16;
+/// The contents of this many lands are fetched together, unless their lists reach the size below.
+pub(crate) const DERIVE_BATCH_LANDS: usize = 256;
+pub(crate) const DERIVE_BATCH_BYTES: usize = 8 << 20;
+/// Contents are fetched in batches of this size, a few batches at a time.
+pub(crate) const CONTENT_BATCH_BYTES: u64 = 2 << 20;
+pub(crate) const CONTENT_BATCHES_AT_ONCE: usize = 4;
+/// The client library reads this far ahead in a large file.
+pub(crate) const LARGE_FILE_MEMORY_BYTES: u64 = 18 << 20;
+/// The smallest, usual and largest size of the pieces in which a large tree is stored.
+pub(crate) const TREE_PIECE_BYTES: [usize; 3] = [2 << 10, 8 << 10, 32 << 10];
+
+/// A fetch request has 50 bytes for each object that it names, so this allows 300,000 objects.
+pub(crate) const FETCH_REQUEST_BYTES_MAX: usize = 16 << 20;
+/// The memory of one object in the list and the set from which a pack is written.
+pub(crate) const LISTED_OBJECT_BYTES: usize = 192;
+
+/// A pushed pack is held in memory, as are its objects and their copies for the land.
+pub(crate) const PUSH_BYTES_MAX: usize = 128 << 20;
+pub(crate) const PUSH_UNPACKED_BYTES_MAX: usize = 256 << 20;
+/// Each commit of a push costs a lookup if the push is repeated.
+pub(crate) const PUSH_COMMITS_MAX: usize = 10_000;
+/// A small pack can name one large tree many times. This bounds the trees that a push compares.
+pub(crate) const PUSH_COMPARED_BYTES_MAX: usize = 1 << 30;
+/// How many of the heads that a token fetched are offered as bases for its pushes.
+pub(crate) const FETCHED_HEADS_MAX: usize = 128;
+/// How many conflicting paths a refusal lists.
+pub(crate) const CONFLICTS_SHOWN_MAX: usize = 100;
+/// Growing memory is charged in steps of this size.
+pub(crate) const MEMORY_STEP_BYTES: usize = 256 << 10;

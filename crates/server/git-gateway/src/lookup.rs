@@ -1,0 +1,38 @@
+//! Finds the land behind a Git commit id.
+
+use std::collections::BTreeSet;
+
+use trunkline_git_format::GitId;
+use trunkline_model::Seq;
+use trunkline_protocol::{Error, Result};
+
+use crate::repository::RepositoryName;
+use crate::{GitGateway, Payer};
+
+impl GitGateway {
+    /// The land whose commit id starts with these digits, in the trunk's repository or in a folder's
+    /// repository that this gateway has served. The id that a commit was pushed with counts too.
+    pub(crate) async fn find_commit(&self, payer: &Payer, digits: &str) -> Result<Option<Seq>> {
+        let bounds = [format!("{digits:0<40}"), format!("{digits:f<40}")];
+        let [Some(first), Some(last)] = bounds.map(|id| GitId::from_hex(id.as_bytes())) else {
+            return Err(Error::invalid("a Git id has at most 40 lowercase hexadecimal digits"));
+        };
+        let search = || {
+            let store = self.store.clone();
+            payer.compute(move || store.commits_between(first, last))
+        };
+        let mut commits = search().await?;
+        if commits.is_empty() {
+            self.open_current(payer, &RepositoryName::Trunk).await?;
+            commits = search().await?;
+        }
+        let lands: BTreeSet<Seq> = commits.iter().map(|commit| commit.seq).collect();
+        if lands.len() > 1 {
+            return Err(Error::invalid(format!(
+                "several Git ids start with {digits}; give more digits"
+            )));
+        }
+        let Some(commit) = commits.first() else { return Ok(None) };
+        self.trunk.check_landed(&payer.client, commit).await.map(|()| Some(commit.seq))
+    }
+}

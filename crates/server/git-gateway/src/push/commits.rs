@@ -1,0 +1,272 @@
+//! Turns a pushed pack into a chain of changesets. Everything in the pack may be hostile.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use metrics::counter;
+use trunkline_admission::Budget;
+use trunkline_git_format::commit::GitCommit;
+use trunkline_git_format::pack::{self, PackObjects};
+use trunkline_git_format::request::RefUpdate;
+use trunkline_git_format::tree::{Entry, EntryKind, GitTree};
+use trunkline_git_format::{GitId, GitKind, Malformed};
+use trunkline_model::{
+    Change, Changes, ContentId, FileEntry, LandCost, Mode, Name, Object, RepoPath, pack_content,
+};
+use trunkline_protocol::{Error, Result};
+
+use crate::limits::{
+    MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
+};
+use crate::repository::Repository;
+use crate::store::CommitRecord;
+
+/// The commits of a push that the repository does not have.
+pub(super) struct Chain {
+    /// The newest pushed commit that the repository has, or `None` if it has none of them.
+    pub(super) base: Option<CommitRecord>,
+    /// Oldest first.
+    pub(super) commits: Vec<PushedCommit>,
+    /// The objects of each content that came in the pack.
+    pub(super) contents: HashMap<ContentId, Vec<Object>>,
+}
+
+pub(super) struct PushedCommit {
+    pub(super) id: GitId,
+    pub(super) raw: Bytes,
+    pub(super) message: String,
+    pub(super) changes: Changes,
+}
+
+/// Why a pack was not read.
+struct PackError(Error);
+
+impl From<Malformed> for PackError {
+    fn from(reason: Malformed) -> Self {
+        PackError(Error::invalid(format!("the pack cannot be read, because {reason}")))
+    }
+}
+
+pub(super) fn read(
+    repository: &Repository,
+    budget: &Budget,
+    pack: &[u8],
+    update: &RefUpdate,
+) -> Result<Chain> {
+    let mut memory = Memory { budget, bytes: 0, charged_bytes: 0 };
+    let reserve = |bytes| {
+        if memory.bytes + bytes > PUSH_UNPACKED_BYTES_MAX {
+            return Err(PackError(Error::too_large(format!(
+                "the pack holds over {} MiB; push less at a time, or land with `trunkline land`",
+                PUSH_UNPACKED_BYTES_MAX >> 20
+            ))));
+        }
+        memory.add(bytes).map_err(PackError)
+    };
+    let objects = match pack {
+        [] => PackObjects::new(),
+        _ => pack::read(pack, reserve).map_err(|PackError(error)| error)?,
+    };
+    counter!("trunkline_git_objects_received_total").increment(objects.len() as u64);
+
+    let (base, new_commits) = find_new_commits(repository, &objects, update)?;
+    let (files, contents) = Default::default();
+    let (cost, compared_bytes) = Default::default();
+    let mut reader = ChangeReader {
+        repository,
+        objects: &objects,
+        memory,
+        files,
+        contents,
+        cost,
+        compared_bytes,
+    };
+    let (mut commits, mut parent_tree) = (Vec::new(), base.as_ref().map(|base| base.tree));
+    for (id, raw, commit) in new_commits.into_iter().rev() {
+        let changes = reader.changes(parent_tree.replace(commit.tree), commit.tree);
+        let in_commit = |error: Error| Error { message: format!("commit {id}: {error}"), ..error };
+        let message = commit.message().into_owned();
+        commits.push(PushedCommit {
+            id,
+            raw: raw.clone(),
+            message,
+            changes: changes.map_err(in_commit)?,
+        });
+    }
+    Ok(Chain { base, commits, contents: reader.contents })
+}
+
+type NewCommit<'a> = (GitId, &'a Bytes, GitCommit<'a>);
+
+/// Walks back from the pushed commit to one that the repository has. The list is newest first.
+fn find_new_commits<'a>(
+    repository: &Repository,
+    objects: &'a PackObjects,
+    update: &RefUpdate,
+) -> Result<(Option<CommitRecord>, Vec<NewCommit<'a>>)> {
+    let (mut commits, mut next, mut base) = (Vec::new(), Some(update.new), None);
+    while let Some(id) = next {
+        if let Some(position) = repository.position(id)? {
+            base = Some(repository.commit(position)?);
+            break;
+        }
+        let Some((GitKind::Commit, raw)) = objects.get(&id) else {
+            return Err(Error::invalid(format!(
+                "{id} is not a commit of this repository or of the push; run `git pull --rebase`"
+            )));
+        };
+        let refusal = |reason| Error::invalid(format!("commit {id} cannot land, because {reason}"));
+        let commit = GitCommit::parse(raw).map_err(refusal)?;
+        GitCommit::parse_for_land(raw, &commit.message()).map_err(refusal)?;
+        if commit.parents.len() > 1 {
+            return Err(Error::invalid(format!(
+                "commit {id} is a merge, and the trunk is one line; run `git pull --rebase`"
+            )));
+        }
+        if commits.len() == PUSH_COMMITS_MAX {
+            let message = format!("a push may have {PUSH_COMMITS_MAX} commits; push it in parts");
+            return Err(Error::too_large(message));
+        }
+        next = commit.parents.first().copied();
+        commits.push((id, raw, commit));
+    }
+    // Clients send no old id for a ref that was not advertised. One that does must build on that id.
+    let builds_on_old = update.old == GitId::ZERO
+        || commits.iter().any(|(id, ..)| *id == update.old)
+        || repository
+            .position(update.old)?
+            .is_some_and(|old| base.iter().any(|it| old <= it.position));
+    if builds_on_old { Ok((base, commits)) } else { Err(forced_push()) }
+}
+
+pub(super) fn forced_push() -> Error {
+    Error::invalid(
+        "a push can only add commits to the trunk's history, even if it is forced; run \
+         `git pull --rebase`, and undo a change with `git revert`",
+    )
+}
+
+/// Charges a push for its memory as that grows.
+struct Memory<'a> {
+    budget: &'a Budget,
+    bytes: usize,
+    charged_bytes: usize,
+}
+
+impl Memory<'_> {
+    fn add(&mut self, bytes: usize) -> Result<()> {
+        self.budget.check_cancelled()?;
+        self.bytes += bytes;
+        if self.bytes > self.charged_bytes {
+            let step = (self.bytes - self.charged_bytes).max(MEMORY_STEP_BYTES);
+            self.budget.keep(self.budget.try_reserve(step)?);
+            self.charged_bytes += step;
+        }
+        Ok(())
+    }
+}
+
+/// Compares the trees of a push's commits.
+struct ChangeReader<'a> {
+    repository: &'a Repository,
+    objects: &'a PackObjects,
+    memory: Memory<'a>,
+    /// The content of each blob and submodule link that has been met, apart from its mode.
+    files: HashMap<(GitId, bool), FileEntry>,
+    contents: HashMap<ContentId, Vec<Object>>,
+    /// A few trees can name each other so often that they describe billions of files. These two
+    /// totals end such a push early.
+    cost: LandCost,
+    compared_bytes: usize,
+}
+
+impl ChangeReader<'_> {
+    fn changes(&mut self, old: Option<GitId>, new: GitId) -> Result<Changes> {
+        let (mut changes, mut added) = (Vec::new(), Vec::new());
+        let mut deleted = HashMap::<GitId, Vec<RepoPath>>::new();
+        let mut folders = vec![(self.repository.name.folder(), old, Some(new))];
+        while let Some((folder, old, new)) = folders.pop() {
+            let (old, new) = (self.tree(old)?, self.tree(new)?);
+            for (old, new) in new.changes_from(&old) {
+                let entry = new.or(old).expect("one side of a change exists");
+                let path = folder.join(&Name::new(entry.name)?)?;
+                self.count(&path)?;
+                match (old, new) {
+                    _ if entry.is_folder() => {
+                        folders.push((path, old.map(|it| it.id), new.map(|it| it.id)))
+                    }
+                    (_, None) => {
+                        deleted.entry(entry.id).or_default().push(path.clone());
+                        changes.push(Change::delete(path));
+                    }
+                    (_, Some(new)) => {
+                        added.extend(old.is_none().then_some((changes.len(), new.id)));
+                        changes.push(Change::write(path, self.file(new)?));
+                    }
+                }
+            }
+        }
+        // Git records no renames. A file that moves unchanged keeps its history on the trunk.
+        for (index, id) in added.into_iter().rev() {
+            let is_empty = changes[index].file.is_some_and(|file| file.size == 0);
+            changes[index].copied_from =
+                deleted.get_mut(&id).filter(|_| !is_empty).and_then(Vec::pop);
+        }
+        Ok(Changes::new(changes)?)
+    }
+
+    fn count(&mut self, path: &RepoPath) -> Result<()> {
+        let cost = LandCost { rows: 1, list_bytes: path.as_bytes().len() as u64 };
+        self.cost = self.cost + cost;
+        self.cost.check().map_err(|cause| Error::too_large(cause.to_string()))?;
+        self.memory.add(cost.memory_bytes() as usize / 2)
+    }
+
+    fn tree(&mut self, id: Option<GitId>) -> Result<GitTree> {
+        let Some(id) = id else { return Ok(GitTree::default()) };
+        let malformed =
+            |reason| Error::invalid(format!("tree {id} is malformed, because {reason}"));
+        let tree = match self.objects.get(&id) {
+            Some((GitKind::Tree, bytes)) => {
+                let tree = GitTree::parse(bytes.clone()).map_err(malformed)?;
+                tree.check().map_err(malformed).map(|()| tree)?
+            }
+            _ => {
+                let bytes =
+                    self.repository.store.find_tree(id)?.ok_or_else(|| missing("tree", id))?;
+                GitTree::parse(bytes).map_err(malformed)?
+            }
+        };
+        self.compared_bytes += tree.bytes().len();
+        if self.compared_bytes > PUSH_COMPARED_BYTES_MAX {
+            return Err(Error::too_large(
+                "the push changes too many large folders; push it in parts",
+            ));
+        }
+        Ok(tree)
+    }
+
+    fn file(&mut self, Entry { kind, id, .. }: Entry<'_>) -> Result<FileEntry> {
+        let EntryKind::File(mode) = kind else { unreachable!("folders are handled by the caller") };
+        let key = (id, mode == Mode::Gitlink);
+        let file = match (self.files.get(&key), self.objects.get(&id)) {
+            (Some(file), _) => *file,
+            _ if mode == Mode::Gitlink => self.pack(id.to_string().as_bytes())?,
+            (_, Some((GitKind::Blob, bytes))) => self.pack(bytes)?,
+            _ => self.repository.store.find_blob(id)?.ok_or_else(|| missing("blob", id))?,
+        };
+        self.files.insert(key, file);
+        Ok(FileEntry { mode, ..file })
+    }
+
+    fn pack(&mut self, bytes: &[u8]) -> Result<FileEntry> {
+        self.memory.add(bytes.len())?;
+        let (file, objects) = pack_content(bytes, Mode::File);
+        self.contents.insert(file.content, objects);
+        Ok(file)
+    }
+}
+
+fn missing(kind: &str, id: GitId) -> Error {
+    Error::invalid(format!("the push lacks the {kind} {id}; check the clone with `git fsck`"))
+}

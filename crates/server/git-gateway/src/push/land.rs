@@ -1,0 +1,190 @@
+//! Lands the commits of a push, each at most once.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use trunkline_git_format::GitId;
+use trunkline_model::{ChangeId, ChangesetId, RepoPath, Seq};
+use trunkline_protocol::{
+    Caller, Error, ErrorCode, Freshness, LandRequest, NewChangeset, Result, Summary,
+};
+
+use super::commits::{Chain, PushedCommit, forced_push};
+use crate::Payer;
+use crate::lands::lands_between;
+use crate::limits::FILE_LISTS_AT_ONCE;
+use crate::repository::Repository;
+use crate::trunk::{TrunkFollower, summary};
+
+/// Each attempt but the last is undone by a concurrent push of some of the same commits.
+const ATTEMPTS_MAX: usize = 4;
+
+/// Lands the chain with the pusher's token, and gives the text for the user.
+pub(super) async fn land(
+    trunk: &TrunkFollower,
+    payer: &Payer,
+    repository: &Repository,
+    caller: &Caller,
+    chain: Chain,
+) -> Result<String> {
+    let push = PushInProgress { trunk, payer, repository, caller, chain };
+    let Some(first) = push.chain.commits.first() else { return push.without_new_commits().await };
+    // A history that starts from nothing may fill an empty repository, or repeat the push that did.
+    if push.chain.base.is_none()
+        && repository.tip().is_some()
+        && push.find(first.id).await?.is_none()
+    {
+        return Err(forced_push());
+    }
+    // A client that pushes again without pulling sends its landed commits again, because they have
+    // other ids on the trunk. That is rare enough to be found out from the refusal.
+    let mut landed = Vec::new();
+    for _ in 0..ATTEMPTS_MAX {
+        match push.land_after(&landed).await {
+            Err(error) if is_about_a_landed_id(&error) => landed = push.find_landed().await?,
+            outcome => return outcome.map(describe),
+        }
+    }
+    Err(Error::unavailable("the same commits are being pushed from elsewhere"))
+}
+
+/// A stack of which only a part has landed is `invalid`, and names that part's number.
+fn is_about_a_landed_id(error: &Error) -> bool {
+    matches!(error.code, ErrorCode::ChangeIdReused | ErrorCode::Invalid) && error.seq.is_some()
+}
+
+fn describe(seq: Seq) -> String {
+    format!("Landed as {seq}.\n")
+}
+
+struct PushInProgress<'a> {
+    trunk: &'a TrunkFollower,
+    payer: &'a Payer,
+    repository: &'a Repository,
+    caller: &'a Caller,
+    chain: Chain,
+}
+
+impl PushInProgress<'_> {
+    /// The same for every push of this commit to this repository by this token's name. It can never
+    /// change, or a push that is repeated across an upgrade would be judged twice.
+    fn change_id(&self, commit: GitId) -> ChangeId {
+        let names = format!("{}\0{}", self.caller.account(), self.caller.grant.name);
+        let hash = blake3::hash(&[&self.repository.key, names.as_bytes()].concat());
+        let id = format!("push:{commit}:{}", hex::encode(&hash.as_bytes()[..16]));
+        ChangeId::new(id).expect("it has 78 bytes")
+    }
+
+    /// The land that an earlier push made of this commit, if any.
+    async fn find(&self, commit: GitId) -> Result<Option<Summary>> {
+        let client = &self.payer.client;
+        let Some(seq) = client.find_change(self.change_id(commit), Freshness::Confirmed).await?
+        else {
+            return Ok(None);
+        };
+        // Any writer can use any change id. Believing this one would silently drop the commit.
+        let land = summary(client, seq).await?;
+        if land.header.author != self.caller.grant.name
+            || land.header.landed_by != self.caller.account()
+        {
+            return Err(Error::invalid(format!(
+                "land {seq} has taken the change id of commit {commit}; amend the commit, and push again"
+            )));
+        }
+        Ok(Some(land))
+    }
+
+    /// The lands of the chain's first commits.
+    async fn find_landed(&self) -> Result<Vec<Summary>> {
+        let ids = Vec::from_iter(self.chain.commits.iter().map(|commit| commit.id));
+        let mut found = stream::iter(ids).map(|id| self.find(id)).buffered(FILE_LISTS_AT_ONCE);
+        let mut landed = Vec::new();
+        while let Some(Some(land)) = found.try_next().await? {
+            landed.push(land);
+        }
+        Ok(landed)
+    }
+
+    /// The pushed commit is on the trunk already. Unless it is the newest commit or the pusher's own,
+    /// the push asks to take later commits back.
+    async fn without_new_commits(&self) -> Result<String> {
+        let base = self.chain.base.as_ref().expect("a chain has a base or a commit");
+        if self.find(base.id).await?.is_some() {
+            return Ok(describe(base.seq));
+        }
+        match self.repository.tip().is_some_and(|tip| tip.id == base.id) {
+            true => Ok("There is nothing new to land.\n".into()),
+            false => Err(forced_push()),
+        }
+    }
+
+    /// Lands the commits that follow those which have landed, and gives the last number.
+    async fn land_after(&self, landed: &[Summary]) -> Result<Seq> {
+        let commits = &self.chain.commits[landed.len()..];
+        let (mut base, mut base_id) = match &self.chain.base {
+            Some(base) => (base.seq, base.land),
+            None => (Seq::ZERO, ChangesetId::ROOT),
+        };
+        if let Some(last) = landed.last() {
+            if commits.is_empty() {
+                return Ok(last.seq);
+            }
+            self.check_lands_in_between(base, landed, commits).await?;
+            (base, base_id) = (last.seq, last.id);
+        }
+        let mut staging = self.payer.client.stage();
+        let files = commits.iter().flat_map(|it| it.changes.iter()).filter_map(|it| it.file);
+        let contents =
+            files.filter_map(|file| Some((file.content, self.chain.contents.get(&file.content)?)));
+        for objects in BTreeMap::from_iter(contents).into_values() {
+            for object in objects {
+                staging.add_object(object.clone()).await?;
+            }
+        }
+        let stack = commits.iter().map(|commit| NewChangeset {
+            change_id: self.change_id(commit.id),
+            message: commit.message.clone(),
+            authorship: None,
+            changes: commit.changes.clone(),
+            git_commit: Some(commit.raw.to_vec()),
+        });
+        let (stack, objects) = (stack.collect(), staging.finish().await?);
+        let request =
+            LandRequest { base, base_id: Some(base_id), stack, objects, ..Default::default() };
+        self.payer.client.land(request).await
+    }
+
+    /// The rest of a chain lands with the chain's last landed commit as its base. The pusher has not
+    /// seen what others landed before that number, and the land rule will not look there. So this
+    /// applies the rule to those lands.
+    async fn check_lands_in_between(
+        &self,
+        base: Seq,
+        landed: &[Summary],
+        rest: &[PushedCommit],
+    ) -> Result<()> {
+        let paths = rest.iter().flat_map(|commit| commit.changes.iter());
+        let mut touched_by: BTreeMap<RepoPath, Option<Seq>> =
+            paths.map(|change| (change.path.clone(), None)).collect();
+        let through = landed.last().map_or(base, |last| last.seq);
+        let mut lands =
+            lands_between(self.trunk, &self.payer.client, &self.repository.name, base, through);
+        while let Some(land) = lands.try_next().await? {
+            let seq = land.summary.seq;
+            if landed.binary_search_by_key(&seq, |own| own.seq).is_ok() {
+                continue;
+            }
+            for path in land.changes.into_iter().map(|change| change.path) {
+                for folder in path.parents() {
+                    touched_by.entry(folder).and_modify(|by| *by = Some(seq));
+                }
+                let inside =
+                    touched_by.range_mut(path.clone()..).take_while(|(own, _)| path.covers(own));
+                inside.for_each(|(_, by)| *by = Some(seq));
+            }
+        }
+        let conflicts =
+            Vec::from_iter(touched_by.into_iter().filter_map(|(path, by)| Some((path, by?))));
+        if conflicts.is_empty() { Ok(()) } else { Err(Error::conflict(conflicts)) }
+    }
+}

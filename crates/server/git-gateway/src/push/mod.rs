@@ -1,0 +1,174 @@
+//! Answers `git push`. `commits` turns the pack into changesets, and `land` lands them.
+//!
+//! The gateway does not advertise `main` for a push. If it did, Git itself would refuse every push
+//! that is behind the head, and the land rule would never get to rebase one.
+
+mod commits;
+mod land;
+
+use std::collections::BTreeSet;
+use std::fmt::Write;
+
+use metrics::counter;
+use trunkline_git_format::GitId;
+use trunkline_git_format::packet::{Band, FLUSH, put_band, put_line};
+use trunkline_git_format::request::{Push, RefUpdate};
+use trunkline_model::RepoPath;
+use trunkline_protocol::{Caller, Error, ErrorCode, Result, Role};
+
+use crate::fetch::put_refs;
+use crate::limits::CONFLICTS_SHOWN_MAX;
+use crate::repository::{MAIN_BRANCH, RepositoryName};
+use crate::{GitGateway, Payer};
+
+/// `delete-refs` lets the gateway explain why a deletion is refused. libgit2 fails if
+/// `object-format` comes last.
+const CAPABILITIES: &str =
+    "report-status delete-refs side-band-64k ofs-delta push-options no-thin object-format=sha1";
+/// Jujutsu refuses to push a branch that it cannot see on the server, unless the branch is new.
+const LAND_BRANCH_PREFIX: &str = "refs/heads/land/";
+
+impl GitGateway {
+    /// The refs and capabilities with which a push begins.
+    ///
+    /// A client uploads everything that is not behind one of these refs. So they name the commits
+    /// that this token fetched last, and older commits at doubling distances for other clones.
+    pub(crate) async fn advertise_push(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+        caller: &Caller,
+    ) -> Result<Vec<u8>> {
+        if caller.grant.role < Role::Land {
+            return Err(Error::forbidden(
+                "this token may only read; ask for one with the role land",
+            ));
+        }
+        let (repository, token_name) =
+            (self.open_current(payer, name).await?, caller.grant.name.clone());
+        let list = move || {
+            let mut ids =
+                BTreeSet::from_iter(repository.store.fetched(repository.key, &token_name)?);
+            let tip = repository.tip().map_or(0, |tip| tip.position);
+            let distances = (0..u64::BITS).map(|bits| (1 << bits) - 1).take_while(|it| *it < tip);
+            for position in distances.map(|distance| tip - distance).chain((tip > 0).then_some(1)) {
+                ids.insert(repository.commit(position)?.id);
+            }
+            Ok(Vec::from_iter(ids.into_iter().map(|id| (id, format!("refs/known/{id}")))))
+        };
+        let mut out = Vec::new();
+        put_refs(&mut out, &payer.compute(list).await?, CAPABILITIES);
+        Ok([&out, FLUSH].concat())
+    }
+
+    /// Carries out a push, and gives the report. A refusal is part of the report.
+    pub(crate) async fn push(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+        caller: &Caller,
+        push: Push,
+    ) -> Vec<u8> {
+        if push.updates.is_empty() {
+            return Vec::new();
+        }
+        let outcome = async {
+            let update = check_request(&push)?.clone();
+            let repository = self.open_current(payer, name).await?;
+            let (budget, pack, pushed_to) =
+                (payer.budget.clone(), push.pack.clone(), repository.clone());
+            let read = move || commits::read(&pushed_to, &budget, &pack, &update);
+            let chain = payer.compute(read).await?;
+            land::land(&self.trunk, payer, &repository, caller, chain).await
+        };
+        let outcome = outcome.await;
+        let verdict = match outcome.as_ref().map_err(|error| error.code) {
+            Ok(_) => "accepted",
+            Err(ErrorCode::Conflict) => "conflict",
+            Err(code) if code.is_retryable() => "unavailable",
+            Err(_) => "refused",
+        };
+        counter!("trunkline_git_pushes_total", "verdict" => verdict).increment(1);
+        report(&push, &name.folder(), outcome)
+    }
+}
+
+/// Refuses what can be refused without the pack, and returns the one ref of the push.
+fn check_request(push: &Push) -> Result<&RefUpdate> {
+    let [update] = &push.updates[..] else {
+        return Err(Error::invalid("push one ref at a time, as in `git push origin HEAD:main`"));
+    };
+    if update.name != MAIN_BRANCH && !update.name.starts_with(LAND_BRANCH_PREFIX) {
+        return Err(Error::invalid(
+            "the trunk has no other branches and no tags; land with `git push origin HEAD:main`",
+        ));
+    }
+    if update.new == GitId::ZERO {
+        return Err(Error::invalid("the trunk cannot be deleted, and no other ref is kept"));
+    }
+    match push.options.first() {
+        Some(option) => Err(Error::invalid(format!("there is no push option {option:.40?}"))),
+        None => Ok(update),
+    }
+}
+
+/// `outcome` holds the text for the user.
+fn report(push: &Push, folder: &RepoPath, outcome: Result<String>) -> Vec<u8> {
+    let (text, refusal) = match outcome {
+        Ok(text) => (text, None),
+        Err(error) => {
+            let (details, reason) = explain(&error, folder);
+            (details, Some(reason))
+        }
+    };
+    let mut statuses = Vec::new();
+    put_line(&mut statuses, "unpack ok");
+    for RefUpdate { name, .. } in &push.updates {
+        match &refusal {
+            None => put_line(&mut statuses, format!("ok {name}")),
+            Some(reason) => put_line(&mut statuses, format!("ng {name} {reason}")),
+        }
+    }
+    statuses.extend(FLUSH);
+    if !push.has_side_band {
+        return statuses;
+    }
+    let mut out = Vec::new();
+    put_band(&mut out, Band::Message, text.as_bytes());
+    put_band(&mut out, Band::Data, &statuses);
+    [&out, FLUSH].concat()
+}
+
+/// Gives details of several lines, and a reason of one line. Libraries show only the reason.
+fn explain(error: &Error, folder: &RepoPath) -> (String, String) {
+    let one_line = |text: &str| text.replace(char::is_control, " ");
+    if error.is_retryable() {
+        let advice = "the push may or may not have landed; push again, and it will land only once";
+        return (format!("{}\n", one_line(&error.message)), advice.into());
+    }
+    if let Some(needs) = &error.needs {
+        let lines = needs.0.iter().map(|need| format!("- {}\n", one_line(&need.message)));
+        let details =
+            format!("The policy does not let this change land yet:\n{}", String::from_iter(lines));
+        return (details, one_line(&error.message));
+    }
+    if error.code != ErrorCode::Conflict {
+        return (String::new(), one_line(&error.message));
+    }
+    let in_repository = |path: &RepoPath| {
+        let inside = path.elements().skip(folder.elements().count());
+        one_line(&String::from_utf8_lossy(&Vec::from_iter(inside).join(&b'/')))
+    };
+    let mut details = "These paths have changed on the trunk since your last pull:\n".to_owned();
+    for (path, seq) in error.paths.iter().zip(&error.touched_by).take(CONFLICTS_SHOWN_MAX) {
+        let _ = writeln!(details, "  {} (land {seq})", in_repository(path));
+    }
+    if let Some(more @ 1..) = error.paths.len().checked_sub(CONFLICTS_SHOWN_MAX) {
+        let _ = writeln!(details, "  and {more} more");
+    }
+    details +=
+        "Run `git pull --rebase`, and push again. A forced push cannot replace what has landed.\n";
+    let first_paths = Vec::from_iter(error.paths.iter().take(3).map(in_repository)).join(", ");
+    let others = if error.paths.len() > 3 { " and more" } else { "" };
+    (details, format!("conflict in {first_paths}{others}; run `git pull --rebase`"))
+}

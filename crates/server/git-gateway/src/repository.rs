@@ -1,0 +1,247 @@
+//! The repositories that a gateway serves, and how each one catches up with the trunk.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use metrics::{counter, gauge};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use trunkline_admission::Budget;
+use trunkline_git_format::GitId;
+use trunkline_git_format::commit::{self, GitCommit, MissingParents, is_unfinished_import};
+use trunkline_model::{RepoPath, Seq};
+use trunkline_protocol::{Error, Result};
+
+use crate::derive::{hash_contents, patch_tree};
+use crate::lands::{Land, lands_between};
+use crate::limits::{BACKGROUND_INTERVAL, DERIVE_BATCH_BYTES, DERIVE_BATCH_LANDS, DERIVE_WAIT};
+use crate::store::{Batch, CommitRecord, RepositoryKey, Store};
+use crate::{GitGateway, Payer};
+
+/// The only branch of every repository.
+pub(crate) const MAIN_BRANCH: &str = "refs/heads/main";
+
+/// Which repository a URL names.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub(crate) enum RepositoryName {
+    /// The whole trunk, with a commit for every land. Imported merges keep their ids.
+    Trunk,
+    /// One folder, which may be the root, with a commit for each land that changed something in it.
+    Folder(RepoPath),
+}
+
+impl RepositoryName {
+    /// The folder that is the repository's root.
+    pub(crate) fn folder(&self) -> RepoPath {
+        match self {
+            RepositoryName::Trunk => RepoPath::root(),
+            RepositoryName::Folder(folder) => folder.clone(),
+        }
+    }
+
+    /// A hash of the name. Pushes derive their change ids from it, so it can never change.
+    pub(crate) fn key(&self) -> RepositoryKey {
+        let kind = [u8::from(*self != RepositoryName::Trunk)];
+        let hash = blake3::hash(&[&kind, self.folder().as_bytes()].concat());
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}
+
+/// How far a repository has been derived.
+#[derive(Clone, Default)]
+struct Progress {
+    /// Every land up to this number has been considered.
+    through: Seq,
+    /// The tree at that number. It differs from the tip's tree only inside an unfinished import.
+    tree: Option<GitId>,
+    tip: Option<CommitRecord>,
+}
+
+/// An open repository.
+///
+/// The database holds no more than its commits. A repository that is opened twice writes the same
+/// rows twice, which does no harm.
+pub(crate) struct Repository {
+    pub(crate) name: RepositoryName,
+    pub(crate) key: RepositoryKey,
+    pub(crate) store: Arc<Store>,
+    progress: watch::Sender<Progress>,
+    /// Held by the request that is deriving, so that other requests wait and do not repeat its work.
+    turn: tokio::sync::Mutex<()>,
+    /// Held while lands are applied. That work goes on if its request is dropped and loses its turn.
+    applying: parking_lot::Mutex<()>,
+}
+
+impl GitGateway {
+    /// The repository as far as it has been derived.
+    pub(crate) async fn open(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+    ) -> Result<Arc<Repository>> {
+        let open = async {
+            let (store, key) = (self.store.clone(), name.key());
+            let mut progress = Progress::default();
+            if let Some(tip) = payer.compute(move || store.tip(key)).await? {
+                self.trunk.check_landed(&payer.client, &tip).await?;
+                progress = Progress { through: tip.seq, tree: Some(tip.tree), tip: Some(tip) };
+            }
+            if *name == RepositoryName::Trunk {
+                self.trunk_is_used.notify_one();
+            }
+            Ok(Arc::new(Repository {
+                name: name.clone(),
+                key,
+                store: self.store.clone(),
+                progress: watch::Sender::new(progress),
+                turn: Default::default(),
+                applying: Default::default(),
+            }))
+        };
+        self.repositories.get_or_insert_async(name, open).await
+    }
+
+    /// The repository with every land that was acknowledged before this call.
+    ///
+    /// Git cannot say which head it has seen. If the gateway offered an older one, `git pull --rebase`
+    /// would take the user's own landed commit for a commit that was withdrawn, and drop its changes.
+    pub(crate) async fn open_current(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+    ) -> Result<Arc<Repository>> {
+        let head = self.trunk.confirmed_head(&payer.client).await?;
+        let repository = self.open(payer, name).await?;
+        timeout(DERIVE_WAIT, self.catch_up(payer, &repository, head)).await.map_err(|_| {
+            Error::unavailable(format!(
+                "the gateway is preparing this repository, and has reached land {} of {head}; \
+                 try again, and it will go on from there",
+                repository.through()
+            ))
+        })??;
+        Ok(repository)
+    }
+
+    async fn catch_up(&self, payer: &Payer, repository: &Arc<Repository>, head: Seq) -> Result<()> {
+        let mut progress = repository.progress.subscribe();
+        let _turn = tokio::select! {
+            biased;
+            _ = async { progress.wait_for(|it| it.through >= head).await.map(drop) } => return Ok(()),
+            turn = repository.turn.lock() => turn,
+        };
+        // Lands that have arrived meanwhile are taken along, which serves the requests that wait.
+        let (after, head) = (repository.through(), head.max(self.trunk.head()));
+        let mut lands = lands_between(&self.trunk, &payer.client, &repository.name, after, head);
+        loop {
+            let (mut batch, mut bytes) = (Vec::new(), 0);
+            while batch.len() < DERIVE_BATCH_LANDS
+                && bytes < DERIVE_BATCH_BYTES
+                && let Some(land) = lands.try_next().await?
+            {
+                bytes += land.memory_bytes();
+                batch.push(land);
+            }
+            if batch.is_empty() {
+                repository.progress.send_modify(|it| it.through = it.through.max(head));
+                return Ok(());
+            }
+            let _memory = payer.budget.reserve(bytes).await?;
+            let changes = batch.iter().flat_map(|land| &land.changes);
+            let files: HashSet<_> = changes.filter_map(|change| change.file).collect();
+            hash_contents(&self.store, payer, files).await?;
+            let repository = repository.clone();
+            payer.compute(move || batch.iter().try_for_each(|land| repository.apply(land))).await?;
+        }
+    }
+
+    /// Keeps the whole trunk's repository near the head, once it has been used. Every land belongs
+    /// in it, so a day's lands would otherwise be left to the first request of the next day.
+    pub(crate) async fn keep_trunk_current(self: Arc<Self>) {
+        self.trunk_is_used.notified().await;
+        let payer = Payer { client: self.client.clone(), budget: Budget::unlimited() };
+        let mut last_code = None;
+        loop {
+            let step = async {
+                let repository = self.open(&payer, &RepositoryName::Trunk).await?;
+                self.trunk.reach(repository.through().next()).await;
+                self.catch_up(&payer, &repository, self.trunk.head()).await
+            };
+            let report_lag = async {
+                loop {
+                    let repository = self.repositories.peek(&RepositoryName::Trunk);
+                    let through = repository.map_or(Seq::ZERO, |it| it.through());
+                    let lag = self.trunk.head().0.saturating_sub(through.0);
+                    gauge!("trunkline_git_trunk_lag").set(lag as f64);
+                    sleep(10 * BACKGROUND_INTERVAL).await;
+                }
+            };
+            let outcome = tokio::select! { biased; never = report_lag => never, it = step => it };
+            if let Err(error) = outcome {
+                if last_code.replace(error.code) != Some(error.code) {
+                    tracing::warn!(%error, "cannot derive the trunk's repository; retrying");
+                }
+                sleep(10 * BACKGROUND_INTERVAL).await;
+            }
+            sleep(BACKGROUND_INTERVAL).await;
+        }
+    }
+}
+
+impl Repository {
+    fn through(&self) -> Seq {
+        self.progress.borrow().through
+    }
+
+    /// The newest commit, unless the repository is empty.
+    pub(crate) fn tip(&self) -> Option<CommitRecord> {
+        self.progress.borrow().tip.clone()
+    }
+
+    /// The commit at a position up to the tip's. This blocks, as do the methods below.
+    pub(crate) fn commit(&self, position: u64) -> Result<CommitRecord> {
+        self.store.commit(self.key, position)
+    }
+
+    /// The position of a commit, if the repository has that commit.
+    pub(crate) fn position(&self, id: GitId) -> Result<Option<u64>> {
+        self.store.position(self.key, id)
+    }
+
+    /// Applies the next land, whose contents have been hashed.
+    fn apply(&self, Land { summary, changes }: &Land) -> Result<()> {
+        let _applying = self.applying.lock();
+        let Progress { through, tree, mut tip } = self.progress.borrow().clone();
+        if summary.seq <= through {
+            return Ok(());
+        }
+        let (tree, tree_count) = patch_tree(&self.store, tree, &self.name.folder(), changes)?;
+        let is_trunk = self.name == RepositoryName::Trunk;
+        if !(is_trunk && is_unfinished_import(&summary.header)) {
+            let missing = if is_trunk { MissingParents::Allowed } else { MissingParents::Refused };
+            let new = commit::derive(&summary.header, tree, tip.as_ref().map(|it| it.id), missing);
+            let (position, boundary, trees, files) = tip.map_or((1, 0, 0, 0), |parent| {
+                (parent.position + 1, parent.boundary, parent.trees_written, parent.files_written)
+            });
+            let record = CommitRecord {
+                position,
+                seq: summary.seq,
+                land: summary.id,
+                id: new.id,
+                tree,
+                time: GitCommit::parse(&new.bytes).map_or(summary.header.time, |it| it.time),
+                boundary: if new.is_boundary { position } else { boundary },
+                trees_written: trees + tree_count,
+                files_written: files + changes.iter().filter(|it| it.file.is_some()).count() as u64,
+                bytes: new.bytes.into(),
+            };
+            let mut batch = Batch::default();
+            batch.put_commit(self.key, &record, new.original_id);
+            self.store.write(batch)?;
+            counter!("trunkline_git_commits_derived_total").increment(1);
+            tip = Some(record);
+        }
+        self.progress.send_replace(Progress { through: summary.seq, tree: Some(tree), tip });
+        Ok(())
+    }
+}

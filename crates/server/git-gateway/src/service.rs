@@ -1,0 +1,162 @@
+//! What every node offers. The gateway reports its own status, and passes every other call to the
+//! regional caches with the caller's token.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use trunkline_client::Client;
+use trunkline_model::{
+    Change, ChangeId, Chunk, DraftChange, DraftVersion, EventNumber, ObjectId, Page, RepoPath,
+    Revision, Seq, TreeFetcher, TreeId, TreeNode, TreeSource, VersionNumber,
+};
+use trunkline_protocol::{
+    AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, FeedEvent,
+    Freshness, LandRequest, LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision,
+    Result, Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary,
+};
+use trunkline_repo::{
+    AdminService, DraftService, HeldView, ReadService, RequestContext, WriteService,
+};
+
+use crate::GitGateway;
+use crate::limits::RELAY_RETRY_FOR;
+
+impl GitGateway {
+    fn relay(&self, context: &RequestContext) -> Result<Client> {
+        self.client.relaying(RELAY_RETRY_FOR).with_token(&context.caller().token)
+    }
+
+    fn relay_stream<T: Send + 'static>(
+        &self,
+        context: &RequestContext,
+        open: impl FnOnce(Client) -> Stream<T>,
+    ) -> Stream<T> {
+        stream::once(future::ready(self.relay(context).map(open))).try_flatten().boxed()
+    }
+}
+
+impl TreeSource for GitGateway {
+    fn node(&self, _: TreeId) -> Option<Arc<TreeNode>> {
+        None
+    }
+}
+
+#[async_trait]
+impl ReadService for GitGateway {
+    fn status(&self) -> Status {
+        let problem = self.trunk.problem();
+        Status {
+            name: self.name.clone(),
+            role: NodeRole::Git,
+            trunk: self.client.trunk(),
+            head: self.trunk.head(),
+            ready: problem.is_none(),
+            region: Vec::new(),
+            replicas: Vec::new(),
+            waiting_for: problem.map(|problem| format!("the trunk's feed ({problem})")),
+            version: env!("CARGO_PKG_VERSION").into(),
+            feature_levels: None,
+            git_gateways: None,
+        }
+    }
+
+    fn revocations(&self) -> Option<Arc<Revocations>> {
+        self.trunk.revocations()
+    }
+
+    async fn head(&self, context: &RequestContext, min: Seq, freshness: Freshness) -> Result<Seq> {
+        self.relay(context)?.head_at_least(min.max(self.trunk.head()), freshness).await
+    }
+
+    async fn view(&self, context: &RequestContext, at: Revision) -> Result<HeldView> {
+        let view = Arc::new(self.relay(context)?.view(at).await?);
+        Ok(HeldView { memory: Some(context.budget.try_reserve(view.memory_bytes())?), view })
+    }
+
+    async fn trees(
+        &self,
+        context: &RequestContext,
+        ids: Vec<TreeId>,
+    ) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
+        self.relay(context)?.fetch(ids).await
+    }
+
+    fn objects(
+        &self,
+        context: &RequestContext,
+        ids: Vec<ObjectId>,
+        _: ObjectRequester,
+    ) -> Stream<Vec<PackedObject>> {
+        self.relay_stream(context, |client| client.objects(ids, ObjectRequester::Client))
+    }
+
+    async fn log(&self, context: &RequestContext, request: LogRequest) -> Result<Vec<Summary>> {
+        self.relay(context)?.log(request).await
+    }
+
+    async fn path_revisions(
+        &self,
+        context: &RequestContext,
+        request: LogRequest,
+    ) -> Result<Vec<PathRevision>> {
+        self.relay(context)?.revisions(request).await
+    }
+
+    async fn changes(
+        &self,
+        context: &RequestContext,
+        seq: Seq,
+        after: RepoPath,
+    ) -> Result<Page<Change, RepoPath>> {
+        self.relay(context)?.changes_page(seq, after).await
+    }
+
+    async fn find_change(
+        &self,
+        context: &RequestContext,
+        id: ChangeId,
+        freshness: Freshness,
+    ) -> Result<Option<Seq>> {
+        self.relay(context)?.find_change(id, freshness).await
+    }
+
+    fn feed(&self, context: &RequestContext, from: Seq) -> Stream<FeedEvent> {
+        self.relay_stream(context, |client| client.feed(from))
+    }
+}
+
+/// Implements a trait whose every method is one method of the client, named after `=>`.
+macro_rules! relay_all {
+    ($trait:ty: $($method:ident($($name:ident: $type:ty),*) -> $reply:ty => $call:ident;)*) => {
+        #[async_trait]
+        impl $trait for GitGateway {$(
+            async fn $method(&self, context: &RequestContext, $($name: $type),*) -> Result<$reply> {
+                self.relay(context)?.$call($($name),*).await
+            }
+        )*}
+    };
+}
+
+relay_all! { WriteService:
+    missing_blobs(blobs: Vec<Chunk>) -> Vec<ObjectId> => missing_blobs;
+    upload(objects: Vec<PackedObject>) -> () => upload;
+    missing_draft_blobs(blobs: Vec<Chunk>) -> Vec<ObjectId> => missing_draft_blobs;
+    upload_for_draft(objects: Vec<PackedObject>) -> () => upload_for_draft;
+    land(request: LandRequest) -> Seq => land;
+}
+
+relay_all! { DraftService:
+    save_drafts(request: SaveRequest) -> Vec<VersionNumber> => save_drafts;
+    update_draft(update: DraftUpdate) -> Draft => send_draft_update;
+    submit_draft(request: SubmitRequest) -> Submitted => submit_draft;
+    draft(id: ChangeId) -> Draft => draft;
+    list_drafts(query: DraftQuery) -> DraftPage => list_drafts;
+    draft_version(number: VersionNumber) -> DraftVersion => draft_version;
+    draft_changes(number: VersionNumber, after: RepoPath) -> Page<DraftChange, RepoPath> => draft_changes_page;
+    draft_events(from: Option<EventNumber>) -> DraftEvents => draft_events;
+}
+
+relay_all! { AdminService:
+    admin(request: AdminRequest) -> AdminReply => admin;
+}

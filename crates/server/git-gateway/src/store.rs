@@ -1,0 +1,388 @@
+//! The gateway's database: commits, trees, and the Git ids of contents.
+//!
+//! Nothing here is synced, because everything can be derived again. All rows share one table, so a
+//! power cut can only undo the most recent writes. After any error, the database is discarded.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::Arc;
+use std::{fmt, fs};
+
+use bytes::Bytes;
+use fastcdc::v2020::FastCDC;
+use minicbor::bytes::ByteArray;
+use minicbor::{Decode, Encode};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use trunkline_database::{Database, DiskFolder, Durability, TableOptions};
+use trunkline_git_format::GitId;
+use trunkline_git_format::tree::GitTree;
+use trunkline_model::{ChangesetId, FileEntry, Mode, Seq, Timestamp, TrunkId, codec};
+use trunkline_protocol::{Error, Result};
+
+use crate::limits::{FETCHED_HEADS_MAX, FOLDER_CHECK_INTERVAL, TREE_PIECE_BYTES};
+
+/// Part of the database folder's name. Raise it to discard databases with another layout.
+const LAYOUT_VERSION: u32 = 1;
+const TABLE: usize = 0;
+
+/// The first byte of a key, which says what follows and what the row holds.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+enum Row {
+    /// A repository and a position give a [`CommitRecord`].
+    Commit = b'c',
+    /// A commit id and a repository give a position.
+    Position = b'i',
+    /// The id of a pushed or imported commit and a repository give the position of its replacement.
+    Replaced = b'r',
+    /// A repository gives the position of its newest commit.
+    Tip = b'h',
+    /// A tree id gives a [`StoredTree`].
+    Tree = b't',
+    /// A hash gives a piece of a large tree.
+    Piece = b'p',
+    /// A blob id gives a [`FileEntry`].
+    Blob = b'b',
+    /// A content id, and whether it is a submodule link, give an `Option<GitId>`.
+    Content = b'n',
+    /// A repository and a token's name give the commits that the token fetched last.
+    Fetched = b'f',
+}
+
+impl Row {
+    fn key(self, first: &[u8], second: &[u8]) -> Vec<u8> {
+        [&[self as u8], first, second].concat()
+    }
+}
+
+/// Stands for a repository's name in keys.
+pub(crate) type RepositoryKey = [u8; 16];
+
+/// One commit of a repository.
+#[derive(Debug, Clone, Encode, Decode)]
+pub(crate) struct CommitRecord {
+    /// The commit's place in its repository's line of commits, counted from 1.
+    #[n(0)]
+    pub(crate) position: u64,
+    #[n(1)]
+    pub(crate) seq: Seq,
+    #[n(2)]
+    pub(crate) land: ChangesetId,
+    #[n(3)]
+    pub(crate) id: GitId,
+    #[n(4)]
+    pub(crate) tree: GitId,
+    #[n(5)]
+    pub(crate) time: Timestamp,
+    /// The position of the newest commit up to this one that names a parent which the repository
+    /// lacks, or 0.
+    #[n(6)]
+    pub(crate) boundary: u64,
+    /// How many trees and files all commits up to this one wrote. They estimate a pack's size.
+    #[n(7)]
+    pub(crate) trees_written: u64,
+    #[n(8)]
+    pub(crate) files_written: u64,
+    #[cbor(n(9), with = "codec::foreign")]
+    pub(crate) bytes: Bytes,
+}
+
+/// A large tree is cut where its content says, so that its versions share most of their pieces.
+/// Otherwise each edit in a folder of 100,000 files would store megabytes.
+#[derive(Encode, Decode)]
+struct StoredTree {
+    #[n(0)]
+    pieces: Vec<ByteArray<20>>,
+    /// The bytes after the pieces. A small tree has no pieces.
+    #[cbor(n(1), with = "codec::foreign")]
+    tail: Bytes,
+}
+
+#[derive(Clone)]
+struct TreeWeight;
+
+impl Weighter<GitId, Bytes> for TreeWeight {
+    fn weight(&self, _: &GitId, tree: &Bytes) -> u64 {
+        tree.len() as u64 + 192
+    }
+}
+
+pub(crate) struct Store {
+    database: Database,
+    trees: Cache<GitId, Bytes, TreeWeight>,
+    /// Held while a list of fetched commits is read and written back.
+    fetched_lock: Mutex<()>,
+    restart: CancellationToken,
+    /// The folder that holds the database's generations.
+    folder: std::path::PathBuf,
+}
+
+/// Rows that are written together or not at all.
+#[derive(Default)]
+pub(crate) struct Batch(HashMap<Vec<u8>, Vec<u8>>);
+
+impl Batch {
+    fn put(&mut self, key: Vec<u8>, value: &impl Encode<()>) {
+        self.0.insert(key, codec::encode(value));
+    }
+
+    /// Adds a repository's newest commit.
+    pub(crate) fn put_commit(
+        &mut self,
+        repository: RepositoryKey,
+        commit: &CommitRecord,
+        replaced: Option<GitId>,
+    ) {
+        self.put(Row::Commit.key(&repository, &commit.position.to_be_bytes()), commit);
+        self.put(Row::Position.key(&commit.id.0, &repository), &commit.position);
+        self.put(Row::Tip.key(&repository, b""), &commit.position);
+        if let Some(replaced) = replaced {
+            self.put(Row::Replaced.key(&replaced.0, &repository), &commit.position);
+        }
+    }
+
+    /// Records the id that a tree has for this file, or that Git cannot hold the file.
+    pub(crate) fn put_content(&mut self, file: FileEntry, id: Option<GitId>) {
+        self.put(content_key(file), &id);
+        if let Some(id) = id.filter(|_| file.mode != Mode::Gitlink) {
+            self.put(Row::Blob.key(&id.0, b""), &FileEntry { mode: Mode::File, ..file });
+        }
+    }
+}
+
+fn content_key(file: FileEntry) -> Vec<u8> {
+    Row::Content.key(&file.content.0, &[u8::from(file.mode == Mode::Gitlink)])
+}
+
+impl Store {
+    /// Opens this trunk's database, and replaces it if it is damaged. Other databases are deleted.
+    pub(crate) fn open(
+        data_dir: &Path,
+        trunk: TrunkId,
+        memory_bytes: u64,
+        restart: CancellationToken,
+    ) -> io::Result<Self> {
+        trunkline_auth::make_private_folder(data_dir)?;
+        let path = data_dir.join("git").join(format!("{trunk}-{LAYOUT_VERSION}"));
+        let siblings = fs::read_dir(data_dir.join("git")).into_iter().flatten().flatten();
+        for leftover in siblings.map(|entry| entry.path()).filter(|other| *other != path) {
+            // A leftover only wastes space, which is no reason to keep the gateway from starting.
+            let _ = fs::remove_dir_all(leftover);
+        }
+        let table = TableOptions { name: "rows".into(), has_large_values: true };
+        let folder = DiskFolder::new(path.clone(), vec![table]);
+        let mut generation = folder.newest()?;
+        generation += u64::from(path.join(discarded_marker(generation)).exists());
+        let open = || Database::open(&folder, generation);
+        let database = match trunkline_http::wait_for_previous_process("the database", open) {
+            Err(cause) if cause.kind() == ErrorKind::InvalidData => {
+                tracing::warn!(%cause, "the database is damaged; starting with an empty one");
+                Database::open(&folder, generation + 1)?
+            }
+            opened => opened?,
+        };
+        folder.remove_all_but(database.generation())?;
+        let options = OptionsBuilder::new()
+            // A tree must fit in its shard, and a folder of a million files takes 40 MB.
+            .shards(4)
+            .weight_capacity(memory_bytes)
+            .estimated_items_capacity(65_536)
+            .build()
+            .expect("both capacities are given");
+        let trees = Cache::with_options(options, TreeWeight, <_>::default(), <_>::default());
+        Ok(Store { database, trees, fetched_lock: Mutex::new(()), restart, folder: path })
+    }
+
+    /// Gives up this database, and restarts the gateway with an empty one.
+    pub(crate) fn discard(&self, cause: impl fmt::Display) -> Error {
+        if !self.restart.is_cancelled() {
+            tracing::error!(%cause, "discarding the database, and starting afresh");
+            // If the marker cannot be made, the old database is opened, and fails again.
+            let _ =
+                fs::create_dir_all(self.folder.join(discarded_marker(self.database.generation())));
+            self.restart.cancel();
+        }
+        Error::unavailable("this gateway is starting afresh; try again")
+    }
+
+    /// Restarts the gateway if somebody deletes its folder. Open files would hide that for a while.
+    pub(crate) async fn watch_folder(self: Arc<Self>) {
+        while self.database.is_on_disk() {
+            sleep(FOLDER_CHECK_INTERVAL).await;
+        }
+        self.discard("its files were deleted");
+    }
+
+    pub(crate) fn write(&self, batch: Batch) -> Result<()> {
+        let mut writes = batch.0.iter().map(|(key, value)| (TABLE, &key[..], Some(&value[..])));
+        self.database.commit(&mut writes, Durability::Unsynced).map_err(|cause| self.discard(cause))
+    }
+
+    fn get_bytes(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.database.get(TABLE, key).map_err(|cause| self.discard(cause))
+    }
+
+    fn get<T: for<'a> Decode<'a, ()>>(&self, key: &[u8]) -> Result<Option<T>> {
+        let row = self.get_bytes(key)?.map(|bytes| codec::decode(&bytes));
+        row.transpose().map_err(|cause| self.discard(cause))
+    }
+
+    /// For a row that another row names.
+    pub(crate) fn required<T>(&self, row: Option<T>) -> Result<T> {
+        row.ok_or_else(|| self.discard("a row is missing"))
+    }
+
+    pub(crate) fn tip(&self, repository: RepositoryKey) -> Result<Option<CommitRecord>> {
+        let position = self.get(&Row::Tip.key(&repository, b""))?;
+        position.map(|position| self.commit(repository, position)).transpose()
+    }
+
+    /// The commit at a position that has been derived.
+    pub(crate) fn commit(&self, repository: RepositoryKey, position: u64) -> Result<CommitRecord> {
+        self.required(self.get(&Row::Commit.key(&repository, &position.to_be_bytes()))?)
+    }
+
+    pub(crate) fn position(&self, repository: RepositoryKey, id: GitId) -> Result<Option<u64>> {
+        self.get(&Row::Position.key(&id.0, &repository))
+    }
+
+    /// Some commits of any repository whose ids, or whose original ids, are in this range.
+    pub(crate) fn commits_between(&self, first: GitId, last: GitId) -> Result<Vec<CommitRecord>> {
+        /// Enough to tell whether the range is ambiguous.
+        const ROWS_MAX: usize = 16;
+        let mut commits = Vec::new();
+        for kind in [Row::Position, Row::Replaced] {
+            let (first, last) = (kind.key(&first.0, b""), kind.key(&last.0, &[0xff; 16]));
+            let keys = (Bound::Included(&first[..]), Bound::Included(&last[..]));
+            for row in self.database.scan(TABLE, keys).take(ROWS_MAX) {
+                let (key, position) = row.map_err(|cause| self.discard(cause))?;
+                let place = key.last_chunk().zip(codec::decode(&position).ok());
+                let (repository, position) = self.required(place)?;
+                commits.push(self.commit(*repository, position)?);
+            }
+        }
+        Ok(commits)
+    }
+
+    pub(crate) fn find_tree(&self, id: GitId) -> Result<Option<Bytes>> {
+        if let Some(tree) = self.trees.get(&id) {
+            return Ok(Some(tree));
+        }
+        let Some(StoredTree { pieces, tail }) = self.get(&Row::Tree.key(&id.0, b""))? else {
+            return Ok(None);
+        };
+        let piece =
+            |hash: &ByteArray<20>| self.required(self.get_bytes(&Row::Piece.key(&**hash, b""))?);
+        let pieces: Result<Vec<_>> = pieces.iter().map(piece).chain([Ok(tail)]).collect();
+        let tree = Bytes::from(pieces?.concat());
+        self.trees.insert(id, tree.clone());
+        Ok(Some(tree))
+    }
+
+    /// A tree that a commit or another tree names. `None` gives the empty tree.
+    pub(crate) fn tree(&self, id: Option<GitId>) -> Result<GitTree> {
+        let Some(id) = id else { return Ok(GitTree::default()) };
+        GitTree::parse(self.required(self.find_tree(id)?)?).map_err(|cause| self.discard(cause))
+    }
+
+    /// Stores a tree whose subtrees and blobs are stored already.
+    pub(crate) fn put_tree(&self, id: GitId, tree: Bytes) -> Result<()> {
+        let [min, mean, max] = TREE_PIECE_BYTES;
+        let (mut batch, mut pieces, mut end) = (Batch::default(), Vec::new(), 0);
+        for chunk in
+            FastCDC::new(&tree, min, mean, max).take_while(|it| tree.len() - it.offset > max)
+        {
+            end = chunk.offset + chunk.length;
+            let piece = &tree[chunk.offset..end];
+            let hash: [u8; 20] = *blake3::hash(piece).as_bytes().first_chunk().expect("it has 32");
+            let key = Row::Piece.key(&hash, b"");
+            if self.get_bytes(&key)?.is_none() {
+                batch.0.insert(key, piece.to_vec());
+            }
+            pieces.push(hash.into());
+        }
+        batch.put(Row::Tree.key(&id.0, b""), &StoredTree { pieces, tail: tree.slice(end..) });
+        self.write(batch)?;
+        self.trees.insert(id, tree);
+        Ok(())
+    }
+
+    /// The content behind a blob id.
+    pub(crate) fn find_blob(&self, id: GitId) -> Result<Option<FileEntry>> {
+        self.get(&Row::Blob.key(&id.0, b""))
+    }
+
+    /// What [`Batch::put_content`] recorded for this file, if anything.
+    pub(crate) fn find_content(&self, file: FileEntry) -> Result<Option<Option<GitId>>> {
+        self.get(&content_key(file))
+    }
+
+    /// The commits that tokens of this name fetched last, oldest first.
+    pub(crate) fn fetched(&self, repository: RepositoryKey, name: &str) -> Result<Vec<GitId>> {
+        Ok(self.get(&Row::Fetched.key(&repository, name.as_bytes()))?.unwrap_or_default())
+    }
+
+    pub(crate) fn record_fetch(
+        &self,
+        repository: RepositoryKey,
+        name: &str,
+        id: GitId,
+    ) -> Result<()> {
+        let _lock = self.fetched_lock.lock();
+        let mut fetched = self.fetched(repository, name)?;
+        if fetched.last() == Some(&id) {
+            return Ok(());
+        }
+        fetched.retain(|other| *other != id);
+        fetched.push(id);
+        let mut batch = Batch::default();
+        let newest = &fetched[fetched.len().saturating_sub(FETCHED_HEADS_MAX)..];
+        batch.put(Row::Fetched.key(&repository, name.as_bytes()), &newest);
+        self.write(batch)
+    }
+}
+
+/// An entry in a database's folder that says not to open that database again.
+fn discarded_marker(generation: u64) -> String {
+    format!("{generation}/discarded")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open(folder: &Path) -> Store {
+        Store::open(folder, TrunkId([1; 16]), 1 << 20, CancellationToken::new()).unwrap()
+    }
+
+    #[test]
+    fn versions_of_a_large_tree_share_their_pieces() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, mut tree) = (open(folder.path()), vec![0; 2 << 20]);
+        blake3::Hasher::new().finalize_xof().fill(&mut tree);
+        for version in 0..20 {
+            tree.insert(usize::from(version) * 90_000, version);
+            store.put_tree(GitId([version; 20]), tree.clone().into()).unwrap();
+        }
+        let rows = store.database.scan(TABLE, (Bound::Unbounded, Bound::Unbounded));
+        assert!(rows.map(|row| row.unwrap().1.len()).sum::<usize>() < 2 * tree.len());
+        drop(store);
+        assert_eq!(open(folder.path()).find_tree(GitId([19; 20])).unwrap().unwrap(), tree);
+    }
+
+    #[test]
+    fn a_discarded_database_is_not_opened_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = open(folder.path());
+        store.put_tree(GitId::ZERO, Bytes::new()).unwrap();
+        store.discard("it is a test");
+        assert!(store.restart.is_cancelled());
+        assert_eq!(open(folder.path()).find_tree(GitId::ZERO).unwrap(), None);
+    }
+}
