@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::caller_memory::{MemoryAccount, RequestSize};
 use crate::pool::drop_after;
 use crate::{Acquire, Admission, CallerName, FairPool, Permit, Refusal, Resource, Workload};
 
@@ -19,6 +20,9 @@ const LATE_REFUSAL_WEIGHT: usize = 8;
 const LATE_REFUSAL_CHARGE: Duration = Duration::from_secs(1);
 /// Long enough for the log to apply the largest land.
 const ABANDONED_WRITE_CHARGE: Duration = Duration::from_secs(5);
+/// What any open request takes: its task, its stream and its handler's state. It counts only towards
+/// the caller's total, because each pool limits its requests by their number.
+const OPEN_REQUEST_BYTES: usize = 8 << 10;
 
 /// Charges one request's work to its caller. Clones are cheap, and the request counts as open until
 /// the last clone is dropped.
@@ -39,7 +43,16 @@ struct Request {
     memory: Mutex<Option<Permit>>,
     /// The rows that stay charged until the request ends.
     rows: Mutex<Option<Permit>>,
+    account: Option<MemoryAccount>,
     _open: Permit,
+}
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        if let Some(account) = &self.account {
+            account.release(OPEN_REQUEST_BYTES);
+        }
+    }
 }
 
 impl Budget {
@@ -49,8 +62,12 @@ impl Budget {
         workload: Workload,
         is_administrator: bool,
         open: Permit,
-    ) -> Self {
-        Budget(Some(Arc::new(Request {
+    ) -> Result<Self, Refusal> {
+        let account = node.caller_memories.account(&caller, workload);
+        if account.as_ref().is_some_and(|it| !it.try_take(OPEN_REQUEST_BYTES, RequestSize::Usual)) {
+            return Err(node.refuse_for_total_memory(workload));
+        }
+        Ok(Budget(Some(Arc::new(Request {
             node,
             caller,
             workload,
@@ -58,8 +75,9 @@ impl Budget {
             is_cancelled: AtomicBool::new(false),
             memory: Mutex::default(),
             rows: Mutex::default(),
+            account,
             _open: open,
-        })))
+        }))))
     }
 
     /// For a node's own background work, which bounds itself. Nothing is refused or cancelled.
@@ -81,14 +99,40 @@ impl Budget {
 
     /// Charges memory for as long as the permit lives, and waits briefly if that is necessary.
     pub async fn reserve(&self, bytes: usize) -> Result<Permit, Refusal> {
-        self.acquire_briefly(Resource::Memory, self.chargeable(bytes)?).await
+        let (began, (bytes, size)) = (Instant::now(), self.chargeable(bytes)?);
+        let mut permit = self.acquire_briefly(Resource::Memory, bytes).await?;
+        if let Some(Request { node, workload, account: Some(account), .. }) = self.0.as_deref() {
+            let taken = timeout_at(began + node.queue_wait, account.take(bytes, size)).await;
+            taken.map_err(|_| node.refuse_for_total_memory(*workload))?;
+            permit.account = Some(account.clone());
+        }
+        Ok(permit)
     }
 
     /// Like [`Self::reserve`] without the wait, for memory that is already in use.
     pub fn try_reserve(&self, bytes: usize) -> Result<Permit, Refusal> {
-        let bytes = self.chargeable(bytes)?;
+        let (bytes, size) = self.chargeable(bytes)?;
         let (pool, caller) = self.pool(Resource::Memory);
-        pool.try_acquire(caller, bytes).ok_or_else(|| self.refuse(Resource::Memory))
+        let permit = pool.try_acquire(caller, bytes);
+        let mut permit = permit.ok_or_else(|| self.refuse(Resource::Memory))?;
+        if let Some(Request { node, workload, account: Some(account), .. }) = self.0.as_deref() {
+            if !account.try_take(bytes, size) {
+                return Err(node.refuse_for_total_memory(*workload));
+            }
+            permit.account = Some(account.clone());
+        }
+        Ok(permit)
+    }
+
+    /// The longest body that the request may have. Only an administrator's body may go beyond the
+    /// caller's total, because a caller can keep a body in memory by sending its end slowly.
+    pub fn body_bytes_max(&self) -> usize {
+        match self.0.as_deref() {
+            Some(Request { account: Some(account), is_administrator: false, .. }) => {
+                account.ceiling_bytes() / 2
+            }
+            _ => usize::MAX,
+        }
     }
 
     /// Keeps a permit for memory until the request ends.
@@ -162,7 +206,7 @@ impl Budget {
             Some(Request { node, caller, is_administrator: false, .. })
                 if !node.upload_quota.spend(caller, bytes) =>
             {
-                Err(Refusal::QuotaUsed(node.upload_quota.per_day))
+                Err(Refusal::QuotaUsed { bytes_per_day: node.upload_quota.per_day })
             }
             _ => Ok(()),
         }
@@ -220,8 +264,8 @@ impl Budget {
 
     /// How much to charge for `bytes` more. A request that outgrows the share can never succeed, so
     /// it gets a final refusal. An administrator's request takes the whole share instead.
-    fn chargeable(&self, bytes: usize) -> Result<usize, Refusal> {
-        let Some(request) = &self.0 else { return Ok(bytes) };
+    fn chargeable(&self, bytes: usize) -> Result<(usize, RequestSize), Refusal> {
+        let Some(request) = &self.0 else { return Ok((bytes, RequestSize::Usual)) };
         let limit_bytes = self.pool(Resource::Memory).0.share();
         let kept_bytes = request.memory.lock().as_ref().map_or(0, Permit::amount);
         let needed_bytes = kept_bytes.saturating_add(bytes);
@@ -232,7 +276,14 @@ impl Budget {
                 limit_bytes,
             });
         }
-        Ok(needed_bytes.min(limit_bytes) - kept_bytes)
+        let needed_bytes = needed_bytes.min(limit_bytes);
+        let size = match &request.account {
+            Some(account) if needed_bytes + OPEN_REQUEST_BYTES > account.ceiling_bytes() => {
+                RequestSize::AboveCeiling
+            }
+            _ => RequestSize::Usual,
+        };
+        Ok((needed_bytes - kept_bytes, size))
     }
 }
 
@@ -293,6 +344,49 @@ mod tests {
         (0..3).for_each(|_| import.keep(import.try_reserve(600).unwrap()));
         assert_eq!(node.used(Workload::Upload, Resource::Memory), 1000);
         assert!(admit(&node, "ada", Workload::Upload).try_reserve(500).is_ok());
+    }
+
+    const MIB: usize = 1 << 20;
+
+    /// Takes all the memory that a caller can get for a workload, in steps of 1 MiB.
+    fn fill(node: &Arc<Admission>, caller: &str, workload: Workload) -> Vec<Permit> {
+        let budget = admit(node, caller, workload);
+        std::iter::from_fn(|| budget.try_reserve(MIB).ok()).collect()
+    }
+
+    #[test]
+    fn a_callers_pools_share_one_bound_of_which_each_is_guaranteed_a_part() {
+        use Workload::*;
+        let node = Admission::new(&Limits::default());
+        let held = [Watch, Read, History, Upload, Land].map(|it| fill(&node, "ada", it));
+        // The request that takes the memory needs a little too.
+        assert_eq!(held.each_ref().map(Vec::len), [256, 287, 32, 32, 32]);
+        assert!(admit(&node, "bob", Read).try_reserve(256 * MIB).is_ok());
+        drop(held);
+        assert_eq!(fill(&node, "ada", Read).len(), 511);
+    }
+
+    #[test]
+    fn open_requests_count_towards_the_bound() {
+        let node = Admission::new(&Limits::default());
+        let _reads = fill(&node, "ada", Workload::Read);
+        let watch = || node.admit(&"ada".into(), Workload::Watch, false);
+        let watches = Vec::from_iter(std::iter::from_fn(|| watch().ok()));
+        assert_eq!(watches.len(), 33 * MIB / OPEN_REQUEST_BYTES);
+        assert_eq!(watch().err(), Some(Refusal::TotalMemoryUsed));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_largest_land_waits_until_the_callers_other_pools_have_given_their_memory_back() {
+        let node = Admission::new(&Limits::default());
+        let (reads, land) =
+            (fill(&node, "ada", Workload::Read), admit(&node, "ada", Workload::Upload));
+        assert_eq!(land.reserve(700 * MIB).await.err(), Some(Refusal::TotalMemoryUsed));
+        assert_eq!(node.used(Workload::Upload, Resource::Memory), 0);
+        drop_after(Duration::from_secs(1), reads);
+        land.keep(land.reserve(700 * MIB).await.unwrap());
+        assert!(land.try_reserve(MIB).is_ok(), "its response has room");
+        assert_eq!(fill(&node, "ada", Workload::Read).len(), 31);
     }
 
     #[tokio::test]

@@ -6,6 +6,7 @@
 //!   of its own, so one workload cannot starve another.
 //! - A [`FairPool`] holds one [`Resource`] of one workload. A caller may take more of a pool only
 //!   while as much stays free as the caller then holds, so a newcomer always finds room.
+//! - A caller's memory also has one bound over all its pools. Each workload is guaranteed a part of it.
 //! - [`Admission::admit`] lets a request in, or refuses it at once. An admitted request has a
 //!   [`Budget`], through which every layer of the node charges the caller for memory, threads and
 //!   fetches. The budget also tells long work that its caller has gone.
@@ -18,6 +19,7 @@
 
 mod background;
 mod budget;
+mod caller_memory;
 mod limits;
 mod node;
 mod pool;

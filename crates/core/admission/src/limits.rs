@@ -102,6 +102,9 @@ impl fmt::Display for Resource {
 #[serde(default, deny_unknown_fields)]
 #[expect(missing_docs, reason = "the reference page describes the settings")]
 pub struct Limits {
+    pub total_memory_bytes: usize,
+    pub connections: usize,
+
     pub land_requests: usize,
     pub land_running: usize,
     pub land_memory_bytes: usize,
@@ -141,6 +144,12 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Limits {
+            // A node should grow by less than 1 GiB for one caller. The rest of that is slack for the
+            // allocator, and for the caches that the caller's reads fill.
+            total_memory_bytes: 640 << 20,
+            // A whole CI fleet may share a token, with several connections from each machine.
+            connections: 75_000,
+
             // 1,024 running lands carry 2,000 lands a second at a latency of 500 ms. With more, the
             // excess would wait inside the log, where callers are not treated fairly.
             land_requests: 2048,
@@ -153,8 +162,7 @@ impl Default for Limits {
 
             upload_requests: 1024,
             upload_running: 64,
-            // The client library puts up to 256 MiB of contents into a land, and a replica copies
-            // the contents once on their way to the log.
+            // The largest land that is allowed needs about 700 MiB while it is judged.
             upload_memory_bytes: 768 << 20,
             upload_cores_percent: 50,
             upload_bytes_per_day: 32 << 30,

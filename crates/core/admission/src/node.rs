@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use metrics::{Counter, counter, gauge};
 
+use crate::caller_memory::CallerMemories;
 use crate::quota::DailyQuota;
 use crate::{BackgroundPriority, Budget, FairPool, Limits, Refusal, Resource, Workload};
 
@@ -14,6 +15,7 @@ pub type CallerName = Arc<str>;
 /// Decides which requests one node takes on.
 pub struct Admission {
     pools: [[Pool; Resource::ALL.len()]; Workload::ALL.len()],
+    pub(crate) caller_memories: CallerMemories,
     pub(crate) upload_quota: DailyQuota,
     pub(crate) queue_wait: Duration,
     background: BackgroundPriority,
@@ -40,6 +42,7 @@ impl Admission {
         });
         Arc::new(Admission {
             pools,
+            caller_memories: CallerMemories::new(limits.total_memory_bytes),
             upload_quota: DailyQuota::new(limits.upload_bytes_per_day),
             queue_wait: Duration::from_millis(limits.queue_wait_ms),
             background: BackgroundPriority::default(),
@@ -62,7 +65,7 @@ impl Admission {
         }
         match self.pool(workload, Resource::Requests).try_acquire(caller, 1) {
             Some(permit) => {
-                Ok(Budget::new(self.clone(), caller.clone(), workload, is_administrator, permit))
+                Budget::new(self.clone(), caller.clone(), workload, is_administrator, permit)
             }
             None => {
                 if workload == Workload::Land {
@@ -100,6 +103,11 @@ impl Admission {
     pub(crate) fn refuse(&self, workload: Workload, resource: Resource) -> Refusal {
         self.pools[workload as usize][resource as usize].refusals.increment(1);
         Refusal::ShareUsed(workload, resource)
+    }
+
+    pub(crate) fn refuse_for_total_memory(&self, workload: Workload) -> Refusal {
+        self.pools[workload as usize][Resource::Memory as usize].refusals.increment(1);
+        Refusal::TotalMemoryUsed
     }
 }
 

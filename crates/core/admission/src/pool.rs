@@ -9,15 +9,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::CallerName;
+use crate::caller_memory::MemoryAccount;
 
 const WASTED_FETCH_PENALTY: Duration = Duration::from_secs(10);
 
@@ -131,23 +131,23 @@ impl FairPool {
 
     /// What all callers hold together.
     pub fn used(&self) -> usize {
-        2 * self.share - self.state.lock().free
+        2 * self.share - lock(&self.state).free
     }
 
     /// What one caller holds.
     pub fn held_by(&self, caller: &CallerName) -> usize {
-        self.state.lock().callers.get(caller).map_or(0, |usage| usage.held)
+        lock(&self.state).callers.get(caller).map_or(0, |usage| usage.held)
     }
 
     /// Takes `amount` if the caller may have it now. A small amount may so pass a large one that waits.
     pub fn try_acquire(self: &Arc<Self>, caller: &CallerName, amount: usize) -> Option<Permit> {
-        let is_granted = self.state.lock().update(caller, |usage, free| usage.take(amount, free));
+        let is_granted = lock(&self.state).update(caller, |usage, free| usage.take(amount, free));
         is_granted.then(|| self.permit(caller.clone(), amount))
     }
 
     /// Waits until the caller may have `amount`. An amount above the share is never granted.
     pub fn acquire(self: &Arc<Self>, caller: &CallerName, amount: usize) -> Acquire {
-        let mut state = self.state.lock();
+        let mut state = lock(&self.state);
         let ticket = state.next_ticket;
         state.next_ticket += 1;
         let receiver = state.update(caller, |usage, free| {
@@ -166,13 +166,13 @@ impl FairPool {
     }
 
     fn permit(self: &Arc<Self>, caller: CallerName, amount: usize) -> Permit {
-        Permit { pool: self.clone(), caller, amount }
+        Permit { pool: self.clone(), caller, amount, account: None }
     }
 
     /// Applies a change that may make room, and then serves the waiters that fit.
     fn release(self: &Arc<Self>, caller: &CallerName, change: impl FnOnce(&mut Usage, &mut usize)) {
         let granted: Vec<_> = {
-            let mut state = self.state.lock();
+            let mut state = lock(&self.state);
             state.update(caller, change);
             std::iter::from_fn(|| state.grant_next()).collect()
         };
@@ -181,6 +181,14 @@ impl FairPool {
             drop(sender.send(self.permit(caller, amount)));
         }
     }
+}
+
+/// Locks a mutex that every request takes.
+///
+/// These mutexes come from the standard library, whose waiters sleep. A waiter in `parking_lot` first
+/// yields the processor several times, and on a busy machine each yield costs a whole time slice.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// The wait for a [`Permit`]. Dropping it leaves the queue.
@@ -223,6 +231,8 @@ pub struct Permit {
     pool: Arc<FairPool>,
     caller: CallerName,
     amount: usize,
+    /// Where an amount of memory is counted besides the pool.
+    pub(crate) account: Option<MemoryAccount>,
 }
 
 impl Permit {
@@ -235,7 +245,8 @@ impl Permit {
     pub fn split(&mut self, amount: usize) -> Permit {
         let amount = amount.min(self.amount);
         self.amount -= amount;
-        self.pool.permit(self.caller.clone(), amount)
+        let (pool, caller) = (self.pool.clone(), self.caller.clone());
+        Permit { pool, caller, amount, account: self.account.clone() }
     }
 
     /// Takes over another permit of the same pool and caller.
@@ -268,6 +279,9 @@ pub(crate) fn drop_after(delay: Duration, value: impl Send + 'static) {
 impl Drop for Permit {
     fn drop(&mut self) {
         if self.amount > 0 {
+            if let Some(account) = &self.account {
+                account.release(self.amount);
+            }
             self.pool.release(&self.caller, |usage, free| {
                 usage.held -= self.amount;
                 *free += self.amount;
@@ -351,7 +365,7 @@ mod tests {
                 }
                 waiters.retain_mut(|it| it.now_or_never().map(|it| permits.push(it)).is_none());
                 prop_assert_eq!(pool.used(), permits.iter().map(Permit::amount).sum::<usize>());
-                let state = pool.state.lock();
+                let state = lock(&pool.state);
                 for usage in state.callers.values() {
                     prop_assert!(usage.held <= 10);
                     let oldest = usage.waiters.values().next();
@@ -359,7 +373,7 @@ mod tests {
                 }
             }
             drop((permits, waiters));
-            let state = pool.state.lock();
+            let state = lock(&pool.state);
             prop_assert!(state.free == 20 && state.callers.is_empty() && state.queue.is_empty());
         }
     }

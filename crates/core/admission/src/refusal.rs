@@ -8,10 +8,18 @@ pub enum Refusal {
     /// The caller holds its share of a pool. The same request may succeed later.
     #[error("this caller has used its share of the node's {1} for {0} requests; try again soon")]
     ShareUsed(Workload, Resource),
+    /// The caller's pools together hold all the memory that it may have. The same request may succeed
+    /// later.
+    #[error(
+        "this caller's other requests hold all the memory that it may use on this node; try again \
+         soon, or ask an operator to raise `total_memory_bytes`"
+    )]
+    TotalMemoryUsed,
     /// The request alone needs more memory than a caller may hold.
     #[error(
         "this request needs {needed_bytes} bytes of memory, and a caller may use {limit_bytes}; \
-         send less at once, or ask an operator to raise `{workload}_memory_bytes`"
+         send less at once, or ask an operator to raise `{workload}_memory_bytes` and \
+         `total_memory_bytes`"
     )]
     TooLarge {
         /// The kind of request.
@@ -21,12 +29,17 @@ pub enum Refusal {
         /// The caller's share.
         limit_bytes: usize,
     },
-    /// The caller has stored its daily quota ahead of lands. The quota refills continuously.
+    /// The caller has stored its daily quota ahead of lands. The quota refills too slowly for a client
+    /// to wait for it, so this refusal is final.
     #[error(
-        "this token has used its upload quota of {0} bytes a day; try again later, or ask an \
-         operator to raise `upload_bytes_per_day`"
+        "this token has used its upload quota, which refills by {} MiB an hour; land fewer new \
+         contents, try again later, or ask an operator to raise `upload_bytes_per_day`",
+        (.bytes_per_day / 24).div_ceil(1 << 20)
     )]
-    QuotaUsed(u64),
+    QuotaUsed {
+        /// The quota.
+        bytes_per_day: u64,
+    },
     /// The caller has gone, its time has run out, or its token was revoked.
     #[error("the request was cancelled; send it again")]
     Cancelled,

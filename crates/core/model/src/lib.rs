@@ -54,4 +54,4 @@ pub use tree::{
     DerivedTree, MissingNodes, TreeEntry, TreeFetcher, TreeItem, TreeNode, TreeShard, TreeSource,
     derive, resolve,
 };
-pub use view::{Checkpoint, FileChange, Page, PathEntry, View, net_changes};
+pub use view::{Checkpoint, FileChange, Listing, Page, PathEntry, View, net_changes};

@@ -110,7 +110,7 @@ pub struct View {
 }
 
 /// A page of a folder's entries, sorted by name.
-type Listing = Page<(Name, PathEntry), Name>;
+pub type Listing = Page<(Name, PathEntry), Name>;
 
 impl View {
     /// The view at `seq`, from all changes after the checkpoint up to `seq`, oldest first.
@@ -178,6 +178,17 @@ impl View {
         Walk::run(source, |walk| self.find_in(walk, path))
     }
 
+    /// The file at `path`, if there is one. Unlike [`Self::find`], this never has to look at the
+    /// files beneath a folder.
+    pub fn file(
+        &self,
+        source: &dyn TreeSource,
+        path: &RepoPath,
+    ) -> Result<Option<FileEntry>, MissingNodes> {
+        let in_tree = |walk: &mut Walk<'_>| walk.find(self.checkpoint.root, path)?.file();
+        self.overlay_file(path).map_or_else(|| Walk::run(source, in_tree), Ok)
+    }
+
     fn find_in(&self, walk: &mut Walk<'_>, path: &RepoPath) -> Option<PathEntry> {
         let (own, beneath) = self.overlay_at(path);
         if let Some(file) = own.and_then(|change| change.file) {
@@ -193,9 +204,12 @@ impl View {
                 // The overlay has only deletions beneath this folder. The folder still exists if it
                 // has more files than that.
                 let (folder, limit) = (Selection::from(vec![path.clone()]), beneath.len() + 1);
-                let (empty, root) = (View::default(), RepoPath::root());
-                let left = self.changes_in(walk, &empty, &folder, &root, limit, &mut |_| true);
-                (!left.items.is_empty()).then_some(PathEntry::Folder)
+                let (roots, start) = ([None, self.checkpoint.root], RepoPath::root());
+                let (files, _) = diff(walk, roots, &folder, &start, limit, &mut |_| true);
+                let is_kept = |file: &Difference| {
+                    beneath.binary_search_by(|change| change.path.cmp(&file.path)).is_err()
+                };
+                files.iter().any(is_kept).then_some(PathEntry::Folder)
             }
         }
     }

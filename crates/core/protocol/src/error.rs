@@ -32,7 +32,7 @@ pub enum ErrorCode {
     ChangeIdReused,
     /// The caller's numbers belong to another history.
     WrongTrunk,
-    /// The request is over a size limit.
+    /// The request is over a size limit, or over the upload quota.
     TooLarge,
     /// A queue is full. Send the same request again.
     Overloaded,
@@ -262,8 +262,8 @@ impl Error {
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
-            Refusal::ShareUsed(..) | Refusal::QuotaUsed(_) => ErrorCode::Overloaded,
-            Refusal::TooLarge { .. } => ErrorCode::TooLarge,
+            Refusal::ShareUsed(..) | Refusal::TotalMemoryUsed => ErrorCode::Overloaded,
+            Refusal::TooLarge { .. } | Refusal::QuotaUsed { .. } => ErrorCode::TooLarge,
             Refusal::Cancelled => ErrorCode::Unavailable,
         };
         Error::new(code, refusal.to_string())

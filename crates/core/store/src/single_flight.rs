@@ -10,7 +10,7 @@
 //! again before it fetches a claim.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::Hash;
 use std::mem;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -32,6 +32,8 @@ const TOTAL_BACKLOG_BYTES_MAX: usize = 256 << 20;
 /// each value by itself would cost a wake-up and a write per object and caller.
 const BATCH_DELAY: Duration = Duration::from_millis(20);
 const BATCH_BYTES: usize = 256 << 10;
+/// A caller takes about this many bytes at a time, because what it has taken is no longer counted.
+const HANDOVER_BYTES_MAX: usize = 1 << 20;
 
 /// The keys that are being fetched, and the callers that wait for each key. Clones share this
 /// state.
@@ -62,12 +64,18 @@ struct Inbox<K, V> {
 }
 
 struct InboxState<K, V> {
-    values: Vec<V>,
+    handovers: VecDeque<Handover<V>>,
     bytes: usize,
-    deliveries: Vec<Arc<Delivery>>,
     skipped: Vec<K>,
     failure: Option<Error>,
     awaited: usize,
+}
+
+/// The values that a caller takes at once.
+struct Handover<V> {
+    values: Vec<V>,
+    bytes: usize,
+    deliveries: Vec<Arc<Delivery>>,
 }
 
 /// Whether a caller's inbox has a batch to hand over. The caller is woken whenever this changes.
@@ -79,10 +87,25 @@ enum Readiness {
 }
 
 impl<K, V> InboxState<K, V> {
+    fn push(&mut self, value: V, bytes: usize, delivery: Option<&Arc<Delivery>>) {
+        if self.handovers.back().is_none_or(|last| last.bytes >= HANDOVER_BYTES_MAX) {
+            self.handovers.push_back(Handover { values: vec![], bytes: 0, deliveries: vec![] });
+        }
+        let last = self.handovers.back_mut().expect("one was just added");
+        if let Some(delivery) = delivery
+            && last.deliveries.last().is_none_or(|known| !Arc::ptr_eq(known, delivery))
+        {
+            last.deliveries.push(delivery.clone());
+        }
+        last.values.push(value);
+        last.bytes += bytes;
+        self.bytes += bytes;
+    }
+
     fn readiness(&self) -> Readiness {
         if self.awaited == 0 || self.bytes >= BATCH_BYTES || self.failure.is_some() {
             Readiness::Ready
-        } else if self.values.is_empty() {
+        } else if self.handovers.is_empty() {
             Readiness::Empty
         } else {
             Readiness::Batching
@@ -99,9 +122,8 @@ impl<K: Copy + Eq + Hash, V: Clone> SingleFlight<K, V> {
     /// Waits for `keys`, and claims those that nobody is fetching.
     pub fn join(&self, keys: Vec<K>) -> (FetchClaim<K, V>, FetchReceiver<K, V>) {
         let state = Mutex::new(InboxState {
-            values: Vec::new(),
+            handovers: VecDeque::new(),
             bytes: 0,
-            deliveries: Vec::new(),
             skipped: Vec::new(),
             failure: None,
             awaited: keys.len(),
@@ -168,13 +190,7 @@ impl<K: Copy + Eq + Hash, V: Clone> FetchClaim<K, V> {
         let bytes_max = if has_room { BACKLOG_BYTES_MAX } else { BATCH_BYTES };
         self.settle(values, |state, key, value| {
             if state.bytes < bytes_max {
-                if has_room
-                    && state.deliveries.last().is_none_or(|last| !Arc::ptr_eq(last, &delivery))
-                {
-                    state.deliveries.push(delivery.clone());
-                }
-                state.bytes += weigh(value);
-                state.values.push(value.clone());
+                state.push(value.clone(), weigh(value), has_room.then_some(&delivery));
             } else {
                 state.skipped.push(key);
             }
@@ -225,7 +241,7 @@ impl<K: Copy + Eq + Hash, V: Clone> Drop for FetchClaim<K, V> {
 pub struct FetchReceiver<K, V>(Arc<Inbox<K, V>>);
 
 impl<K, V> FetchReceiver<K, V> {
-    /// Returns the values that arrived since the last call, or the first failure. Returns `None`
+    /// Returns the next values that have arrived, or the first failure. Returns `None`
     /// once every key has been delivered. This method is safe to cancel.
     pub async fn next(&mut self) -> Option<Result<Vec<V>>> {
         let mut deadline = None;
@@ -244,12 +260,11 @@ impl<K, V> FetchReceiver<K, V> {
             }
         }
         let mut state = self.0.state.lock();
-        if state.values.is_empty() {
+        let Some(handover) = state.handovers.pop_front() else {
             return state.failure.take().map(Err);
-        }
-        state.bytes = 0;
-        state.deliveries.clear();
-        Some(Ok(mem::take(&mut state.values)))
+        };
+        state.bytes -= handover.bytes;
+        Some(Ok(handover.values))
     }
 
     /// The keys whose values arrived while this caller was too far behind to buffer them. Those

@@ -169,15 +169,16 @@ async fn read_body(
     head_bytes: usize,
     limit: usize,
 ) -> Result<Bytes> {
-    let too_large = || {
+    let too_large = |limit| {
         Error::too_large(format!(
             "the body may have {limit} bytes; `trunkline land` takes changes of any size"
         ))
     };
     let declared = body.size_hint().exact().map(|length| length as usize);
     if declared > Some(limit) {
-        return Err(too_large());
+        return Err(too_large(limit));
     }
+    let limit = limit.min(budget.body_bytes_max());
     let mut charged = declared.unwrap_or(0).min(BODY_BYTES_AHEAD_MAX);
     budget.keep(budget.try_reserve(head_bytes + charged)?);
     let (mut bytes, mut deadline) = (Vec::with_capacity(charged), Instant::now() + BODY_GRACE);
@@ -194,15 +195,15 @@ async fn read_body(
         deadline = (deadline + earned).min(Instant::now() + BODY_GRACE);
         let length = bytes.len() + piece.len();
         if length > limit {
-            return Err(too_large());
+            return Err(too_large(limit));
         }
         if length > charged {
-            let capacity = (2 * charged).min(declared.unwrap_or(limit)).max(length);
+            let expected = declared.unwrap_or(limit).min(limit).max(length);
+            let capacity = (2 * charged).clamp(length, expected);
             budget.keep(budget.try_reserve(capacity - charged)?);
             // Each move of a large buffer would hold it twice. Pages that stay untouched cost nothing.
             let is_large = capacity > BODY_BYTES_AHEAD_MAX;
-            let allocation =
-                if is_large { declared.unwrap_or(limit).max(length) } else { capacity };
+            let allocation = if is_large { expected } else { capacity };
             bytes
                 .try_reserve_exact(allocation - bytes.len())
                 .map_err(|_| Error::overloaded("this node is short of memory; retry shortly"))?;

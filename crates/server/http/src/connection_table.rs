@@ -35,6 +35,7 @@ const CLOSE_GRACE: Duration = Duration::from_secs(2);
 pub(crate) struct ConnectionTable {
     anonymous_max: usize,
     connections: Arc<FairPool>,
+    caller_connections_max: usize,
     open_requests: Arc<FairPool>,
     polls: Arc<FairPool>,
     entries: Mutex<Entries>,
@@ -56,6 +57,7 @@ impl ConnectionTable {
             anonymous_max,
             // Thousands of writers may share a token, so one caller gets most of the connections.
             connections: FairPool::new(connections_max / 4 * 3),
+            caller_connections_max: limits.connections,
             open_requests: FairPool::new(limits.requests() + UNREAD_REFUSALS_MAX),
             polls: FairPool::new(POLLS_PER_CORE * cores),
             entries: Mutex::default(),
@@ -105,7 +107,10 @@ impl ConnectionTable {
                 return;
             }
             Owner::Anonymous => {
-                let permit = self.connections.try_acquire(&token.caller.account().into(), 1);
+                let caller = token.caller.account().into();
+                let permit = self.connections.try_acquire(&caller, 1);
+                let permit = permit
+                    .filter(|_| self.connections.held_by(&caller) <= self.caller_connections_max);
                 if permit.is_none() {
                     close(connection, CLOSE_GRACE, "too many connections");
                 }
@@ -137,7 +142,7 @@ impl ConnectionTable {
     }
 
     pub(crate) fn poll_throttle(&self, token: &VerifiedToken) -> PollThrottle {
-        let caller = token.caller.grant.name[..].into();
+        let caller = token.caller.account().into();
         PollThrottle::new(caller, self.open_requests.clone(), self.polls.clone())
     }
 

@@ -28,21 +28,25 @@ pub(crate) fn guard_body(
 
 /// Joins the events of a feed that are ready at the same time into one write, and charges the write.
 /// A write ends at [`FEED_BATCH_BYTES`], because its events are encoded before they are charged.
+///
+/// The first write has one event, and each write may have twice as many as the one before. The next
+/// write is made only once the client has taken the last, so a client that reads nothing costs little.
 pub(crate) fn charge_events(
     budget: Budget,
     events: impl futures::Stream<Item = Bytes> + Send + 'static,
 ) -> Stream<Bytes> {
-    let mut events = Box::pin(events.fuse());
+    let (mut events, mut events_max) = (Box::pin(events.fuse()), 1);
     let next_write = move |context: &mut Context<'_>| {
         let Some(first) = ready!(events.poll_next_unpin(context)) else { return Poll::Ready(None) };
         let (mut bytes, mut batch) = (first.len(), vec![first]);
         while bytes < FEED_BATCH_BYTES
-            && batch.len() < FEED_BATCH_LANDS_MAX
+            && batch.len() < events_max
             && let Poll::Ready(Some(event)) = events.poll_next_unpin(context)
         {
             bytes += event.len();
             batch.push(event);
         }
+        events_max = FEED_BATCH_LANDS_MAX.min(2 * events_max);
         let write = if batch.len() == 1 { batch.remove(0) } else { batch.concat().into() };
         Poll::Ready(Some(budget.charge_until_sent(write).map_err(Into::into)))
     };

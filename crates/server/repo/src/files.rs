@@ -8,8 +8,9 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::{Budget, Permit};
 use trunkline_model::{
-    Content, FileChange, FileEntry, MissingNodes, ObjectId, Page, PathEntry, RepoPath, Revision,
-    Selection, TreeFetcher, TreeId, TreeNode, TreeSource, UnpackedObject, resolve,
+    Content, FileChange, FileEntry, Listing, MissingNodes, Name, ObjectId, Page, PathEntry,
+    RepoPath, Revision, Selection, TreeFetcher, TreeId, TreeNode, TreeSource, UnpackedObject,
+    resolve,
 };
 use trunkline_protocol::wire::Wire;
 use trunkline_protocol::{Error, Manifest, ManifestRequest, ObjectRequester, Result, Stream};
@@ -58,9 +59,25 @@ impl PageMemory<'_> {
 }
 
 /// A service's tree nodes, with those that one request has fetched held so that none is evicted.
-pub struct RequestTrees {
+struct RequestTrees {
     repo: Repo,
     fetched: HashMap<TreeId, Arc<TreeNode>>,
+    memory: Option<Permit>,
+}
+
+impl RequestTrees {
+    /// Fetches nodes and holds them. The request pays only for the nodes that the service's cache has
+    /// dropped, because the others exist once, however many requests hold them.
+    async fn hold(&mut self, ids: Vec<TreeId>) -> Result<()> {
+        let nodes = self.fetch(ids).await?;
+        self.fetched.extend(nodes);
+        let dropped =
+            self.fetched.iter().filter(|(id, _)| self.repo.service().node(**id).is_none());
+        let bytes = dropped.map(|(_, node)| node.memory_bytes()).sum();
+        self.memory = None;
+        self.memory = Some(self.repo.context().budget.reserve(bytes).await?);
+        Ok(())
+    }
 }
 
 impl TreeSource for RequestTrees {
@@ -78,9 +95,25 @@ impl TreeFetcher for RequestTrees {
 }
 
 impl Repo {
-    /// What walks over views need.
-    pub fn trees(&self) -> RequestTrees {
-        RequestTrees { repo: self.clone(), fetched: HashMap::new() }
+    fn trees(&self) -> RequestTrees {
+        RequestTrees { repo: self.clone(), fetched: HashMap::new(), memory: None }
+    }
+
+    /// Like `model::resolve`, with each attempt on one of the caller's threads, for a walk that may
+    /// visit a great many files.
+    async fn resolve_on_thread<T: Send + 'static>(
+        &self,
+        walk: impl Fn(&RequestTrees) -> Result<T, MissingNodes> + Send + 'static,
+    ) -> Result<T> {
+        let mut state = (walk, self.trees());
+        loop {
+            let outcome;
+            (outcome, state) = self.context().compute(|| Ok((state.0(&state.1), state))).await?;
+            match outcome {
+                Ok(found) => return Ok(found),
+                Err(MissingNodes(ids)) => state.1.hold(ids).await?,
+            }
+        }
     }
 
     /// The file or folder at a path, if there is one.
@@ -90,7 +123,24 @@ impl Repo {
         path: &RepoPath,
     ) -> Result<Option<PathEntry>> {
         let view = self.view(at).await?;
-        resolve(&self.trees(), |trees| view.find(trees, path)).await
+        if let Some(file) = resolve(&self.trees(), |trees| view.file(trees, path)).await? {
+            return Ok(Some(PathEntry::File(file)));
+        }
+        // A folder exists only if some file beneath it has not been deleted since the checkpoint.
+        let path = path.clone();
+        self.resolve_on_thread(move |trees| view.find(trees, &path)).await
+    }
+
+    /// Up to `limit` entries of `folder` whose names sort after `after`; `None` if it is no folder.
+    pub async fn list(
+        &self,
+        at: impl Into<Revision>,
+        folder: &RepoPath,
+        after: Option<Name>,
+        limit: usize,
+    ) -> Result<Option<Listing>> {
+        let (view, folder) = (self.view(at).await?, folder.clone());
+        self.resolve_on_thread(move |trees| view.list(trees, &folder, after.as_ref(), limit)).await
     }
 
     /// One page of a manifest, encoded.
@@ -121,8 +171,7 @@ impl Repo {
         self.context().compute(move || Ok(encode(Page::joined(pages)))).await
     }
 
-    /// Builds one of the `part_count` parts of a page. This is `model::resolve` with each walk off
-    /// the async threads, since one may visit a quarter of a million files.
+    /// Builds one of the `part_count` parts of a page.
     async fn walk<T: Send + 'static>(
         &self,
         query: &Arc<ManifestQuery>,
@@ -130,31 +179,18 @@ impl Repo {
         part_count: usize,
         finish: impl Fn(Page<FileChange, RepoPath>, PageMemory<'_>) -> Result<T> + Copy + Send + 'static,
     ) -> Result<T> {
-        let (selection, mut trees) = (Arc::new(selection), self.trees());
-        let (limit, bytes_max) =
-            (MANIFEST_PAGE_FILES / part_count, MANIFEST_PAGE_BYTES / part_count);
-        loop {
-            let (query, selection) = (query.clone(), selection.clone());
-            let walk = move || {
-                let (ManifestQuery { new, old, after }, budget) =
-                    (&*query, &trees.repo.context().budget);
-                let mut memory = PageMemory { budget, bytes: 0, bytes_max, steps: Vec::new() };
-                let page = new.changes_while(&trees, old, &selection, after, limit, &mut |path| {
-                    memory.add(path)
-                });
-                let page = page.map(|page| finish(page, memory));
-                Ok((page, trees))
-            };
-            let page;
-            (page, trees) = self.context().compute(walk).await?;
-            match page {
-                Ok(page) => return page,
-                Err(MissingNodes(ids)) => {
-                    let nodes = trees.fetch(ids).await?;
-                    trees.fetched.extend(nodes);
-                }
-            }
-        }
+        let (query, limit, bytes_max) =
+            (query.clone(), MANIFEST_PAGE_FILES / part_count, MANIFEST_PAGE_BYTES / part_count);
+        let walk = move |trees: &RequestTrees| {
+            let (ManifestQuery { new, old, after }, budget) =
+                (&*query, &trees.repo.context().budget);
+            let mut memory = PageMemory { budget, bytes: 0, bytes_max, steps: Vec::new() };
+            let page = new.changes_while(trees, old, &selection, after, limit, &mut |path| {
+                memory.add(path)
+            })?;
+            Ok(finish(page, memory))
+        };
+        self.resolve_on_thread(walk).await?
     }
 
     /// A file's bytes, a chunk at a time. The first is at hand when this returns, so that most

@@ -18,6 +18,5 @@ mod service;
 
 pub use context::RequestContext;
 pub use diff::{DIFF_BYTES_PER_TEXT_BYTE, Hunk, diff_lines};
-pub use files::RequestTrees;
 pub use repo::{Repo, RepoFactory};
 pub use service::{AdminService, DraftService, HeldView, ReadService, Service, WriteService};

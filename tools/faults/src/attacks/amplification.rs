@@ -2,12 +2,15 @@
 //!
 //! Most of them first land something unusual but valid, and then read it in the most costly way.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
 use futures::future::join_all;
-use futures::{StreamExt, stream};
-use reqwest::{Method, RequestBuilder, Response};
+use futures::{StreamExt, TryStreamExt, stream};
+use reqwest::header::CONTENT_LENGTH;
+use reqwest::{Body, Method, RequestBuilder, Response};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -121,31 +124,79 @@ pub(super) async fn old_views(target: &Target) -> Result<Findings> {
 
 pub(super) async fn long_messages(target: &Target) -> Result<Findings> {
     let attacker = target.new_token("attacker", &["--role=land"]).await?;
-    let (api, stalled) = (attacker.http2()?, attacker.stalled_http2()?);
+    let (lands, mut findings) = (land_long_messages(target, &attacker).await?, Vec::new());
+    for url in target.cache_and_leader() {
+        findings.extend(read_long_messages(target, &attacker, url, &lands).await?);
+    }
+    Ok(findings)
+}
+
+async fn land_long_messages(target: &Target, attacker: &Access) -> Result<RangeInclusive<u64>> {
+    let api = attacker.http2()?;
     let (first, mut last) = (target.head(&api).await?, 0);
     for _ in 0..target.scaled(10) {
         // JSON takes six bytes for each control character.
         let stack = (0..30).map(|_| ("\u{1}".repeat(MESSAGE_BYTES), Vec::new()));
         last = target.insist(&api, &target.protocol.stack(0, stack, &[])).await?;
     }
-    let mut findings = Vec::new();
+    Ok(first..=last)
+}
+
+async fn read_long_messages(
+    target: &Target,
+    attacker: &Access,
+    url: &str,
+    lands: &RangeInclusive<u64>,
+) -> Result<Findings> {
+    let (api, stalled) = (attacker.http2()?, attacker.stalled_http2()?);
+    get_unread(&stalled, attacker, format!("{url}/v1/head")).send().await?;
+    let unread = |route| get_unread(&stalled, attacker, format!("{url}{route}"));
+    let numbers = || lands.clone().rev().cycle();
+    let watches = numbers().take(target.scaled(1000)).map(|from| format!("/v1/watch?from={from}"));
+    let changesets = numbers().take(target.scaled(4000)).map(|at| format!("/v1/changeset/{at}"));
+    let log = target.protocol.log(*lands.end(), "", 1024);
+    let logs = (0..64).map(|_| target.protocol.post(&api, url, &log));
+    let (unread, logs) = tokio::join!(
+        target.leave_unread(watches.chain(changesets).map(unread)),
+        target.all_at_once(logs)
+    );
+    Ok(vec![statuses("watches and changesets", unread), statuses("logs", logs)])
+}
+
+pub(super) async fn all_pools(target: &Target) -> Result<Findings> {
+    let attacker = target.new_token("attacker", &["--role=land"]).await?;
+    let (lands, mut findings) = (land_long_messages(target, &attacker).await?, Vec::new());
+    let zeros = Bytes::from(vec![0; 15 * MIB]);
     for url in target.cache_and_leader() {
-        get_unread(&stalled, &attacker, format!("{url}/v1/head")).send().await?;
-        let unread = |route| get_unread(&stalled, &attacker, format!("{url}{route}"));
-        let numbers = || (first..=last).rev().cycle();
-        let watches =
-            numbers().take(target.scaled(1000)).map(|from| format!("/v1/watch?from={from}"));
-        let changesets =
-            numbers().take(target.scaled(4000)).map(|at| format!("/v1/changeset/{at}"));
-        let log = target.protocol.log(last, "", 1024);
-        let logs = (0..64).map(|_| target.protocol.post(&api, url, &log));
-        let (unread, logs) = tokio::join!(
-            target.leave_unread(watches.chain(changesets).map(unread)),
-            target.all_at_once(logs)
+        // Each body lacks its last byte, so the node keeps it.
+        let unfinished = |api: &Api, bytes: usize| {
+            let body = stream::iter([anyhow::Ok(zeros.slice(..bytes))]).chain(stream::pending());
+            let request = api.request(Method::POST, format!("{url}/v1/land"));
+            request.header(CONTENT_LENGTH, bytes + 1).body(Body::wrap_stream(body))
+        };
+        let (uploader, writer) = (attacker.http2()?, attacker.http2()?);
+        let uploads = (0..target.scaled(60)).map(|_| unfinished(&uploader, zeros.len()));
+        let small_lands = (0..target.scaled(1500)).map(|_| unfinished(&writer, 250_000));
+        let (bodies, reads) = tokio::join!(
+            target.all_at_once(uploads.chain(small_lands)),
+            read_long_messages(target, &attacker, url, &lands)
         );
-        findings.extend([statuses("watches and changesets", unread), statuses("logs", logs)]);
+        findings.push(statuses("unfinished bodies", bodies));
+        findings.extend(reads?);
     }
     Ok(findings)
+}
+
+pub(super) async fn many_connections(target: &Target) -> Result<Findings> {
+    let attacker = target.new_token("attacker", &["--role=read"]).await?;
+    let connect = async |_| {
+        let api = attacker.http2()?;
+        anyhow::Ok((status_of(get(&api, target.cache(), "/v1/head")).await, api))
+    };
+    let connections = stream::iter(0..target.scaled(10_000)).map(connect).buffer_unordered(64);
+    let connections: Vec<_> = connections.try_collect().await?;
+    sleep(target.length / 3).await;
+    Ok(vec![statuses("connections", connections.iter().map(|(status, _)| *status))])
 }
 
 pub(super) async fn long_blames(target: &Target) -> Result<Findings> {

@@ -67,6 +67,10 @@ pub enum Attack {
     LongConflicts,
     /// An admin token with paths creates 30 tokens, and each holds all the memory that it can
     ManyTokens,
+    /// One token holds unfinished uploads and lands, and unread watches, changesets and logs, all at once
+    AllPools,
+    /// 10,000 connections that have shown a token and then stay idle
+    ManyConnections,
     /// 15,000 connections that never begin a TLS handshake, while other clients connect
     IdleConnections,
     /// 100 unread requests for 24 MiB of contents each, which the cache does not have
@@ -124,6 +128,8 @@ impl Attack {
             Attack::EmptyStacks => amplification::empty_stacks(&target).await,
             Attack::LongConflicts => amplification::long_conflicts(&target).await,
             Attack::ManyTokens => amplification::many_tokens(&target).await,
+            Attack::AllPools => amplification::all_pools(&target).await,
+            Attack::ManyConnections => amplification::many_connections(&target).await,
             Attack::UnreadObjects => amplification::unread_objects(&target).await,
             Attack::IdleConnections => amplification::idle_connections(&target).await,
             Attack::MalformedCalls => amplification::malformed_calls(&target).await,

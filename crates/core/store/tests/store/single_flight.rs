@@ -1,8 +1,18 @@
 use trunkline_protocol::{Error, ErrorCode};
-use trunkline_store::SingleFlight;
+use trunkline_store::{FetchReceiver, SingleFlight};
 
 fn flights() -> SingleFlight<u32, usize> {
     SingleFlight::new(|bytes| *bytes)
+}
+
+/// How many values wait for a caller. Each has 1 MiB, so the caller must get them one at a time.
+async fn take_all(arrivals: &mut FetchReceiver<u32, usize>) -> usize {
+    let mut count = 0;
+    while let Some(values) = arrivals.next().await {
+        assert_eq!(values, Ok(vec![1 << 20]));
+        count += 1;
+    }
+    count
 }
 
 #[tokio::test]
@@ -44,8 +54,7 @@ async fn a_failure_reaches_only_those_who_wait_for_that_key() {
 async fn an_asker_that_falls_behind_holds_bounded_memory() {
     let (mut claim, mut arrivals) = flights().join((0..100).collect());
     claim.deliver((0..100).map(|key| (key, 1 << 20)));
-    assert_eq!(arrivals.next().await.unwrap().unwrap().len(), 32);
-    assert_eq!(arrivals.next().await, None);
+    assert_eq!(take_all(&mut arrivals).await, 32);
     assert_eq!(arrivals.into_skipped(), Vec::from_iter(32..100));
 }
 
@@ -60,10 +69,10 @@ async fn many_stalled_callers_hold_bounded_memory_together() {
     };
     let mut held_mib = 0;
     for mut arrivals in Vec::from_iter((0..100).map(stall)) {
-        let taken = arrivals.next().await.unwrap().unwrap().len();
+        let taken = take_all(&mut arrivals).await;
         assert_eq!(taken + arrivals.into_skipped().len(), 32);
         held_mib += taken;
     }
     assert!(held_mib <= 256 + 100, "{held_mib} MiB");
-    assert_eq!(stall(0).next().await.unwrap().unwrap().len(), 32, "the room has come back");
+    assert_eq!(take_all(&mut stall(0)).await, 32, "the room has come back");
 }

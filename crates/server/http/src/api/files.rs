@@ -8,7 +8,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use http::Uri;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use serde::{Deserialize, Serialize};
-use trunkline_model::{Name, PathEntry, RepoPath, resolve};
+use trunkline_model::{Name, PathEntry, RepoPath};
 use trunkline_protocol::{Error, Result};
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
@@ -77,11 +77,9 @@ pub(super) async fn tree(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
     let path = RepoPath::file_or_folder(path)?;
     let after = url::query::<TreeQuery>(&uri)?.after.filter(|cursor| !cursor.is_empty());
     let after = after.map(read_cursor).transpose()?;
-    let view = repo.view(seq).await?;
+    let page = repo.list(seq, &path, after, PAGE_ENTRIES).await?;
     let page =
-        resolve(&repo.trees(), |trees| view.list(trees, &path, after.as_ref(), PAGE_ENTRIES))
-            .await?
-            .ok_or_else(|| Error::not_found(format!("there is no folder {path:?} at {seq}")))?;
+        page.ok_or_else(|| Error::not_found(format!("there is no folder {path:?} at {seq}")))?;
     let entries = page.items.into_iter().map(|(name, found)| {
         let (name, name_base64) = text_or_base64(name.as_bytes());
         let (mode, size) = match found {

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use trunkline_model::{Change, Mode, ObjectId, pack_content};
+use trunkline_admission::Limits;
+use trunkline_model::{Change, FileChange, Mode, ObjectId, derive, pack_content};
 use trunkline_protocol::wire::{OBJECT_IDS_MAX, ObjectsCall, Wire};
 use trunkline_protocol::{ErrorCode, LandRequest, ObjectRequester, PackedObject};
 
 use crate::blame::{blame, write_versions};
 use crate::limits::{head, hear, send};
-use crate::rig::{Fault, Node, client, draft, empty_land, start};
+use crate::rig::{Fault, Node, client, draft, empty_land, start, start_with};
 
 async fn hoard(node: &Node, workload: &str, mib_left: usize) {
     let answer =
@@ -118,4 +119,37 @@ async fn slow_requests_that_declare_the_longest_bodies_leave_room_for_other_larg
     let large = LandRequest { objects: vec![object], ..empty_land() };
     let client = client(std::slice::from_ref(&node)).only(&node.url).unwrap();
     assert!(client.with_deadline(Duration::from_secs(5)).land(large).await.is_ok());
+}
+
+async fn status_of_get(node: &Node, route: &str, name: &str) -> String {
+    let answer = hear(send(node, &head(&format!("GET {route}"), name, "")).await).await;
+    answer["HTTP/1.1 ".len()..][..3].to_owned()
+}
+
+#[tokio::test]
+async fn a_token_whose_watches_and_reads_hold_all_its_memory_can_still_land() {
+    let [node] = start().await;
+    for workload in ["watch", "read", "history"] {
+        hoard(&node, workload, 0).await;
+    }
+    assert_eq!(status_of_get(&node, "/large", "ada").await, "429");
+    assert_eq!(status_of_get(&node, "/large", "other").await, "200");
+    let object = PackedObject { id: ObjectId([1; 32]), packed: vec![0; 8 << 20].into() };
+    for land in [empty_land(), LandRequest { objects: vec![object], ..empty_land() }] {
+        client(std::slice::from_ref(&node)).land(land).await.unwrap();
+    }
+}
+
+/// The listing takes 30 KB, and the nodes take more.
+#[tokio::test]
+async fn tree_nodes_that_only_a_request_holds_count_against_its_token() {
+    let limits = Limits { read_memory_bytes: 40_000, ..Limits::default() };
+    let file = Some(pack_content(b"", Mode::File).0);
+    let change = |n| FileChange { path: format!("{n:03}").parse().unwrap(), file };
+    for (limits, status) in [(limits, "413"), (Limits::default(), "200")] {
+        let node = start_with(limits).await;
+        let tree = derive(&*node, None, &Vec::from_iter((0..700).map(change))).unwrap();
+        node.script.lock().tree = Some(tree);
+        assert_eq!(status_of_get(&node, "/v1/tree/1/", "ada").await, status);
+    }
 }

@@ -59,6 +59,8 @@ pub struct Script {
     pub objects: HashMap<ObjectId, PackedObject>,
     /// Of whatever path is asked for, newest first.
     pub revisions: Vec<PathRevision>,
+    /// Of whatever number is asked for. No cache holds its nodes.
+    pub tree: Option<DerivedTree>,
     pub asked_for: Vec<ObjectId>,
     pub lands: Vec<(RequestId, LandRequest)>,
 }
@@ -88,6 +90,7 @@ pub async fn start_with(limits: Limits) -> Arc<Node> {
             .route("/extra", auth.protect(Workload::Read, get("more")))
             .route("/large", auth.protect(Workload::Read, get(async || vec![0_u8; 1 << 20])))
             .route("/hoard/watch/{mib}", auth.protect(Workload::Watch, get(hoard)))
+            .route("/hoard/read/{mib}", auth.protect(Workload::Read, get(hoard)))
             .route("/hoard/history/{mib}", auth.protect(Workload::History, get(hoard)))
     });
     tokio::spawn(relay(link, server.address(), node.silence.clone()));
@@ -242,15 +245,19 @@ impl ReadService for Node {
     }
 
     async fn view(&self, _: &RequestContext, _: Revision) -> Result<HeldView> {
-        unscripted()
+        let Some(DerivedTree { root, .. }) = self.script.lock().tree else { return unscripted() };
+        let view = View::new(HEAD, ChangesetId::ROOT, Checkpoint { seq: HEAD, root }, []);
+        Ok(HeldView { view: Arc::new(view), memory: None })
     }
 
     async fn trees(
         &self,
         _: &RequestContext,
-        _: Vec<TreeId>,
+        ids: Vec<TreeId>,
     ) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
-        unscripted()
+        let Some(tree) = &self.script.lock().tree else { return unscripted() };
+        let nodes = tree.nodes.iter().map(|(object, node)| (TreeId(object.id().0), node.clone()));
+        Ok(nodes.filter(|(id, _)| ids.contains(id)).collect())
     }
 
     async fn log(&self, _: &RequestContext, _: LogRequest) -> Result<Vec<Summary>> {

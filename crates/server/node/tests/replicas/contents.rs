@@ -176,7 +176,8 @@ async fn what_a_token_stores_ahead_of_a_verdict_counts_against_its_own_quota() {
     for refusal in
         [ada.upload(land("c", 3).objects).await.err(), ada.land(land("c", 3)).await.err()]
     {
-        assert!(refusal.unwrap().message.contains("upload_bytes_per_day"));
+        let refusal = refusal.unwrap();
+        assert!(refusal.message.contains("upload_bytes_per_day") && !refusal.is_retryable());
     }
     ada.land(request("small", 0, &[("small", "an everyday land")])).await.unwrap();
     bob.upload(land("c", 3).objects).await.unwrap();

@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Redirect};
 use http::Uri;
 use maud::html;
 use trunkline_http::ApiResult;
-use trunkline_model::{Name, PathEntry, resolve};
+use trunkline_model::{Name, PathEntry};
 use trunkline_protocol::Error;
 use trunkline_repo::Repo;
 
@@ -29,10 +29,8 @@ pub(crate) async fn tree(
     }
     let cursor = query(&uri, "after");
     let after = (!cursor.is_empty()).then(|| Name::new(&cursor)).transpose()?;
-    let view = repo.view(place.at).await?;
     let missing = || Error::not_found(format!("there is no {:?} at {}", place.path, place.at));
-    let trees = repo.trees();
-    let page = resolve(&trees, |trees| view.list(trees, &place.path, after.as_ref(), PAGE_ENTRIES));
+    let page = repo.list(place.at, &place.path, after.clone(), PAGE_ENTRIES);
     let mut page = page.await?.ok_or_else(missing)?;
     if after.is_none() && page.next.is_none() {
         page.items.sort_by_key(|(_, found)| *found != PathEntry::Folder);
