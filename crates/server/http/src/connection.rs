@@ -10,14 +10,16 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::response::{IntoResponse, Response};
-use futures::FutureExt;
-use futures::future::Either;
+use futures::future::{BoxFuture, Either};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use http::request::Parts;
 use http::{Request, StatusCode};
 use hyper::body::{Body, Incoming};
 use hyper::rt::Executor;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto;
+use parking_lot::Mutex;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -32,7 +34,7 @@ use crate::admission::discard_body;
 use crate::api_error::ApiError;
 use crate::app::App;
 use crate::auth::is_own_client;
-use crate::connection_state::ConnectionState;
+use crate::connection_state::{ConnectionState, StreamPlacement};
 use crate::load_shedder::LoadShedder;
 use crate::poll_throttle::PollThrottle;
 use crate::response_body::guard_body;
@@ -103,7 +105,8 @@ impl ConnectionHandler {
         let service =
             hyper::service::service_fn(|request| self.respond(request, descriptor, state));
         let socket = TokioIo::new(MonitoredSocket::new(socket, state.clone()));
-        let http = http_builder(StreamExecutor(state.clone()));
+        let (new_streams, mut streams) = (Arc::<NewStreams>::default(), FuturesUnordered::new());
+        let http = http_builder(StreamExecutor(state.clone(), new_streams.clone()));
         let mut connection = pin!(http.serve_connection(socket, service));
         let mut closing = pin!(state.closing.cancelled().fuse());
         let mut timer = pin!(sleep_until(state.deadline()));
@@ -119,6 +122,8 @@ impl ConnectionHandler {
                     break;
                 }
             }
+            streams.extend(std::mem::take(&mut *new_streams.lock()));
+            while let Poll::Ready(Some(())) = streams.poll_next_unpin(context) {}
             // The deadline moves with every request, so the timer is reset only when it must be.
             loop {
                 let deadline = state.deadline();
@@ -173,6 +178,9 @@ impl ConnectionHandler {
         // Lands are limited by their queue, and are woken too seldom to crowd the runtime.
         let is_land = refusal.is_some() || request.extensions().get::<RequestContext>().is_some();
         let throttle = token.filter(|_| !is_land).map(|it| self.app.connections.poll_throttle(&it));
+        if throttle.as_ref().is_some_and(PollThrottle::is_caller_busy) {
+            state.record_busy_caller();
+        }
         let response = match refusal {
             Some(refusal) => {
                 state.record_early_refusal();
@@ -224,18 +232,24 @@ fn http_builder(executor: StreamExecutor) -> auto::Builder<StreamExecutor> {
     http
 }
 
-/// Runs the requests of an HTTP/2 connection. Each gets a task, unless it was refused early.
+/// The streams that the connection's own task is to run.
+type NewStreams = Mutex<Vec<BoxFuture<'static, ()>>>;
+
+/// Runs each request of an HTTP/2 connection where its [`StreamPlacement`] says.
 #[derive(Clone)]
-struct StreamExecutor(Arc<ConnectionState>);
+struct StreamExecutor(Arc<ConnectionState>, Arc<NewStreams>);
 
 impl<F: Future<Output = ()> + Send + 'static> Executor<F> for StreamExecutor {
     fn execute(&self, stream: F) {
-        if !self.0.is_newest_request_refused() {
-            return drop(tokio::spawn(stream));
-        }
-        let mut stream = Box::pin(stream);
-        if stream.as_mut().now_or_never().is_none() {
-            tokio::spawn(stream);
+        match self.0.placement_of_newest_request() {
+            StreamPlacement::OwnTask => drop(tokio::spawn(stream)),
+            StreamPlacement::ConnectionTask => self.1.lock().push(Box::pin(stream)),
+            StreamPlacement::AtOnce => {
+                let mut stream = Box::pin(stream);
+                if stream.as_mut().now_or_never().is_none() {
+                    tokio::spawn(stream);
+                }
+            }
         }
     }
 }

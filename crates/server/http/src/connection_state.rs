@@ -35,6 +35,17 @@ pub(crate) enum Owner {
     RegionalCache,
 }
 
+/// Where a request of an HTTP/2 connection runs.
+#[derive(Clone, Copy)]
+pub(crate) enum StreamPlacement {
+    OwnTask,
+    /// The request was refused early, and usually needs a single poll.
+    AtOnce,
+    /// The streams of one connection share a lock. If a busy caller's thousands of streams were tasks,
+    /// they would fill the runtime's queue, and every worker would wait for that lock.
+    ConnectionTask,
+}
+
 struct Progress {
     /// `None` until the first bytes have arrived.
     is_http2: Option<bool>,
@@ -44,7 +55,7 @@ struct Progress {
     head_began: Option<Instant>,
     close_by: Option<Instant>,
     pacer: ReadPacer,
-    is_newest_request_refused: bool,
+    newest_request: StreamPlacement,
     is_corked: bool,
 }
 
@@ -57,7 +68,7 @@ impl ConnectionState {
             head_began: None,
             close_by: None,
             pacer: ReadPacer::default(),
-            is_newest_request_refused: false,
+            newest_request: StreamPlacement::OwnTask,
             is_corked: false,
         });
         Arc::new(ConnectionState { id, owner: Mutex::new(Owner::Anonymous), closing, progress })
@@ -89,7 +100,7 @@ impl ConnectionState {
         let mut progress = self.progress.lock();
         progress.open_requests += 1;
         (progress.last_progress, progress.head_began) = (Instant::now(), None);
-        progress.is_newest_request_refused = false;
+        progress.newest_request = StreamPlacement::OwnTask;
         OpenRequest { connection: self.clone(), _permit: permit }
     }
 
@@ -127,12 +138,17 @@ impl ConnectionState {
     /// written until [`Self::uncork`], so that all the refusals for one read leave in one write.
     pub(crate) fn record_early_refusal(&self) {
         let mut progress = self.progress.lock();
-        progress.is_newest_request_refused = true;
+        progress.newest_request = StreamPlacement::AtOnce;
         progress.is_corked = progress.is_http2 == Some(true);
     }
 
-    pub(crate) fn is_newest_request_refused(&self) -> bool {
-        self.progress.lock().is_newest_request_refused
+    /// Notes that the newest request is a read of a caller that has very many requests open.
+    pub(crate) fn record_busy_caller(&self) {
+        self.progress.lock().newest_request = StreamPlacement::ConnectionTask;
+    }
+
+    pub(crate) fn placement_of_newest_request(&self) -> StreamPlacement {
+        self.progress.lock().newest_request
     }
 
     pub(crate) fn is_corked(&self) -> bool {

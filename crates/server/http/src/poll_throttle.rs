@@ -34,24 +34,25 @@ impl PollThrottle {
         PollThrottle { caller, open_requests, polls, waiting: None, granted: None }
     }
 
+    pub(crate) fn is_caller_busy(&self) -> bool {
+        self.open_requests.held_by(&self.caller) > UNTHROTTLED_REQUESTS_MAX
+    }
+
     /// Calls `poll` once it is this request's turn.
     pub(crate) fn poll<T>(
         &mut self,
         context: &mut Context<'_>,
         poll: impl FnOnce(&mut Context<'_>) -> Poll<T>,
     ) -> Poll<T> {
-        let has_waited = self.waiting.is_some();
-        let is_busy = || self.open_requests.held_by(&self.caller) > UNTHROTTLED_REQUESTS_MAX;
-        if self.granted.is_none() && (has_waited || is_busy()) {
+        if self.granted.is_none() && (self.waiting.is_some() || self.is_caller_busy()) {
             let waiting = self.waiting.get_or_insert_with(|| self.polls.acquire(&self.caller, 1));
             self.granted = Some(ready!(Pin::new(waiting).poll(context)));
             self.waiting = None;
-            if !has_waited {
-                // Going to the back of the runtime's queue with the permit makes the caller's other
-                // tasks find the permits taken, and so leave that queue.
-                context.waker().wake_by_ref();
-                return Poll::Pending;
-            }
+            // Going to the back of the runtime's queue with the permit makes the caller's other tasks
+            // find the permits taken, and so leave that queue. It also makes a connection that runs
+            // its own streams give way to other tasks.
+            context.waker().wake_by_ref();
+            return Poll::Pending;
         }
         let _turn = self.granted.take();
         poll(context)
