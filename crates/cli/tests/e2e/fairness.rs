@@ -15,7 +15,7 @@ use crate::http_api::watch;
 
 /// Enough that a new cache starts from a checkpoint, and must ask a replica for the first of them.
 const LANDS: u64 = 3000;
-/// As many as a cache has feeds for followers that are so far back.
+/// More than a cache has feeds for followers that are so far back.
 const STALLED: usize = 64;
 
 async fn cache_that_lacks_early_lands() -> Cluster {

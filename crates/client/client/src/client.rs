@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use trunkline_model::TrunkId;
 use trunkline_protocol::{Error, Freshness, Result};
 
-use crate::connection::{Endpoint, TlsTrust};
+use crate::connection::{CONNECTION_WINDOW_BYTES, Endpoint, TlsTrust};
 use crate::node::Node;
 use crate::objects::KnownOwners;
 use crate::{HeadFloor, Proxy, Transport};
@@ -82,6 +82,7 @@ pub(crate) enum RetryPolicy {
 
 pub(crate) struct ClientState {
     trust: TlsTrust,
+    bulk_window_bytes: u32,
     by_url: Mutex<HashMap<String, Arc<Node>>>,
     pub(crate) floor: HeadFloor,
     pub(crate) owners: KnownOwners,
@@ -98,7 +99,7 @@ impl ClientState {
         if let Some(node) = by_url.get(url) {
             return Ok(node.clone());
         }
-        let node = Arc::new(Node::new(Endpoint::parse(url, &self.trust)?));
+        let node = Arc::new(Node::new(Endpoint::parse(url, &self.trust)?, self.bulk_window_bytes));
         by_url.insert(url.to_owned(), node.clone());
         Ok(node)
     }
@@ -107,13 +108,19 @@ impl ClientState {
 impl Client {
     /// Checks the settings. It connects when it is first used, on that call's runtime.
     pub fn new(config: Config) -> Result<Self> {
-        Client::build(config, None)
+        Client::build(config, None, CONNECTION_WINDOW_BYTES)
+    }
+
+    /// Like [`Self::new`], but buffers at most `window_bytes` of the downloads from one node. The caller
+    /// must read every stream of objects without pause, or that stream blocks the other downloads.
+    pub fn with_download_window(config: Config, window_bytes: u32) -> Result<Self> {
+        Client::build(config, None, window_bytes)
     }
 
     /// Like [`Self::new`], but `proxy` makes all connections. With no folder for its floor, such a
     /// client takes its first head from a quorum, since an earlier process may have seen any number.
     pub fn through(config: Config, proxy: Arc<dyn Proxy>) -> Result<Self> {
-        Client::build(config, Some(proxy))
+        Client::build(config, Some(proxy), CONNECTION_WINDOW_BYTES)
     }
 
     /// A client that uses these connections for a token of any trunk. It shares the head floor too,
@@ -135,7 +142,11 @@ impl Client {
         Ok(node.ok_or_else(unknown)?.endpoint().connect().await?.0)
     }
 
-    fn build(config: Config, proxy: Option<Arc<dyn Proxy>>) -> Result<Self> {
+    fn build(
+        config: Config,
+        proxy: Option<Arc<dyn Proxy>>,
+        bulk_window_bytes: u32,
+    ) -> Result<Self> {
         if config.urls.is_empty() {
             return Err(Error::invalid("no server is known; set TRUNKLINE_URL"));
         }
@@ -149,6 +160,7 @@ impl Client {
             Some(folder) => HeadFloor::open(folder, trunk)?,
         };
         let shared = Arc::new(ClientState {
+            bulk_window_bytes,
             trust: TlsTrust::new(config.ca_file, proxy),
             by_url: Mutex::default(),
             floor,

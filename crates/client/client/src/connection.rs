@@ -25,7 +25,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Lets one stream move 200 MB/s over a round trip of 40 ms.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// Large enough that a stream with a busy reader never blocks the other streams.
-const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 const FRAME_BYTES_MAX: u32 = 1 << 20;
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
@@ -108,9 +108,10 @@ impl Endpoint {
         Error::unavailable(format!("cannot reach {}: {}", self.url, root.unwrap_or(cause)))
     }
 
-    async fn dial(&self) -> Result<OpenConnection> {
+    async fn dial(&self, window_bytes: u32) -> Result<OpenConnection> {
         let (transport, round_trip) = self.connect().await?;
-        let sender = speak_http2(transport).await.map_err(|cause| self.unreachable(&cause))?;
+        let sender = speak_http2(transport, window_bytes).await;
+        let sender = sender.map_err(|cause| self.unreachable(&cause))?;
         Ok(OpenConnection { sender, round_trip: Arc::new(Mutex::new(round_trip)) })
     }
 
@@ -139,11 +140,14 @@ impl Endpoint {
     }
 }
 
-async fn speak_http2(socket: Box<dyn Transport>) -> hyper::Result<SendRequest<Full<Bytes>>> {
+async fn speak_http2(
+    socket: Box<dyn Transport>,
+    window_bytes: u32,
+) -> hyper::Result<SendRequest<Full<Bytes>>> {
     let (sender, connection) = Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_connection_window_size(window_bytes)
         .max_frame_size(FRAME_BYTES_MAX)
         .keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PING_TIMEOUT)
@@ -173,23 +177,30 @@ impl OpenConnection {
 
 /// A connection that is opened on demand. Concurrent callers share one dial, which continues if
 /// they are cancelled.
-#[derive(Default)]
-pub(crate) struct Connection(Mutex<Option<Shared<BoxFuture<'static, Result<OpenConnection>>>>>);
+pub(crate) struct Connection {
+    dial: Mutex<Option<Shared<BoxFuture<'static, Result<OpenConnection>>>>>,
+    /// How much the node may send on all streams together, ahead of their readers.
+    window_bytes: u32,
+}
 
 impl Connection {
+    pub(crate) fn new(window_bytes: u32) -> Self {
+        Connection { dial: Mutex::default(), window_bytes }
+    }
+
     pub(crate) fn get(
         &self,
         endpoint: &Arc<Endpoint>,
     ) -> Shared<BoxFuture<'static, Result<OpenConnection>>> {
-        let mut current = self.0.lock();
+        let mut current = self.dial.lock();
         current.take_if(|dial| match dial.peek() {
             None => false,
             Some(outcome) => !outcome.as_ref().is_ok_and(|link| !link.sender.is_closed()),
         });
         let start = || {
-            let endpoint = endpoint.clone();
+            let (endpoint, window_bytes) = (endpoint.clone(), self.window_bytes);
             let dial = async move {
-                let outcome = timeout(DIAL_TIMEOUT, endpoint.dial()).await;
+                let outcome = timeout(DIAL_TIMEOUT, endpoint.dial(window_bytes)).await;
                 outcome.map_err(|cause| endpoint.unreachable(&cause))?
             };
             let dial = dial.boxed().shared();
@@ -200,11 +211,11 @@ impl Connection {
     }
 
     pub(crate) fn round_trip(&self) -> Option<Duration> {
-        Some(*self.0.lock().as_ref()?.peek()?.as_ref().ok()?.round_trip.lock())
+        Some(*self.dial.lock().as_ref()?.peek()?.as_ref().ok()?.round_trip.lock())
     }
 
     /// Makes the next caller open a new connection. Requests in flight continue on the old one.
     pub(crate) fn forget(&self) {
-        self.0.lock().take();
+        self.dial.lock().take();
     }
 }

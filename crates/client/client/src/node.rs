@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use trunkline_protocol::{Error, Result};
 
-use crate::connection::{Connection, Endpoint};
+use crate::connection::{CONNECTION_WINDOW_BYTES, Connection, Endpoint};
 
 /// How long a request waits before the node is probed, and between probes.
 const PROBE_AFTER: Duration = Duration::from_millis(120);
@@ -89,7 +89,10 @@ struct Liveness {
 }
 
 impl Node {
-    pub(crate) fn new(endpoint: Endpoint) -> Self {
+    pub(crate) fn new(endpoint: Endpoint, bulk_window_bytes: u32) -> Self {
+        let is_bulk = |at| at == ConnectionKind::Bulk as usize;
+        let window_bytes =
+            |at| if is_bulk(at) { bulk_window_bytes } else { CONNECTION_WINDOW_BYTES };
         let liveness = Liveness {
             health: Health::Good,
             last_heard: Instant::now(),
@@ -99,7 +102,7 @@ impl Node {
         };
         Node {
             endpoint: Arc::new(endpoint),
-            connections: Default::default(),
+            connections: std::array::from_fn(|at| Connection::new(window_bytes(at))),
             outstanding_bytes: Mutex::default(),
             liveness: Mutex::new(liveness),
         }

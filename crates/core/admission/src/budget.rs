@@ -360,10 +360,10 @@ mod tests {
         let node = Admission::new(&Limits::default());
         let held = [Watch, Read, History, Upload, Land].map(|it| fill(&node, "ada", it));
         // The request that takes the memory needs a little too.
-        assert_eq!(held.each_ref().map(Vec::len), [256, 287, 32, 32, 32]);
+        assert_eq!(held.each_ref().map(Vec::len), [256, 255, 32, 32, 32]);
         assert!(admit(&node, "bob", Read).try_reserve(256 * MIB).is_ok());
         drop(held);
-        assert_eq!(fill(&node, "ada", Read).len(), 511);
+        assert_eq!(fill(&node, "ada", Read).len(), 479);
     }
 
     #[test]

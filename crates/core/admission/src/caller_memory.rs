@@ -15,6 +15,7 @@ use crate::{CallerName, Workload};
 
 /// The workloads of a caller with a token. They come first in [`Workload::ALL`].
 const WORKLOADS: usize = Workload::Anonymous as usize;
+const _: () = assert!(WORKLOADS + 1 == Workload::ALL.len());
 /// Each workload is guaranteed one such part of the total.
 const GUARANTEED_PARTS: usize = 20;
 

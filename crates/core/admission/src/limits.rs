@@ -23,10 +23,10 @@ pub enum Workload {
     History,
     /// Watches and feeds, which stay open for as long as their readers like.
     Watch,
-    /// Requests that need no token and have none.
-    Anonymous,
     /// Saves of drafts, votes, comments and check results. They give way to lands.
     Draft,
+    /// Requests that need no token and have none.
+    Anonymous,
 }
 
 impl Workload {
@@ -36,8 +36,8 @@ impl Workload {
         Self::Read,
         Self::History,
         Self::Watch,
-        Self::Anonymous,
         Self::Draft,
+        Self::Anonymous,
     ];
 
     /// The workload of a land whose body has this length, if the length is declared.
@@ -50,7 +50,7 @@ impl Workload {
 
     /// The word for it in settings and metrics.
     pub fn name(self) -> &'static str {
-        ["land", "upload", "read", "history", "watch", "anonymous", "draft"][self as usize]
+        ["land", "upload", "read", "history", "watch", "draft", "anonymous"][self as usize]
     }
 }
 

@@ -134,6 +134,11 @@ impl FairPool {
         2 * self.share - lock(&self.state).free
     }
 
+    /// Whether any caller waits.
+    pub fn has_waiters(&self) -> bool {
+        !lock(&self.state).queue.is_empty()
+    }
+
     /// What one caller holds.
     pub fn held_by(&self, caller: &CallerName) -> usize {
         lock(&self.state).callers.get(caller).map_or(0, |usage| usage.held)

@@ -22,6 +22,9 @@ pub(crate) const REPLICA_REQUESTS_MAX: usize = 16;
 /// Concurrent requests to the region beside the blob store. The limit is high, so that requests
 /// which wait there for the blob store do not hold up requests for new contents.
 pub(crate) const REGION_REQUESTS_MAX: usize = 1024;
+/// How much one upstream node may send ahead of the tasks that verify it. This fills 1.6 GB/s at a
+/// round trip of 40 ms.
+pub(crate) const DOWNLOAD_WINDOW_BYTES: u32 = 64 << 20;
 /// Long enough to fail over from one dead cache of that region to the next.
 pub(crate) const REGION_RETRY_FOR: Duration = Duration::from_secs(1);
 
@@ -90,12 +93,11 @@ pub(crate) const VISITED_NODES_MAX: usize = 1 << 20;
 
 // The feed that a cache sends.
 
-/// How many followers may read old lands from the replicas at once.
-pub(crate) const HISTORY_FEEDS_MAX: usize = 64;
+/// How many followers of one caller may read old lands from the replicas at once. The cache buffers up
+/// to 8 MiB for each of them.
+pub(crate) const HISTORY_FEEDS_MAX: usize = 16;
 /// How long such a follower keeps a replica's feed while other followers wait for one.
 pub(crate) const HISTORY_FEED_TIME_SLICE: Duration = Duration::from_millis(250);
-/// How many tokens' queues are remembered.
-pub(crate) const TOKEN_NAMES_MAX: usize = 4096;
 
 // Requests to the replicas.
 

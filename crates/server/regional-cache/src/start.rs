@@ -14,7 +14,10 @@ use trunkline_model::TrunkId;
 use trunkline_store::{BlobStore, DiskCache};
 
 use crate::congestion::CongestionProbe;
-use crate::limits::{FLUSH_WAIT, MEMORY_SIXTEENTHS, NEW_ITEMS_SHARE, READY_WAIT, REGION_RETRY_FOR};
+use crate::limits::{
+    DOWNLOAD_WINDOW_BYTES, FLUSH_WAIT, MEMORY_SIXTEENTHS, NEW_ITEMS_SHARE, READY_WAIT,
+    REGION_RETRY_FOR,
+};
 use crate::objects::{LocalObjects, ObjectCache, Origin, Peers};
 use crate::prefetch::Prefetcher;
 use crate::replicas::Replicas;
@@ -116,10 +119,11 @@ async fn assemble(
 fn connect(config: &Config, urls: &[String], trunk_id: TrunkId) -> anyhow::Result<Client> {
     let token = fs::read_to_string(&config.token_file)
         .with_context(|| format!("cannot read `token_file` {}", config.token_file.display()))?;
-    let client = Client::new(trunkline_client::Config {
+    let settings = trunkline_client::Config {
         ca_file: config.server.tls.as_ref().map(|tls| tls.ca.clone()),
         ..trunkline_client::Config::new(&urls.join(","), &token)
-    })?;
+    };
+    let client = Client::with_download_window(settings, DOWNLOAD_WINDOW_BYTES)?;
     anyhow::ensure!(
         client.trunk() == trunk_id,
         "`token_file` and `public_key_file` are of different trunks; take both from one cluster"

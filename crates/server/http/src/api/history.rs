@@ -9,6 +9,7 @@ use futures::{StreamExt, stream};
 use http::Uri;
 use http::header::CONTENT_TYPE;
 use serde::{Deserialize, Serialize};
+use trunkline_admission::{Budget, Permit, Refusal};
 use trunkline_model::{Change, ChangeId, Page, RepoPath, Seq};
 use trunkline_protocol::{Error, Freshness, LogRequest, Summary};
 use trunkline_repo::Repo;
@@ -78,6 +79,23 @@ pub(super) struct Landed<'a> {
     change_count: u64,
 }
 
+impl Landed<'_> {
+    /// Charges for encoding a long message, which takes far more memory than the result keeps.
+    pub(super) fn reserve_for_encoding(
+        budget: &Budget,
+        summary: &Summary,
+    ) -> Result<Option<Permit>, Refusal> {
+        // A shorter message fits in what every open request is charged.
+        const UNCHARGED_BYTES_MAX: usize = 512;
+        // A control character takes six bytes, the buffer doubles as it grows, and an event is a copy.
+        const BYTES_PER_BYTE: usize = 16;
+        let bytes = summary.header.variable_bytes();
+        (bytes > UNCHARGED_BYTES_MAX)
+            .then(|| budget.try_reserve(BYTES_PER_BYTE * bytes))
+            .transpose()
+    }
+}
+
 impl<'a> From<&'a Summary> for Landed<'a> {
     fn from(Summary { seq, id, header, change_count }: &'a Summary) -> Self {
         Landed {
@@ -136,7 +154,7 @@ pub(super) async fn changeset(Extension(repo): Extension<Repo>, uri: Uri) -> Api
     let log = repo.log(LogRequest { from: seq, path: RepoPath::root(), limit: 1 }).await?;
     let summary = log.first().filter(|summary| summary.seq == seq);
     let summary = summary.ok_or_else(|| Error::unavailable(format!("this node lacks {seq}")))?;
-    let _message = repo.context().budget.try_reserve(summary.header.variable_bytes())?;
+    let _json = Landed::reserve_for_encoding(&repo.context().budget, summary)?;
     let first_page = repo.changes(seq, RepoPath::root()).await?;
 
     // A land may have millions of paths, so the list is left open and written a page at a time.

@@ -7,7 +7,7 @@ use axum::Extension;
 use axum::body::Body;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use futures::{StreamExt, future};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use http::{HeaderMap, Uri};
 use serde::Deserialize;
 use trunkline_model::Seq;
@@ -51,18 +51,24 @@ pub(super) async fn watch(
         (None, Some(from)) => Seq(from.max(1)),
         (None, None) => repo.head(Seq::ZERO, Freshness::Known).await?.next(),
     };
-    let events = repo.feed(from).filter_map(|event| {
-        let event = match event {
-            Ok(FeedEvent::Landed(landed)) => {
-                let data = to_json(&Landed::from(&landed.summary));
-                Some(Event::default().data(data).id(landed.summary.seq.to_string()))
-            }
-            Ok(_) => None,
+    let budget = repo.context().budget.clone();
+    let encode = move |event| {
+        let FeedEvent::Landed(landed) = event else { return Ok(None) };
+        let _json = Landed::reserve_for_encoding(&budget, &landed.summary)?;
+        let data = to_json(&Landed::from(&landed.summary));
+        Ok(Some(Event::default().data(data).id(landed.summary.seq.to_string())))
+    };
+    let events = repo.feed(from).try_filter_map(move |event| future::ready(encode(event)));
+    // The stream ends with its first error, so that no land is ever skipped.
+    let events = stream::unfold(Some(events), async |events| {
+        let mut events = events?;
+        Some(match events.next().await? {
+            Ok(event) => (event, Some(events)),
             // A comment, so that every `data` line that a script reads is a land.
-            Err(error) => Some(Event::default().comment(to_json(&ErrorBody::from(&error)))),
-        };
-        future::ready(event.map(Ok::<_, Infallible>))
+            Err(error) => (Event::default().comment(to_json(&ErrorBody::from(&error))), None),
+        })
     });
+    let events = events.map(Ok::<_, Infallible>);
     let answer = Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL));
     Ok(answer.into_response().map(|body| {
         let events = body.into_data_stream().filter_map(|event| future::ready(event.ok()));

@@ -3,12 +3,10 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use quick_cache::sync::Cache;
-use tokio::sync::{
-    Mutex, OwnedMappedMutexGuard, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, watch,
-};
+use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
+use trunkline_admission::{FairPool, Permit};
 use trunkline_auth::VerifiedToken;
 use trunkline_model::Seq;
 use trunkline_protocol::{
@@ -16,36 +14,11 @@ use trunkline_protocol::{
 };
 
 use super::{TreeLocation, TrunkState};
-use crate::limits::{
-    HISTORY_FEED_TIME_SLICE, HISTORY_FEEDS_MAX, TOKEN_NAMES_MAX, UPSTREAM_TIMEOUT,
-};
+use crate::limits::{HISTORY_FEED_TIME_SLICE, UPSTREAM_TIMEOUT};
 
 type Feed = Stream<FeedEvent>;
 /// A replica's feed. It is `None` once its time slice is over.
 type History = Arc<Mutex<Option<Feed>>>;
-
-/// Permits to open a replica's feed, for followers that are behind the recent lands.
-pub(super) struct HistoryPermits {
-    permits: Arc<Semaphore>,
-    /// Each token has at most one waiter for a permit, so other tokens never wait behind its backlog.
-    waiters: Cache<String, Arc<Mutex<()>>>,
-}
-
-impl HistoryPermits {
-    pub(super) fn new() -> Self {
-        HistoryPermits {
-            permits: Semaphore::new(HISTORY_FEEDS_MAX).into(),
-            waiters: Cache::new(TOKEN_NAMES_MAX),
-        }
-    }
-
-    async fn take(&self, token_name: &str) -> OwnedSemaphorePermit {
-        let open = || Ok::<_, std::convert::Infallible>(Arc::default());
-        let Ok(waiter) = self.waiters.get_or_insert_with(token_name, open);
-        let _waiter = waiter.lock().await;
-        self.permits.clone().acquire_owned().await.expect("it is never closed")
-    }
-}
 
 impl TrunkState {
     pub(crate) fn feed(
@@ -159,24 +132,25 @@ impl FeedCursor {
         {
             return Ok(open);
         }
-        let permit = self.trunk.history_permits.take(self.token.caller.account());
+        let feeds = self.trunk.history_feeds.clone();
+        let permit = feeds.acquire(&self.token.caller.account().into(), 1);
         let Ok(permit) = timeout(UPSTREAM_TIMEOUT, permit).await else {
             return Err(Error::overloaded("too many follow from far back; try again"));
         };
         let history = History::default();
         let feed = self.trunk.replicas.client_for(&self.token.caller)?.feed(self.sent.next());
         let open = OwnedMutexGuard::map(history.clone().lock_owned().await, |it| it.insert(feed));
-        let time_slice = tokio::spawn(close_when_contended(history.clone(), permit));
+        let time_slice = tokio::spawn(close_when_contended(history.clone(), feeds, permit));
         self.history = Some((history, AbortOnDropHandle::new(time_slice)));
         Ok(open)
     }
 }
 
 /// A follower that reads slowly, or not at all, would otherwise keep its permit for ever.
-async fn close_when_contended(history: History, permit: OwnedSemaphorePermit) {
+async fn close_when_contended(history: History, feeds: Arc<FairPool>, _permit: Permit) {
     loop {
         sleep(HISTORY_FEED_TIME_SLICE).await;
-        if permit.semaphore().available_permits() == 0 {
+        if feeds.has_waiters() {
             *history.lock().await = None;
             return;
         }

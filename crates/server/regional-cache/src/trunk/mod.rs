@@ -14,14 +14,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use feed::HistoryPermits;
 use parking_lot::{RwLock, RwLockReadGuard};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use trunkline_admission::Budget;
+use trunkline_admission::{Budget, FairPool};
 use trunkline_client::Client;
 use trunkline_model::{Change, ChangeId, ChangesetId, Checkpoint, Page, RepoPath, Seq, View};
 use trunkline_protocol::{
@@ -29,7 +28,9 @@ use trunkline_protocol::{
 };
 use trunkline_repo::HeldView;
 
-use crate::limits::{FEED_WAIT, FETCHES_PER_VIEW, HEAD_WAIT, LOG_PAGE_MAX, UPSTREAM_TIMEOUT};
+use crate::limits::{
+    FEED_WAIT, FETCHES_PER_VIEW, HEAD_WAIT, HISTORY_FEEDS_MAX, LOG_PAGE_MAX, UPSTREAM_TIMEOUT,
+};
 use crate::replicas::Replicas;
 pub(crate) use recent_lands::TreeLocation;
 use recent_lands::{RecentLands, ViewInputs};
@@ -47,7 +48,8 @@ pub(crate) struct TrunkState {
     /// Signals every event that followers must be told of. Its value counts the heartbeats.
     signal: watch::Sender<u64>,
     revocations: RwLock<Option<Arc<Revocations>>>,
-    history_permits: HistoryPermits,
+    /// The replicas' feeds that are open for followers who are behind the recent lands.
+    history_feeds: Arc<FairPool>,
     /// Cancelling it restarts the cache.
     run: CancellationToken,
 }
@@ -79,7 +81,7 @@ impl TrunkState {
             is_head_confirmed: AtomicBool::new(false),
             signal: watch::Sender::default(),
             revocations: RwLock::default(),
-            history_permits: HistoryPermits::new(),
+            history_feeds: FairPool::new(HISTORY_FEEDS_MAX),
             run,
         }
     }
