@@ -27,7 +27,7 @@ use trunkline_protocol::{Error, Result};
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
 /// How many bytes may wait for all callers together. A value counts once, however many callers wait
 /// for it. Beyond this, each caller gets one batch, and further values are skipped.
-const TOTAL_BACKLOG_BYTES_MAX: usize = 256 << 20;
+const TOTAL_BACKLOG_BYTES_MAX: usize = 128 << 20;
 /// While a caller awaits more values, they are batched for this long or up to this size. Passing on
 /// each value by itself would cost a wake-up and a write per object and caller.
 const BATCH_DELAY: Duration = Duration::from_millis(20);

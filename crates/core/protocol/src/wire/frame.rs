@@ -67,17 +67,18 @@ fn objects_frame(objects: &[PackedObject]) -> Bytes {
 
 /// Any number of objects as frames of a good size, each made when it is asked for.
 pub fn encode_objects(objects: Vec<PackedObject>) -> impl Iterator<Item = Bytes> {
-    let mut start = 0;
+    let mut objects = objects.into_iter();
     std::iter::from_fn(move || {
-        let (rest, mut bytes) = (&objects[start..], 0);
+        let (rest, mut bytes) = (objects.as_slice(), 0);
         let fits = |object: &&PackedObject| {
             let had_room = bytes < OBJECT_FRAME_BYTES;
             bytes += object.id.0.len() + object.packed.len();
             had_room
         };
         let count = rest.iter().take_while(fits).count();
-        start += count;
-        (count > 0).then(|| objects_frame(&rest[..count]))
+        let frame = (count > 0).then(|| objects_frame(&rest[..count]))?;
+        // The frame is a copy, and a slow reader must not keep the objects in memory too.
+        objects.nth(count - 1).map(|_| frame)
     })
 }
 

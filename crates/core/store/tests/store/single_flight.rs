@@ -73,6 +73,6 @@ async fn many_stalled_callers_hold_bounded_memory_together() {
         assert_eq!(taken + arrivals.into_skipped().len(), 32);
         held_mib += taken;
     }
-    assert!(held_mib <= 256 + 100, "{held_mib} MiB");
+    assert!(held_mib <= 128 + 100, "{held_mib} MiB");
     assert_eq!(take_all(&mut stall(0)).await, 32, "the room has come back");
 }
