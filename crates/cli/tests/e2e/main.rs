@@ -23,6 +23,7 @@ mod main_job;
 mod node_cache;
 mod operations;
 mod regional_cache;
+mod review;
 mod upgrades;
 mod web;
 mod working_copy;

@@ -40,7 +40,8 @@ pub struct Header {
     #[n(0)]
     pub change_id: ChangeId,
     /// Who wrote the change. This equals `landed_by`, unless an administrator imported the change, or
-    /// an administrator who is limited to paths created the author's token.
+    /// an administrator who is limited to paths created the author's token, or somebody else
+    /// submitted the author's draft.
     #[n(1)]
     pub author: String,
     /// The name on the token that landed it, or that of the limited administrator who created the token.
@@ -70,6 +71,11 @@ impl Extensions {
     /// The Git commit that was pushed or imported, byte for byte. Any writer can set this field, so
     /// only `landed_by` proves who landed the change.
     pub const GIT_COMMIT: u32 = 1;
+    /// The texts of the `POLICY` files that the changeset puts in force, and the policies that it
+    /// removes. Only a replica sets this field.
+    pub const POLICY_EDITS: u32 = 2;
+    /// The reason that an administrator gave for landing the changeset whatever the policy says.
+    pub const POLICY_OVERRIDE: u32 = 3;
 
     /// Whether there is no field.
     pub fn is_empty(&self) -> bool {
@@ -79,6 +85,11 @@ impl Extensions {
     /// The bytes of a field.
     pub fn get(&self, number: u32) -> Option<&[u8]> {
         self.0.get(&number).map(|bytes| bytes.as_slice())
+    }
+
+    /// A field that holds text.
+    pub fn text(&self, number: u32) -> Option<String> {
+        self.get(number).map(|bytes| String::from_utf8_lossy(bytes).into_owned())
     }
 
     /// Sets a field.

@@ -25,6 +25,6 @@ mod write_behind;
 
 pub use config::Limits;
 pub use feature_level::software;
-pub use service::{Replica, ReplicaComponents, stage_draft_contents};
+pub use service::{Replica, ReplicaComponents};
 pub use state::{State, state_folder};
 pub use threads::Threads;

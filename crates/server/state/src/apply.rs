@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use crate::transaction::Transaction;
 use crate::{
-    Command, EntryHeader, Outcome, Refusal, Reply, StateInfo, Tables, Writes, backlog,
-    check_feature_level, rule, staging, tokens, uploads, weeks,
+    Command, EntryHeader, Outcome, PolicyEdit, Refusal, Reply, StateInfo, Tables, Writes, backlog,
+    check_feature_level, drafts, policies, rule, staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -19,6 +19,8 @@ pub struct Applied {
     pub replies: Vec<Reply>,
     /// Describes the state once the writes are made.
     pub info: StateInfo,
+    /// What the accepted lands did to the policies, in order.
+    pub policy_edits: Vec<PolicyEdit>,
 }
 
 /// Applies log entries in order.
@@ -31,10 +33,11 @@ pub fn apply(tables: &dyn Tables, entries: &[Bytes]) -> io::Result<Applied> {
     check_feature_level(state.info.feature_level)?;
     let mut replies = Vec::with_capacity(entries.len());
     for entry in entries {
-        let reply = match admit(&mut state.info, EntryHeader::split(entry)?.0) {
+        let (header, _) = EntryHeader::split(entry)?;
+        let reply = match admit(&mut state.info, header) {
             Ok(()) => {
                 let before = state.info;
-                let reply = execute(&mut state, Command::decode(entry)?)?;
+                let reply = execute(&mut state, header, Command::decode(entry)?)?;
                 assert!(reply.is_ok() || state.info == before, "a refusal changed the state");
                 state.info.assert_follows(&before);
                 reply
@@ -44,8 +47,9 @@ pub fn apply(tables: &dyn Tables, entries: &[Bytes]) -> io::Result<Applied> {
         state.end_command();
         replies.push(reply);
     }
+    let policy_edits = std::mem::take(&mut state.policy_edits);
     let (writes, info) = state.finish();
-    Ok(Applied { writes, replies, info })
+    Ok(Applied { writes, replies, info, policy_edits })
 }
 
 /// Decides from an entry's header alone whether its command is applied.
@@ -61,15 +65,37 @@ fn admit(info: &mut StateInfo, header: EntryHeader) -> Result<(), Refusal> {
     Ok(())
 }
 
-fn execute(state: &mut Transaction<'_>, command: Command) -> io::Result<Reply> {
+fn execute(
+    state: &mut Transaction<'_>,
+    header: EntryHeader,
+    command: Command,
+) -> io::Result<Reply> {
     match command {
-        Command::Land { land, objects } => return rule::land(state, land, objects),
+        Command::Land { land, objects } => {
+            if !policies::judgement_holds(state, &land, header.policy_version)? {
+                return Ok(Err(Refusal::PolicyChanged));
+            }
+            return rule::land(state, land, objects);
+        }
         Command::StageFragment(fragment) => return staging::stage(state, fragment),
         Command::FinishLand { fragment, objects } => {
-            return match staging::finish(state, fragment)? {
-                Some(land) => rule::land(state, land, objects),
-                None => Ok(Err(Refusal::FragmentsMissing)),
+            let Some(land) = staging::join(state, &fragment)? else {
+                return Ok(Err(Refusal::FragmentsMissing));
             };
+            // The fragments stay, so that a long land that is judged again needs only one more entry.
+            if !policies::judgement_holds(state, &land, header.policy_version)? {
+                return Ok(Err(Refusal::PolicyChanged));
+            }
+            staging::remove(state, fragment.land)?;
+            return rule::land(state, land, objects);
+        }
+        Command::Draft(command) => return drafts::apply(state, *command),
+        Command::FinishDraft(fragment) => {
+            let Some(command) = staging::join(state, &fragment)? else {
+                return Ok(Err(Refusal::FragmentsMissing));
+            };
+            staging::remove(state, fragment.land)?;
+            return drafts::apply(state, command);
         }
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
         Command::AbandonLand(id) => staging::remove(state, id)?,

@@ -5,12 +5,12 @@ use std::io;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    ChangesDigest, Chunk, Header, Object, ObjectId, ObjectKind, RepoPath, Seq, codec,
+    ChangesDigest, Chunk, Extensions, Header, Object, ObjectId, ObjectKind, RepoPath, Seq, codec,
 };
 
 use crate::limits::{DROP_CONTENTS_MEMORY_BYTES, WRITE_OVERHEAD_BYTES};
 use crate::tables::{decode, encode};
-use crate::{BatchNumber, UploadNumber};
+use crate::{BatchNumber, DraftCommand, UploadNumber};
 
 /// The highest feature level that this version of the program can apply.
 ///
@@ -30,6 +30,9 @@ pub const FEATURE_LEVEL: u32 = 2;
 
 /// From this level on, every replica looks for contents in the blob store's staging area.
 pub const STAGING_FEATURE_LEVEL: u32 = 2;
+
+/// From this level on, the state holds drafts and policies, and a land may assert `unchanged`.
+pub const DRAFTS_FEATURE_LEVEL: u32 = 2;
 
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
@@ -61,6 +64,10 @@ pub struct EntryHeader {
     /// waits behind more than one large land.
     #[n(2)]
     pub turn: Option<u64>,
+    /// Of a land: the [version](crate::StateInfo::policy_version) of the policies that the proposer
+    /// judged it by. It is here so that judging again changes only the header of one entry.
+    #[n(3)]
+    pub policy_version: Option<u64>,
 }
 
 impl EntryHeader {
@@ -71,9 +78,23 @@ impl EntryHeader {
 
     /// A copy of an entry that is applied only in this [turn](Self::turn).
     pub fn for_turn(entry: &[u8], turn: u64) -> io::Result<Bytes> {
+        Self::rewrite(entry, |header| EntryHeader { turn: Some(turn), ..header })
+    }
+
+    /// A land's entry, marked as judged by this [version](Self::policy_version) of the policies.
+    pub fn judged_by(entry: &Bytes, policy_version: Option<u64>) -> io::Result<Bytes> {
+        if policy_version.is_none() {
+            return Ok(entry.clone());
+        }
+        Self::rewrite(entry, |header| {
+            let feature_level = header.feature_level.max(DRAFTS_FEATURE_LEVEL);
+            EntryHeader { feature_level, policy_version, ..header }
+        })
+    }
+
+    fn rewrite(entry: &[u8], change: impl FnOnce(Self) -> Self) -> io::Result<Bytes> {
         let (header, command) = Self::split(entry)?;
-        let header = codec::encode(&EntryHeader { turn: Some(turn), ..header });
-        Ok([&header, command].concat().into())
+        Ok([&codec::encode(&change(header)), command].concat().into())
     }
 }
 
@@ -149,6 +170,13 @@ pub enum Command {
     /// forgets some more.
     #[n(11)]
     ExpireUploads(#[n(0)] UploadNumber),
+    /// Changes the records of a draft. A duplicate finds its retry id, and changes nothing.
+    #[n(12)]
+    Draft(#[n(0)] Box<DraftCommand>),
+    /// Supplies the last fragment of a [`DraftCommand`] that is too long for one entry, applies that
+    /// command, and removes its staged fragments.
+    #[n(13)]
+    FinishDraft(#[n(0)] Fragment),
     /// Records that a part of a [week](crate::Week) has passed. Only the tick after the state's last
     /// tick has an effect, so a duplicate has none.
     #[n(20)]
@@ -172,6 +200,35 @@ pub struct PreparedLand {
     /// The uploads in which the proposer found some of the stack's contents.
     #[n(3)]
     pub(crate) uploads: Vec<UploadNumber>,
+    /// The paths that no land after the base may have touched.
+    #[n(4)]
+    pub(crate) unchanged: Option<Vec<RepoPath>>,
+    /// Of a submit: for each changeset, the revision of its draft's record that the proposer judged.
+    #[n(5)]
+    pub(crate) draft_revisions: Option<Vec<u64>>,
+}
+
+impl PreparedLand {
+    pub(crate) fn new(token: TokenId, base: Seq, stack: Vec<PreparedChangeset>) -> Self {
+        PreparedLand {
+            token,
+            base,
+            stack,
+            uploads: Vec::new(),
+            unchanged: None,
+            draft_revisions: None,
+        }
+    }
+
+    /// The lowest feature level at which every replica gives this land the same effect.
+    pub(crate) fn feature_level(&self) -> u32 {
+        let edits_policies =
+            |it: &PreparedChangeset| it.header.extensions.get(Extensions::POLICY_EDITS).is_some();
+        let is_plain = self.unchanged.is_none()
+            && self.draft_revisions.is_none()
+            && !self.stack.iter().any(edits_policies);
+        if is_plain { 1 } else { DRAFTS_FEATURE_LEVEL }
+    }
 }
 
 /// One changeset of a stack, already hashed and encoded by the proposer.
@@ -277,7 +334,7 @@ pub struct Fragment {
 impl Command {
     /// The log entry to propose.
     pub fn encode(&self) -> Bytes {
-        self.encode_entry(0)
+        self.encode_entry(0, 1)
     }
 
     /// The command of a log entry.
@@ -286,7 +343,8 @@ impl Command {
     }
 
     /// `land_memory_bytes` is the cost of the land that this command judges, if it judges one.
-    pub(crate) fn encode_entry(&self, land_memory_bytes: u64) -> Bytes {
+    /// `land_level` is the feature level of that land, which a fragment does not show.
+    pub(crate) fn encode_entry(&self, land_memory_bytes: u64, land_level: u32) -> Bytes {
         let other_bytes = match self {
             Command::Land { objects, .. } | Command::FinishLand { objects, .. } => {
                 (2 * WRITE_OVERHEAD_BYTES * objects.len()) as u64
@@ -298,7 +356,8 @@ impl Command {
             _ => 0,
         };
         let memory_bytes = land_memory_bytes + other_bytes;
-        let header = EntryHeader { feature_level: self.feature_level(), memory_bytes, turn: None };
+        let feature_level = self.feature_level().max(land_level);
+        let header = EntryHeader { feature_level, memory_bytes, turn: None, policy_version: None };
         let mut entry = Vec::with_capacity(codec::encoded_len(&header) + codec::encoded_len(self));
         codec::encode_into(&header, &mut entry);
         codec::encode_into(self, &mut entry);
@@ -309,8 +368,9 @@ impl Command {
     fn feature_level(&self) -> u32 {
         // There is no wildcard, so that a new command cannot be added without choosing its level.
         match self {
-            Command::Land { .. }
-            | Command::StageFragment(_)
+            Command::Land { land, .. } => land.feature_level(),
+            Command::Draft(_) | Command::FinishDraft(_) => DRAFTS_FEATURE_LEVEL,
+            Command::StageFragment(_)
             | Command::FinishLand { .. }
             | Command::AbandonLand(_)
             | Command::Upload(_)

@@ -35,19 +35,31 @@ pub(crate) fn stored_path(bytes: &[u8]) -> io::Result<RepoPath> {
 
 /// Hashes a changeset's file list, and encodes it as the pages that the state will store.
 pub(crate) fn prepare(header: Header, changes: &Changes) -> PreparedChangeset {
-    let (mut pages, mut page_ends) = (Vec::<Bytes>::new(), Vec::new());
+    let sizes = LandCost::of_each(changes).map(|cost| cost.list_bytes);
+    let (pages, page_ends) = paginate(changes, sizes, |change| &change.path);
+    let change_count = changes.len() as u64;
+    PreparedChangeset { header, digest: changes.digest(), change_count, pages, page_ends }
+}
+
+/// Encodes a list that is sorted by path as pages. Also returns the last path of each page except
+/// the last page. `sizes` gives the size of each item in bytes.
+pub(crate) fn paginate<T: Encode<()>>(
+    items: &[T],
+    sizes: impl Iterator<Item = u64>,
+    path_of: impl Fn(&T) -> &RepoPath,
+) -> (Vec<Bytes>, Vec<RepoPath>) {
+    let (mut pages, mut page_ends) = (Vec::new(), Vec::new());
     let (mut start, mut bytes) = (0, 0);
-    for (cost, end) in LandCost::of_each(changes).zip(1..) {
-        bytes += cost.list_bytes;
-        if end - start == PAGE_CHANGES_MAX || bytes >= PAGE_BYTES || end == changes.len() {
-            pages.push(encode(&changes[start..end]));
-            page_ends.push(changes[end - 1].path.clone());
+    for (size, end) in sizes.zip(1..) {
+        bytes += size;
+        if end - start == PAGE_CHANGES_MAX || bytes >= PAGE_BYTES || end == items.len() {
+            pages.push(encode(&items[start..end]));
+            page_ends.push(path_of(&items[end - 1]).clone());
             (start, bytes) = (end, 0);
         }
     }
     page_ends.pop();
-    let change_count = changes.len() as u64;
-    PreparedChangeset { header, digest: changes.digest(), change_count, pages, page_ends }
+    (pages, page_ends)
 }
 
 /// A landed changeset, without its file list.

@@ -8,7 +8,7 @@ use std::io;
 
 use foldhash::HashMap;
 use minicbor::{Decode, Encode};
-use trunkline_model::Seq;
+use trunkline_model::{RepoPath, Seq};
 
 use crate::history::{changes_in_page, stored_path};
 use crate::tables::{damaged, read};
@@ -29,6 +29,34 @@ struct PathRow {
     /// The files at any depth beneath this path. A folder exists while this is not 0.
     #[n(3)]
     files_beneath: u64,
+}
+
+/// The paths at, above or beneath which a land after `base` wrote or deleted a file, in order.
+/// The root is not in the index, and is never among them.
+pub fn touched_since<'a>(
+    tables: &dyn Tables,
+    paths: impl Iterator<Item = &'a RepoPath>,
+    base: Seq,
+) -> io::Result<Vec<PathConflict>> {
+    let mut touched = Vec::new();
+    for path in paths {
+        let (mut key, mut touched_by, mut touched_beneath) = (PathKey::ROOT, Seq::ZERO, Seq::ZERO);
+        for name in path.elements() {
+            key = key.child(name);
+            let row: PathRow = read(tables, Table::Paths, key.as_bytes())?.unwrap_or_default();
+            (touched_by, touched_beneath) = (touched_by.max(row.touched), row.touched_beneath);
+            if touched_beneath <= base {
+                break;
+            }
+        }
+        let touched_by = touched_by.max(touched_beneath);
+        if touched_by > base {
+            touched.push(PathConflict { path: path.clone(), touched_by });
+        }
+    }
+    touched.sort();
+    touched.dedup();
+    Ok(touched)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

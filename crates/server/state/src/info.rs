@@ -3,10 +3,10 @@
 use std::io;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{ChangesetId, Seq};
+use trunkline_model::{ChangesetId, EventNumber, Seq};
 
 use crate::tables::read;
-use crate::{Table, Tables};
+use crate::{DraftTotals, Table, Tables};
 
 /// The head, the running totals and the feature level of a state. The default is trunk 0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
@@ -41,6 +41,12 @@ pub struct StateInfo {
     /// The contents that came ahead of lands.
     #[n(9)]
     pub uploads: UploadTotals,
+    /// The last numbers of versions and events, once a draft has been saved.
+    #[n(10)]
+    pub drafts: Option<DraftTotals>,
+    /// Counts the changesets that have changed the policies, once one has.
+    #[n(11)]
+    pub policy_version: Option<u64>,
     /// The last [tick](crate::Command::Tick), from which the [week](Self::week) follows.
     #[n(20)]
     pub ticks: Option<u64>,
@@ -102,6 +108,8 @@ impl Default for StateInfo {
             digest: [0; 32],
             uploads: UploadTotals::default(),
             turn: 0,
+            drafts: None,
+            policy_version: None,
             ticks: None,
         }
     }
@@ -113,6 +121,11 @@ impl StateInfo {
     /// Reads the row from a state.
     pub fn read(tables: &dyn Tables) -> io::Result<Self> {
         Ok(read(tables, Table::Metadata, Self::KEY)?.unwrap_or_default())
+    }
+
+    /// The number of the newest event of any draft, or 0.
+    pub fn last_draft_event(&self) -> EventNumber {
+        self.drafts.unwrap_or_default().last_event
     }
 
     /// How many objects accepted lands have brought that the blob store is not known to hold.
@@ -131,6 +144,8 @@ impl StateInfo {
         assert_eq!(self.head == before.head, self.head_id == before.head_id, "a number was reused");
         assert!(self.token_serial >= before.token_serial, "a token serial would be reused");
         assert!(self.feature_level >= before.feature_level, "the feature level fell");
+        assert!(self.policy_version >= before.policy_version, "a stale judgement would hold again");
+        assert!(self.last_draft_event() >= before.last_draft_event(), "an event would be repeated");
         assert!(self.backlog.last >= before.backlog.last, "a backlog batch number would be reused");
         assert!(self.backlog.stored_through >= before.backlog.stored_through);
         assert!(self.ticks >= before.ticks, "a closed week would be reopened");

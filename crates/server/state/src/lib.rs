@@ -34,12 +34,14 @@
 mod apply;
 mod backlog;
 mod command;
+mod drafts;
 mod history;
 mod index;
 mod info;
 mod limits;
 mod memory;
 mod path_key;
+mod policies;
 mod proposal;
 mod reply;
 mod rule;
@@ -53,14 +55,21 @@ mod weeks;
 pub use apply::{Applied, apply};
 pub use backlog::{BacklogBatch, backlog_object};
 pub use command::{
-    Command, EntryHeader, FEATURE_LEVEL, Fragment, InlineObject, PreparedLand,
-    STAGING_FEATURE_LEVEL, StagingId, TokenId, UploadedObject, check_feature_level,
+    Command, DRAFTS_FEATURE_LEVEL, EntryHeader, FEATURE_LEVEL, Fragment, InlineObject,
+    PreparedLand, STAGING_FEATURE_LEVEL, StagingId, TokenId, UploadedObject, check_feature_level,
+};
+pub use drafts::{
+    DRAFT_KEY_PREFIX, DraftCommand, DraftOperation, DraftReceipt, DraftRecord, DraftTotals,
+    NewVersion, WaitingSubmit, drafts_in_state, read_draft_event, read_version, version_changes,
+    version_landed_as, waiting_drafts,
 };
 pub use history::{LandRecord, find_change};
+pub use index::touched_since;
 pub use info::{Backlog, BatchNumber, StateInfo, UploadNumber, UploadTotals};
 pub use limits::{ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
 pub use memory::MemoryTables;
 pub use path_key::{PathKey, PathWalk};
+pub use policies::{PolicyEdit, policies_in_force};
 pub use proposal::{InvalidProposal, LandEntries, Proposal};
 pub use reply::{Misfit, Outcome, PathConflict, Refusal, Reply, decode_reply, encode_reply};
 pub use staging::{StagedLand, staged_lands};

@@ -42,3 +42,16 @@ pub const TICKS_PER_WEEK: u64 = 28;
 
 /// A draft's version lives for the rest of the week in which it was saved, and this many more.
 pub(crate) const VERSION_LIFETIME_WEEKS: u64 = 5;
+
+/// How many changes of policy are remembered. A land that was judged before them is judged again.
+pub(crate) const POLICY_CHANGES_KEPT: u64 = 1024;
+
+/// If the policies of more folders have changed since a land was judged, comparing them with the
+/// land would delay other lands. The land is judged again instead.
+pub(crate) const POLICY_FOLDERS_COMPARED_MAX: usize = 16_384;
+
+/// The size of one draft's history: its messages, comments and other events. A reader gets all of it.
+pub(crate) const DRAFT_BYTES_MAX: u64 = 4 << 20;
+
+/// How many authors, how many reviewers and how many check results one draft's record may list.
+pub(crate) const DRAFT_NAMES_MAX: u64 = 512;

@@ -18,7 +18,7 @@ const HASH_START: usize = 8;
 pub struct PathKey([u8; 32]);
 
 impl PathKey {
-    const ROOT: PathKey = PathKey(*b"trunkline v1 path key...........");
+    pub(crate) const ROOT: PathKey = PathKey(*b"trunkline v1 path key...........");
 
     /// The key of a path.
     pub fn of(path: &RepoPath) -> Self {
@@ -30,7 +30,7 @@ impl PathKey {
         &self.0
     }
 
-    fn child(self, name: &[u8]) -> Self {
+    pub(crate) fn child(self, name: &[u8]) -> Self {
         let mut key: [u8; 32] = blake3::keyed_hash(&self.0, name).into();
         key[0] = TAG;
         key[1..HASH_START].copy_from_slice(&self.0[HASH_START..][..HASH_START - 1]);

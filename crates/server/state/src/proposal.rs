@@ -7,14 +7,15 @@ use std::collections::HashSet;
 use std::io;
 
 use bytes::Bytes;
-use trunkline_model::{ChangeId, Changes, Extensions, Header, LandCost, LandTooLarge, Seq, codec};
+use trunkline_model::{
+    ChangeId, Changes, Extensions, Header, LandCost, LandTooLarge, RepoPath, Seq, codec,
+};
 
 use crate::limits::{ENTRY_BYTES, MESSAGE_BYTES_MAX};
 use crate::rule::{self, Verdict};
-use crate::tables::encode;
 use crate::{
-    Command, Fragment, InlineObject, PreparedLand, Refusal, StagingId, StateInfo, Tables, TokenId,
-    UploadNumber, history,
+    Command, InlineObject, PreparedLand, Refusal, StateInfo, Tables, TokenId, UploadNumber,
+    history, staging,
 };
 
 /// A well-formed stack, ready for the log.
@@ -41,7 +42,7 @@ pub enum InvalidProposal {
     TooLarge(#[from] LandTooLarge),
 }
 
-/// The log entries that make up one land.
+/// The log entries that make up one land, or one command about a draft.
 #[derive(Debug)]
 pub struct LandEntries {
     /// The fragments of a long land. They may be proposed in any order, but all must be applied before
@@ -70,13 +71,15 @@ impl Proposal {
             }
             let git_commit = header.extensions.get(Extensions::GIT_COMMIT);
             cost = cost + LandCost::of(&header.message, changes).with_git_commit(git_commit);
+            cost.list_bytes +=
+                header.extensions.get(Extensions::POLICY_EDITS).map_or(0, <[u8]>::len) as u64;
         }
         if stack.is_empty() {
             return Err(InvalidProposal::EmptyStack);
         }
         cost.check()?;
         let stack = stack.into_iter().map(|(header, changes)| history::prepare(header, changes));
-        let land = PreparedLand { token, base, stack: stack.collect(), uploads: Vec::new() };
+        let land = PreparedLand::new(token, base, stack.collect());
         Ok(Proposal { land, cost })
     }
 
@@ -87,7 +90,7 @@ impl Proposal {
     pub fn restore_entry(head: Seq, header: Header, changes: &Changes) -> Bytes {
         let token = TokenId::new(header.landed_by.clone(), 0);
         let stack = vec![history::prepare(header, changes)];
-        let land = PreparedLand { token, base: head, stack, uploads: Vec::new() };
+        let land = PreparedLand::new(token, head, stack);
         Command::Land { land, objects: Vec::new() }.encode()
     }
 
@@ -95,6 +98,20 @@ impl Proposal {
     #[must_use]
     pub fn with_uploads(mut self, uploads: Vec<UploadNumber>) -> Self {
         self.land.uploads = uploads;
+        self
+    }
+
+    /// Makes the land `stale` if a land after its base has touched one of these paths.
+    #[must_use]
+    pub fn with_unchanged(mut self, paths: Vec<RepoPath>) -> Self {
+        self.land.unchanged = Some(paths).filter(|paths| !paths.is_empty());
+        self
+    }
+
+    /// Makes the land a submit, which is refused unless each changeset's draft has this revision.
+    #[must_use]
+    pub fn with_draft_revisions(mut self, revisions: Option<Vec<u64>>) -> Self {
+        self.land.draft_revisions = revisions;
         self
     }
 
@@ -112,7 +129,7 @@ impl Proposal {
         let info = StateInfo::read(tables)?;
         Ok(match rule::judge(tables, &self.land, &info)? {
             Verdict::AlreadyLanded(seq) => Ok(seq),
-            Verdict::Accepted(_) => Ok(Seq(info.head.0 + self.land.stack.len() as u64)),
+            Verdict::Accepted(..) => Ok(Seq(info.head.0 + self.land.stack.len() as u64)),
             Verdict::Refused(refusal) => Err(refusal),
         })
     }
@@ -143,20 +160,13 @@ impl Proposal {
     pub fn into_entries_of(self, objects: Vec<InlineObject>, entry_bytes: usize) -> LandEntries {
         let is_long = self.is_longer_than(entry_bytes);
         let Proposal { land, cost } = self;
+        let (memory_bytes, level) = (cost.memory_bytes(), land.feature_level());
         if !is_long {
-            let verdict = Command::Land { land, objects }.encode_entry(cost.memory_bytes());
+            let verdict = Command::Land { land, objects }.encode_entry(memory_bytes, level);
             return LandEntries { ahead: Vec::new(), verdict };
         }
-
-        let whole = encode(&land);
-        let land = StagingId(blake3::hash(&whole).into());
-        let mut fragments = whole.chunks(entry_bytes).enumerate().map(|(index, bytes)| Fragment {
-            land,
-            index: index as u32,
-            bytes: whole.slice_ref(bytes),
-        });
-        let fragment = fragments.next_back().expect("an encoded land is not empty");
-        let verdict = Command::FinishLand { fragment, objects }.encode_entry(cost.memory_bytes());
-        LandEntries { ahead: fragments.map(Command::StageFragment).collect(), verdict }
+        let (ahead, fragment) = staging::split(&land, entry_bytes);
+        let verdict = Command::FinishLand { fragment, objects }.encode_entry(memory_bytes, level);
+        LandEntries { ahead, verdict }
     }
 }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_model::{ChangeId, RepoPath, Seq};
 
-use crate::UploadNumber;
 use crate::tables::{decode, encode};
+use crate::{DraftReceipt, UploadNumber};
 
 /// The answer to a command.
 pub type Reply = Result<Outcome, Refusal>;
@@ -27,6 +27,9 @@ pub enum Outcome {
     /// The number that an upload was given.
     #[n(3)]
     Uploaded(#[n(0)] UploadNumber),
+    /// A command about a draft has taken effect, now or earlier.
+    #[n(4)]
+    Drafted(#[n(0)] DraftReceipt),
 }
 
 /// Why a command was refused. A refused land takes no number and leaves its change ids unused.
@@ -89,6 +92,36 @@ pub enum Refusal {
     #[n(10)]
     #[error("some uploaded contents have just expired; send the land again")]
     UploadExpired,
+    /// Lands after the base touched these paths, which the land asserts to be unchanged.
+    #[n(11)]
+    #[error(
+        "lands after the base touched paths that must be unchanged; read them again, then land on a newer base"
+    )]
+    Stale(#[n(0)] Vec<PathConflict>),
+    /// A policy that concerns the land has changed since the proposer judged the land.
+    #[n(12)]
+    #[error("the policies keep changing while the land is judged; send it again")]
+    PolicyChanged,
+    /// A draft's record is no longer the one that the proposer read.
+    #[n(13)]
+    #[error("the draft has changed meanwhile; look at it, then try again")]
+    DraftChanged,
+    /// The draft's change id has landed as this number.
+    #[n(14)]
+    #[error(
+        "this change has landed as {0}, so its draft can no longer change; use a new change id"
+    )]
+    DraftLanded(#[n(0)] Seq),
+    /// The draft has no room for more records from this caller.
+    #[n(15)]
+    #[error(
+        "the draft has too many versions, comments or reviewers; continue under a new change id"
+    )]
+    DraftFull,
+    /// A land by somebody who is not an author has the id of this draft, and other files.
+    #[n(16)]
+    #[error("the change id {:?} belongs to somebody else's draft; use another id", .0.as_str())]
+    ChangeIdOfDraft(#[n(0)] ChangeId),
 }
 
 /// A path of a land that another land touched after the base.

@@ -1,23 +1,26 @@
 //! The land rule: whether a land is accepted.
 //!
-//! The checks run in a fixed order: the token, the change ids, the base, conflicts with later
-//! lands, whether the changes fit the files at the head, and last whether its uploads still exist.
+//! The checks run in a fixed order: the token, the change ids, the base, the drafts of those ids,
+//! conflicts with later lands, whether the changes fit the files at the head, the paths asserted to
+//! be unchanged, and last whether its uploads still exist. Before all of them, `apply` checks that
+//! the land was judged by the current policies.
 
 use std::io;
 
-use trunkline_model::Seq;
+use trunkline_model::{RepoPath, Seq};
 
-use crate::index::IndexUpdate;
+use crate::index::{IndexUpdate, touched_since};
 use crate::transaction::Transaction;
 use crate::{
-    InlineObject, Outcome, PreparedLand, Refusal, Reply, StateInfo, Tables, backlog, history,
-    tokens, uploads,
+    DraftRecord, InlineObject, Outcome, PathConflict, PreparedLand, Refusal, Reply, StateInfo,
+    Tables, backlog, drafts, history, policies, tokens, uploads,
 };
 
 pub(crate) enum Verdict {
     /// The land is a retry. The stack landed earlier, with this last number.
     AlreadyLanded(Seq),
-    Accepted(IndexUpdate),
+    /// The records are those of the drafts that land with the stack.
+    Accepted(IndexUpdate, Vec<DraftRecord>),
     Refused(Refusal),
 }
 
@@ -37,13 +40,37 @@ pub(crate) fn judge(
     if let Err(refusal) = check_base(land, head) {
         return Ok(Verdict::Refused(refusal));
     }
-    Ok(match IndexUpdate::for_land(tables, land, head)? {
-        Err(refusal) => Verdict::Refused(refusal),
-        Ok(_) if !uploads::all_exist(info, &land.uploads) => {
-            Verdict::Refused(Refusal::UploadExpired)
-        }
-        Ok(update) => Verdict::Accepted(update),
+    let drafts = match drafts::drafts_of_land(tables, land, info)? {
+        Ok(drafts) => drafts,
+        Err(refusal) => return Ok(Verdict::Refused(refusal)),
+    };
+    let update = match IndexUpdate::for_land(tables, land, head)? {
+        Ok(update) => update,
+        Err(refusal) => return Ok(Verdict::Refused(refusal)),
+    };
+    let stale = stale_paths(tables, land, head)?;
+    Ok(if !stale.is_empty() {
+        Verdict::Refused(Refusal::Stale(stale))
+    } else if !uploads::all_exist(info, &land.uploads) {
+        Verdict::Refused(Refusal::UploadExpired)
+    } else {
+        Verdict::Accepted(update, drafts)
     })
+}
+
+/// The paths that the land asserts to be unchanged, and that a land after its base has touched.
+fn stale_paths(
+    tables: &dyn Tables,
+    land: &PreparedLand,
+    head: Seq,
+) -> io::Result<Vec<PathConflict>> {
+    let Some(paths) = &land.unchanged else { return Ok(Vec::new()) };
+    let mut stale = touched_since(tables, paths.iter(), land.base)?;
+    // Asserting the root asserts that the base is the head.
+    if head > land.base && paths.iter().any(RepoPath::is_root) {
+        stale.insert(0, PathConflict { path: RepoPath::root(), touched_by: head });
+    }
+    Ok(stale)
 }
 
 /// Judges a land, and appends it to the trunk if it is accepted.
@@ -53,15 +80,20 @@ pub(crate) fn land(
     objects: Vec<InlineObject>,
 ) -> io::Result<Reply> {
     let head = state.info.head;
-    match judge(state, &land, &state.info)? {
+    let drafts = match judge(state, &land, &state.info)? {
         Verdict::AlreadyLanded(seq) => return Ok(Ok(Outcome::Landed(seq))),
         Verdict::Refused(refusal) => return Ok(Err(refusal)),
-        Verdict::Accepted(update) => update.save(state),
-    }
+        Verdict::Accepted(update, drafts) => {
+            update.save(state);
+            drafts
+        }
+    };
     let changesets = land.stack.len() as u64;
     for changeset in land.stack {
+        policies::enact(state, &changeset.header)?;
         history::append(state, changeset);
     }
+    drafts.into_iter().try_for_each(|draft| drafts::mark_landed(state, draft))?;
     assert_eq!(state.info.head.0 - head.0, changesets, "each changeset takes the next number");
     backlog::queue(state, objects);
     uploads::mark_named(state, &land.uploads)?;

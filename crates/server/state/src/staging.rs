@@ -9,9 +9,9 @@ use std::io;
 use minicbor::{Decode, Encode};
 
 use crate::limits::STAGED_FRAGMENTS_MAX;
-use crate::tables::{damaged, decode, read};
+use crate::tables::{damaged, decode, encode, read};
 use crate::transaction::Transaction;
-use crate::{Fragment, Outcome, PreparedLand, Refusal, Reply, StagingId, Table, Tables};
+use crate::{Command, Fragment, Outcome, Refusal, Reply, StagingId, Table, Tables};
 
 const STAGED_LANDS_KEY: &[u8] = b"staged lands";
 
@@ -31,6 +31,19 @@ fn fragment_key(land: StagingId, index: u32) -> Vec<u8> {
     [&b"f"[..], &land.0, &index.to_be_bytes()].concat()
 }
 
+/// Cuts a value into fragments. Returns the commands that stage them, and the last fragment.
+pub(crate) fn split(value: &impl Encode<()>, entry_bytes: usize) -> (Vec<Command>, Fragment) {
+    let whole = encode(value);
+    let land = StagingId(blake3::hash(&whole).into());
+    let mut fragments = whole.chunks(entry_bytes).enumerate().map(|(index, bytes)| Fragment {
+        land,
+        index: index as u32,
+        bytes: whole.slice_ref(bytes),
+    });
+    let last = fragments.next_back().expect("an encoded value is not empty");
+    (fragments.map(Command::StageFragment).collect(), last)
+}
+
 pub(crate) fn stage(state: &mut Transaction<'_>, fragment: Fragment) -> io::Result<Reply> {
     let Fragment { land, index, bytes } = fragment;
     let mut all = staged_lands(state)?;
@@ -44,11 +57,11 @@ pub(crate) fn stage(state: &mut Transaction<'_>, fragment: Fragment) -> io::Resu
     Ok(Ok(Outcome::Done))
 }
 
-/// Joins a land's fragments and removes them. The result is `None` if a fragment is missing.
-pub(crate) fn finish(
-    state: &mut Transaction<'_>,
-    last: Fragment,
-) -> io::Result<Option<PreparedLand>> {
+/// Joins the fragments of a value, which stay staged. The result is `None` if one is missing.
+pub(crate) fn join<T: for<'a> Decode<'a, ()>>(
+    state: &Transaction<'_>,
+    last: &Fragment,
+) -> io::Result<Option<T>> {
     let staged = staged_lands(state)?.remove(&last.land).unwrap_or_default();
     if !staged.arrived.into_iter().eq(0..last.index) {
         return Ok(None);
@@ -60,7 +73,6 @@ pub(crate) fn finish(
         whole.extend_from_slice(&fragment);
     }
     whole.extend_from_slice(&last.bytes);
-    remove(state, last.land)?;
     decode(&whole).map(Some)
 }
 

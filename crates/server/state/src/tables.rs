@@ -18,16 +18,17 @@ const RESERVED_BYTE: u8 = 0xff;
 /// One map of the state.
 ///
 /// The list of tables cannot change in an upgrade. A new kind of row takes an unused key prefix in
-/// one of these. Every key in `History` begins with a zero byte so far.
+/// one of these. In `History`, the first bytes 0 and `d` are taken.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Table {
-    /// The [`StateInfo`](crate::StateInfo), the revocations and the list of staged lands.
+    /// The [`StateInfo`](crate::StateInfo), the revocations, the policies and the list of staged lands.
     Metadata,
     /// For each path and folder that was ever touched: when that was, and what is there now.
     Paths,
     /// For each landed change id: its number, and the digest of its file list.
     ChangeIds,
     /// For each number: its [`LandRecord`](crate::LandRecord), and the pages of its file list.
+    /// Also all rows about drafts.
     History,
     /// Rows that a later command reads and removes: backlog batches, uploads, and fragments of long lands.
     Pending,

@@ -10,7 +10,7 @@ use http::Uri;
 use http::header::CONTENT_TYPE;
 use serde::{Deserialize, Serialize};
 use trunkline_admission::{Budget, Permit, Refusal};
-use trunkline_model::{Change, ChangeId, Page, RepoPath, Seq};
+use trunkline_model::{Change, ChangeId, Extensions, Page, RepoPath, Seq};
 use trunkline_protocol::{Error, Freshness, LogRequest, Summary};
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
@@ -68,7 +68,7 @@ pub(super) struct Landed<'a> {
     /// Its link in the hash chain.
     id: String,
     change_id: &'a str,
-    /// The name on the token, unless an administrator imported the change.
+    /// The name on the token, unless the change was imported or is somebody else's draft.
     author: &'a str,
     /// The name on the token.
     landed_by: &'a str,
@@ -77,6 +77,9 @@ pub(super) struct Landed<'a> {
     message: &'a str,
     /// How many paths it touched.
     change_count: u64,
+    /// The reason that an administrator gave for landing it whatever the policy says.
+    #[serde(rename = "override", skip_serializing_if = "Option::is_none")]
+    override_reason: Option<String>,
 }
 
 impl Landed<'_> {
@@ -106,6 +109,7 @@ impl<'a> From<&'a Summary> for Landed<'a> {
             landed_by: &header.landed_by,
             time: header.time.0,
             message: &header.message,
+            override_reason: header.extensions.text(Extensions::POLICY_OVERRIDE),
             change_count: *change_count,
         }
     }

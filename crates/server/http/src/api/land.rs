@@ -1,5 +1,6 @@
 //! Landing with JSON alone.
 
+use std::fmt;
 use std::sync::Arc;
 
 use axum::Extension;
@@ -8,7 +9,8 @@ use axum::extract::State;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http::Uri;
-use serde::Deserialize;
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use trunkline_model::{Change, ChangeId, Changes, Mode, RepoPath, Seq, pack_content};
 use trunkline_protocol::{Error, LandRequest, NewChangeset, PackedObject, Result};
 use trunkline_repo::Repo;
@@ -37,13 +39,47 @@ struct Land {
     message: String,
     #[schema(value_type = Vec<FileChange>)]
     changes: Vec<CheckedChange>,
+    /// Up to 1,000 files, absent files or folders that the change relies on. If a land after `base`
+    /// has touched one of them, the answer is `stale`.
+    #[serde(default, deserialize_with = "unchanged_paths")]
+    #[schema(value_type = Vec<String>, max_items = 1000)]
+    unchanged: Vec<RepoPath>,
+    /// Land it whatever the policy says, and record this reason. Only an administrator may.
+    #[serde(rename = "override")]
+    override_reason: Option<String>,
+}
+
+/// Stops at the limit, so that millions of short paths cannot pile up first.
+fn unchanged_paths<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<RepoPath>, D::Error> {
+    struct PathList;
+
+    impl<'de> Visitor<'de> for PathList {
+        type Value = Vec<RepoPath>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a list of paths")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<RepoPath>, A::Error> {
+            let mut paths = Vec::new();
+            while let Some(path) = list.next_element::<String>()? {
+                // One path too many is kept, so that the land is refused as too large.
+                if paths.len() <= LandRequest::UNCHANGED_MAX {
+                    paths.push(RepoPath::file_or_folder(path).map_err(de::Error::custom)?);
+                }
+            }
+            Ok(paths)
+        }
+    }
+
+    deserializer.deserialize_seq(PathList)
 }
 
 /// One path: `path` or `path_base64`, with one of `text`, `base64` and `delete`.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 #[schema(example = json!({"path": "a/b.rs", "text": "fn main() {}\n"}))]
-struct FileChange {
+pub(super) struct FileChange {
     path: Option<String>,
     /// For a path that is not UTF-8.
     path_base64: Option<String>,
@@ -68,7 +104,7 @@ enum FileMode {
 /// Checked as it is parsed, so that millions of empty entries cannot pile up first.
 #[derive(Deserialize)]
 #[serde(try_from = "FileChange")]
-struct CheckedChange {
+pub(super) struct CheckedChange {
     path: RepoPath,
     content: Option<(Vec<u8>, Mode)>,
 }
@@ -113,9 +149,19 @@ pub fn parse_json_land(body: &[u8]) -> Result<LandRequest> {
     let land: Land = serde_json::from_slice(body).map_err(|cause| {
         Error::invalid(format!("the land is malformed: {:.1000}", cause.to_string()))
     })?;
-    let change_id = ChangeId::new(land.change_id)?;
+    let Land { change_id, base, message, changes, unchanged, override_reason } = land;
+    let (changeset, objects) = pack_changeset(ChangeId::new(change_id)?, message, changes)?;
+    let (base, stack) = (Seq(base), vec![changeset]);
+    Ok(LandRequest { base, base_id: None, stack, objects, unchanged, override_reason })
+}
+
+pub(super) fn pack_changeset(
+    change_id: ChangeId,
+    message: String,
+    changes: Vec<CheckedChange>,
+) -> Result<(NewChangeset, Vec<PackedObject>)> {
     let mut objects = Vec::new();
-    let changes = land.changes.into_iter().map(|CheckedChange { path, content }| match content {
+    let changes = changes.into_iter().map(|CheckedChange { path, content }| match content {
         None => Change::delete(path),
         Some((bytes, mode)) => {
             let (file, packed) = pack_content(&bytes, mode);
@@ -126,20 +172,22 @@ pub fn parse_json_land(body: &[u8]) -> Result<LandRequest> {
     let changes = Changes::new(changes.collect())?;
     let mut seen = std::collections::HashSet::new();
     objects.retain(|object| seen.insert(object.id));
-    let draft = NewChangeset {
-        change_id,
-        message: land.message,
-        authorship: None,
-        changes,
-        git_commit: None,
-    };
-    Ok(LandRequest {
-        base: Seq(land.base),
-        base_id: None,
-        stack: vec![draft],
-        objects,
-        ..Default::default()
-    })
+    Ok((NewChangeset { change_id, message, authorship: None, changes, git_commit: None }, objects))
+}
+
+/// Parses a body that holds contents, and charges the memory that this takes.
+pub(super) async fn parse_body<T: Send + 'static>(
+    repo: &Repo,
+    body: Bytes,
+    parse: impl FnOnce(&[u8]) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    // The contents are held once more as parsed text, and once more packed.
+    let budget = &repo.context().budget;
+    budget.keep(budget.reserve(2 * body.len()).await?);
+    match body.len() {
+        ..=INLINE_BYTES_MAX => parse(&body),
+        _ => repo.context().compute(move || parse(&body)).await,
+    }
 }
 
 /// Land a change
@@ -158,13 +206,8 @@ pub(super) async fn land(
     if uri.query().is_some_and(|query| !query.is_empty()) {
         return Err(Error::invalid("a land takes no query parameters; remove them").into());
     }
-    // The contents are held once more as parsed text, and once more packed.
-    let budget = &repo.context().budget;
-    budget.keep(budget.reserve(2 * body.len()).await?);
-    let request = match body.len() {
-        ..=INLINE_BYTES_MAX => parse_json_land(&body)?,
-        _ => repo.context().compute(move || parse_json_land(&body)).await?,
-    };
+    let (request, budget) =
+        (parse_body(&repo, body, parse_json_land).await?, &repo.context().budget);
     budget.keep(budget.reserve(request.list_bytes()).await?);
     Ok(Json(app.service.land(repo.context(), request).await?.into()))
 }

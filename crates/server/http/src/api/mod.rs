@@ -1,5 +1,6 @@
 //! The public API. Each route's handler, types and OpenAPI description share a file.
 
+mod drafts;
 mod files;
 mod history;
 mod land;
@@ -25,7 +26,7 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
     let land = RoutePolicy { body_bytes_max: land::BODY_BYTES_MAX, ..RoutePolicy::LAND.prompt() };
     let file = app.protect(RoutePolicy::READ, get(files::file));
     let tree = app.protect(RoutePolicy::READ, get(files::tree));
-    Router::new()
+    drafts::routes(app)
         .route("/v1/land", app.protect(land, post(land::land).with_state(app.clone())))
         .route("/v1/head", app.protect(RoutePolicy::READ.prompt(), get(history::head)))
         .route("/v1/file/{seq}/", file.clone())

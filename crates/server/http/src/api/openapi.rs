@@ -9,14 +9,16 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
-use super::{files, history, land, node, to_json, watch};
+use super::{drafts, files, history, land, node, to_json, watch};
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Trunkline", description = "Read and land on one trunk. Any node answers."),
     paths(
         land::land, history::head, files::file, files::tree, history::changeset, history::change,
-        watch::watch, node::status, node::healthz, node::metrics, document,
+        watch::watch, drafts::save, drafts::show, drafts::review, drafts::check, drafts::rebase,
+        drafts::abandon, drafts::submit, drafts::cancel_submit, drafts::list, drafts::watch_drafts,
+        node::status, node::healthz, node::metrics, document,
     ),
     components(schemas(ErrorBody)),
     security(("token" = [])),
@@ -32,7 +34,9 @@ impl Modify for Common {
         let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
         api.components.get_or_insert_default().add_security_scheme("token", bearer);
         let paths = api.paths.paths.values_mut();
-        for operation in paths.flat_map(|path| [&mut path.get, &mut path.post]).flatten() {
+        for operation in
+            paths.flat_map(|path| [&mut path.get, &mut path.post, &mut path.put]).flatten()
+        {
             operation.tags = None;
             for (status, description) in [
                 ("4XX", "Refused. Only `overloaded` (429) is worth sending again"),

@@ -16,6 +16,11 @@ pub(super) fn rest(uri: &Uri) -> Vec<u8> {
     percent_decode_str(encoded_rest(uri)).collect()
 }
 
+/// The element that follows `/v1/ROUTE/`, decoded.
+pub(super) fn first_element(uri: &Uri) -> Vec<u8> {
+    percent_decode_str(encoded_rest(uri).split('/').next().unwrap_or_default()).collect()
+}
+
 /// The two parts of `/v1/ROUTE/{seq}/{path}`, the second decoded.
 pub(super) fn seq_and_path(uri: &Uri) -> Result<(Seq, Vec<u8>)> {
     let rest = encoded_rest(uri);

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, future, stream};
-use http::{HeaderMap, Uri};
+use http::{HeaderMap, HeaderValue, Uri};
 use serde::Deserialize;
 use trunkline_model::Seq;
-use trunkline_protocol::{Error, ErrorBody, FeedEvent, Freshness};
+use trunkline_protocol::{Error, ErrorBody, FeedEvent, Freshness, Result, Stream};
 use trunkline_repo::Repo;
 use utoipa::IntoParams;
 
@@ -42,12 +42,8 @@ pub(super) async fn watch(
     uri: Uri,
     headers: HeaderMap,
 ) -> ApiResult {
-    let last_seen = headers.get("last-event-id").map(|id| {
-        let seq = id.to_str().ok().and_then(|id| id.parse::<Seq>().ok());
-        seq.ok_or_else(|| Error::invalid("`Last-Event-ID` must be a trunk number"))
-    });
-    let from = match (last_seen.transpose()?, url::query::<WatchQuery>(&uri)?.from) {
-        (Some(last_seen), _) => last_seen.next(),
+    let from = match (last_event_id(&headers)?, url::query::<WatchQuery>(&uri)?.from) {
+        (Some(last_seen), _) => Seq(last_seen).next(),
         (None, Some(from)) => Seq(from.max(1)),
         (None, None) => repo.head(Seq::ZERO, Freshness::Known).await?.next(),
     };
@@ -59,19 +55,33 @@ pub(super) async fn watch(
         Ok(Some(Event::default().data(data).id(landed.summary.seq.to_string())))
     };
     let events = repo.feed(from).try_filter_map(move |event| future::ready(encode(event)));
-    // The stream ends with its first error, so that no land is ever skipped.
+    Ok(event_stream(&repo, events.boxed()))
+}
+
+/// The number of the last event that a browser has seen, if it is reconnecting.
+pub(super) fn last_event_id(headers: &HeaderMap) -> Result<Option<u64>> {
+    let parse = |id: &HeaderValue| {
+        let number = id.to_str().ok().and_then(|id| id.parse().ok());
+        number.ok_or_else(|| Error::invalid("`Last-Event-ID` must be the number of an event"))
+    };
+    headers.get("last-event-id").map(parse).transpose()
+}
+
+/// Sends events, and charges each to the caller until it has been sent.
+pub(super) fn event_stream(repo: &Repo, events: Stream<Event>) -> Response {
+    // The stream ends with its first error, so that no event is ever skipped.
     let events = stream::unfold(Some(events), async |events| {
         let mut events = events?;
         Some(match events.next().await? {
             Ok(event) => (event, Some(events)),
-            // A comment, so that every `data` line that a script reads is a land.
+            // A comment, so that every `data` line that a script reads is an event.
             Err(error) => (Event::default().comment(to_json(&ErrorBody::from(&error))), None),
         })
     });
     let events = events.map(Ok::<_, Infallible>);
     let answer = Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL));
-    Ok(answer.into_response().map(|body| {
+    answer.into_response().map(|body| {
         let events = body.into_data_stream().filter_map(|event| future::ready(event.ok()));
         Body::from_stream(charge_events(repo.context().budget.clone(), events))
-    }))
+    })
 }

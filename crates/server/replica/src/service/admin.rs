@@ -6,6 +6,7 @@ use trunkline_protocol::{
 };
 use trunkline_state::{Command, Outcome};
 
+use super::validate::is_one_line;
 use super::{Replica, log_error, unexpected};
 use crate::state::token_id;
 
@@ -138,7 +139,7 @@ fn check_grant(grant: &Grant) -> Result<()> {
 }
 
 fn check_name(name: &str) -> Result<()> {
-    if !is_one_line(name) {
+    if !is_one_line(name, NAME_BYTES_MAX) {
         return Err(Error::invalid("a name must be one line of 1 to 256 bytes"));
     }
     Ok(())
@@ -146,11 +147,9 @@ fn check_name(name: &str) -> Result<()> {
 
 fn check_address(address: &str) -> Result<()> {
     match address.rsplit_once(':') {
-        Some((host, port)) if is_one_line(host) && port.parse::<u16>().is_ok() => Ok(()),
+        Some((host, port)) if is_one_line(host, NAME_BYTES_MAX) && port.parse::<u16>().is_ok() => {
+            Ok(())
+        }
         _ => Err(Error::invalid("a replica's address must have the form `host:port`")),
     }
-}
-
-fn is_one_line(text: &str) -> bool {
-    (1..=NAME_BYTES_MAX).contains(&text.len()) && !text.contains(char::is_control)
 }

@@ -1,8 +1,10 @@
 //! Checks a land and proposes it to the log. The checks here do not depend on the order of lands,
 //! so they run in parallel with other lands.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::future::try_join;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::{counter, histogram};
@@ -11,10 +13,13 @@ use trunkline_admission::Budget;
 use trunkline_model::{ChangesetId, Extensions, Header, LandCost, Object, Seq};
 use trunkline_protocol::{Authorship, Caller, Error, ErrorCode, LandRequest, NewChangeset, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Command, InlineObject, LandEntries, Outcome, Proposal, Refusal, Week};
+use trunkline_state::{
+    Command, EntryHeader, InlineObject, LandEntries, Outcome, Proposal, Refusal, Week,
+};
 
 use super::contents::{Contents, MOVE_BATCH_BYTES};
 use super::pacing::{charge_until_caught_up, propose_verdict};
+use super::policy_gate::{PolicyGate, ReviewedVersion};
 use super::staging::{self, CopyProgress};
 use super::validate::validate_stack;
 use super::{Replica, disk_error, unexpected, uploads};
@@ -27,6 +32,9 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(100);
 /// How many entries of one long land are proposed at once. This keeps the log busy, and still lets
 /// other lands in between.
 const FRAGMENTS_AT_ONCE: usize = 2;
+/// How often a land is judged before its writer is told to retry. A judgement is lost only if a
+/// policy above one of the land's own files changes before the land's entry is applied.
+const JUDGEMENTS_MAX: usize = 8;
 
 /// A land that is well formed, and that its token is allowed to make.
 struct Candidate {
@@ -72,13 +80,15 @@ enum Step {
     Oversized(Box<Candidate>),
 }
 
+/// `drafts` holds the review of each changeset of a submit, and is empty for a direct land.
 pub(super) async fn land(
     replica: &Replica,
     context: &RequestContext,
     request: LandRequest,
+    drafts: Vec<Arc<ReviewedVersion>>,
 ) -> Result<Seq> {
     let start = Instant::now();
-    let verdict = decide(replica, context, request).await;
+    let verdict = decide(replica, context, request, drafts).await;
     if let Ok(seq) = verdict {
         // The verdict may come from the leader before this replica has applied the land. Wait, so
         // that the client's next read from this replica sees the land.
@@ -90,24 +100,37 @@ pub(super) async fn land(
     verdict
 }
 
-async fn decide(replica: &Replica, context: &RequestContext, request: LandRequest) -> Result<Seq> {
+async fn decide(
+    replica: &Replica,
+    context: &RequestContext,
+    request: LandRequest,
+    drafts: Vec<Arc<ReviewedVersion>>,
+) -> Result<Seq> {
     replica.check_ready()?;
     let budget = &context.budget;
     let cost = request.stack.iter().map(NewChangeset::cost).sum();
     budget.keep(budget.reserve(memory_bytes(&request, cost)).await?);
-    let (own_context, base) = (context.clone(), request.base);
+    let gate = PolicyGate::new(replica, context, &request, drafts).await?;
+    let asserted_rows: usize = request.unchanged.iter().map(|path| path.elements().count()).sum();
+    let (own_context, own_gate, base) = (context.clone(), gate.clone(), request.base);
     let first_step = move |replica: &Replica, live: &LiveState| {
-        next_step(replica, live, validate(&own_context, request, &replica.limits)?)
+        next_step(replica, live, validate(&own_context, request, &own_gate, &replica.limits)?)
     };
     let mut step = replica.compute(budget, first_step).await?;
+    if let Step::Landed(seq) = step {
+        return Ok(seq);
+    }
+    // The policy comes before the contents, so that a land which it forbids stores nothing.
+    let policy_version = gate.judge(replica, budget).await?;
 
     let (mut progress, mut is_confirmed) = (CopyProgress::start(), false);
     loop {
         let candidate = match step {
             Step::Landed(seq) => return Ok(seq),
             Step::Ready(ready) => {
-                budget.charge_rows(cost.rows as usize).await?;
-                return propose(replica, budget, *ready, cost).await;
+                budget.charge_rows(cost.rows as usize + asserted_rows).await?;
+                let entry = propose_ahead(replica, budget, *ready).await?;
+                return propose_judged(replica, budget, &gate, policy_version, entry, cost).await;
             }
             Step::Oversized(mut candidate) => {
                 let to_store = std::mem::take(&mut candidate.to_store);
@@ -164,17 +187,23 @@ async fn find_in_store_or_refuse(
     }
 }
 
-fn validate(context: &RequestContext, request: LandRequest, limits: &Limits) -> Result<Candidate> {
+fn validate(
+    context: &RequestContext,
+    request: LandRequest,
+    gate: &PolicyGate,
+    limits: &Limits,
+) -> Result<Candidate> {
     let caller = context.caller();
-    let LandRequest { base, base_id, mut stack, objects, unchanged, override_reason } = request;
-    if !unchanged.is_empty() || override_reason.is_some() {
-        return Err(Error::unsupported("this replica cannot judge a land with conditions"));
-    }
+    let LandRequest { base, base_id, mut stack, objects, unchanged, .. } = request;
     validate_stack(&stack, &caller.grant, limits)?;
     let contents = Contents::new(&stack, objects, &context.budget)?;
-    let drafts = stack.iter_mut().map(|draft| (header(caller, draft), &draft.changes));
+    let headers = stack.iter_mut().enumerate().map(|(at, changeset)| {
+        Ok((gate.complete_header(at, header(caller, changeset))?, &changeset.changes))
+    });
+    let changesets = headers.collect::<Result<Vec<_>>>()?;
     let known_base = base_id.filter(|_| base > Seq::ZERO).map(|id| (base, id));
-    let proposal = Proposal::new(token_id(caller), base, drafts).map_err(proposal_error)?;
+    let proposal = Proposal::new(token_id(caller), base, changesets).map_err(proposal_error)?;
+    let proposal = gate.bind_drafts(proposal.with_unchanged(unchanged));
     Ok(Candidate { proposal, known_base, contents, to_store: Vec::new() })
 }
 
@@ -247,18 +276,20 @@ fn next_step(replica: &Replica, live: &LiveState, mut candidate: Candidate) -> R
 fn is_sure_to_be_refused(proposal: &Proposal, live: &LiveState) -> bool {
     matches!(
         proposal.dry_run(live),
-        Ok(Err(Refusal::Conflict(_) | Refusal::Misfit(..) | Refusal::TokenRevoked))
+        Ok(Err(Refusal::Conflict(_)
+            | Refusal::Stale(_)
+            | Refusal::Misfit(..)
+            | Refusal::TokenRevoked))
     )
 }
 
-async fn propose(replica: &Replica, budget: &Budget, ready: Ready, cost: LandCost) -> Result<Seq> {
+/// Proposes all of a land but its last entry, and returns that entry.
+async fn propose_ahead(replica: &Replica, budget: &Budget, ready: Ready) -> Result<Bytes> {
     let Ready { entries, has_contents, long_proposal } = ready;
     if has_contents && replica.state.info().backlog.bytes >= replica.limits.backlog_bytes_max {
         return Err(Error::overloaded("the blob store is down or far behind; retry shortly"));
     }
-    let ahead = stream::iter(entries.ahead).map(Ok);
-    let send = |command: Command| async move { replica.propose(command.encode()).await.map(drop) };
-    let staged = ahead.try_for_each_concurrent(FRAGMENTS_AT_ONCE, send).boxed();
+    let staged = propose_fragments(replica, entries.ahead);
     // All other lands wait while the log judges this one. So read a long land's rows from disk now,
     // to make that wait short.
     let preload = async {
@@ -268,10 +299,36 @@ async fn propose(replica: &Replica, budget: &Budget, ready: Ready, cost: LandCos
         replica.compute(budget, dry_run).await.map(drop)
     };
     try_join(staged, preload).await?;
-    match propose_verdict(replica, entries.verdict, cost).await? {
-        Outcome::Landed(seq) => Ok(seq),
-        other => Err(unexpected(other)),
+    Ok(entries.verdict)
+}
+
+/// Stages the fragments of a long land, or of a long save of a draft.
+pub(super) async fn propose_fragments(replica: &Replica, fragments: Vec<Command>) -> Result<()> {
+    let send = |command: Command| async move { replica.propose(command.encode()).await.map(drop) };
+    stream::iter(fragments).map(Ok).try_for_each_concurrent(FRAGMENTS_AT_ONCE, send).boxed().await
+}
+
+/// Proposes a land's last entry, and judges the land again whenever its policies have changed.
+async fn propose_judged(
+    replica: &Replica,
+    budget: &Budget,
+    gate: &Arc<PolicyGate>,
+    mut policy_version: Option<u64>,
+    entry: Bytes,
+    cost: LandCost,
+) -> Result<Seq> {
+    for _ in 0..JUDGEMENTS_MAX {
+        let judged = EntryHeader::judged_by(&entry, policy_version).map_err(disk_error)?;
+        match propose_verdict(replica, judged, cost).await? {
+            Ok(Outcome::Landed(seq)) => return Ok(seq),
+            Ok(other) => return Err(unexpected(other)),
+            Err(Refusal::PolicyChanged) => {
+                policy_version = Box::pin(gate.judge_again(replica, budget)).await?
+            }
+            Err(refusal) => return Err(refusal_error(refusal)),
+        }
     }
+    Err(refusal_error(Refusal::PolicyChanged))
 }
 
 /// About how much memory a land takes on this replica, beside the request itself.
@@ -286,6 +343,8 @@ fn verdict_label(verdict: &Result<Seq>) -> &'static str {
     match verdict.as_ref().map_err(|refusal| refusal.code) {
         Ok(_) => "accepted",
         Err(ErrorCode::Conflict) => "conflict",
+        Err(ErrorCode::Stale) => "stale",
+        Err(ErrorCode::Policy) => "policy",
         Err(ErrorCode::ChangeIdReused) => "change_id_reused",
         Err(ErrorCode::Unauthenticated | ErrorCode::Forbidden) => "denied",
         Err(ErrorCode::Overloaded) => "overloaded",

@@ -8,6 +8,7 @@ mod history;
 mod land;
 mod objects;
 mod pacing;
+mod policy_gate;
 mod staging;
 mod uploads;
 mod validate;
@@ -37,15 +38,18 @@ use trunkline_protocol::{
     Summary,
 };
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
-use trunkline_state::{Outcome, Reply, decode_reply, find_change};
+use trunkline_state::{
+    DRAFTS_FEATURE_LEVEL, Outcome, Refusal, Reply, StateInfo, decode_reply, find_change,
+};
 use trunkline_store::BlobStore;
 
-pub use self::staging::stage as stage_draft_contents;
 use crate::state::{LiveState, State, refusal_error};
 use crate::{Limits, feature_level, garbage, maintenance, write_behind};
 
 /// How long a read waits for this replica to reach a trunk number, or to compute derived data.
 const READ_WAIT_MAX: Duration = Duration::from_secs(1);
+/// A new cluster raises its feature level about a second after it starts.
+const FEATURE_LEVEL_WAIT: Duration = Duration::from_secs(3);
 const STORED_BLOBS_CACHE_ENTRIES: usize = 1 << 20;
 
 /// The settings and components from which [`Replica::start`] builds a replica.
@@ -119,6 +123,7 @@ impl Replica {
         }
         tasks.spawn(write_behind::keep_storing(replica.clone()));
         tasks.spawn(garbage::keep_collecting(replica.clone()));
+        tasks.spawn(drafts::keep_landing(replica.clone()));
         tasks.spawn(maintenance::run(replica.clone()));
         tasks.spawn(feature_level::keep_raising(replica.log.clone(), state.clone()));
         (replica, tasks)
@@ -185,6 +190,17 @@ impl Replica {
         self.check_ready()?;
         let confirmed = self.log.read_barrier().await;
         confirmed.map_err(|cause| log_error(cause).with_seq(self.state.info().head))
+    }
+
+    /// Waits briefly until the cluster's feature level allows drafts and policies.
+    async fn reach_drafts_level(&self) -> Result<()> {
+        self.reach_feature_level(DRAFTS_FEATURE_LEVEL).await.map(drop)
+    }
+
+    async fn reach_feature_level(&self, level: u32) -> Result<StateInfo> {
+        let enabled = self.state.reach(|info| info.feature_level >= level);
+        let too_old = |_| refusal_error(Refusal::FeatureNotEnabled(level));
+        timeout(FEATURE_LEVEL_WAIT, enabled).await.map_err(too_old)
     }
 
     /// Proposes a command to the log, and returns its outcome once it is committed.
@@ -373,7 +389,7 @@ impl WriteService for Replica {
     }
 
     async fn land(&self, context: &RequestContext, request: LandRequest) -> Result<Seq> {
-        land::land(self, context, request).await
+        land::land(self, context, request, Vec::new()).await
     }
 }
 

@@ -12,7 +12,7 @@ use trunkline_derived::DerivedData;
 use trunkline_model::LandCost;
 use trunkline_protocol::{Result, Role};
 use trunkline_repo::RequestContext;
-use trunkline_state::{EntryHeader, Outcome, Refusal, StateInfo};
+use trunkline_state::{EntryHeader, Refusal, Reply, StateInfo};
 
 use super::{Replica, disk_error};
 use crate::state::refusal_error;
@@ -34,10 +34,10 @@ pub(super) async fn propose_verdict(
     replica: &Replica,
     entry: Bytes,
     cost: LandCost,
-) -> Result<Outcome> {
+) -> Result<Reply> {
     let work = WORK_PER_MIB * (cost.memory_bytes() >> 20) as u32;
     if cost.rows <= LARGE_LAND_ROWS {
-        return replica.propose_slow(entry, work).await?.map_err(refusal_error);
+        return replica.propose_slow(entry, work).await;
     }
     let (state, deadline) = (&replica.state, Instant::now() + TURN_PATIENCE);
     let mut next_turn = 0;
@@ -53,7 +53,7 @@ pub(super) async fn propose_verdict(
         let entry = EntryHeader::for_turn(&entry, turn).map_err(disk_error)?;
         match replica.propose_slow(entry, work).await? {
             Err(Refusal::TurnTaken) => next_turn = turn + 1,
-            reply => return reply.map_err(refusal_error),
+            reply => return Ok(reply),
         }
     }
 }

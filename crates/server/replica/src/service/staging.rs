@@ -20,8 +20,6 @@ use crate::state::{LiveState, refusal_error};
 /// A request starts no further batch after this time, so that it is answered before a regional
 /// cache gives up on it.
 const COPY_TIME_SLICE: Duration = Duration::from_secs(2);
-/// A new cluster raises its feature level about a second after it starts.
-const FEATURE_LEVEL_WAIT: Duration = Duration::from_secs(3);
 /// A save is answered within seconds even if the blob store hangs.
 const PUT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A large batch gets more time, as if the blob store took 256 KiB a second.
@@ -54,9 +52,7 @@ fn remember_staged(replica: &Replica, week: Week, object: &Object) {
 
 async fn current_week(replica: &Replica) -> Result<Week> {
     replica.check_ready()?;
-    let enabled = replica.state.reach(|info| info.feature_level >= STAGING_FEATURE_LEVEL);
-    let too_old = |_| refusal_error(Refusal::FeatureNotEnabled(STAGING_FEATURE_LEVEL));
-    Ok(timeout(FEATURE_LEVEL_WAIT, enabled).await.map_err(too_old)?.week())
+    Ok(replica.reach_feature_level(STAGING_FEATURE_LEVEL).await?.week())
 }
 
 /// Ends a request that has copied contents for a while. Each batch leaves a record, so the same
@@ -112,7 +108,7 @@ pub(super) async fn upload(
 
 /// Checks the contents of drafts, and makes sure that each has landed or is freshly staged. Returns
 /// the week in which the versions count as saved.
-pub async fn stage(
+pub(super) async fn stage(
     replica: &Replica,
     context: &RequestContext,
     stack: &[NewChangeset],

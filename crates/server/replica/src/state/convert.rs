@@ -26,6 +26,15 @@ pub(crate) fn refusal_error(refusal: Refusal) -> Error {
         Refusal::Conflict(conflicts) => {
             Error::conflict(conflicts.into_iter().map(|it| (it.path, it.touched_by)))
         }
+        Refusal::Stale(paths) => {
+            let (paths, touched_by) = paths.into_iter().map(|it| (it.path, it.touched_by)).unzip();
+            Error { paths, touched_by, ..Error::new(ErrorCode::Stale, message) }
+        }
+        Refusal::DraftChanged => Error::new(ErrorCode::Stale, message),
+        Refusal::DraftLanded(seq) => Error::new(ErrorCode::Landed, message).with_seq(seq),
+        Refusal::DraftFull => Error::too_large(message),
+        Refusal::ChangeIdOfDraft(_) => Error::forbidden(message),
+        Refusal::PolicyChanged => Error::unavailable(message),
         Refusal::StagingFull | Refusal::TurnTaken => Error::overloaded(message),
         // A late duplicate of the entry may still succeed, so these must not sound final.
         Refusal::FragmentsMissing | Refusal::UploadExpired | Refusal::FeatureNotEnabled(_) => {

@@ -26,10 +26,11 @@ use tokio::sync::{Notify, watch};
 use trunkline_consensus::{Chunks, Digest, Machine, Snapshot, StagedState};
 use trunkline_database::{Database, DiskFolder, Folder, TableOptions};
 use trunkline_derived::LandSource;
+use trunkline_policy::Policies;
 use trunkline_protocol::Revocations;
 use trunkline_state::{
-    EntryHeader, Reply, StateInfo, Table, Tables, TokenId, Writes, check_feature_level,
-    encode_reply, revocations,
+    EntryHeader, PolicyEdit, Reply, StateInfo, Table, Tables, TokenId, Writes, check_feature_level,
+    encode_reply, policies_in_force, revocations,
 };
 
 pub(crate) use convert::{proposal_error, refusal_error, summary, token_id};
@@ -59,6 +60,8 @@ pub fn state_folder(path: PathBuf) -> Arc<dyn Folder> {
 pub(crate) struct Progress {
     pub(crate) info: StateInfo,
     pub(crate) revocations: Arc<Revocations>,
+    /// The policies whose version is in `info`.
+    policies: Arc<Policies>,
     /// Changes when a peer's snapshot replaces the state.
     pub(crate) generation: u64,
 }
@@ -132,6 +135,12 @@ impl State {
 
     pub(crate) fn progress(&self) -> Progress {
         self.0.progress.borrow().clone()
+    }
+
+    /// The policies in force after the last batch, with their version.
+    pub(crate) fn policies(&self) -> (Option<u64>, Arc<Policies>) {
+        let progress = self.0.progress.borrow();
+        (progress.info.policy_version, progress.policies.clone())
     }
 
     /// Wakes after every batch, once its writes can be read.
@@ -213,6 +222,7 @@ impl State {
         let progress = Progress {
             info,
             revocations: Arc::new(Revocations(revocations(&live)?)),
+            policies: with_edits(Arc::default(), policies_in_force(&live)?),
             generation: live.database.generation(),
         };
         let live = Arc::new(live);
@@ -236,6 +246,7 @@ impl State {
         if progress.info.revocations_version != applied.info.revocations_version {
             progress.revocations = Arc::new(Revocations(revocations(&*live)?));
         }
+        progress.policies = with_edits(progress.policies, applied.policy_edits);
         if progress.info != applied.info {
             self.0.progress.send_replace(Progress { info: applied.info, ..progress });
         }
@@ -262,6 +273,13 @@ impl State {
         let adopted = made_current.and_then(|()| self.adopt(live));
         adopted.map(drop).inspect_err(|_| *self.0.live.write() = None)
     }
+}
+
+fn with_edits(mut policies: Arc<Policies>, edits: Vec<PolicyEdit>) -> Arc<Policies> {
+    for PolicyEdit { folder, text, is_imported } in edits {
+        Arc::make_mut(&mut policies).set(&folder, text.as_deref(), is_imported);
+    }
+    policies
 }
 
 #[async_trait]

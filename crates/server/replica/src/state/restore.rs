@@ -3,8 +3,8 @@
 use std::io::{self, ErrorKind};
 
 use trunkline_consensus::Machine;
-use trunkline_model::Changeset;
-use trunkline_state::Proposal;
+use trunkline_model::{Changeset, Extensions};
+use trunkline_state::{Command, DRAFTS_FEATURE_LEVEL, EntryHeader, Proposal};
 
 use super::State;
 
@@ -25,7 +25,17 @@ impl State {
             if parent != before.head_id {
                 return Err(refused("it does not follow the one before"));
             }
+            if before.feature_level < DRAFTS_FEATURE_LEVEL
+                && header.extensions.get(Extensions::POLICY_EDITS).is_some()
+            {
+                self.apply_batch(
+                    &[Command::RaiseFeatureLevel(DRAFTS_FEATURE_LEVEL).encode()],
+                    None,
+                )?;
+            }
+            // The changeset met the policies when it first landed.
             let entry = Proposal::restore_entry(before.head, header, &changes);
+            let entry = EntryHeader::judged_by(&entry, before.policy_version)?;
             drop(changes);
             if let Some(Err(refusal)) = self.apply_batch(&[entry], None)?.pop() {
                 return Err(refused(&refusal.to_string()));

@@ -110,7 +110,12 @@ fn states_that_differ_have_different_digests() {
 #[test]
 fn a_command_from_a_higher_feature_level_is_refused_unread() {
     let (mut trunk, level) = (Trunk::default(), FEATURE_LEVEL + 1);
-    let header = codec::encode(&EntryHeader { feature_level: level, memory_bytes: 0, turn: None });
+    let header = codec::encode(&EntryHeader {
+        feature_level: level,
+        memory_bytes: 0,
+        turn: None,
+        policy_version: None,
+    });
     let entry = Bytes::from([&header[..], b"a command that this version lacks"].concat());
     assert_eq!(trunk.apply(entry), Err(Refusal::FeatureNotEnabled(level)));
     assert_eq!(trunk.land(0, "next", "a"), Ok(1));

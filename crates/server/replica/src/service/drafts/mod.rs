@@ -1,57 +1,218 @@
-//! Drafts and their review.
+//! Drafts and their review. Each kind of request has a file, and this file holds shared code.
+//!
+//! Every request about a draft first confirms that this replica is current. A refusal or an answer
+//! therefore covers every record that was acknowledged before the request, on any node.
+
+mod base_tree;
+mod read;
+mod rebase;
+mod review;
+mod save;
+mod stack;
+mod submit;
+mod waiting;
+
+use std::time::Duration;
 
 use async_trait::async_trait;
+use metrics::counter;
+use tokio::time::timeout;
 use trunkline_model::{
-    ChangeId, DraftChange, DraftVersion, EventNumber, Page, RepoPath, VersionNumber,
+    ChangeId, DraftChange, DraftState, DraftVersion, EventNumber, Page, RepoPath, RetryId,
+    VersionNumber, codec,
 };
 use trunkline_protocol::{
-    Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, Result, SaveRequest,
-    SubmitRequest, Submitted,
+    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, ErrorCode, Result,
+    Role, SaveRequest, SubmitRequest, Submitted,
 };
 use trunkline_repo::{DraftService, RequestContext};
+use trunkline_state::{
+    DraftCommand, DraftOperation, DraftReceipt, DraftRecord, Outcome, Refusal, StateInfo,
+    read_version,
+};
+pub(crate) use waiting::keep_landing;
 
-use super::Replica;
+use super::land::propose_fragments;
+use super::{READ_WAIT_MAX, Replica, disk_error, unexpected};
+use crate::state::{LiveState, refusal_error, token_id};
+
+/// How many drafts one stack may hold. Reading any of them reads all that lie beneath it.
+const STACK_DRAFTS_MAX: usize = 100;
+/// Every reader of a draft gets the messages of all its versions.
+const MESSAGE_BYTES_MAX: usize = 64 << 10;
+/// How often a request starts over because the draft changed, before its caller is told to retry.
+const ATTEMPTS_MAX: usize = 8;
+/// The least that a record counts against the caller's upload quota, since records are kept for good.
+const RECORD_BYTES_MIN: usize = 4096;
 
 #[async_trait]
 impl DraftService for Replica {
-    async fn save_drafts(&self, _: &RequestContext, _: SaveRequest) -> Result<Vec<VersionNumber>> {
-        Err(Error::unsupported("this replica does not keep drafts"))
+    async fn save_drafts(
+        &self,
+        context: &RequestContext,
+        request: SaveRequest,
+    ) -> Result<Vec<VersionNumber>> {
+        self.begin_draft_write(context).await?;
+        save::save(self, context, request).await
     }
 
-    async fn update_draft(&self, _: &RequestContext, _: DraftUpdate) -> Result<Draft> {
-        Err(Error::unsupported("this replica does not keep drafts"))
+    async fn update_draft(&self, context: &RequestContext, update: DraftUpdate) -> Result<Draft> {
+        self.begin_draft_write(context).await?;
+        let DraftUpdate { id, retry_id, action } = update;
+        if find_receipt(self, context, &id, retry_id).await?.is_none() {
+            match action {
+                DraftAction::Review(new) => review::review(self, context, &id, retry_id, new).await,
+                DraftAction::Check(result) => {
+                    review::check(self, context, &id, retry_id, result).await
+                }
+                DraftAction::Rebase => rebase::rebase(self, context, &id, retry_id).await,
+                DraftAction::Abandon => review::abandon(self, context, &id, retry_id).await,
+                DraftAction::CancelSubmit => {
+                    review::cancel_submit(self, context, &id, retry_id).await
+                }
+            }?;
+        }
+        read::draft(self, context, id).await
     }
 
-    async fn submit_draft(&self, _: &RequestContext, _: SubmitRequest) -> Result<Submitted> {
-        Err(Error::unsupported("this replica does not keep drafts"))
+    async fn submit_draft(
+        &self,
+        context: &RequestContext,
+        request: SubmitRequest,
+    ) -> Result<Submitted> {
+        self.begin_draft_write(context).await?;
+        submit::submit(self, context, request).await
     }
 
-    async fn draft(&self, _: &RequestContext, _: ChangeId) -> Result<Draft> {
-        Err(Error::unsupported("this replica does not keep drafts"))
+    async fn draft(&self, context: &RequestContext, id: ChangeId) -> Result<Draft> {
+        self.confirm().await?;
+        read::draft(self, context, id).await
     }
 
-    async fn list_drafts(&self, _: &RequestContext, _: DraftQuery) -> Result<DraftPage> {
-        Err(Error::unsupported("this replica does not keep drafts"))
+    async fn list_drafts(&self, context: &RequestContext, query: DraftQuery) -> Result<DraftPage> {
+        self.confirm().await?;
+        read::list(self, context, query).await
     }
 
-    async fn draft_version(&self, _: &RequestContext, _: VersionNumber) -> Result<DraftVersion> {
-        Err(Error::unsupported("this replica does not keep drafts"))
+    async fn draft_version(
+        &self,
+        context: &RequestContext,
+        number: VersionNumber,
+    ) -> Result<DraftVersion> {
+        read::version(self, context, number).await
     }
 
     async fn draft_changes(
         &self,
-        _: &RequestContext,
-        _: VersionNumber,
-        _: RepoPath,
+        context: &RequestContext,
+        number: VersionNumber,
+        after: RepoPath,
     ) -> Result<Page<DraftChange, RepoPath>> {
-        Err(Error::unsupported("this replica does not keep drafts"))
+        read::changes(self, context, number, after).await
     }
 
     async fn draft_events(
         &self,
-        _: &RequestContext,
-        _: Option<EventNumber>,
+        context: &RequestContext,
+        from: Option<EventNumber>,
     ) -> Result<DraftEvents> {
-        Err(Error::unsupported("this replica does not keep drafts"))
+        read::events(self, context, from).await
     }
+}
+
+impl Replica {
+    async fn begin_draft_write(&self, context: &RequestContext) -> Result<()> {
+        if context.caller().grant.role < Role::Land {
+            return Err(Error::forbidden(
+                "this token may only read; ask for one with the role land",
+            ));
+        }
+        self.confirm().await?;
+        self.reach_drafts_level().await
+    }
+}
+
+async fn find_receipt(
+    replica: &Replica,
+    context: &RequestContext,
+    id: &ChangeId,
+    retry_id: RetryId,
+) -> Result<Option<DraftReceipt>> {
+    let (id, actor) = (id.clone(), context.caller().actor());
+    let read = move |live: &LiveState| DraftReceipt::read(live, &id, &actor, retry_id);
+    replica.compute(&context.budget, move |_, live| read(live).map_err(disk_error)).await
+}
+
+/// Proposes an operation in the caller's name, and charges it to the caller's quota.
+async fn record(
+    replica: &Replica,
+    context: &RequestContext,
+    id: &ChangeId,
+    retry_id: RetryId,
+    operation: DraftOperation,
+) -> Result<Result<DraftReceipt, Refusal>> {
+    let caller = context.caller();
+    let (token, actor, time) = (Some(token_id(caller)), caller.actor(), trunkline_auth::now());
+    let command = DraftCommand { token, actor, time, id: id.clone(), retry_id, operation };
+    context.budget.spend_upload_quota(codec::encoded_len(&command).max(RECORD_BYTES_MIN) as u64)?;
+    propose(replica, command).await
+}
+
+/// Returns once this replica has applied the command, so that the caller can read its effect.
+async fn propose(
+    replica: &Replica,
+    command: DraftCommand,
+) -> Result<Result<DraftReceipt, Refusal>> {
+    let entries = command.into_entries(replica.entry_bytes);
+    propose_fragments(replica, entries.ahead).await?;
+    let receipt = match replica.propose_slow(entries.verdict, Duration::ZERO).await? {
+        Ok(Outcome::Drafted(receipt)) => receipt,
+        Ok(other) => return Err(unexpected(other)),
+        Err(refusal) => return Ok(Err(refusal)),
+    };
+    counter!("trunkline_draft_records_total").increment(1);
+    let applied = replica.state.reach(|info| info.last_draft_event() >= receipt.event);
+    if timeout(READ_WAIT_MAX, applied).await.is_err() {
+        replica.confirm().await?;
+    }
+    Ok(Ok(receipt))
+}
+
+fn read_record(live: &LiveState, id: &ChangeId) -> Result<DraftRecord> {
+    let unknown = || Error::not_found(format!("there is no draft {:?}", id.as_str()));
+    DraftRecord::read(live, id).map_err(disk_error)?.ok_or_else(unknown)
+}
+
+fn read_existing_version(live: &LiveState, number: VersionNumber) -> Result<DraftVersion> {
+    let unknown = || Error::not_found(format!("there is no version {number}"));
+    read_version(live, number).map_err(disk_error)?.ok_or_else(unknown)
+}
+
+/// The state of a draft whose newest version is `newest`.
+fn state_of(record: &DraftRecord, newest: &DraftVersion, info: &StateInfo) -> DraftState {
+    match record.state {
+        DraftState::Open if info.has_expired(newest.week) => DraftState::Expired,
+        state => state,
+    }
+}
+
+fn require_open(record: &DraftRecord, newest: &DraftVersion, info: &StateInfo) -> Result<()> {
+    let id = record.id.as_str();
+    match (record.landed_as, state_of(record, newest, info)) {
+        (Some(seq), _) => Err(refusal_error(Refusal::DraftLanded(seq))),
+        (None, DraftState::Abandoned) => Err(Error::invalid(format!(
+            "the draft {id:?} was abandoned; save it again to reopen it"
+        ))),
+        (None, DraftState::Expired) => Err(expired(&record.id)),
+        (None, _) => Ok(()),
+    }
+}
+
+fn expired(id: &ChangeId) -> Error {
+    let message = format!("the draft {:?} has expired; save it again to reopen it", id.as_str());
+    Error::new(ErrorCode::Expired, message)
+}
+
+fn keeps_changing() -> Error {
+    Error::unavailable("the draft keeps changing; send the request again")
 }

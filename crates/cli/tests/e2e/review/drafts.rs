@@ -1,0 +1,245 @@
+//! A draft from its first save to its land.
+
+use serde_json::{Value, json};
+
+use super::{NONE, Person, needs};
+use crate::harness::Cluster;
+
+const POLICY: &str = "owners = ['olga']\n[check.test]\nby = 'ci'";
+
+/// The events of the feed from `from` on, as far as they come within two seconds.
+fn events(cluster: &Cluster, node: &str, from: u64) -> Vec<Value> {
+    let answer = cluster.curl(node, &format!("/v1/drafts/watch?from={from}"), &["--max-time", "2"]);
+    let text = String::from_utf8(answer.body).unwrap();
+    text.lines()
+        .filter_map(|line| line.strip_prefix("data: "))
+        .map(|it| serde_json::from_str(it).unwrap())
+        .collect()
+}
+
+#[test]
+fn a_draft_is_saved_tested_approved_and_submitted() {
+    let cluster = Cluster::start();
+    let [ada, olga, ci] = ["ada", "olga", "ci"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[("lib/POLICY", POLICY), ("lib/a", "one")]);
+    let lacking = ["approval of lib/a from olga", "check of lib/a from ci"];
+    assert_eq!(ada.land("fix", &[("lib/a", "two")]).needs(), lacking);
+
+    assert_eq!(ada.save("fix", &[("lib/a", "two")]), "d1");
+    assert_eq!(ada.save("fix", &[("lib/a", "two")]), "d1", "a repeated save makes no version");
+    let refusal = ada.submit("fix").refused(409, "policy");
+    assert_eq!(needs(&refusal), lacking);
+    let message = "the draft cannot land yet:\n\
+        - \"lib/a\" needs 1 approval from an owner who is not an author (olga)\n\
+        - \"lib/a\" needs ci to report that the check `test` passed";
+    assert_eq!(refusal["message"], message);
+    assert_eq!([olga.list("reviewer=olga"), olga.list("author=ada&path=lib/")], [["fix"], ["fix"]]);
+    assert_eq!(
+        [olga.list("reviewer=ci"), olga.list("author=olga"), olga.list("path=li")],
+        [NONE; 3]
+    );
+
+    // Each of these is refused, and leaves no event.
+    ada.check("fix", "test", "d1", true).refused(403, "forbidden");
+    ci.check("fix", "test", "1", true).refused(400, "invalid");
+    ci.check("fix", "test", "9+d1", true).refused(400, "invalid");
+    olga.act("fix", "review", json!({"version": "d2", "vote": "approve"})).refused(400, "invalid");
+    olga.act("fix", "review", json!({"vote": "approve"})).refused(400, "invalid");
+    olga.act("other", "review", json!({"version": "d1", "vote": "approve"}))
+        .refused(404, "not_found");
+    olga.act("fix", "abandon", Value::Null).refused(403, "forbidden");
+    olga.land("fix", &[]).refused(403, "forbidden");
+    Person::named(&cluster, "olga --role read")
+        .act("fix", "review", json!({"vote": "block"}))
+        .refused(403, "forbidden");
+
+    assert_eq!(needs(&ci.check("fix", "test", "d1", false).ok()), lacking);
+    ci.check("fix", "test", "1+d1", true).ok();
+    assert_eq!(olga.vote("fix", "d1", "approve"), NONE);
+    assert_eq!(olga.submit("fix").ok(), json!({"seq": 2}));
+    assert_eq!(ada.submit("fix").ok(), json!({"seq": 2}));
+    assert_eq!(cluster.run("cat lib/a").ok(), "two");
+    let landed = ada.get("/v1/changeset/2").ok();
+    assert_eq!(
+        [&landed["author"], &landed["landed_by"], &landed["message"]],
+        ["ada", "olga", "Change fix"]
+    );
+    assert_eq!(
+        (&ada.draft("fix")["state"], &ada.draft("fix")["seq"]),
+        (&json!("landed"), &json!(2))
+    );
+    olga.act("fix", "review", json!({"vote": "block"})).refused(409, "landed");
+    ada.save_with("fix", &[], json!({})).refused(409, "landed");
+    assert_eq!((ada.list(""), ada.list("state=landed")), (vec![], vec!["fix".into()]));
+
+    for node in ["replica-2", "cache-1"] {
+        let events = events(&cluster, node, 1);
+        let kinds = Vec::from_iter(
+            events.iter().map(|it| (it["event"].as_u64().unwrap(), it["kind"].as_str().unwrap())),
+        );
+        assert_eq!(
+            kinds,
+            Vec::from_iter((1..).zip(["saved", "run", "checked", "checked", "voted", "landed"]))
+        );
+        assert_eq!([&events[1]["id"], &events[1]["run"], &events[1]["at"]], ["fix", "test", "d1"]);
+    }
+}
+
+#[test]
+fn a_save_must_fit_its_base_and_replace_the_newest_version() {
+    let cluster = Cluster::small();
+    let [ada, bob] = ["ada", "bob --path docs"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[("a", "one"), ("dir/b", "two")]);
+    for files in [[("gone", "-")], [("dir", "-")], [("dir", "file")], [("a/b/c", "beneath a file")]]
+    {
+        ada.save_with("x", &files, json!({})).refused(400, "invalid");
+    }
+    ada.save_with("x", &[], json!({"base": 2})).refused(400, "invalid");
+    ada.save_with("x", &[], json!({"parent": "d9"})).refused(400, "invalid");
+    bob.save_with("x", &[("a", "outside")], json!({})).refused(403, "forbidden");
+    ada.get("/v1/draft/x").refused(404, "not_found");
+
+    assert_eq!(ada.save("x", &[("a", "-"), ("a/b", "new"), ("dir", "file"), ("dir/b", "-")]), "d1");
+    let second =
+        || ada.save_with("x", &[("a", "2")], json!({"replaces": "d1", "retry_id": "r"})).ok();
+    assert_eq!([second(), second()], [json!({"version": "d2"}), json!({"version": "d2"})]);
+    ada.save_with("x", &[("a", "3")], json!({"replaces": "d1"})).refused(409, "stale");
+    assert_eq!(ada.save("x", &[("a", "3")]), "d3");
+    assert_eq!(second()["version"], "d2", "a late retry does not undo a later save");
+    ada.act("x", "submit", json!({"version": "d2"})).refused(409, "stale");
+    bob.submit("x").refused(403, "forbidden");
+
+    assert_eq!(ada.act("x", "abandon", Value::Null).ok()["state"], "abandoned");
+    ada.submit("x").refused(400, "invalid");
+    assert_eq!(ada.save("x", &[("a", "3")]), "d4");
+    // With no policy, an author may as well land the change directly.
+    ada.land("x", &[("a", "4")]).ok();
+    assert_eq!(ada.draft("x")["state"], "landed");
+}
+
+#[test]
+fn comments_form_threads_that_can_be_resolved() {
+    let cluster = Cluster::small();
+    let [ada, bob] = ["ada", "bob"].map(|name| Person::named(&cluster, name));
+    ada.save("a%2Fb%20c", &[("a", "one\n")]);
+    let review = |who: &Person<'_>, body| who.act("a%2Fb%20c", "review", body);
+    let first = json!({"comments": [{"text": "Why?", "path": "a", "line": 1}], "retry_id": "r"});
+    review(&bob, first.clone()).ok();
+    let thread = review(&bob, first).ok()["threads"][0]["id"].clone();
+    review(&ada, json!({"comments": [{"text": "No such thread", "thread": 1}]}))
+        .refused(400, "invalid");
+    review(&ada, json!({"comments": [{"text": "No path", "line": 1}]})).refused(400, "invalid");
+    let reply = json!({"message": "Thanks", "comments": [{"text": "Because", "thread": thread}], "resolve": [thread]});
+    let draft = review(&ada, reply).ok();
+    let shown = draft["threads"].as_array().unwrap().iter().map(|thread| {
+        let comments = thread["comments"].as_array().unwrap().iter();
+        json!([
+            thread["resolved"],
+            Vec::from_iter(comments.map(|it| [&it["by"], &it["text"], &it["line"]]))
+        ])
+    });
+    let expected = json!([
+        [true, [["bob", "Why?", 1], ["ada", "Because", null]]],
+        [false, [["ada", "Thanks", null]]]
+    ]);
+    assert_eq!((&draft["id"], Value::from_iter(shown)), (&json!("a/b c"), expected));
+}
+
+#[test]
+fn an_approval_lapses_with_its_files_and_only_the_servers_clean_rebase_keeps_it() {
+    let cluster = Cluster::small();
+    let [ada, olga, ci] = ["ada", "olga", "ci"].map(|name| Person::named(&cluster, name));
+    let admin = Person::admin(&cluster);
+    cluster.land("Start", &[("POLICY", POLICY), ("a", "1\n2\n3\n4\n5\n"), ("b", "b")]);
+    let (mine, theirs) = ("one\n2\n3\n4\n5\n", "1\n2\n3\n4\nfive\n");
+    for id in ["merged", "resaved"] {
+        let version = ada.save(id, &[("a", mine), (id, "first")]);
+        olga.vote(id, &version, "approve");
+        ci.check(id, "test", &version, true).ok();
+    }
+    admin.land_with("theirs", &[("a", theirs)], json!({"override": "A test"})).ok();
+    assert_eq!(ada.submit("merged").refused(409, "conflict")["paths"], json!(["a"]));
+    assert_eq!(needs(&ada.draft("merged")), ["rebase of a from "]);
+
+    // The same bytes on a newer base would undo the land in between.
+    ada.save("resaved", &[("a", mine), ("resaved", "first")]);
+    assert_eq!(
+        ada.submit("resaved").needs(),
+        ["approval of a from olga", "check of a,resaved from ci"]
+    );
+    ada.save("resaved", &[("resaved", "second")]);
+    assert_eq!(olga.vote("resaved", "d3", "approve")[0], "approval of resaved from olga");
+
+    // An owner who asks for the rebase does not become an author.
+    let rebased = olga.act("merged", "rebase", Value::Null).ok();
+    assert_eq!((needs(&rebased), &rebased["authors"]), (vec![], &json!(["ada"])));
+    ada.submit("merged").ok();
+    assert_eq!(cluster.run("cat a").ok(), "one\n2\n3\n4\nfive\n");
+
+    ada.save_with("clash", &[("a", "uno\n2\n3\n4\n5\n"), ("b", "-")], json!({"base": 1})).ok();
+    assert_eq!(
+        ada.act("clash", "rebase", Value::Null).refused(409, "conflict")["paths"],
+        json!(["a"])
+    );
+    assert_eq!(ada.draft("clash")["versions"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_stack_lands_whole_and_follows_its_parents() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[("POLICY", "owners = ['olga']"), ("a", "1\n2\n3\n4\n5\n")]);
+    ada.save("low", &[("a", "one\n2\n3\n4\n5\n")]);
+    ada.save_with("mid", &[("a", "one\n2\n3\n4\nfive\n")], json!({"parent": "d1"})).ok();
+    ada.save_with("top", &[("a", "-"), ("b", "new")], json!({"parent": "d2"})).ok();
+    ada.save_with("low", &[], json!({"parent": "d3"})).refused(400, "invalid");
+    assert_eq!(olga.vote("mid", "d2", "approve"), ["approval of a from olga"]);
+    assert_eq!(ada.submit("mid").refused(409, "policy")["needs"][0]["id"], "low");
+
+    ada.save("low", &[("a", "uno\n2\n3\n4\n5\n")]);
+    olga.vote("low", "d4", "approve");
+    assert_eq!(ada.submit("mid").needs(), ["rebase of  from "]);
+    assert_eq!(needs(&ada.act("mid", "rebase", Value::Null).ok()), NONE);
+    ada.save_with("top", &[("a", "-"), ("b", "new")], json!({"parent": "d5"})).ok();
+    assert_eq!(ada.submit("mid").ok()["seq"], 3);
+    assert_eq!(
+        (cluster.run("cat a").ok(), &ada.draft("low")["seq"]),
+        ("uno\n2\n3\n4\nfive\n".into(), &json!(2))
+    );
+
+    // The lands of its own parents are no conflict for the rest of the stack.
+    assert_eq!(olga.vote("top", "d6", "approve"), NONE);
+    assert_eq!(ada.submit("top").ok()["seq"], 4);
+}
+
+#[test]
+fn a_draft_of_many_files_is_saved_in_several_entries_and_submitted() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[("POLICY", "owners = ['olga']")]);
+    let paths =
+        Vec::from_iter((0..9000).map(|n| format!("a-folder-with-a-long-name/{}/file-{n}", n % 50)));
+    let files = Vec::from_iter(paths.iter().map(|path| (path.as_str(), "the same")));
+    assert_eq!(ada.land("sweep", &files).refused(409, "policy")["needs"][0]["path_count"], 9000);
+    let version = ada.save("sweep", &files);
+    assert_eq!(olga.vote("sweep", &version, "approve"), NONE);
+    ada.submit("sweep").ok();
+    assert_eq!(ada.get("/v1/changeset/2").ok()["changes"].as_array().unwrap().len(), 9000);
+}
+
+#[test]
+fn a_land_is_stale_if_a_path_that_it_asserts_unchanged_was_touched() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    cluster.land("Start", &[("lib/a", "1"), ("lib/b", "1"), ("docs/c", "1")]);
+    cluster.land("Theirs", &[("lib/a", "2"), ("new", "2")]);
+    let land = |unchanged: Value| {
+        ada.land_with("mine", &[("x", "1")], json!({"base": 1, "unchanged": unchanged}))
+    };
+    let refusal =
+        land(json!(["new", "lib/", "lib/a", "lib/b", "docs", "absent/d"])).refused(409, "stale");
+    assert_eq!(refusal["paths"], json!(["lib", "lib/a", "new"]));
+    land(Value::from_iter((0..1001).map(|n| n.to_string()))).refused(413, "too_large");
+    assert_eq!(land(json!(["lib/b", "docs", "absent/d"])).ok()["seq"], 3);
+    assert_eq!(land(json!(["lib/a"])).ok()["seq"], 3, "a retry gets its number");
+}

@@ -1,0 +1,73 @@
+//! A submit that waits for a draft's needs.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::{Person, needs};
+use crate::harness::{Cluster, wait_until};
+
+#[track_caller]
+fn start_waiting(person: &Person<'_>, id: &str) -> Vec<String> {
+    let reply = person.act(id, "submit", json!({"wait": true}));
+    assert_eq!(reply.0, 202, "{}", reply.1);
+    needs(&reply.1)
+}
+
+fn wait_for_land(person: &Person<'_>, id: &str) {
+    wait_until("the draft has landed", || person.draft(id)["state"] == "landed");
+}
+
+/// Waits until the submit is cancelled, and gives the reason.
+fn wait_for_cancel(person: &Person<'_>, id: &str) -> String {
+    wait_until("the submit no longer waits", || person.draft(id)["waiting"].is_null());
+    let draft = person.draft(id);
+    assert_eq!(draft["state"], "open");
+    let mut events = draft["events"].as_array().unwrap().iter();
+    events.rfind(|it| it["kind"] == "submit_cancelled").unwrap()["reason"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_waiting_stack_lands_with_its_last_approval_after_the_leader_has_crashed() {
+    let cluster = Cluster::start();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[("POLICY", "owners = ['olga']")]);
+    ada.save("low", &[("a", "1")]);
+    ada.save_with("top", &[("b", "1")], json!({"parent": "d1"})).ok();
+    olga.vote("top", "d2", "approve");
+    assert_eq!(start_waiting(&ada, "top"), ["approval of a from olga"]);
+    cluster.stop(&cluster.leader(), Signal::KILL);
+    olga.vote("low", "d1", "approve");
+    wait_for_land(&ada, "top");
+    assert_eq!(ada.get("/v1/changeset/3").ok()["landed_by"], "ada");
+}
+
+#[test]
+fn a_waiting_submit_follows_the_policy_and_ends_with_its_version_or_its_token() {
+    let cluster = Cluster::small();
+    let [ada, bob, olga] = ["ada", "bob", "olga"].map(|name| Person::named(&cluster, name));
+    let admin = Person::admin(&cluster);
+    cluster.land("Start", &[("POLICY", "owners = ['olga']")]);
+    let ids = ["saved", "revoked", "conflict", "cancelled", "lifted"];
+    let versions = ids.map(|id| ada.save(id, &[(id, "1")]));
+    for id in ids {
+        start_waiting(if id == "revoked" { &bob } else { &ada }, id);
+    }
+    let version = bob.save("saved", &[("saved", "2")]);
+    olga.vote("saved", &version, "approve");
+    assert_eq!(wait_for_cancel(&ada, "saved"), "the draft has a new version");
+
+    cluster.run("token revoke bob").ok();
+    olga.vote("revoked", &versions[1], "approve");
+    assert!(wait_for_cancel(&ada, "revoked").contains("revoked"));
+
+    admin.land_with("theirs", &[("conflict", "2")], json!({"override": "A test"})).ok();
+    olga.vote("conflict", &versions[2], "approve");
+    assert!(wait_for_cancel(&ada, "conflict").contains("rebase"));
+
+    olga.act("cancelled", "cancel-submit", json!({})).refused(403, "forbidden");
+    ada.act("cancelled", "cancel-submit", json!({})).ok();
+
+    admin.land("lift", &[("POLICY", "-")]).ok();
+    wait_for_land(&ada, "lifted");
+    assert_eq!(ada.list(""), ["saved", "cancelled", "conflict", "revoked"]);
+}

@@ -1,0 +1,431 @@
+//! Drafts and their review, with JSON alone.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::response::IntoResponse;
+use axum::response::sse::Event;
+use axum::routing::{MethodRouter, get, post, put};
+use axum::{Extension, Json, Router};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use http::{HeaderMap, StatusCode, Uri};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use trunkline_model::{
+    ChangeId, CheckResult, Comment, DraftState, RepoPath, RetryId, Seq, VersionNumber, Vote,
+};
+use trunkline_protocol::{
+    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, NewReview, Result,
+    SaveRequest, SubmitRequest, Submitted, new_retry_id,
+};
+use trunkline_repo::Repo;
+use utoipa::{IntoParams, ToSchema};
+
+use super::land::{BODY_BYTES_MAX, CheckedChange, FileChange, pack_changeset, parse_body};
+use super::{to_json, url, watch};
+use crate::api_error::ApiResult;
+use crate::app::App;
+use crate::route_policy::RoutePolicy;
+
+/// The body of any request but a save. A regional cache forwards it in a call of up to 256 KiB.
+const UPDATE_BYTES_MAX: usize = 240 << 10;
+
+pub(super) fn routes(app: &Arc<App>) -> Router {
+    let protect = |policy, handler: MethodRouter<Arc<App>>| {
+        app.protect(policy, handler.with_state(app.clone()))
+    };
+    let save_policy = RoutePolicy { body_bytes_max: BODY_BYTES_MAX, ..RoutePolicy::DRAFT };
+    let update = RoutePolicy { body_bytes_max: UPDATE_BYTES_MAX, ..RoutePolicy::DRAFT };
+    Router::new()
+        .route(
+            "/v1/draft/{id}",
+            protect(save_policy, put(save)).merge(protect(RoutePolicy::READ, get(show))),
+        )
+        .route("/v1/draft/{id}/review", protect(update, post(review)))
+        .route("/v1/draft/{id}/check", protect(update, post(check)))
+        .route("/v1/draft/{id}/rebase", protect(update, post(rebase)))
+        .route("/v1/draft/{id}/abandon", protect(update, post(abandon)))
+        .route("/v1/draft/{id}/submit", protect(RoutePolicy::LAND, post(submit)))
+        .route("/v1/draft/{id}/cancel-submit", protect(update, post(cancel_submit)))
+        .route("/v1/drafts", protect(RoutePolicy::HISTORY, get(list)))
+        .route("/v1/drafts/watch", protect(RoutePolicy::WATCH, get(watch_drafts)))
+}
+
+/// The change id in `/v1/draft/{id}`. These routes take no query, so that a caller who adds
+/// `?dry_run=true` changes nothing by accident.
+fn draft_id(uri: &Uri) -> Result<ChangeId> {
+    if uri.query().is_some_and(|query| !query.is_empty()) {
+        return Err(Error::invalid("this request takes no query parameters; remove them"));
+    }
+    let id = String::from_utf8(url::first_element(uri));
+    Ok(ChangeId::new(id.map_err(|_| Error::invalid("a change id is UTF-8 text"))?)?)
+}
+
+/// An empty body stands for `{}`.
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(|cause| {
+        Error::invalid(format!("the body is malformed: {:.1000}", cause.to_string()))
+    })
+}
+
+fn retry_id(given: Option<String>) -> RetryId {
+    given.map_or_else(new_retry_id, RetryId::of)
+}
+
+fn version(text: Option<String>) -> Result<Option<VersionNumber>> {
+    Ok(text.map(|text| text.parse()).transpose()?)
+}
+
+/// A new version of a draft.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Save {
+    /// The number that the change, and its whole stack, was written against.
+    #[schema(example = 0)]
+    base: u64,
+    /// Why the change was made.
+    #[serde(default)]
+    message: String,
+    #[schema(value_type = Vec<FileChange>)]
+    changes: Vec<CheckedChange>,
+    /// The version of another draft on which this one is stacked, such as `d6`.
+    parent: Option<String>,
+    /// The save is `stale` unless this is the draft's newest version.
+    replaces: Option<String>,
+    /// Any text. Requests of one token with the same text take effect once on one draft.
+    retry_id: Option<String>,
+}
+
+/// The newest version of a draft.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Saved {
+    #[schema(value_type = String, example = "d7")]
+    version: VersionNumber,
+}
+
+/// Save a draft
+///
+/// It becomes the draft's newest version, and its author one of the draft's authors. If the newest
+/// version is the same already, the answer names that version. The body may have 16 MiB.
+#[utoipa::path(put, path = "/v1/draft/{id}", params(DraftPath), request_body = Save,
+    responses((status = 200, description = "It is saved", body = Saved)))]
+pub(super) async fn save(
+    State(app): State<Arc<App>>,
+    Extension(repo): Extension<Repo>,
+    uri: Uri,
+    body: Bytes,
+) -> ApiResult<Json<Saved>> {
+    let id = draft_id(&uri)?;
+    let request = parse_body(&repo, body, move |body| {
+        let save: Save = parse(body)?;
+        let (changeset, objects) = pack_changeset(id, save.message, save.changes)?;
+        Ok(SaveRequest {
+            retry_id: retry_id(save.retry_id),
+            base: Seq(save.base),
+            base_id: None,
+            parent: version(save.parent)?,
+            stack: vec![changeset],
+            replaces: Vec::from_iter(version(save.replaces)?),
+            objects,
+        })
+    });
+    let versions = app.service.save_drafts(repo.context(), request.await?).await?;
+    let version =
+        *versions.last().ok_or_else(|| Error::unavailable("the replica named no version"))?;
+    Ok(Json(Saved { version }))
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Path)]
+#[expect(dead_code, reason = "it only describes the parameter, which `draft_id` reads")]
+struct DraftPath {
+    /// The draft's change id, percent-encoded.
+    #[param(example = "fix-parser-2")]
+    id: String,
+}
+
+/// Get a draft, its review and what it still needs
+#[utoipa::path(get, path = "/v1/draft/{id}", params(DraftPath),
+    responses((status = 200, description = "The draft", body = Draft)))]
+pub(super) async fn show(
+    State(app): State<Arc<App>>,
+    Extension(repo): Extension<Repo>,
+    uri: Uri,
+) -> ApiResult<Json<Draft>> {
+    Ok(Json(app.service.draft(repo.context(), draft_id(&uri)?).await?))
+}
+
+async fn update(
+    app: &App,
+    repo: &Repo,
+    uri: &Uri,
+    given_retry_id: Option<String>,
+    action: DraftAction,
+) -> ApiResult<Json<Draft>> {
+    let update = DraftUpdate { id: draft_id(uri)?, retry_id: retry_id(given_retry_id), action };
+    Ok(Json(app.service.update_draft(repo.context(), update).await?))
+}
+
+/// A vote, comments, or both.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ReviewBody {
+    /// The version that was reviewed. An approval needs it. The default is the newest.
+    #[schema(example = "d7")]
+    version: Option<String>,
+    /// Replaces the token's earlier vote on this draft.
+    vote: Option<Vote>,
+    /// A comment on the draft as a whole.
+    message: Option<String>,
+    #[serde(default)]
+    comments: Vec<NewComment>,
+    /// The ids of threads to resolve.
+    #[serde(default)]
+    resolve: Vec<u64>,
+    /// The ids of threads to open again.
+    #[serde(default)]
+    reopen: Vec<u64>,
+    /// Any text. Requests of one token with the same text take effect once on one draft.
+    retry_id: Option<String>,
+}
+
+/// A comment on the draft, on a file or on a line, or a reply.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewComment {
+    /// The remark, in Markdown.
+    text: String,
+    path: Option<String>,
+    /// Counted from 1.
+    line: Option<u32>,
+    /// Whether `line` counts in the file before the change.
+    #[serde(default)]
+    old_side: bool,
+    /// The id of the thread to reply to.
+    thread: Option<u64>,
+}
+
+/// Vote or comment on a draft
+#[utoipa::path(post, path = "/v1/draft/{id}/review", params(DraftPath), request_body = ReviewBody,
+    responses((status = 200, description = "The draft after the review", body = Draft)))]
+pub(super) async fn review(
+    State(app): State<Arc<App>>,
+    Extension(repo): Extension<Repo>,
+    uri: Uri,
+    body: Bytes,
+) -> ApiResult<Json<Draft>> {
+    let body: ReviewBody = parse(&body)?;
+    let message = body.message.filter(|text| !text.is_empty());
+    let mut comments = Vec::from_iter(message.map(|text| Comment { text, ..Comment::default() }));
+    for NewComment { text, path, line, old_side, thread } in body.comments {
+        comments.push(Comment {
+            text,
+            path: path.map(RepoPath::new).transpose()?,
+            line,
+            old_side,
+            thread,
+        });
+    }
+    let ReviewBody { vote, resolve, reopen, .. } = body;
+    let review = NewReview { version: version(body.version)?, vote, comments, resolve, reopen };
+    update(&app, &repo, &uri, body.retry_id, DraftAction::Review(review)).await
+}
+
+/// The result of one run of a check.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct CheckBody {
+    /// The check's name in the policy.
+    name: String,
+    /// The revision that was tested, such as `d7` or `41+d7`.
+    #[schema(example = "d7")]
+    at: String,
+    passed: bool,
+    /// An http or https URL at which a person can read about the run.
+    link: Option<String>,
+    /// Any text. Requests of one token with the same text take effect once on one draft.
+    retry_id: Option<String>,
+}
+
+/// Report the result of a check
+///
+/// It holds for the version that was tested, and for the server's clean rebases of that version.
+#[utoipa::path(post, path = "/v1/draft/{id}/check", params(DraftPath), request_body = CheckBody,
+    responses((status = 200, description = "The draft after the report", body = Draft)))]
+pub(super) async fn check(
+    State(app): State<Arc<App>>,
+    Extension(repo): Extension<Repo>,
+    uri: Uri,
+    body: Bytes,
+) -> ApiResult<Json<Draft>> {
+    let CheckBody { name, at, passed, link, retry_id } = parse(&body)?;
+    let result = CheckResult { name, at: at.parse()?, passed, link };
+    update(&app, &repo, &uri, retry_id, DraftAction::Check(result)).await
+}
+
+/// A body that may be left out.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Retry {
+    /// Any text. Requests of one token with the same text take effect once on one draft.
+    retry_id: Option<String>,
+}
+
+/// Rebase a draft onto the head
+///
+/// The server merges each file of the draft, and of the drafts beneath it. Approvals and check
+/// results are kept. If a file does not merge cleanly, the answer is `conflict` and nothing changes.
+#[utoipa::path(post, path = "/v1/draft/{id}/rebase", params(DraftPath), request_body = Option<Retry>,
+    responses((status = 200, description = "The draft after the rebase", body = Draft)))]
+pub(super) async fn rebase(
+    State(app): State<Arc<App>>,
+    Extension(repo): Extension<Repo>,
+    uri: Uri,
+    body: Bytes,
+) -> ApiResult<Json<Draft>> {
+    update(&app, &repo, &uri, parse::<Retry>(&body)?.retry_id, DraftAction::Rebase).await
+}
+
+/// Give a draft up
+#[utoipa::path(post, path = "/v1/draft/{id}/abandon", params(DraftPath), request_body = Option<Retry>,
+    responses((status = 200, description = "The abandoned draft", body = Draft)))]
+pub(super) async fn abandon(
+    State(app): State<Arc<App>>,
+    Extension(repo): Extension<Repo>,
+    uri: Uri,
+    body: Bytes,
+) -> ApiResult<Json<Draft>> {
+    update(&app, &repo, &uri, parse::<Retry>(&body)?.retry_id, DraftAction::Abandon).await
+}
+
+/// Take back a waiting submit
+#[utoipa::path(post, path = "/v1/draft/{id}/cancel-submit", params(DraftPath), request_body = Option<Retry>,
+    responses((status = 200, description = "The draft", body = Draft)))]
+pub(super) async fn cancel_submit(
+    State(app): State<Arc<App>>,
+    Extension(repo): Extension<Repo>,
+    uri: Uri,
+    body: Bytes,
+) -> ApiResult<Json<Draft>> {
+    update(&app, &repo, &uri, parse::<Retry>(&body)?.retry_id, DraftAction::CancelSubmit).await
+}
+
+/// How to land a draft. The body may be left out.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct SubmitBody {
+    /// The request is `stale` unless this is the draft's newest version.
+    version: Option<String>,
+    /// If the draft needs more, let the server land it once it needs nothing.
+    #[serde(default)]
+    wait: bool,
+    /// Land it whatever the policy says, and record this reason. Only an administrator may.
+    #[serde(rename = "override")]
+    override_reason: Option<String>,
+    /// Any text. Requests of one token with the same text start one wait on one draft.
+    retry_id: Option<String>,
+}
+
+/// Land a draft and the drafts beneath it
+///
+/// If they need more, the answer is `policy` with the `needs`, unless the request says `wait`.
+/// A draft lands at most once, so the request is safe to send again.
+#[utoipa::path(post, path = "/v1/draft/{id}/submit", params(DraftPath), request_body = Option<SubmitBody>,
+    responses(
+        (status = 200, description = "It has landed as `seq`", body = Submitted),
+        (status = 202, description = "The server will land it once its `needs` are met", body = Submitted),
+    ))]
+pub(super) async fn submit(
+    State(app): State<Arc<App>>,
+    Extension(repo): Extension<Repo>,
+    uri: Uri,
+    body: Bytes,
+) -> ApiResult {
+    let body: SubmitBody = parse(&body)?;
+    let request = SubmitRequest {
+        id: draft_id(&uri)?,
+        retry_id: retry_id(body.retry_id),
+        version: version(body.version)?,
+        wait: body.wait,
+        override_reason: body.override_reason,
+    };
+    let submitted = app.service.submit_draft(repo.context(), request).await?;
+    let status = match submitted {
+        Submitted::Landed { .. } => StatusCode::OK,
+        Submitted::Waiting { .. } => StatusCode::ACCEPTED,
+    };
+    Ok((status, Json(submitted)).into_response())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct ListQuery {
+    /// Only drafts that this name, or one of its agents, has saved.
+    author: Option<String>,
+    /// Only drafts on which this name has voted, or which need an approval that it can give.
+    reviewer: Option<String>,
+    /// Only drafts that touch this file, or anything in this folder.
+    path: Option<String>,
+    /// The default is `open`.
+    #[param(inline)]
+    state: Option<DraftState>,
+    /// The last page's `next`.
+    after: Option<String>,
+}
+
+/// List drafts, most recently saved first
+///
+/// A page may be empty although its `next` is not null.
+#[utoipa::path(get, path = "/v1/drafts", params(ListQuery),
+    responses((status = 200, description = "A page of drafts", body = DraftPage)))]
+pub(super) async fn list(
+    State(app): State<Arc<App>>,
+    Extension(repo): Extension<Repo>,
+    uri: Uri,
+) -> ApiResult<Json<DraftPage>> {
+    let ListQuery { author, reviewer, path, state, after } = url::query(&uri)?;
+    let [author, reviewer, path, after] =
+        [author, reviewer, path, after].map(|it| it.filter(|text| !text.is_empty()));
+    let path = path.map(RepoPath::file_or_folder).transpose()?;
+    let query = DraftQuery { state, author, reviewer, path, after: version(after)? };
+    Ok(Json(app.service.list_drafts(repo.context(), query).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct WatchQuery {
+    /// The number of the first event to send. Without it, the next event to come.
+    from: Option<u64>,
+}
+
+/// Follow all drafts
+///
+/// Server-sent events with none missed or repeated. Each `data` is a `DraftEvent`, and its `id` is
+/// the event's number. An event with `run` asks CI to run that check at the revision `at`. When the
+/// stream ends, ask again from the next number.
+#[utoipa::path(get, path = "/v1/drafts/watch", params(WatchQuery),
+    responses((status = 200, description = "Events without end", content_type = "text/event-stream")))]
+pub(super) async fn watch_drafts(
+    State(app): State<Arc<App>>,
+    Extension(repo): Extension<Repo>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> ApiResult {
+    let from = match (watch::last_event_id(&headers)?, url::query::<WatchQuery>(&uri)?.from) {
+        (Some(last_seen), _) => last_seen.saturating_add(1),
+        (None, Some(from)) => from,
+        (None, None) => app.service.draft_events(repo.context(), None).await?.next,
+    };
+    let batches = stream::try_unfold((app, repo.clone(), from), |(app, repo, from)| async move {
+        let DraftEvents { events, next } =
+            app.service.draft_events(repo.context(), Some(from)).await?;
+        Ok::<_, Error>(Some((stream::iter(events).map(Ok), (app, repo, next))))
+    });
+    let events = batches
+        .try_flatten()
+        .map_ok(|event| Event::default().data(to_json(&event)).id(event.number.to_string()));
+    Ok(watch::event_stream(&repo, repo.while_authorized(events.boxed())))
+}

@@ -1,0 +1,100 @@
+//! The syntax of one `POLICY` file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Deserialize;
+use trunkline_model::RepoPath;
+
+use crate::limits::{CHECKS_MAX, NAME_BYTES_MAX, NAMES_MAX};
+
+/// The folder that `path` governs, if `path` names a `POLICY` file.
+pub fn policy_folder(path: &RepoPath) -> Option<RepoPath> {
+    match path.as_bytes().strip_suffix(b"POLICY")? {
+        [] | [.., b'/'] => path.parent(),
+        _ => None,
+    }
+}
+
+/// What is wrong with a `POLICY` file.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidPolicy(String);
+
+/// One parsed `POLICY` file.
+///
+/// An unknown key is an error, because a misspelled requirement would otherwise protect nothing.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    pub(crate) owners: Vec<String>,
+    pub(crate) approvals: Option<u32>,
+    pub(crate) direct: Vec<String>,
+    pub(crate) inherit: Option<bool>,
+    pub(crate) max_file_bytes: Option<u64>,
+    pub(crate) check: BTreeMap<String, Check>,
+    pub(crate) groups: BTreeMap<String, BTreeSet<String>>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Check {
+    pub(crate) by: String,
+}
+
+impl Policy {
+    /// Parses the file of the root folder or of another folder.
+    pub fn parse(text: &str, is_root: bool) -> Result<Policy, InvalidPolicy> {
+        let policy: Policy = toml::from_str(text).map_err(|cause| {
+            let start = cause.span().map_or(0, |span| span.start);
+            let line = 1 + text.bytes().take(start).filter(|byte| *byte == b'\n').count();
+            InvalidPolicy(format!("line {line}: {:.300}", cause.message()))
+        })?;
+        policy.check_form(is_root).map_err(InvalidPolicy)?;
+        Ok(policy)
+    }
+
+    /// Fails if this policy names a group that the root's policy does not define.
+    pub fn check_groups(&self, root: Option<&Policy>) -> Result<(), InvalidPolicy> {
+        let is_defined = |group: &&str| root.is_some_and(|root| root.groups.contains_key(*group));
+        match self.names().filter_map(|name| name.strip_prefix('@')).find(|it| !is_defined(it)) {
+            None => Ok(()),
+            Some(group) => Err(InvalidPolicy(format!(
+                "the group `{group}` is not defined under `[groups]` in the root's POLICY"
+            ))),
+        }
+    }
+
+    /// Stands in for a stored file that does not parse. Only an administrator can get past it.
+    pub(crate) fn locked() -> Policy {
+        Policy { owners: vec!["@".into()], inherit: Some(false), ..Policy::default() }
+    }
+
+    fn names(&self) -> impl Iterator<Item = &String> {
+        self.owners.iter().chain(&self.direct).chain(self.check.values().map(|check| &check.by))
+    }
+
+    fn check_form(&self, is_root: bool) -> Result<(), String> {
+        if !is_root && !self.groups.is_empty() {
+            return Err("only the root's POLICY may define `[groups]`".into());
+        }
+        if self.owners.len().max(self.direct.len()) > NAMES_MAX {
+            return Err(format!("`owners` and `direct` may list {NAMES_MAX} names; use a group"));
+        }
+        if self.check.len() > CHECKS_MAX {
+            return Err(format!("one file may require {CHECKS_MAX} checks"));
+        }
+        let in_groups = self.groups.keys().chain(self.groups.values().flatten());
+        if let Some(name) = in_groups.clone().find(|name| name.starts_with('@')) {
+            return Err(format!(
+                "`{name:.80}` may not begin with `@` under `[groups]`; a group lists token names"
+            ));
+        }
+        let is_one_line = |name: &&String| {
+            (1..=NAME_BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control)
+        };
+        match self.names().chain(self.check.keys()).chain(in_groups).all(|it| is_one_line(&it)) {
+            true => Ok(()),
+            false => Err(format!("a name must be one line of 1 to {NAME_BYTES_MAX} bytes")),
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! What `POLICY` files require of a change. This crate does no I/O.
+//!
+//! A [`Policy`] is one parsed file. [`Policies`] is the set that is in force at one trunk number.
+//! [`Policies::govern`] finds the rules for each file of a change, and the result tells what the
+//! change still [needs](Governed::needs). `docs/reference/policy.md` describes the rules for users.
+//!
+//! ```
+//! use trunkline_model::{Actor, ChangeId, RepoPath};
+//! use trunkline_policy::{Evidence, Exemptions, Policies, TouchedFile};
+//!
+//! let mut policies = Policies::default();
+//! policies.set(&"search".parse()?, Some(r#"owners = ["ada"]"#), false);
+//!
+//! let (id, bob) = (ChangeId::new("fix")?, Actor { name: "bob".into(), acts_for: None });
+//! let files = [TouchedFile::new("search/index.rs".parse()?, Some(120))];
+//! let needs = policies.govern(&files, Exemptions::default()).needs(&id, Evidence::Direct(&bob));
+//! assert_eq!(needs[0].who, ["ada"]);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod file;
+mod limits;
+mod needs;
+mod rules;
+mod set;
+
+pub use file::{InvalidPolicy, Policy, policy_folder};
+pub use limits::{NEEDS_MAX, POLICIES_BYTES_MAX, POLICIES_MAX, POLICY_BYTES_MAX};
+pub use needs::{DraftReview, Evidence, paths_need};
+pub use rules::{Exemptions, Governed, TouchedFile};
+pub use set::Policies;

@@ -1,0 +1,32 @@
+//! The limits on policies, and on what a refusal lists.
+
+/// The size of one file. The root's file has room for groups that list about 15,000 names.
+pub const POLICY_BYTES_MAX: u64 = 256 << 10;
+
+/// How many policies may be in force. Every replica copies their index when one of them changes.
+pub const POLICIES_MAX: usize = 20_000;
+
+/// The size of all policies together. Every replica keeps them in memory.
+pub const POLICIES_BYTES_MAX: u64 = 32 << 20;
+
+/// The length of `owners` and of `direct`. Each land searches these lists, and a group is a set.
+pub(crate) const NAMES_MAX: usize = 64;
+
+/// How many checks one file may require.
+pub(crate) const CHECKS_MAX: usize = 32;
+
+/// The length of a check's name, and of a token's or a group's name with its issuer.
+pub(crate) const NAME_BYTES_MAX: usize = 513;
+
+/// How many `POLICY` files one change may edit without an administrator. Each of them must satisfy
+/// every policy above and beneath it, so this bounds the work of judging.
+pub(crate) const POLICY_EDITS_MAX: usize = 64;
+
+/// A refusal lists at most this many needs.
+pub const NEEDS_MAX: usize = 100;
+
+/// A need lists at most this many of its paths.
+pub(crate) const NEED_PATHS_MAX: usize = 20;
+
+/// A need lists the members of a group of up to this size, and otherwise the group's name.
+pub(crate) const LISTED_MEMBERS_MAX: usize = 32;

@@ -1,0 +1,255 @@
+//! Decides what a change still needs, and says who can give it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trunkline_model::{
+    Actor, ChangeId, CheckReport, DraftVersion, RepoPath, Review, VersionNumber, Vote,
+};
+use trunkline_protocol::{Need, NeedKind};
+
+use crate::Governed;
+use crate::limits::{LISTED_MEMBERS_MAX, NEED_PATHS_MAX, NEEDS_MAX, POLICY_EDITS_MAX};
+use crate::rules::Rule;
+
+/// What speaks for a change.
+#[derive(Clone, Copy)]
+pub enum Evidence<'a> {
+    /// Only the name of the token that lands it without a draft.
+    Direct(&'a Actor),
+    /// The review of its draft.
+    Draft(DraftReview<'a>),
+}
+
+/// The records of a draft that a policy looks at.
+#[derive(Clone, Copy)]
+pub struct DraftReview<'a> {
+    /// The version that is to land, which is the draft's newest.
+    pub version: &'a DraftVersion,
+    /// Everyone who saved a version, and the people for whom they act.
+    pub authors: &'a [String],
+    /// The newest vote of each reviewer.
+    pub reviews: &'a [Review],
+    /// The newest result of each check from each reporter.
+    pub checks: &'a [CheckReport],
+}
+
+impl DraftReview<'_> {
+    /// Whether the actor, or the person for whom it acts, is an author.
+    pub fn is_author(&self, actor: &Actor) -> bool {
+        actor.names().any(|name| self.authors.contains(name))
+    }
+}
+
+/// A need without its paths. Files with equal lacks share one need.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Lack<'a> {
+    /// No owners means that anyone may approve.
+    Approvals {
+        missing: u32,
+        owners: BTreeSet<&'a str>,
+        approved: BTreeSet<&'a str>,
+    },
+    Unblock {
+        owner: &'a str,
+    },
+    Check {
+        name: &'a str,
+        by: &'a str,
+        has_failed: bool,
+    },
+    SmallerFile {
+        bytes_max: u64,
+    },
+    Administrator,
+}
+
+#[derive(Default)]
+struct Lacks<'a>(BTreeMap<Lack<'a>, BTreeSet<&'a RepoPath>>);
+
+impl<'a> Lacks<'a> {
+    fn add(&mut self, lack: Lack<'a>, paths: impl Iterator<Item = &'a RepoPath>) {
+        let mut paths = paths.peekable();
+        if paths.peek().is_some() {
+            self.0.entry(lack).or_default().extend(paths);
+        }
+    }
+}
+
+impl<'a> Governed<'a> {
+    /// What the change `id` needs before it may land. An empty list means that it meets the policy.
+    pub fn needs(&self, id: &ChangeId, evidence: Evidence<'a>) -> Vec<Need> {
+        let mut lacks = Lacks::default();
+        for rule in self.rules_in_use() {
+            if let Some(bytes_max) = self.file_bytes_max(rule) {
+                let large = rule.own_files.iter().filter(|file| file.size > Some(bytes_max));
+                lacks.add(Lack::SmallerFile { bytes_max }, large.map(|file| &file.path));
+            }
+            let (reviews, checks) = match evidence {
+                Evidence::Direct(lander) if self.may_land_directly(rule, &lander.name) => continue,
+                Evidence::Direct(_) => (Vec::new(), Vec::new()),
+                Evidence::Draft(draft) => (
+                    self.approvers(rule, draft),
+                    Vec::from_iter(
+                        draft
+                            .checks
+                            .iter()
+                            .filter(|it| draft.version.inherits_checks_of(it.version)),
+                    ),
+                ),
+            };
+            self.lack_of_approvals(rule, &reviews, &mut lacks);
+            self.lack_of_checks(rule, &checks, &mut lacks);
+            if let Evidence::Draft(draft) = evidence {
+                self.blocks(rule, draft.reviews, &mut lacks);
+            }
+        }
+        lacks.add(Lack::Administrator, self.excess_policy_files.iter().map(|file| &file.path));
+        let describe = |(lack, paths)| self.describe(id, evidence, lack, paths);
+        lacks.0.into_iter().take(NEEDS_MAX).map(describe).collect()
+    }
+
+    /// The approvals that count under a rule, for the files that are old enough.
+    fn approvers(&self, rule: &Rule<'a>, draft: DraftReview<'a>) -> Vec<&'a Review> {
+        let has_owners = self.owners(rule).next().is_some();
+        let counts = |review: &&Review| {
+            review.vote == Vote::Approve
+                && !draft.is_author(&review.actor)
+                && (!has_owners || self.is_owner(rule, &review.actor.name))
+        };
+        draft.reviews.iter().filter(counts).collect()
+    }
+
+    fn lack_of_approvals(&self, rule: &Rule<'a>, approvals: &[&'a Review], lacks: &mut Lacks<'a>) {
+        let required = self.approvals(rule);
+        if required == 0 {
+            return;
+        }
+        let mut by_age = BTreeMap::<VersionNumber, Vec<&RepoPath>>::new();
+        for file in rule.files() {
+            by_age.entry(file.approvable_since).or_default().push(&file.path);
+        }
+        for (since, paths) in by_age {
+            let covering = approvals.iter().filter(|review| review.version >= since);
+            let people = BTreeSet::from_iter(covering.clone().map(|review| review.actor.person()));
+            let missing = required.saturating_sub(people.len() as u32);
+            if missing > 0 {
+                let approved =
+                    covering.flat_map(|it| it.actor.names()).map(String::as_str).collect();
+                let owners = self.owners(rule).collect();
+                lacks.add(Lack::Approvals { missing, owners, approved }, paths.into_iter());
+            }
+        }
+    }
+
+    fn lack_of_checks(&self, rule: &Rule<'a>, reports: &[&CheckReport], lacks: &mut Lacks<'a>) {
+        for (name, by) in self.checks_of(rule) {
+            // Reports are in the order in which they came, so this finds the last of the newest.
+            let counts = |it: &&&CheckReport| {
+                it.result.name == name && self.policies.includes(by, &it.actor.name)
+            };
+            let newest = reports.iter().filter(counts).max_by_key(|report| report.version);
+            if !newest.is_some_and(|report| report.result.passed) {
+                let lack = Lack::Check { name, by, has_failed: newest.is_some() };
+                lacks.add(lack, rule.files().map(|file| &file.path));
+            }
+        }
+    }
+
+    fn blocks(&self, rule: &Rule<'a>, reviews: &'a [Review], lacks: &mut Lacks<'a>) {
+        for Review { actor, .. } in reviews.iter().filter(|review| review.vote == Vote::Block) {
+            if self.is_owner(rule, &actor.name) {
+                lacks.add(Lack::Unblock { owner: &actor.name }, rule.files().map(|it| &it.path));
+            }
+        }
+    }
+
+    fn describe(
+        &self,
+        id: &ChangeId,
+        evidence: Evidence<'_>,
+        lack: Lack<'_>,
+        paths: BTreeSet<&RepoPath>,
+    ) -> Need {
+        let need = |kind, what: &str| paths_need(kind, id, paths.iter().copied(), what);
+        match lack {
+            Lack::Approvals { missing, owners, approved } => {
+                let mut who = self.members_of(owners.iter().copied());
+                who.retain(|name| !approved.contains(name.as_str()));
+                if let Evidence::Draft(draft) = evidence {
+                    who.retain(|name| !draft.authors.contains(name));
+                }
+                let count = format!(
+                    "{missing}{} approval{}",
+                    if approved.is_empty() { "" } else { " more" },
+                    if missing == 1 { "" } else { "s" }
+                );
+                let listed = Vec::from_iter(owners.iter().copied()).join(", ");
+                let has_group = who.iter().any(|name| name.starts_with('@'));
+                let what = if owners.is_empty() {
+                    format!("{count} from anyone who is not an author")
+                } else if has_group || who.len() >= missing as usize {
+                    format!("{count} from an owner who is not an author ({listed})")
+                } else {
+                    format!(
+                        "{count}, but too few of the owners ({listed}) can still give one; ask an \
+                         administrator to override or to add an owner"
+                    )
+                };
+                Need { who, approvals: Some(missing), ..need(NeedKind::Approval, &what) }
+            }
+            Lack::Unblock { owner } => {
+                let what = format!("{owner} to withdraw a block");
+                Need { who: vec![owner.into()], ..need(NeedKind::Unblock, &what) }
+            }
+            Lack::Check { name, by, has_failed } => {
+                let status = if has_failed { "; its last run failed" } else { "" };
+                let what = format!("{by} to report that the check `{name}` passed{status}");
+                let who = self.members_of([by].into_iter());
+                Need { who, check: Some(name.into()), ..need(NeedKind::Check, &what) }
+            }
+            Lack::SmallerFile { bytes_max } => {
+                need(NeedKind::SmallerFile, &format!("to stay within {bytes_max} bytes a file"))
+            }
+            Lack::Administrator => need(
+                NeedKind::Approval,
+                &format!(
+                    "an administrator to land more than {POLICY_EDITS_MAX} POLICY files at once"
+                ),
+            ),
+        }
+    }
+
+    /// Replaces each small group by its members.
+    fn members_of<'n>(&self, listed: impl Iterator<Item = &'n str>) -> Vec<String> {
+        let mut names = BTreeSet::new();
+        for name in listed {
+            match name.strip_prefix('@').map(|group| self.policies.members(group)) {
+                Some(None) => {}
+                Some(Some(members)) if members.len() <= LISTED_MEMBERS_MAX => {
+                    names.extend(members.iter().cloned());
+                }
+                _ => names.extend([name.to_owned()]),
+            }
+        }
+        Vec::from_iter(names)
+    }
+}
+
+/// A need of some paths, with the message "PATHS needs `what`".
+pub fn paths_need<'p>(
+    kind: NeedKind,
+    id: &ChangeId,
+    paths: impl ExactSizeIterator<Item = &'p RepoPath>,
+    what: &str,
+) -> Need {
+    let path_count = paths.len() as u64;
+    let paths = Vec::from_iter(paths.take(NEED_PATHS_MAX).map(RepoPath::to_string));
+    let subject = match &paths[..] {
+        [] => format!("the draft {:?} needs", id.as_str()),
+        [only] => format!("{only:?} needs"),
+        [first, second] => format!("{first:?} and {second:?} need"),
+        [first, ..] => format!("{first:?} and {} more files need", path_count - 1),
+    };
+    let (id, message) = (id.to_string(), format!("{subject} {what}"));
+    Need { kind, message, id, who: Vec::new(), paths, path_count, check: None, approvals: None }
+}

@@ -1,0 +1,215 @@
+//! Finds the policies that govern each file of a change, and what they inherit from each other.
+
+use std::collections::{BTreeSet, HashMap};
+
+use trunkline_model::{RepoPath, VersionNumber};
+
+use crate::limits::POLICY_EDITS_MAX;
+use crate::set::PolicyFile;
+use crate::{Policies, Policy, policy_folder};
+
+/// A path that a change writes or deletes.
+#[derive(Debug, Clone)]
+pub struct TouchedFile {
+    /// The path.
+    pub path: RepoPath,
+    /// The size of the new file, or `None` for a deletion.
+    pub size: Option<u64>,
+    /// Of a draft: an approval of an earlier version than this one does not cover the path.
+    pub approvable_since: VersionNumber,
+}
+
+impl TouchedFile {
+    /// A file of a direct land, which has no versions.
+    pub fn new(path: RepoPath, size: Option<u64>) -> Self {
+        TouchedFile { path, size, approvable_since: VersionNumber::default() }
+    }
+}
+
+/// What an administrator's change is exempt from.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Exemptions {
+    /// The change's own `POLICY` files need nothing.
+    pub policy_files: bool,
+    /// The change is imported history, so the policies that came with such history do not bind it.
+    pub imported_policies: bool,
+}
+
+/// One policy, linked to the nearest policy above it.
+pub(crate) struct Rule<'a> {
+    file: &'a PolicyFile,
+    parent: Option<usize>,
+    /// The files that have no nearer policy.
+    pub(crate) own_files: Vec<&'a TouchedFile>,
+    /// The `POLICY` files in folders above this one, or beneath it with a nearer policy.
+    pub(crate) policy_files: Vec<&'a TouchedFile>,
+}
+
+/// The files of one change, grouped by the policies that they must satisfy.
+pub struct Governed<'a> {
+    pub(crate) policies: &'a Policies,
+    pub(crate) rules: Vec<Rule<'a>>,
+    /// The `POLICY` files beyond the number that may be edited without an administrator.
+    pub(crate) excess_policy_files: Vec<&'a TouchedFile>,
+    rule_of_folder: HashMap<&'a [u8], usize>,
+    exemptions: Exemptions,
+}
+
+/// Follows sorted paths down the tree, so that each folder is looked up once.
+#[derive(Default)]
+struct Descent<'a> {
+    /// The folders above the previous path, from the root, each with the rule that holds there.
+    folders: Vec<(&'a [u8], Option<usize>)>,
+}
+
+impl Policies {
+    /// Finds the rules for the files of a change, which must be sorted by path.
+    pub fn govern<'a>(&'a self, files: &'a [TouchedFile], exemptions: Exemptions) -> Governed<'a> {
+        let mut governed = Governed {
+            policies: self,
+            rules: Vec::new(),
+            excess_policy_files: Vec::new(),
+            rule_of_folder: HashMap::new(),
+            exemptions,
+        };
+        if self.is_empty() {
+            return governed;
+        }
+        let (mut descent, mut policy_edits) = (Descent::default(), 0);
+        for file in files {
+            let nearest = governed.nearest_rule(&mut descent, &file.path);
+            if let Some(folder) = policy_folder(&file.path) {
+                if exemptions.policy_files {
+                    continue;
+                }
+                policy_edits += 1;
+                match policy_edits <= POLICY_EDITS_MAX {
+                    true => governed.add_policy_file(file, &folder, nearest),
+                    false => governed.excess_policy_files.push(file),
+                }
+            }
+            if let Some(nearest) = nearest {
+                governed.rules[nearest].own_files.push(file);
+            }
+        }
+        governed
+    }
+}
+
+impl<'a> Governed<'a> {
+    /// The rule of the nearest folder above `path` that has a policy.
+    fn nearest_rule(&mut self, descent: &mut Descent<'a>, path: &'a RepoPath) -> Option<usize> {
+        let bytes = path.as_bytes();
+        let is_above = |folder: &[u8]| {
+            folder.is_empty() || bytes.strip_prefix(folder).is_some_and(|it| it.starts_with(b"/"))
+        };
+        while descent.folders.pop_if(|(folder, _)| !is_above(folder)).is_some() {}
+        let mut nearest = descent.folders.last().and_then(|(_, rule)| *rule);
+        let folders = std::iter::once(&bytes[..0]).chain(path.folders_above());
+        for folder in folders.skip(descent.folders.len()) {
+            if let Some(file) = self.policies.at(folder) {
+                nearest = self.rule_for(file, nearest).or(nearest);
+            }
+            descent.folders.push((folder, nearest));
+        }
+        nearest
+    }
+
+    /// The rule of a policy, or `None` if the change is exempt from that policy.
+    fn rule_for(&mut self, file: &'a PolicyFile, parent: Option<usize>) -> Option<usize> {
+        if file.is_imported && self.exemptions.imported_policies {
+            return None;
+        }
+        Some(*self.rule_of_folder.entry(file.folder.as_bytes()).or_insert_with(|| {
+            self.rules.push(Rule { file, parent, own_files: Vec::new(), policy_files: Vec::new() });
+            self.rules.len() - 1
+        }))
+    }
+
+    /// A `POLICY` file can weaken the policies above it and add owners to those beneath it, so it
+    /// must satisfy each of them.
+    fn add_policy_file(
+        &mut self,
+        file: &'a TouchedFile,
+        folder: &RepoPath,
+        nearest: Option<usize>,
+    ) {
+        let mut above = nearest.and_then(|nearest| self.rules[nearest].parent);
+        while let Some(rule) = above {
+            self.rules[rule].policy_files.push(file);
+            above = self.rules[rule].parent;
+        }
+        let mut descent = Descent::default();
+        for beneath in self.policies.beneath(folder) {
+            let parent = self.nearest_rule(&mut descent, &beneath.folder);
+            if let Some(rule) = self.rule_for(beneath, parent) {
+                self.rules[rule].policy_files.push(file);
+            }
+        }
+    }
+
+    /// The rules that govern at least one file.
+    pub(crate) fn rules_in_use(&self) -> impl Iterator<Item = &Rule<'a>> {
+        self.rules.iter().filter(|rule| rule.files().next().is_some())
+    }
+
+    /// A rule's policy, and then each policy above it.
+    fn chain<'s>(&'s self, rule: &'s Rule<'a>) -> impl Iterator<Item = &'a Policy> + Clone + 's {
+        std::iter::successors(Some(rule), |rule| Some(&self.rules[rule.parent?]))
+            .map(|rule| rule.file.policy())
+    }
+
+    /// The part of the chain up to the first policy with `inherit = false`.
+    fn inherited<'s>(
+        &'s self,
+        rule: &'s Rule<'a>,
+    ) -> impl Iterator<Item = &'a Policy> + Clone + 's {
+        self.chain(rule).scan(true, |inherits, policy| {
+            std::mem::replace(inherits, policy.inherit != Some(false)).then_some(policy)
+        })
+    }
+
+    pub(crate) fn owners<'s>(&'s self, rule: &'s Rule<'a>) -> impl Iterator<Item = &'a str> + 's {
+        self.inherited(rule).flat_map(|policy| &policy.owners).map(String::as_str)
+    }
+
+    pub(crate) fn is_owner(&self, rule: &Rule<'a>, name: &str) -> bool {
+        self.owners(rule).any(|owner| self.policies.includes(owner, name))
+    }
+
+    pub(crate) fn approvals(&self, rule: &Rule<'a>) -> u32 {
+        let stated = self.inherited(rule).find_map(|policy| policy.approvals);
+        stated.unwrap_or_else(|| self.owners(rule).next().is_some().into())
+    }
+
+    pub(crate) fn may_land_directly(&self, rule: &Rule<'a>, name: &str) -> bool {
+        let mut listed = self.inherited(rule).flat_map(|policy| &policy.direct);
+        listed.any(|listed| self.policies.includes(listed, name))
+    }
+
+    pub(crate) fn file_bytes_max(&self, rule: &Rule<'a>) -> Option<u64> {
+        self.chain(rule).find_map(|policy| policy.max_file_bytes)
+    }
+
+    /// Each check's name, with who may report it.
+    pub(crate) fn checks_of(&self, rule: &Rule<'a>) -> BTreeSet<(&'a str, &'a str)> {
+        let checks = self.chain(rule).flat_map(|policy| &policy.check);
+        checks.map(|(name, check)| (name.as_str(), check.by.as_str())).collect()
+    }
+
+    /// The checks that any of the files requires: each check's name, with who may report it.
+    pub fn checks(&self) -> BTreeSet<(&'a str, &'a str)> {
+        self.rules_in_use().flat_map(|rule| self.checks_of(rule)).collect()
+    }
+
+    /// Whether this token name owns any of the files.
+    pub fn has_owner(&self, name: &str) -> bool {
+        self.rules_in_use().any(|rule| self.is_owner(rule, name))
+    }
+}
+
+impl<'a> Rule<'a> {
+    pub(crate) fn files(&self) -> impl Iterator<Item = &'a TouchedFile> {
+        self.own_files.iter().chain(&self.policy_files).copied()
+    }
+}

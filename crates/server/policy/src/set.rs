@@ -1,0 +1,97 @@
+//! The policies that are in force at one trunk number.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::{Arc, OnceLock};
+
+use trunkline_model::RepoPath;
+
+use crate::Policy;
+
+/// The policies in force, by folder. Clones share the files, so each file is parsed at most once.
+#[derive(Debug, Clone, Default)]
+pub struct Policies {
+    by_folder: BTreeMap<Arc<[u8]>, Arc<PolicyFile>>,
+    bytes: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct PolicyFile {
+    pub(crate) folder: RepoPath,
+    pub(crate) is_imported: bool,
+    text: Box<str>,
+    /// Parsed on first use, so that applying the log never parses a file.
+    parsed: OnceLock<Policy>,
+}
+
+impl PolicyFile {
+    pub(crate) fn policy(&self) -> &Policy {
+        self.parsed.get_or_init(|| {
+            Policy::parse(&self.text, self.folder.is_root()).unwrap_or_else(|_| Policy::locked())
+        })
+    }
+
+    fn bytes(&self) -> u64 {
+        (self.folder.as_bytes().len() + self.text.len()) as u64
+    }
+}
+
+impl Policies {
+    /// Puts a folder's policy in force or, with `None`, removes it.
+    pub fn set(&mut self, folder: &RepoPath, text: Option<&str>, is_imported: bool) {
+        if let Some(replaced) = self.by_folder.remove(folder.as_bytes()) {
+            self.bytes -= replaced.bytes();
+        }
+        if let Some(text) = text {
+            let (text, parsed) = (text.into(), OnceLock::new());
+            let file = PolicyFile { folder: folder.clone(), is_imported, text, parsed };
+            self.bytes += file.bytes();
+            self.by_folder.insert(folder.as_bytes().into(), Arc::new(file));
+        }
+    }
+
+    /// How many policies are in force.
+    pub fn len(&self) -> usize {
+        self.by_folder.len()
+    }
+
+    /// Whether no policy is in force.
+    pub fn is_empty(&self) -> bool {
+        self.by_folder.is_empty()
+    }
+
+    /// The size of all their texts and paths.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The root's policy, which defines the groups.
+    pub fn root(&self) -> Option<&Policy> {
+        self.at(b"").map(PolicyFile::policy)
+    }
+
+    /// Whether `listed`, which is a token name or an `@group`, includes the token name `name`.
+    pub fn includes(&self, listed: &str, name: &str) -> bool {
+        match listed.strip_prefix('@') {
+            Some(group) => self.members(group).is_some_and(|members| members.contains(name)),
+            None => listed == name,
+        }
+    }
+
+    pub(crate) fn members(&self, group: &str) -> Option<&BTreeSet<String>> {
+        self.root()?.groups.get(group)
+    }
+
+    pub(crate) fn at(&self, folder: &[u8]) -> Option<&PolicyFile> {
+        self.by_folder.get(folder).map(|file| &**file)
+    }
+
+    /// The policies strictly beneath a folder. Each comes after the policies above it.
+    pub(crate) fn beneath(&self, folder: &RepoPath) -> impl Iterator<Item = &PolicyFile> {
+        let separator: &[u8] = if folder.is_root() { b"" } else { b"/" };
+        let prefix = [folder.as_bytes(), separator].concat();
+        let following =
+            self.by_folder.range::<[u8], _>((Bound::Excluded(&*prefix), Bound::Unbounded));
+        following.take_while(move |(key, _)| key.starts_with(&prefix)).map(|(_, file)| &**file)
+    }
+}

@@ -1,0 +1,134 @@
+//! Looks at the tree on which a version is written.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use trunkline_admission::Budget;
+use trunkline_model::{
+    Change, FileEntry, MissingNodes, PathEntry, RepoPath, TreeFetcher, TreeId, TreeNode,
+    TreeSource, View, resolve,
+};
+use trunkline_protocol::{Error, Result};
+use trunkline_state::{Misfit, Refusal};
+
+use crate::service::{Replica, views};
+use crate::state::refusal_error;
+
+/// How many paths are looked up in a tree between two chances for other requests to run.
+const LOOKUPS_AT_ONCE: usize = 256;
+
+/// The tree with these changes made, oldest first.
+pub(super) fn with_changes<'a>(tree: &View, changes: impl IntoIterator<Item = &'a Change>) -> View {
+    tree.advanced(tree.seq(), tree.id(), changes)
+}
+
+/// The file that each change replaces in a tree. Fails if a change does not fit the tree, so that
+/// every version describes a tree that can be read.
+pub(super) async fn files_replaced(
+    replica: &Replica,
+    budget: &Budget,
+    tree: &View,
+    changes: &[Change],
+) -> Result<Vec<Option<FileEntry>>> {
+    let misfit = |change: &Change, what: &str| {
+        Error::invalid(format!("{:?} {what} at the draft's base", change.path.to_string()))
+    };
+    let entries =
+        find_all(replica, budget, changes, |trees, change| tree.find(trees, &change.path)).await?;
+    let before = Vec::from_iter(entries.into_iter().map(|entry| entry.and_then(PathEntry::file)));
+    let not_files =
+        changes.iter().zip(&before).filter(|(_, file)| file.is_none()).map(|(change, _)| change);
+    let added = Vec::from_iter(not_files);
+    if let Some(deleted) = added.iter().find(|change| change.file.is_none()) {
+        return Err(misfit(deleted, "cannot be deleted, because there is no such file"));
+    }
+    // Deletions go first, because they make room for a file or a folder of the same name.
+    let deletions = Vec::from_iter(changes.iter().filter(|change| change.file.is_none()));
+    let cleared =
+        (!added.is_empty() && !deletions.is_empty()).then(|| with_changes(tree, deletions));
+    let tree = cleared.as_ref().unwrap_or(tree);
+    let obstacles =
+        find_all(replica, budget, &added, |trees, change| obstacle(tree, trees, &change.path))
+            .await?;
+    match added.iter().zip(obstacles).find_map(|(change, obstacle)| Some((change, obstacle?))) {
+        None => Ok(before),
+        Some((change, obstacle)) if obstacle == change.path => {
+            Err(misfit(change, "is a folder with other files"))
+        }
+        Some((change, file)) => {
+            Err(refusal_error(Refusal::Misfit(change.path.clone(), Misfit::BeneathFile(file))))
+        }
+    }
+}
+
+/// What keeps a new file from being added: a folder of the same name, or a file above it.
+fn obstacle(
+    tree: &View,
+    trees: &dyn TreeSource,
+    path: &RepoPath,
+) -> Result<Option<RepoPath>, MissingNodes> {
+    // The folders that exist come first, so bisection finds the first name that is not a folder.
+    let names = Vec::from_iter(path.folders_above().chain([path.as_bytes()]));
+    let (mut low, mut high) = (0, names.len());
+    while low < high {
+        let middle = low.midpoint(high);
+        let name = RepoPath::new(names[middle]).expect("it is the start of a valid path");
+        match tree.find(trees, &name)? {
+            Some(PathEntry::File(_)) => return Ok(Some(name)),
+            Some(PathEntry::Folder) => low = middle + 1,
+            None => high = middle,
+        }
+    }
+    Ok((low == names.len()).then(|| path.clone()))
+}
+
+/// Runs a lookup in a tree for each item, and reads the tree nodes that the lookups lack.
+pub(super) async fn find_all<Item: Sync, T: Send>(
+    replica: &Replica,
+    budget: &Budget,
+    items: &[Item],
+    find: impl Fn(&dyn TreeSource, &Item) -> Result<T, MissingNodes> + Sync,
+) -> Result<Vec<T>> {
+    let (trees, mut found) = (ReplicaTrees { replica, budget }, Vec::with_capacity(items.len()));
+    for batch in items.chunks(LOOKUPS_AT_ONCE) {
+        let find_batch = |trees: &dyn TreeSource| {
+            let (mut found, mut missing) = (Vec::new(), HashSet::new());
+            for item in batch {
+                match find(trees, item) {
+                    Ok(answer) => found.push(answer),
+                    Err(MissingNodes(ids)) => missing.extend(ids),
+                }
+            }
+            if missing.is_empty() {
+                Ok(found)
+            } else {
+                Err(MissingNodes(missing.into_iter().collect()))
+            }
+        };
+        let answers = resolve(&trees, find_batch).await?;
+        found.extend(answers);
+        if found.len() < items.len() {
+            tokio::task::yield_now().await;
+        }
+    }
+    Ok(found)
+}
+
+struct ReplicaTrees<'a> {
+    replica: &'a Replica,
+    budget: &'a Budget,
+}
+
+impl TreeSource for ReplicaTrees<'_> {
+    fn node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
+        self.replica.node(id)
+    }
+}
+
+impl TreeFetcher for ReplicaTrees<'_> {
+    type Error = Error;
+
+    async fn fetch(&self, ids: Vec<TreeId>) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
+        views::trees(self.replica, self.budget, ids).await
+    }
+}

@@ -1,0 +1,217 @@
+//! Votes, comments, check results, and giving a draft or its waiting submit up.
+
+use std::sync::Arc;
+
+use trunkline_model::{
+    ChangeId, CheckResult, Comment, DraftEventKind, EventNumber, RetryId, VersionNumber, Vote,
+};
+use trunkline_policy::{Exemptions, Policies};
+use trunkline_protocol::{Caller, Error, NewReview, Result};
+use trunkline_repo::RequestContext;
+use trunkline_state::{DraftOperation, DraftRecord, read_draft_event};
+
+use super::stack::LoadedVersion;
+use super::{read_record, record, require_open};
+use crate::service::policy_gate::ReviewedVersion;
+use crate::service::validate::is_one_line;
+use crate::service::{Replica, disk_error};
+use crate::state::{LiveState, refusal_error};
+
+/// One comment. The feed of events carries it to every follower.
+const COMMENT_BYTES_MAX: usize = 64 << 10;
+/// The comments and resolutions of one review, each of which is an event.
+const REVIEW_ITEMS_MAX: usize = 200;
+const CHECK_NAME_BYTES_MAX: usize = 513;
+const LINK_BYTES_MAX: usize = 2048;
+
+/// Reads an open draft, and records the operation that `decide` makes of it.
+async fn update(
+    replica: &Replica,
+    context: &RequestContext,
+    id: &ChangeId,
+    retry_id: RetryId,
+    decide: impl FnOnce(&LiveState, &Caller, &ReviewedVersion, Arc<Policies>) -> Result<DraftOperation>
+    + Send
+    + 'static,
+) -> Result<()> {
+    let (own_id, own_context) = (id.clone(), context.clone());
+    let prepare = move |replica: &Replica, live: &LiveState| {
+        let draft = LoadedVersion::newest(live, &own_context.budget, &own_id)?.reviewed;
+        require_open(&draft.record, &draft.version, &replica.state.info())?;
+        decide(live, own_context.caller(), &draft, replica.state.policies().1)
+    };
+    let operation = replica.compute(&context.budget, prepare).await?;
+    record(replica, context, id, retry_id, operation).await?.map(drop).map_err(refusal_error)
+}
+
+pub(super) async fn review(
+    replica: &Replica,
+    context: &RequestContext,
+    id: &ChangeId,
+    retry_id: RetryId,
+    review: NewReview,
+) -> Result<()> {
+    let NewReview { version, vote, comments, resolve, reopen } = review;
+    let item_count = comments.len() + resolve.len() + reopen.len();
+    if item_count == 0 && vote.is_none() {
+        return Err(Error::invalid("the review is empty; send a vote or a comment"));
+    } else if item_count > REVIEW_ITEMS_MAX {
+        return Err(Error::too_large(format!(
+            "one review may hold {REVIEW_ITEMS_MAX} comments; send it in parts"
+        )));
+    } else if vote == Some(Vote::Approve) && version.is_none() {
+        return Err(Error::invalid("an approval must name the `version` that was reviewed"));
+    }
+    comments.iter().try_for_each(check_comment)?;
+    update(replica, context, id, retry_id, move |live, caller, draft, policies| {
+        let version =
+            version.map_or(Ok(draft.version.number), |it| own_version(&draft.record, it))?;
+        let resolved = resolve.into_iter().map(|thread| (thread, true));
+        let resolutions =
+            Vec::from_iter(resolved.chain(reopen.into_iter().map(|thread| (thread, false))));
+        let replied_to = comments.iter().filter_map(|comment| comment.thread);
+        for thread in replied_to.chain(resolutions.iter().map(|(thread, _)| *thread)) {
+            check_thread(live, &draft.record, thread)?;
+        }
+        let is_owner =
+            policies.govern(&draft.files, Exemptions::default()).has_owner(&caller.actor().name);
+        Ok(DraftOperation::Review { version, vote, comments, resolutions, is_owner })
+    })
+    .await
+}
+
+fn check_comment(Comment { text, path, line, old_side, thread }: &Comment) -> Result<()> {
+    if text.len() > COMMENT_BYTES_MAX {
+        return Err(Error::too_large(format!(
+            "a comment may have {} KiB; shorten it",
+            COMMENT_BYTES_MAX >> 10
+        )));
+    }
+    let problem = if text.trim().is_empty() || text.contains('\0') {
+        "a comment needs a text, without NUL"
+    } else if *line == Some(0) || line.is_some() && path.is_none() || *old_side && line.is_none() {
+        "a comment on a line needs a `path`, and a `line` from 1 on"
+    } else if path.as_ref().is_some_and(|path| path.is_root() || thread.is_some()) {
+        "a comment's `path` must name a file, and a reply has the path of its thread"
+    } else {
+        return Ok(());
+    };
+    Err(Error::invalid(problem))
+}
+
+/// The version must exist now. Otherwise a late copy of the command could approve a version that
+/// was saved after it.
+fn own_version(record: &DraftRecord, number: VersionNumber) -> Result<VersionNumber> {
+    if record.versions.contains(&number) {
+        return Ok(number);
+    }
+    Err(Error::invalid(format!(
+        "{number} is not a version of the draft {:?}; its newest version is {}",
+        record.id.as_str(),
+        record.newest()
+    )))
+}
+
+fn check_thread(live: &LiveState, record: &DraftRecord, thread: EventNumber) -> Result<()> {
+    if record.events.binary_search(&thread).is_ok()
+        && let DraftEventKind::Commented(Comment { thread: None, .. }) =
+            read_draft_event(live, thread).map_err(disk_error)?.kind
+    {
+        return Ok(());
+    }
+    Err(Error::invalid(format!("the draft has no thread {thread}; name a thread's first comment")))
+}
+
+pub(super) async fn check(
+    replica: &Replica,
+    context: &RequestContext,
+    id: &ChangeId,
+    retry_id: RetryId,
+    result: CheckResult,
+) -> Result<()> {
+    let CheckResult { name, at, link, .. } = &result;
+    if !is_one_line(name, CHECK_NAME_BYTES_MAX) {
+        return Err(Error::invalid(format!(
+            "a check's name must be one line of 1 to {CHECK_NAME_BYTES_MAX} bytes"
+        )));
+    }
+    // The web view shows the link, so it must not be able to run a script.
+    let is_web_link = |link: &String| {
+        is_one_line(link, LINK_BYTES_MAX)
+            && ["http://", "https://"].iter().any(|it| link.starts_with(it))
+    };
+    if !link.as_ref().is_none_or(is_web_link) {
+        return Err(Error::invalid("a `link` must be an http or https URL of up to 2,048 bytes"));
+    }
+    let tested = at.version().ok_or_else(|| {
+        Error::invalid("a check must name a version of the draft, such as `d7` or `41+d7`")
+    })?;
+    if at.trunk_seq() > replica.state.info().head {
+        return Err(Error::invalid(format!(
+            "the revision {at} does not exist yet; name the one that was tested"
+        )));
+    }
+    update(replica, context, id, retry_id, move |_, caller, draft, policies| {
+        let (version, reporter) = (own_version(&draft.record, tested)?, caller.actor().name);
+        let required = policies.govern(&draft.files, Exemptions::default()).checks();
+        let reporters = required.iter().filter(|(name, _)| *name == result.name).map(|(_, by)| *by);
+        let reporters = Vec::from_iter(reporters);
+        let is_required = reporters.iter().any(|by| policies.includes(by, &reporter));
+        if !is_required && !reporters.is_empty() {
+            return Err(Error::forbidden(format!(
+                "the policy lets only {} report the check `{}`, and this token's name is {reporter}",
+                reporters.join(" and "),
+                result.name
+            )));
+        }
+        Ok(DraftOperation::Check { version, result, is_required })
+    })
+    .await
+}
+
+pub(super) async fn abandon(
+    replica: &Replica,
+    context: &RequestContext,
+    id: &ChangeId,
+    retry_id: RetryId,
+) -> Result<()> {
+    let own_id = id.clone();
+    let draft = replica.compute(&context.budget, move |_, live| read_record(live, &own_id)).await?;
+    if !is_author_or_admin(context.caller(), &draft) {
+        return Err(Error::forbidden("only an author or an administrator may abandon a draft"));
+    }
+    record(replica, context, id, retry_id, DraftOperation::Abandon)
+        .await?
+        .map(drop)
+        .map_err(refusal_error)
+}
+
+pub(super) async fn cancel_submit(
+    replica: &Replica,
+    context: &RequestContext,
+    id: &ChangeId,
+    retry_id: RetryId,
+) -> Result<()> {
+    update(replica, context, id, retry_id, |_, caller, draft, _| {
+        let waiting = draft
+            .record
+            .waiting
+            .as_ref()
+            .ok_or_else(|| Error::invalid("no submit is waiting for this draft"))?;
+        let actor = caller.actor();
+        if actor.person() != waiting.actor.person() && !is_author_or_admin(caller, &draft.record) {
+            return Err(Error::forbidden(
+                "only the submitter, an author or an administrator may cancel a submit",
+            ));
+        }
+        Ok(DraftOperation::CancelWait {
+            submit: waiting.retry_id,
+            reason: format!("{} cancelled it", actor.name),
+        })
+    })
+    .await
+}
+
+fn is_author_or_admin(caller: &Caller, record: &DraftRecord) -> bool {
+    caller.grant.is_full_admin() || caller.actor().names().any(|name| record.authors.contains(name))
+}

@@ -1,0 +1,369 @@
+//! Saves new versions of drafts.
+
+use std::collections::HashSet;
+
+use trunkline_admission::Budget;
+use trunkline_model::{
+    Change, ChangeId, DraftChange, DraftState, DraftVersion, FileEntry, LandCost, RetryId, Seq,
+    VersionNumber,
+};
+use trunkline_policy::Exemptions;
+use trunkline_protocol::{Error, ErrorCode, NewChangeset, Result, SaveRequest};
+use trunkline_repo::RequestContext;
+use trunkline_state::{
+    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal, Week,
+    find_change, version_landed_as,
+};
+
+use super::base_tree::{files_replaced, with_changes};
+use super::stack::{LoadedVersion, ancestry, read_changes};
+use super::{
+    ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, expired, keeps_changing,
+    read_existing_version, record,
+};
+use crate::service::policy_gate::{read_edits, touched_file};
+use crate::service::validate::validate_stack;
+use crate::service::{Replica, disk_error, staging, views};
+use crate::state::{LiveState, proposal_error, refusal_error};
+
+/// How many checks one save asks CI to run. A submit asks for any others.
+const REQUESTED_CHECKS_MAX: usize = 256;
+
+/// The version on which a save builds.
+#[derive(Clone, Copy)]
+pub(super) struct Parent {
+    pub(super) number: VersionNumber,
+    /// `None` if that version has landed, so that its contents never expire.
+    pub(super) week: Option<Week>,
+}
+
+/// A version that is ready to be compared with its draft's newest version.
+pub(super) struct Unsaved<'a> {
+    pub(super) changeset: &'a NewChangeset,
+    pub(super) base: Seq,
+    pub(super) parent: Option<Parent>,
+    pub(super) week: Week,
+}
+
+pub(super) async fn save(
+    replica: &Replica,
+    context: &RequestContext,
+    request: SaveRequest,
+) -> Result<Vec<VersionNumber>> {
+    let SaveRequest { retry_id, base, base_id, parent, stack, replaces, objects } = request;
+    let budget = &context.budget;
+    let cost: LandCost = stack.iter().map(NewChangeset::cost).sum();
+    budget.keep(
+        budget.reserve(cost.memory_bytes().min(LandCost::MAX.memory_bytes()) as usize).await?,
+    );
+    let own_context = context.clone();
+    let prepare = move |replica: &Replica, live: &LiveState| {
+        validate(replica, &own_context, &stack)?;
+        let head = replica.state.info().head;
+        match base_id.filter(|_| base > Seq::ZERO) {
+            Some(id) if base > head || live.record(base).map_err(disk_error)?.id != id => {
+                return Err(Error::lost_base(base));
+            }
+            _ if base > head => return Err(refusal_error(Refusal::UnknownBase { base, head })),
+            _ => {}
+        }
+        let beneath = Beneath::load(replica, live, &own_context.budget, base, parent, &stack)?;
+        let replaced = replaced_versions(live, &stack, &replaces)?;
+        // A save that is sure to be refused must stage nothing.
+        for (changeset, replaced) in stack.iter().zip(&replaced) {
+            let id = &changeset.change_id;
+            if DraftReceipt::read(live, id, &own_context.caller().actor(), retry_id)
+                .map_err(disk_error)?
+                .is_none()
+                && let Some(newest) = newest_of(live, id)?.map(|(_, newest)| newest)
+                && newest.digest != changeset.changes.digest()
+            {
+                check_replaces(&newest, *replaced)?;
+            }
+        }
+        Ok((stack, beneath, replaced))
+    };
+    let (stack, beneath, replaced) = replica.compute(budget, prepare).await?;
+
+    let mut tree = views::view(replica, budget, base).await?;
+    let (mut befores, mut below) = (Vec::new(), &beneath.changes[..]);
+    for changeset in &stack {
+        if !below.is_empty() {
+            tree.view = with_changes(&tree, below).into();
+        }
+        befores.push(files_replaced(replica, budget, &tree, &changeset.changes).await?);
+        below = &changeset.changes;
+    }
+    read_edits(replica, context, &stack, &objects).await?;
+    let week = staging::stage(replica, context, &stack, objects).await?;
+
+    let (mut parent, mut numbers) = (beneath.top, Vec::new());
+    for ((changeset, before), replaced) in stack.iter().zip(befores).zip(replaced) {
+        let unsaved = Unsaved { changeset, base, parent, week };
+        let saved = save_one(replica, context, retry_id, &unsaved, &before, replaced).await?;
+        numbers.push(saved.number);
+        parent = Some(saved);
+    }
+    Ok(numbers)
+}
+
+fn validate(replica: &Replica, context: &RequestContext, stack: &[NewChangeset]) -> Result<()> {
+    if stack.is_empty() {
+        return Err(proposal_error(InvalidProposal::EmptyStack));
+    }
+    if stack.iter().any(NewChangeset::is_imported) {
+        return Err(Error::invalid("a draft cannot name another author or time; leave them out"));
+    }
+    if stack.iter().any(|changeset| changeset.message.len() > MESSAGE_BYTES_MAX) {
+        let kib = MESSAGE_BYTES_MAX >> 10;
+        return Err(Error::too_large(format!("a draft's message may have {kib} KiB; shorten it")));
+    }
+    validate_stack(stack, &context.caller().grant, &replica.limits)
+}
+
+/// The saved versions on which a stack is built.
+struct Beneath {
+    top: Option<Parent>,
+    /// Their changes, oldest first.
+    changes: Vec<Change>,
+}
+
+impl Beneath {
+    /// Also checks that the whole stack could land at once.
+    fn load(
+        replica: &Replica,
+        live: &LiveState,
+        budget: &Budget,
+        base: Seq,
+        parent: Option<VersionNumber>,
+        stack: &[NewChangeset],
+    ) -> Result<Self> {
+        let versions = ancestry(live, parent).map_err(as_invalid)?;
+        if versions.len() + stack.len() > STACK_DRAFTS_MAX {
+            return Err(Error::too_large(format!(
+                "a stack may hold {STACK_DRAFTS_MAX} drafts; land some first"
+            )));
+        }
+        let mut ids =
+            versions.iter().map(|it| &it.draft).chain(stack.iter().map(|it| &it.change_id));
+        let mut seen = HashSet::new();
+        if let Some(id) = ids.find(|id| !seen.insert(*id)) {
+            return Err(proposal_error(InvalidProposal::RepeatedChangeId(id.clone())));
+        }
+        let (mut changes, mut cost) =
+            (Vec::new(), stack.iter().map(NewChangeset::cost).sum::<LandCost>());
+        for version in &versions {
+            let start = changes.len();
+            changes.extend(read_changes(live, budget, version)?.into_iter().map(|it| it.change));
+            cost = cost + LandCost::of(&version.message, &changes[start..]);
+        }
+        cost.check().map_err(|cause| proposal_error(cause.into()))?;
+
+        let Some(top) = versions.last() else { return Ok(Beneath { top: None, changes }) };
+        if top.base != base {
+            return Err(Error::invalid(format!(
+                "the parent {} has the base {}, and a stack has one base; send that base",
+                top.number, top.base
+            )));
+        }
+        let week = version_landed_as(live, top).map_err(disk_error)?.is_none().then_some(top.week);
+        if week.is_some_and(|week| replica.state.info().has_expired(week)) {
+            return Err(expired(&top.draft));
+        }
+        Ok(Beneath { top: Some(Parent { number: top.number, week }), changes })
+    }
+}
+
+/// A version that a request names in its body is part of a malformed request if it does not exist.
+fn as_invalid(error: Error) -> Error {
+    if error.code == ErrorCode::NotFound { Error::invalid(error.message) } else { error }
+}
+
+/// For each changeset of the stack, the version that it must replace.
+fn replaced_versions(
+    live: &LiveState,
+    stack: &[NewChangeset],
+    replaces: &[VersionNumber],
+) -> Result<Vec<Option<VersionNumber>>> {
+    let mut replaced = vec![None; stack.len()];
+    for &number in replaces {
+        let version = trunkline_state::read_version(live, number).map_err(disk_error)?;
+        match version.and_then(|version| stack.iter().position(|it| it.change_id == version.draft))
+        {
+            Some(at) => replaced[at] = Some(number),
+            None => {
+                let message = format!("{number} is not a version of the draft that is being saved");
+                return Err(Error::new(ErrorCode::Stale, message));
+            }
+        }
+    }
+    Ok(replaced)
+}
+
+fn check_replaces(newest: &DraftVersion, replaces: Option<VersionNumber>) -> Result<()> {
+    let Some(replaces) = replaces.filter(|number| *number != newest.number) else { return Ok(()) };
+    let message = format!(
+        "{} has saved {} of the draft {:?} since {replaces}; take that version, then save again",
+        newest.actor.name,
+        newest.number,
+        newest.draft.as_str()
+    );
+    Err(Error::new(ErrorCode::Stale, message))
+}
+
+/// A draft's record and newest version, if the draft exists. Fails if the change id has landed.
+fn newest_of(live: &LiveState, id: &ChangeId) -> Result<Option<(DraftRecord, DraftVersion)>> {
+    if let Some(seq) = find_change(live, id).map_err(disk_error)? {
+        return Err(refusal_error(Refusal::DraftLanded(seq)));
+    }
+    let Some(record) = DraftRecord::read(live, id).map_err(disk_error)? else { return Ok(None) };
+    let newest = read_existing_version(live, record.newest())?;
+    Ok(Some((record, newest)))
+}
+
+/// What a save finds of its draft.
+enum Found {
+    /// The same request has already saved this version.
+    Receipt(DraftVersion),
+    Newest(LoadedVersion),
+    Nothing,
+}
+
+async fn save_one(
+    replica: &Replica,
+    context: &RequestContext,
+    retry_id: RetryId,
+    unsaved: &Unsaved<'_>,
+    before: &[Option<FileEntry>],
+    replaces: Option<VersionNumber>,
+) -> Result<Parent> {
+    let as_parent =
+        |version: &DraftVersion| Parent { number: version.number, week: Some(version.week) };
+    for _ in 0..ATTEMPTS_MAX {
+        let (id, actor, budget) =
+            (unsaved.changeset.change_id.clone(), context.caller().actor(), context.budget.clone());
+        let find = move |_: &Replica, live: &LiveState| {
+            // The receipt is read last, so that a concurrent copy of this request is not taken for
+            // somebody else's save.
+            let newest = newest_of(live, &id);
+            if let Some(receipt) =
+                DraftReceipt::read(live, &id, &actor, retry_id).map_err(disk_error)?
+            {
+                return read_existing_version(live, receipt.version).map(Found::Receipt);
+            }
+            let Some((record, newest)) = newest? else { return Ok(Found::Nothing) };
+            LoadedVersion::of(live, &budget, record, newest).map(Found::Newest)
+        };
+        let previous = match replica.compute(&context.budget, find).await? {
+            Found::Receipt(version) => return Ok(as_parent(&version)),
+            Found::Newest(previous) if unsaved.equals(&previous) => {
+                return Ok(as_parent(&previous.reviewed.version));
+            }
+            Found::Newest(previous) => Some(previous),
+            Found::Nothing => None,
+        };
+        previous.iter().try_for_each(|it| check_replaces(&it.reviewed.version, replaces))?;
+        let changes =
+            unsaved.changeset.changes.iter().zip(before).map(|(change, &before)| DraftChange {
+                unchanged_since: previous
+                    .as_ref()
+                    .and_then(|it| unchanged_since(it, change, before)),
+                change: change.clone(),
+                before,
+            });
+        let changes = changes.collect();
+        match unsaved.propose(replica, context, retry_id, previous.as_ref(), changes, false).await?
+        {
+            Some(saved) => return Ok(saved),
+            None => replica.confirm().await?,
+        }
+    }
+    Err(keeps_changing())
+}
+
+/// An approval binds a path's base content, new content and mode. Were the base content left out,
+/// saving the same bytes on a newer base would silently undo the lands in between.
+fn unchanged_since(
+    previous: &LoadedVersion,
+    change: &Change,
+    before: Option<FileEntry>,
+) -> Option<VersionNumber> {
+    let at = previous.changes.binary_search_by(|it| it.change.path.cmp(&change.path)).ok()?;
+    let old = &previous.changes[at];
+    (old.before == before && old.change.file == change.file)
+        .then(|| previous.reviewed.files[at].approvable_since)
+}
+
+impl Unsaved<'_> {
+    /// A version expires with the oldest contents of its stack.
+    fn stack_week(&self) -> Week {
+        self.parent.and_then(|parent| parent.week).map_or(self.week, |week| week.min(self.week))
+    }
+
+    /// Whether saving would change nothing, and would not make the draft last longer.
+    pub(super) fn equals(&self, newest: &LoadedVersion) -> bool {
+        let (record, version) = (&newest.reviewed.record, &newest.reviewed.version);
+        record.state == DraftState::Open
+            && (version.base, version.parent) == (self.base, self.parent.map(|it| it.number))
+            && version.week >= self.stack_week()
+            && version.message == self.changeset.message
+            && newest.changes.iter().map(|it| &it.change).eq(self.changeset.changes.iter())
+    }
+
+    /// Records the version. The result is `None` if `previous` is no longer the newest version.
+    pub(super) async fn propose(
+        &self,
+        replica: &Replica,
+        context: &RequestContext,
+        retry_id: RetryId,
+        previous: Option<&LoadedVersion>,
+        changes: Vec<DraftChange>,
+        is_rebase: bool,
+    ) -> Result<Option<Parent>> {
+        let (id, previous) = (&self.changeset.change_id, previous.map(|it| it.reviewed.clone()));
+        let rebased = previous.clone().filter(|_| is_rebase);
+        let version = DraftVersion {
+            number: VersionNumber::default(),
+            draft: id.clone(),
+            base: self.base,
+            parent: self.parent.map(|parent| parent.number),
+            message: self.changeset.message.clone(),
+            actor: context.caller().actor(),
+            time: trunkline_auth::now(),
+            change_count: changes.len() as u64,
+            rebase_of: rebased.as_ref().map(|it| it.version.rebase_of.unwrap_or(it.version.number)),
+            digest: self.changeset.changes.digest(),
+            week: self.stack_week(),
+        };
+        let prepare = move |replica: &Replica, _: &LiveState| {
+            let (_, policies) = replica.state.policies();
+            let files = Vec::from_iter(changes.iter().map(|it| touched_file(&it.change)));
+            let has_passed = |(name, by): &(&str, &str)| {
+                rebased.iter().any(|draft| {
+                    let reports = draft
+                        .record
+                        .checks
+                        .iter()
+                        .filter(|it| draft.version.inherits_checks_of(it.version));
+                    let mut passed =
+                        reports.filter(|it| it.result.passed && it.result.name == *name);
+                    passed.any(|it| policies.includes(by, &it.actor.name))
+                })
+            };
+            let checks = policies.govern(&files, Exemptions::default()).checks();
+            let checks =
+                checks.iter().filter(|check| !has_passed(check)).take(REQUESTED_CHECKS_MAX);
+            let checks = checks.map(|(name, _)| name.to_string()).collect();
+            Ok(NewVersion::new(previous.map(|it| it.version.number), version, &changes, checks))
+        };
+        let operation =
+            DraftOperation::Save(Box::new(replica.compute(&context.budget, prepare).await?));
+        match record(replica, context, id, retry_id, operation).await? {
+            Ok(receipt) => {
+                Ok(Some(Parent { number: receipt.version, week: Some(self.stack_week()) }))
+            }
+            Err(Refusal::DraftChanged) => Ok(None),
+            Err(refusal) => Err(refusal_error(refusal)),
+        }
+    }
+}

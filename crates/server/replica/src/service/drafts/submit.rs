@@ -1,0 +1,221 @@
+//! Lands a draft together with the drafts beneath it.
+
+use trunkline_model::{ChangeId, Changes, RetryId, Seq, VersionNumber};
+use trunkline_policy::Exemptions;
+use trunkline_protocol::{
+    Error, ErrorCode, LandRequest, Need, NewChangeset, Result, SubmitRequest, Submitted,
+};
+use trunkline_repo::RequestContext;
+use trunkline_state::{DraftOperation, Refusal, WaitingSubmit};
+
+use super::stack::{LoadedVersion, Stack};
+use super::{ATTEMPTS_MAX, keeps_changing, read_record, record, require_open};
+use crate::service::validate::{validate_conditions, validate_stack};
+use crate::service::{Replica, land};
+use crate::state::{LiveState, refusal_error, token_id};
+
+/// Which draft to land, and on what condition.
+#[derive(Clone)]
+pub(super) struct Target {
+    pub(super) id: ChangeId,
+    pub(super) version: Option<VersionNumber>,
+    pub(super) override_reason: Option<String>,
+    /// The waiting submit on whose behalf the server acts.
+    pub(super) waiting: Option<RetryId>,
+}
+
+pub(super) enum Attempt {
+    Landed(Seq),
+    Unmet(Unmet),
+}
+
+/// What a stack still needs.
+pub(super) struct Unmet {
+    version: VersionNumber,
+    needs: Vec<Need>,
+    /// The drafts whose records decide when the needs are met.
+    pub(super) drafts: Vec<ChangeId>,
+}
+
+pub(super) async fn submit(
+    replica: &Replica,
+    context: &RequestContext,
+    request: SubmitRequest,
+) -> Result<Submitted> {
+    let SubmitRequest { id, retry_id, version, wait, override_reason } = request;
+    let caller = context.caller();
+    validate_conditions(&[], override_reason.as_deref(), &caller.grant)?;
+    let target = Target { id: id.clone(), version, override_reason, waiting: None };
+    for _ in 0..ATTEMPTS_MAX {
+        let Unmet { version, needs, .. } = match attempt(replica, context, &target, wait).await? {
+            Attempt::Landed(seq) => return Ok(Submitted::Landed { seq }),
+            Attempt::Unmet(unmet) if wait => unmet,
+            Attempt::Unmet(unmet) => {
+                return Err(Error::policy("the draft cannot land yet", unmet.needs));
+            }
+        };
+        let submit = WaitingSubmit {
+            token: token_id(caller),
+            actor: caller.actor(),
+            is_full_admin: caller.grant.is_full_admin(),
+            expires: caller.expires,
+            retry_id,
+        };
+        match record(replica, context, &id, retry_id, DraftOperation::Wait { version, submit })
+            .await?
+        {
+            Ok(_) => return Ok(Submitted::Waiting { needs }),
+            Err(Refusal::DraftLanded(seq)) => return Ok(Submitted::Landed { seq }),
+            Err(Refusal::DraftChanged) => replica.confirm().await?,
+            Err(refusal) => return Err(refusal_error(refusal)),
+        }
+    }
+    Err(keeps_changing())
+}
+
+/// Lands the stack if it needs nothing. With `will_wait`, a need that only a new version can meet is
+/// an error, because a new version cancels the wait.
+pub(super) async fn attempt(
+    replica: &Replica,
+    context: &RequestContext,
+    target: &Target,
+    will_wait: bool,
+) -> Result<Attempt> {
+    for _ in 0..ATTEMPTS_MAX {
+        let (own_context, own_target) = (context.clone(), target.clone());
+        let plan = move |replica: &Replica, live: &LiveState| {
+            let planned = plan(replica, live, &own_context, &own_target, will_wait);
+            // If the draft has landed, even while it was being read, nothing else matters.
+            read_record(live, &own_target.id)?
+                .landed_as
+                .map_or(planned, |seq| Ok(Plan::Landed(seq)))
+        };
+        match replica.compute(&context.budget, plan).await? {
+            Plan::Landed(seq) => return Ok(Attempt::Landed(seq)),
+            Plan::Unmet(stack, needs) => {
+                request_checks(replica, context, &stack, &needs).await?;
+                let drafts = stack.drafts.iter().map(|it| it.reviewed.record.id.clone()).collect();
+                return Ok(Attempt::Unmet(Unmet {
+                    version: stack.top().version.number,
+                    needs,
+                    drafts,
+                }));
+            }
+            Plan::Land(stack, request) => {
+                let drafts = stack.drafts.into_iter().map(|draft| draft.reviewed).collect();
+                match land::land(replica, context, request, drafts).await {
+                    Ok(seq) => return Ok(Attempt::Landed(seq)),
+                    // A record or a policy has changed, or a draft beneath this one has landed.
+                    Err(error)
+                        if matches!(error.code, ErrorCode::Stale | ErrorCode::Policy)
+                            || is_partly_landed(&error) =>
+                    {
+                        replica.confirm().await?;
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+    }
+    Err(keeps_changing())
+}
+
+fn is_partly_landed(error: &Error) -> bool {
+    error.seq.is_some() && matches!(error.code, ErrorCode::Invalid | ErrorCode::ChangeIdReused)
+}
+
+enum Plan {
+    Landed(Seq),
+    Unmet(Stack, Vec<Need>),
+    Land(Stack, LandRequest),
+}
+
+fn plan(
+    replica: &Replica,
+    live: &LiveState,
+    context: &RequestContext,
+    target: &Target,
+    will_wait: bool,
+) -> Result<Plan> {
+    let (info, grant) = (replica.state.info(), &context.caller().grant);
+    let top = LoadedVersion::newest(live, &context.budget, &target.id)?;
+    let (record, newest) = (&top.reviewed.record, &top.reviewed.version);
+    require_open(record, newest, &info)?;
+    if let Some(version) = target.version.filter(|version| *version != newest.number) {
+        let message = format!(
+            "the draft's newest version is {}, and not {version}; look at it, then submit again",
+            newest.number
+        );
+        return Err(Error::new(ErrorCode::Stale, message));
+    }
+    if target.waiting.is_some() && target.waiting != record.waiting.as_ref().map(|it| it.retry_id) {
+        return Err(Error::new(ErrorCode::Stale, "the submit no longer waits"));
+    }
+    let stack = Stack::load(live, &context.budget, &info, top)?;
+    let changesets = stack.drafts.iter().map(|LoadedVersion { reviewed, changes }| {
+        Ok(NewChangeset {
+            change_id: reviewed.record.id.clone(),
+            message: reviewed.version.message.clone(),
+            authorship: None,
+            changes: Changes::new(changes.iter().map(|it| it.change.clone()).collect())?,
+            git_commit: None,
+        })
+    });
+    let changesets = changesets.collect::<Result<Vec<_>>>()?;
+    validate_stack(&changesets, grant, &replica.limits)?;
+
+    let exemptions = Exemptions { policy_files: grant.is_full_admin(), imported_policies: false };
+    let mut needs = match target.override_reason {
+        Some(_) => Vec::new(),
+        None => stack.policy_needs(&replica.state.policies().1, exemptions),
+    };
+    if !stack.conflicts.is_empty()
+        && stack.parent_needs.is_empty()
+        && (will_wait || needs.is_empty())
+    {
+        let conflict =
+            Error::conflict(stack.conflicts.into_iter().map(|it| (it.path, it.touched_by)));
+        let message = "lands after the draft's base touched the same paths; rebase the draft, then submit again";
+        return Err(Error { message: message.into(), ..conflict });
+    }
+    needs.splice(..0, stack.other_needs());
+    if will_wait && !stack.parent_needs.is_empty() {
+        return Err(Error::policy("the draft cannot land as it is", needs));
+    } else if !needs.is_empty() {
+        return Ok(Plan::Unmet(stack, needs));
+    }
+    let override_reason = target.override_reason.clone();
+    let request =
+        LandRequest { base: stack.base, stack: changesets, override_reason, ..Default::default() };
+    Ok(Plan::Land(stack, request))
+}
+
+/// Asks CI to run the checks that the policy has come to require since the versions were saved.
+async fn request_checks(
+    replica: &Replica,
+    context: &RequestContext,
+    stack: &Stack,
+    needs: &[Need],
+) -> Result<()> {
+    for draft in &stack.drafts {
+        let (draft, version) = (&draft.reviewed.record, draft.reviewed.version.number);
+        let own = needs.iter().filter(|need| need.id == draft.id.as_str());
+        let names = own
+            .filter_map(|need| need.check.clone())
+            .filter(|it| !draft.requested_checks.contains(it));
+        let names = Vec::from_iter(names);
+        if !names.is_empty() {
+            let retry_id = RetryId::of(format!("{version} {names:?}"));
+            // A refusal means that the draft has moved on, so that these runs are no longer wanted.
+            let _ = record(
+                replica,
+                context,
+                &draft.id,
+                retry_id,
+                DraftOperation::RequestChecks { version, names },
+            )
+            .await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,232 @@
+//! Lands the drafts whose submit waits, once they need nothing more. Only the leader does this.
+//!
+//! The waiting submits are in the replicated state, so a new leader finds all of them. Two replicas
+//! that both believe that they lead do no harm, because a change id lands at most once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, sleep_until};
+use trunkline_admission::Budget;
+use trunkline_auth::VerifiedToken;
+use trunkline_consensus::Role;
+use trunkline_model::{ChangeId, DraftEventKind, EventNumber};
+use trunkline_protocol::{self as protocol, Caller, Grant, Issuer, Result};
+use trunkline_repo::RequestContext;
+use trunkline_state::{
+    DraftCommand, DraftOperation, WaitingSubmit, read_draft_event, waiting_drafts,
+};
+
+use super::submit::{Attempt, Target, attempt};
+use super::{propose, read_record};
+use crate::service::{Replica, disk_error};
+use crate::state::LiveState;
+
+/// How many waiting drafts are judged or landed at once.
+const DRAFTS_AT_ONCE: usize = 16;
+/// A change of policy makes every waiting draft be judged again, but no more often than this.
+const POLICY_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// Conflicts, expiry and revocations cause no event, so every draft is also looked at this often.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const EVENTS_AT_ONCE: u64 = 1024;
+
+/// Runs for as long as the replica does.
+pub(crate) async fn keep_landing(replica: Replica) {
+    let mut status = replica.log.status();
+    while status.wait_for(|status| status.role == Role::Leader).await.is_ok() {
+        let deposed =
+            async { status.wait_for(|status| status.role != Role::Leader).await.map(drop) };
+        tokio::select! {
+            biased;
+            _ = deposed => {}
+            Err(error) = lead(&replica) => {
+                tracing::debug!(%error, "the waiting submits will be read again");
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+}
+
+/// Which waiting drafts to look at when something happens.
+#[derive(Default)]
+struct Agenda {
+    due: BTreeSet<ChangeId>,
+    running: BTreeSet<ChangeId>,
+    /// For each draft, the waiting drafts whose stacks hold it.
+    dependents: BTreeMap<ChangeId, BTreeSet<ChangeId>>,
+    /// For each waiting draft, the drafts of its stack.
+    stacks: BTreeMap<ChangeId, Vec<ChangeId>>,
+}
+
+impl Agenda {
+    fn note_event(&mut self, draft: ChangeId, starts_waiting: bool) {
+        self.due.extend(self.dependents.get(&draft).into_iter().flatten().cloned());
+        if starts_waiting {
+            self.due.insert(draft);
+        }
+    }
+
+    fn start_next(&mut self) -> Option<ChangeId> {
+        let next = self
+            .due
+            .difference(&self.running)
+            .next()
+            .filter(|_| self.running.len() < DRAFTS_AT_ONCE)?
+            .clone();
+        self.due.remove(&next);
+        self.running.insert(next.clone());
+        Some(next)
+    }
+
+    /// `stack` is empty if the draft no longer waits.
+    fn set_stack(&mut self, id: ChangeId, stack: Vec<ChangeId>) {
+        let old = self.stacks.remove(&id).unwrap_or_default();
+        for draft in &old {
+            if self.dependents.get_mut(draft).is_some_and(|it| it.remove(&id) && it.is_empty()) {
+                self.dependents.remove(draft);
+            }
+        }
+        for draft in &stack {
+            self.dependents.entry(draft.clone()).or_default().insert(id.clone());
+        }
+        // An event that came while the stack was being read had no dependent to wake yet.
+        if stack.iter().any(|draft| !old.contains(draft)) {
+            self.due.insert(id.clone());
+        }
+        if !stack.is_empty() {
+            self.stacks.insert(id, stack);
+        }
+    }
+}
+
+/// Ends only if the state cannot be read.
+async fn lead(replica: &Replica) -> Result<()> {
+    let start = replica.state.reach(|info| info.drafts.is_some()).await;
+    let (mut seen, mut swept_policies) = (start.last_draft_event(), start.policy_version);
+    let (mut agenda, mut running) = (Agenda::default(), FuturesUnordered::new());
+    let (mut swept_at, mut next_sweep) = (Instant::now(), Instant::now());
+    loop {
+        let info = replica.state.info();
+        if info.policy_version != swept_policies {
+            next_sweep = next_sweep.min(swept_at + POLICY_SWEEP_INTERVAL);
+        }
+        if Instant::now() >= next_sweep {
+            agenda
+                .due
+                .extend(replica.state.read(|live| waiting_drafts(live)).await.map_err(disk_error)?);
+            (swept_at, swept_policies) = (Instant::now(), info.policy_version);
+            next_sweep = swept_at + SWEEP_INTERVAL;
+        }
+        let through = info.last_draft_event().min(seen + EVENTS_AT_ONCE);
+        if through > seen {
+            for (draft, starts_waiting) in read_events(replica, seen + 1, through).await? {
+                agenda.note_event(draft, starts_waiting);
+            }
+            seen = through;
+        }
+        while let Some(id) = agenda.start_next() {
+            running.push(async move {
+                let outcome = try_to_land(replica, &id).await;
+                if outcome.is_err() {
+                    sleep(RETRY_PAUSE).await;
+                }
+                (id, outcome)
+            });
+        }
+        let news = replica.state.reach(|now| {
+            now.last_draft_event() > seen || now.policy_version != info.policy_version
+        });
+        tokio::select! {
+            biased;
+            Some((id, outcome)) = running.next() => {
+                agenda.running.remove(&id);
+                match outcome {
+                    Ok(stack) => agenda.set_stack(id, stack),
+                    Err(_) => drop(agenda.due.insert(id)),
+                }
+            }
+            _ = news => {}
+            () = sleep_until(next_sweep) => {}
+        }
+    }
+}
+
+/// For each event that can bear on a submit: its draft, and whether a submit starts to wait.
+async fn read_events(
+    replica: &Replica,
+    from: EventNumber,
+    through: EventNumber,
+) -> Result<Vec<(ChangeId, bool)>> {
+    let read = move |live: &LiveState| {
+        let mut events = Vec::new();
+        for number in from..=through {
+            let event = read_draft_event(live, number)?;
+            if !matches!(event.kind, DraftEventKind::Commented(_) | DraftEventKind::Resolved { .. })
+            {
+                events.push((event.draft, event.kind == DraftEventKind::SubmitWaiting));
+            }
+        }
+        Ok(events)
+    };
+    replica.state.read(read).await.map_err(disk_error)
+}
+
+/// Lands a waiting draft, or cancels its submit if the draft can never land as it is. If the draft
+/// goes on waiting, the result lists the drafts of its stack.
+async fn try_to_land(replica: &Replica, id: &ChangeId) -> Result<Vec<ChangeId>> {
+    let own_id = id.clone();
+    let record =
+        replica.compute(&Budget::unlimited(), move |_, live| read_record(live, &own_id)).await?;
+    let Some(waiting) = record.waiting else { return Ok(Vec::new()) };
+    let context = context_of(&waiting);
+    let target = Target {
+        id: id.clone(),
+        version: None,
+        override_reason: None,
+        waiting: Some(waiting.retry_id),
+    };
+    let land = async {
+        context.token.check_expiry(trunkline_auth::now())?;
+        context.token.check_revocation(&replica.state.progress().revocations)?;
+        attempt(replica, &context, &target, true).await
+    };
+    let reason = match land.await {
+        Ok(Attempt::Landed(_)) => return Ok(Vec::new()),
+        Ok(Attempt::Unmet(unmet)) => return Ok(unmet.drafts),
+        Err(error) if error.is_retryable() => return Err(error),
+        Err(error) => format!("{:.1000}", error.message),
+    };
+    // The submitter's token may be the very reason, so the server acts without it.
+    let command = DraftCommand {
+        token: None,
+        actor: waiting.actor,
+        time: trunkline_auth::now(),
+        id: id.clone(),
+        retry_id: waiting.retry_id.step("cancel"),
+        operation: DraftOperation::CancelWait { submit: waiting.retry_id, reason },
+    };
+    propose(replica, command).await.map(|_| Vec::new())
+}
+
+/// The submitter's token, as far as it matters now. Its paths were checked when it submitted, and
+/// the files of the stack cannot change while it waits.
+fn context_of(
+    WaitingSubmit { token, actor, is_full_admin, expires, .. }: &WaitingSubmit,
+) -> RequestContext {
+    let role = if *is_full_admin { protocol::Role::Admin } else { protocol::Role::Land };
+    let grant = Grant {
+        name: token.name.clone(),
+        role,
+        paths: Vec::new(),
+        acts_for: actor.acts_for.clone(),
+    };
+    let issuer =
+        token.issuer.as_ref().map(|it| Issuer { name: it.name.clone(), serial: it.serial });
+    let caller =
+        Caller { grant, serial: token.serial, issuer, expires: *expires, token: String::new() };
+    RequestContext { token: Arc::new(VerifiedToken { caller }), budget: Budget::unlimited() }
+}

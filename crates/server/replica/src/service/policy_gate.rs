@@ -1,0 +1,386 @@
+//! Judges a land by the policies in force. Every land passes through here, whichever way it came.
+//!
+//! The judgement is made outside the log, from policies that the replica holds in memory. The log
+//! entry names the version of those policies, and the state machine refuses the entry if a policy
+//! that concerns the land has changed since. The replica then judges again.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use metrics::counter;
+use trunkline_admission::Budget;
+use trunkline_model::{
+    Actor, Change, ChangeId, Content, ContentId, DraftVersion, Extensions, FileEntry, Header, Mode,
+    ObjectId, RepoPath,
+};
+use trunkline_policy::{
+    DraftReview, Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICIES_BYTES_MAX, POLICIES_MAX,
+    POLICY_BYTES_MAX, Policies, Policy, TouchedFile, policy_folder,
+};
+use trunkline_protocol::{
+    Caller, Error, ErrorCode, LandRequest, NewChangeset, ObjectRequester, PackedObject, Result,
+};
+use trunkline_repo::RequestContext;
+use trunkline_state::{DraftRecord, PolicyEdit, Proposal, find_change};
+
+use super::validate::{validate_conditions, validate_stack};
+use super::{Replica, disk_error, objects};
+use crate::state::LiveState;
+
+/// A land of up to this many files is judged in less time than a hop to another thread takes.
+const INLINE_FILES_MAX: usize = 256;
+/// The `POLICY` files of one changeset, with their paths. They share 1 MiB with its message.
+const CHANGESET_POLICY_BYTES_MAX: usize = 768 << 10;
+/// The `POLICY` files of one whole stack.
+const STACK_POLICY_BYTES_MAX: u64 = 16 << 20;
+
+/// A version of a draft with all that a policy looks at.
+pub(super) struct ReviewedVersion {
+    pub(super) record: DraftRecord,
+    pub(super) version: DraftVersion,
+    pub(super) files: Vec<TouchedFile>,
+}
+
+impl ReviewedVersion {
+    pub(super) fn review(&self) -> DraftReview<'_> {
+        let DraftRecord { authors, reviews, checks, .. } = &self.record;
+        DraftReview { version: &self.version, authors, reviews, checks }
+    }
+}
+
+/// One changeset of the land.
+enum Subject {
+    Direct { id: ChangeId, files: Vec<TouchedFile>, is_imported: bool },
+    Draft(Arc<ReviewedVersion>),
+}
+
+/// A `POLICY` file that a changeset writes or deletes.
+pub(super) struct ParsedEdit {
+    /// The changeset's place in the stack.
+    changeset: usize,
+    edit: PolicyEdit,
+    policy: Option<Policy>,
+}
+
+/// All that is needed to judge one land, again and again if need be.
+pub(super) struct PolicyGate {
+    subjects: Vec<Subject>,
+    edits: Vec<ParsedEdit>,
+    lander: Actor,
+    is_admin: bool,
+    override_reason: Option<String>,
+}
+
+impl PolicyGate {
+    /// Reads the land's own `POLICY` files. `drafts` holds the review of each changeset of a submit,
+    /// and is empty for a direct land.
+    pub(super) async fn new(
+        replica: &Replica,
+        context: &RequestContext,
+        request: &LandRequest,
+        drafts: Vec<Arc<ReviewedVersion>>,
+    ) -> Result<Arc<Self>> {
+        let caller = context.caller();
+        validate_conditions(&request.unchanged, request.override_reason.as_deref(), &caller.grant)?;
+        let direct = |changeset: &NewChangeset| Subject::Direct {
+            id: changeset.change_id.clone(),
+            files: changeset.changes.iter().map(touched_file).collect(),
+            is_imported: changeset.is_imported(),
+        };
+        let mut gate = PolicyGate {
+            subjects: match drafts.is_empty() {
+                true => request.stack.iter().map(direct).collect(),
+                false => drafts.into_iter().map(Subject::Draft).collect(),
+            },
+            edits: Vec::new(),
+            lander: caller.actor(),
+            is_admin: caller.grant.is_full_admin(),
+            override_reason: request.override_reason.clone(),
+        };
+        // Boxed, so that the rare case does not enlarge the future of every land.
+        if policy_files(&request.stack).next().is_some() {
+            match Box::pin(read_edits(replica, context, &request.stack, &request.objects)).await {
+                Ok(edits) => gate.edits = edits,
+                // The land may be a retry from before the cluster knew of policies.
+                Err(_) if Box::pin(gate.has_landed_id(replica, &context.budget)).await? => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if !request.unchanged.is_empty() {
+            replica.reach_drafts_level().await?;
+        }
+        Ok(Arc::new(gate))
+    }
+
+    /// Adds to the header of the changeset at this place what the history must record.
+    pub(super) fn complete_header(&self, at: usize, mut header: Header) -> Result<Header> {
+        let from = self.edits.partition_point(|it| it.changeset < at);
+        let own = self.edits[from..].iter().take_while(|it| it.changeset == at);
+        let edits = Vec::from_iter(own.map(|it| it.edit.clone()));
+        if !edits.is_empty() {
+            let edits = PolicyEdit::encode_all(edits);
+            if edits.len() > CHANGESET_POLICY_BYTES_MAX {
+                return Err(too_many_policy_files());
+            }
+            header.extensions.insert(Extensions::POLICY_EDITS, edits);
+        }
+        if let Some(reason) = &self.override_reason {
+            header.extensions.insert(Extensions::POLICY_OVERRIDE, reason.clone().into_bytes());
+        }
+        if let Some(Subject::Draft(draft)) = self.subjects.get(at)
+            && let Some(creator) = draft.record.authors.first()
+        {
+            header.author.clone_from(creator);
+        }
+        Ok(header)
+    }
+
+    /// Makes a submit depend on the records that are judged.
+    pub(super) fn bind_drafts(&self, proposal: Proposal) -> Proposal {
+        let revisions = self.subjects.iter().map(|subject| match subject {
+            Subject::Draft(draft) => Some(draft.record.revision),
+            Subject::Direct { .. } => None,
+        });
+        proposal.with_draft_revisions(revisions.collect())
+    }
+
+    /// Judges the land, and gives the version of the policies that let it pass.
+    ///
+    /// A refusal comes only from state that a quorum has confirmed. A land that uses a change id
+    /// which has landed always passes, because the log cannot accept it as new, and a retry must
+    /// get its original number whatever the policy says now.
+    pub(super) async fn judge(
+        self: &Arc<Self>,
+        replica: &Replica,
+        budget: &Budget,
+    ) -> Result<Option<u64>> {
+        if let (version, Ok(())) = self.judge_now(replica, budget).await? {
+            return Ok(version);
+        }
+        replica.confirm().await?;
+        let (version, verdict) = self.judge_now(replica, budget).await?;
+        // The ids are read after the policies, because this very land may have changed the policies.
+        if verdict.is_err() && !Box::pin(self.has_landed_id(replica, budget)).await? {
+            verdict?;
+        }
+        Ok(version)
+    }
+
+    /// Judges again after the log has found the policies changed.
+    pub(super) async fn judge_again(
+        self: &Arc<Self>,
+        replica: &Replica,
+        budget: &Budget,
+    ) -> Result<Option<u64>> {
+        counter!("trunkline_lands_judged_again_total").increment(1);
+        replica.confirm().await?;
+        self.judge(replica, budget).await
+    }
+
+    async fn judge_now(
+        self: &Arc<Self>,
+        replica: &Replica,
+        budget: &Budget,
+    ) -> Result<(Option<u64>, Result<()>)> {
+        let (version, policies) = replica.state.policies();
+        let file_count: usize = self.subjects.iter().map(|subject| subject.files().len()).sum();
+        if self.edits.is_empty() && (policies.is_empty() || file_count <= INLINE_FILES_MAX) {
+            return Ok((version, self.verdict(&policies)));
+        }
+        let gate = self.clone();
+        replica.compute(budget, move |_, _| Ok((version, gate.verdict(&policies)))).await
+    }
+
+    fn verdict(&self, policies: &Policies) -> Result<()> {
+        self.check_edits(policies)?;
+        if policies.is_empty() || self.override_reason.is_some() {
+            return Ok(());
+        }
+        let needs = self.subjects.iter().flat_map(|subject| {
+            let (evidence, imported_policies) = match subject {
+                Subject::Direct { is_imported, .. } => {
+                    (Evidence::Direct(&self.lander), *is_imported)
+                }
+                Subject::Draft(draft) => (Evidence::Draft(draft.review()), false),
+            };
+            let exemptions = Exemptions { policy_files: self.is_admin, imported_policies };
+            policies.govern(subject.files(), exemptions).needs(subject.id(), evidence)
+        });
+        let needs = Vec::from_iter(needs.take(NEEDS_MAX));
+        if needs.is_empty() {
+            return Ok(());
+        }
+        let advice = "the policy does not allow this land; save the change as a draft with \
+                      `trunkline draft save`, and submit the draft once it has what it needs";
+        Err(Error::policy(advice, needs))
+    }
+
+    /// Checks the land's `POLICY` files against the other policies.
+    fn check_edits(&self, policies: &Policies) -> Result<()> {
+        if self.edits.is_empty() {
+            return Ok(());
+        }
+        let (mut after, mut root) = (policies.clone(), policies.root());
+        for ParsedEdit { edit, policy, .. } in &self.edits {
+            after.set(&edit.folder, edit.text.as_deref(), edit.is_imported);
+            root = if edit.folder.is_root() { policy.as_ref() } else { root };
+        }
+        for ParsedEdit { edit, policy, .. } in self.edits.iter().filter(|it| !it.edit.is_imported) {
+            let checked = policy.as_ref().map_or(Ok(()), |policy| policy.check_groups(root));
+            checked.map_err(|cause| malformed(&edit.folder, &cause))?;
+        }
+        if after.len() > POLICIES_MAX.max(policies.len())
+            || after.bytes() > POLICIES_BYTES_MAX.max(policies.bytes())
+        {
+            return Err(Error::too_large(format!(
+                "the trunk may have {POLICIES_MAX} POLICY files of {} MiB in all; remove some, and \
+                 let their folders inherit",
+                POLICIES_BYTES_MAX >> 20
+            )));
+        }
+        Ok(())
+    }
+
+    async fn has_landed_id(&self, replica: &Replica, budget: &Budget) -> Result<bool> {
+        let ids = Vec::from_iter(self.subjects.iter().map(|subject| subject.id().clone()));
+        let find = move |_: &Replica, live: &LiveState| {
+            let landed = ids.iter().find_map(|id| find_change(live, id).transpose());
+            landed.transpose().map(|seq| seq.is_some()).map_err(disk_error)
+        };
+        replica.compute(budget, find).await
+    }
+}
+
+impl Subject {
+    fn id(&self) -> &ChangeId {
+        match self {
+            Subject::Direct { id, .. } => id,
+            Subject::Draft(draft) => &draft.record.id,
+        }
+    }
+
+    fn files(&self) -> &[TouchedFile] {
+        match self {
+            Subject::Direct { files, .. } => files,
+            Subject::Draft(draft) => &draft.files,
+        }
+    }
+}
+
+pub(super) fn touched_file(change: &Change) -> TouchedFile {
+    TouchedFile::new(change.path.clone(), change.file.map(|file| file.size))
+}
+
+/// For each `POLICY` file of a stack: its changeset's place, its folder, and its new entry.
+fn policy_files(
+    stack: &[NewChangeset],
+) -> impl Iterator<Item = (usize, RepoPath, Option<FileEntry>)> {
+    stack.iter().enumerate().flat_map(|(at, changeset)| {
+        changeset.changes.iter().filter_map(move |it| Some((at, policy_folder(&it.path)?, it.file)))
+    })
+}
+
+/// Reads and parses the `POLICY` files of a stack, and refuses a malformed one.
+///
+/// In imported history the name may mean anything, so there a malformed file is an ordinary file.
+pub(super) async fn read_edits(
+    replica: &Replica,
+    context: &RequestContext,
+    stack: &[NewChangeset],
+    inline: &[PackedObject],
+) -> Result<Vec<ParsedEdit>> {
+    let files = Vec::from_iter(
+        policy_files(stack).map(|(at, folder, file)| (at, folder, file, stack[at].is_imported())),
+    );
+    if files.is_empty() {
+        return Ok(Vec::new());
+    }
+    let Caller { grant, .. } = context.caller();
+    validate_stack(stack, grant, &replica.limits)?;
+    // Below that level the file would land as an ordinary file, and protect nothing.
+    replica.reach_drafts_level().await?;
+    let can_be_policy = |file: &FileEntry| {
+        matches!(file.mode, Mode::File | Mode::Exec) && file.size <= POLICY_BYTES_MAX
+    };
+    let readable =
+        Vec::from_iter(files.iter().filter_map(|(_, _, file, _)| *file).filter(can_be_policy));
+    let bytes: u64 = readable.iter().map(|file| file.size).sum();
+    if bytes > STACK_POLICY_BYTES_MAX {
+        return Err(too_many_policy_files());
+    }
+    // Each text is held as read, in its edit, parsed, and in the header.
+    context.budget.keep(context.budget.reserve(8 * bytes as usize).await?);
+    let texts = read_blobs(replica, context, &readable, inline).await?;
+
+    let parse = move |(changeset, folder, file, is_imported): (
+        usize,
+        RepoPath,
+        Option<FileEntry>,
+        bool,
+    )| {
+        let parse_file = |file: FileEntry| {
+            let bytes = texts.get(&file.content).filter(|_| can_be_policy(&file));
+            let text = bytes.and_then(|bytes| str::from_utf8(bytes).ok()).ok_or_else(|| {
+                let what = format!(
+                    "it must be a plain file of at most {} KiB, in UTF-8",
+                    POLICY_BYTES_MAX >> 10
+                );
+                malformed(&folder, &what)
+            })?;
+            let policy = Policy::parse(text, folder.is_root());
+            Ok((
+                text.to_owned(),
+                policy.map_err(|cause: InvalidPolicy| malformed(&folder, &cause))?,
+            ))
+        };
+        let parsed: Result<Option<_>> = file.map(parse_file).transpose();
+        let (text, policy) = if is_imported { parsed.ok().flatten() } else { parsed? }.unzip();
+        Ok(ParsedEdit { changeset, edit: PolicyEdit { folder, text, is_imported }, policy })
+    };
+    replica.compute(&context.budget, move |_, _| files.into_iter().map(parse).collect()).await
+}
+
+/// Reads files of one blob each, from the request or else from wherever the cluster has them.
+pub(super) async fn read_blobs(
+    replica: &Replica,
+    context: &RequestContext,
+    files: &[FileEntry],
+    inline: &[PackedObject],
+) -> Result<HashMap<ContentId, Bytes>> {
+    let mut sought =
+        HashMap::<ObjectId, _>::from_iter(files.iter().map(|file| (file.content.into(), *file)));
+    let mut found =
+        Vec::from_iter(inline.iter().filter_map(|it| Some((sought.remove(&it.id)?, it.clone()))));
+    let ids = sought.keys().copied().collect();
+    let fetched = objects::objects(replica.clone(), context.clone(), ids, ObjectRequester::Client);
+    let fetched = fetched.try_concat().await.map_err(|error| match error.code {
+        ErrorCode::NotFound => Error::invalid(format!("{error}; send that content again")),
+        _ => error,
+    })?;
+    found.extend(fetched.into_iter().filter_map(|it| Some((sought.remove(&it.id)?, it))));
+    let open = |(file, object): (FileEntry, PackedObject)| {
+        let object =
+            object.unpack().map_err(|cause| Error::invalid(format!("{cause}; pack it again")))?;
+        match file.open(object)? {
+            Content::Whole(bytes) => Ok((file.content, bytes)),
+            Content::Chunked(_) => Err(Error::too_large("a file is too large to read at once")),
+        }
+    };
+    replica.compute(&context.budget, move |_, _| found.into_iter().map(open).collect()).await
+}
+
+fn malformed(folder: &RepoPath, cause: &impl std::fmt::Display) -> Error {
+    let separator = if folder.is_root() { "" } else { "/" };
+    Error::invalid(format!("the policy {folder}{separator}POLICY is malformed: {cause}"))
+}
+
+fn too_many_policy_files() -> Error {
+    Error::too_large(format!(
+        "the POLICY files of one change may have {} KiB in all, and those of a stack {} MiB; land \
+         them in parts",
+        CHANGESET_POLICY_BYTES_MAX >> 10,
+        STACK_POLICY_BYTES_MAX >> 20
+    ))
+}

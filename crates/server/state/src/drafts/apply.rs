@@ -1,0 +1,327 @@
+//! Applies commands about drafts, and marks a draft when its change id lands.
+
+use std::io;
+
+use trunkline_model::{
+    Actor, ChangeId, ChangesDigest, CheckReport, DraftEvent, DraftEventKind, DraftState,
+    Extensions, Review, Revision, Timestamp, VersionNumber, Vote, codec,
+};
+
+use super::rows::{
+    IndexRow, VersionRow, event_key, page_key, receipt_key, record_key, state_key, version_key,
+    waiting_key,
+};
+use super::{DraftCommand, DraftOperation, DraftReceipt, DraftRecord, NewVersion};
+use crate::limits::{DRAFT_BYTES_MAX, DRAFT_NAMES_MAX};
+use crate::tables::damaged;
+use crate::transaction::Transaction;
+use crate::{
+    LandRecord, Outcome, PreparedLand, Refusal, Reply, StateInfo, Table, Tables, history, tokens,
+};
+
+pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::Result<Reply> {
+    let DraftCommand { token, actor, time, id, retry_id, operation } = command;
+    if token.map_or(Ok(false), |token| tokens::is_revoked(state, &token))? {
+        return Ok(Err(Refusal::TokenRevoked));
+    }
+    if let Some(receipt) = DraftReceipt::read(state, &id, &actor, retry_id)? {
+        return Ok(Ok(Outcome::Drafted(receipt)));
+    }
+    if let Some(seq) = history::find_change(state, &id)? {
+        return Ok(Err(Refusal::DraftLanded(seq)));
+    }
+    let existing = DraftRecord::read(state, &id)?;
+    if let Err(refusal) = check(&state.info, existing.as_ref(), &actor, &operation) {
+        return Ok(Err(refusal));
+    }
+    let receipt_key = receipt_key(&id, &actor.name, retry_id);
+    let mut edit = Edit::begin(state, existing.unwrap_or_else(|| new_record(id)), actor, time);
+    edit.perform(operation);
+    let receipt = edit.finish();
+    state.put(Table::History, &receipt_key, &receipt);
+    Ok(Ok(Outcome::Drafted(receipt)))
+}
+
+fn new_record(id: ChangeId) -> DraftRecord {
+    DraftRecord {
+        id,
+        state: DraftState::Open,
+        revision: 0,
+        versions: Vec::new(),
+        digest: ChangesDigest([0; 32]),
+        authors: Vec::new(),
+        reviews: Vec::new(),
+        checks: Vec::new(),
+        requested_checks: Vec::new(),
+        events: Vec::new(),
+        history_bytes: 0,
+        waiting: None,
+        landed_as: None,
+        landed_version: None,
+    }
+}
+
+/// Decides whether an operation is refused. Nothing has been written yet.
+fn check(
+    info: &StateInfo,
+    record: Option<&DraftRecord>,
+    actor: &Actor,
+    operation: &DraftOperation,
+) -> Result<(), Refusal> {
+    let newest = record.map(DraftRecord::newest);
+    let is_open = record.is_some_and(|record| record.state == DraftState::Open);
+    let is_current = match operation {
+        DraftOperation::Save(new) if info.has_expired(new.version.week) => {
+            return Err(Refusal::UploadExpired);
+        }
+        DraftOperation::Save(new) => {
+            new.previous == newest && (is_open || new.version.rebase_of.is_none())
+        }
+        DraftOperation::Wait { version, .. } | DraftOperation::RequestChecks { version, .. } => {
+            is_open && newest == Some(*version)
+        }
+        _ => record.is_some(),
+    };
+    if !is_current {
+        return Err(Refusal::DraftChanged);
+    }
+    record.map_or(Ok(()), |record| check_room(record, actor, operation))
+}
+
+/// Bounds a draft's record and history.
+///
+/// Bystanders may fill a quarter of each bound, so they cannot keep a draft from being saved. Authors
+/// may fill half, so they cannot keep an owner from blocking or a required check from failing.
+/// Withdrawing a vote always succeeds.
+fn check_room(
+    record: &DraftRecord,
+    actor: &Actor,
+    operation: &DraftOperation,
+) -> Result<(), Refusal> {
+    let is_author = actor.names().any(|name| record.authors.contains(name));
+    let own_share = if is_author { 2 } else { 4 };
+    let (names, share) = match operation {
+        DraftOperation::Save(_) => (if is_author { 0 } else { record.authors.len() }, own_share),
+        DraftOperation::Review { vote, is_owner, comments, resolutions, .. } => {
+            let earlier = record.reviews.iter().find(|review| review.actor.name == actor.name);
+            let takes_back = earlier.is_some_and(|it| it.vote != Vote::Withdraw)
+                && *vote == Some(Vote::Withdraw);
+            if takes_back && comments.is_empty() && resolutions.is_empty() {
+                return Ok(());
+            }
+            let is_new = vote.is_some() && earlier.is_none();
+            (
+                if is_new { record.reviews.len() } else { 0 },
+                if *is_owner && !is_author { 1 } else { own_share },
+            )
+        }
+        DraftOperation::Check { result, is_required, .. } => {
+            let is_new = !record.checks.iter().any(|it| is_same_check(it, actor, &result.name));
+            (if is_new { record.checks.len() } else { 0 }, if *is_required { 1 } else { own_share })
+        }
+        DraftOperation::Wait { .. } => (0, own_share),
+        DraftOperation::RequestChecks { .. } => (0, 2),
+        DraftOperation::CancelWait { .. } | DraftOperation::Abandon => return Ok(()),
+    };
+    let is_full =
+        names as u64 >= DRAFT_NAMES_MAX / share || record.history_bytes >= DRAFT_BYTES_MAX / share;
+    if is_full { Err(Refusal::DraftFull) } else { Ok(()) }
+}
+
+fn is_same_check(report: &CheckReport, reporter: &Actor, name: &str) -> bool {
+    report.actor.name == reporter.name && report.result.name == name
+}
+
+/// Changes one draft's record, and keeps its events and index rows in step.
+struct Edit<'a, 'b> {
+    state: &'a mut Transaction<'b>,
+    record: DraftRecord,
+    actor: Actor,
+    time: Timestamp,
+    old_state_key: Option<Vec<u8>>,
+    was_waiting: bool,
+}
+
+impl<'a, 'b> Edit<'a, 'b> {
+    fn begin(
+        state: &'a mut Transaction<'b>,
+        record: DraftRecord,
+        actor: Actor,
+        time: Timestamp,
+    ) -> Self {
+        let old_state_key = record.versions.last().map(|newest| state_key(record.state, *newest));
+        Edit { was_waiting: record.waiting.is_some(), state, record, actor, time, old_state_key }
+    }
+
+    fn perform(&mut self, operation: DraftOperation) {
+        match operation {
+            DraftOperation::Save(new) => self.save(*new),
+            DraftOperation::Review { version, vote, comments, resolutions, .. } => {
+                for comment in comments {
+                    self.emit(version, DraftEventKind::Commented(comment));
+                }
+                for (thread, resolved) in resolutions {
+                    self.emit(version, DraftEventKind::Resolved { thread, resolved });
+                }
+                // Comments leave the revision alone, so that they cannot make a submit start over.
+                let Some(vote) = vote else { return };
+                self.record.reviews.retain(|review| review.actor.name != self.actor.name);
+                self.record.reviews.push(Review { actor: self.actor.clone(), vote, version });
+                self.emit(version, DraftEventKind::Voted { vote });
+            }
+            DraftOperation::Check { version, result, .. } => {
+                let checks = &mut self.record.checks;
+                let earlier =
+                    checks.iter().position(|it| is_same_check(it, &self.actor, &result.name));
+                // A slow run on an old version must not replace the result for a newer version.
+                if earlier.is_none_or(|at| checks[at].version <= version) {
+                    earlier.map(|at| checks.remove(at));
+                    checks.push(CheckReport {
+                        actor: self.actor.clone(),
+                        result: result.clone(),
+                        version,
+                    });
+                }
+                self.emit(version, DraftEventKind::Checked(result));
+            }
+            DraftOperation::RequestChecks { names, .. } => return self.request_checks(names),
+            DraftOperation::Wait { version, submit } => {
+                self.record.waiting = Some(submit);
+                self.emit(version, DraftEventKind::SubmitWaiting);
+            }
+            DraftOperation::CancelWait { submit, reason } => {
+                if self.record.waiting.as_ref().is_some_and(|waiting| waiting.retry_id == submit) {
+                    self.cancel_wait(&reason);
+                }
+            }
+            DraftOperation::Abandon if self.record.state == DraftState::Abandoned => {}
+            DraftOperation::Abandon => {
+                self.cancel_wait("the draft was abandoned");
+                self.record.state = DraftState::Abandoned;
+                self.emit(self.record.newest(), DraftEventKind::Abandoned);
+            }
+        }
+        self.record.revision += 1;
+    }
+
+    fn save(&mut self, NewVersion { mut version, pages, page_ends, checks, .. }: NewVersion) {
+        self.cancel_wait("the draft has a new version");
+        let totals = self.state.info.drafts.get_or_insert_default();
+        totals.last_version.0 += 1;
+        version.number = totals.last_version;
+        let (number, is_rebase) = (version.number, version.rebase_of.is_some());
+
+        let record = &mut self.record;
+        // A clean rebase adds nothing of the caller's own, so the caller may still approve.
+        for name in self.actor.names().filter(|_| !is_rebase) {
+            if !record.authors.contains(name) {
+                record.authors.push(name.clone());
+            }
+        }
+        record.versions.push(number);
+        record.requested_checks.clear();
+        record.history_bytes += codec::encoded_len(&version) as u64;
+        (record.state, record.digest) = (DraftState::Open, version.digest);
+        for (page, bytes) in pages.into_iter().enumerate() {
+            self.state.set(Table::History, &page_key(number, page), Some(bytes));
+        }
+        self.state.put(Table::History, &version_key(number), &VersionRow { version, page_ends });
+        self.emit(number, if is_rebase { DraftEventKind::Rebased } else { DraftEventKind::Saved });
+        self.request_checks(checks);
+    }
+
+    fn request_checks(&mut self, names: Vec<String>) {
+        let version = self.record.newest();
+        for run in names {
+            if !self.record.requested_checks.contains(&run) {
+                self.record.requested_checks.push(run.clone());
+                self.emit(version, DraftEventKind::Run { run, at: Revision::Draft(version) });
+            }
+        }
+    }
+
+    fn cancel_wait(&mut self, reason: &str) {
+        if self.record.waiting.take().is_some() {
+            self.emit(
+                self.record.newest(),
+                DraftEventKind::SubmitCancelled { reason: reason.into() },
+            );
+        }
+    }
+
+    fn emit(&mut self, version: VersionNumber, kind: DraftEventKind) {
+        /// An event counts as at least this much, which also bounds the record's list of events.
+        const EVENT_BYTES_MIN: usize = 512;
+        let totals = self.state.info.drafts.get_or_insert_default();
+        totals.last_event += 1;
+        let (number, draft, actor) =
+            (totals.last_event, self.record.id.clone(), self.actor.clone());
+        let event = DraftEvent { number, draft, version, actor, time: self.time, kind };
+        self.record.events.push(number);
+        self.record.history_bytes += codec::encoded_len(&event).max(EVENT_BYTES_MIN) as u64;
+        self.state.put(Table::History, &event_key(number), &event);
+    }
+
+    fn finish(self) -> DraftReceipt {
+        let Edit { state, record, old_state_key, was_waiting, .. } = self;
+        let (index_row, state_key) =
+            (IndexRow(record.id.clone()), state_key(record.state, record.newest()));
+        if old_state_key.as_ref() != Some(&state_key) {
+            old_state_key.inspect(|key| state.set(Table::History, key, None));
+            state.put(Table::History, &state_key, &index_row);
+        }
+        match (was_waiting, record.waiting.is_some()) {
+            (false, true) => state.put(Table::History, &waiting_key(&record.id), &index_row),
+            (true, false) => state.set(Table::History, &waiting_key(&record.id), None),
+            _ => {}
+        }
+        state.put(Table::History, &record_key(&record.id), &record);
+        DraftReceipt { version: record.newest(), event: state.info.last_draft_event() }
+    }
+}
+
+/// The records of the drafts whose change ids a land uses, if the land may use them.
+pub(crate) fn drafts_of_land(
+    tables: &dyn Tables,
+    land: &PreparedLand,
+    info: &StateInfo,
+) -> io::Result<Result<Vec<DraftRecord>, Refusal>> {
+    let mut records = Vec::new();
+    if info.drafts.is_none() && land.draft_revisions.is_none() {
+        return Ok(Ok(records));
+    }
+    for (at, changeset) in land.stack.iter().enumerate() {
+        let record = DraftRecord::read(tables, &changeset.header.change_id)?;
+        if let Some(judged) = &land.draft_revisions {
+            if record.as_ref().map(|record| &record.revision) != judged.get(at) {
+                return Ok(Err(Refusal::DraftChanged));
+            }
+        } else if let Some(record) = &record
+            // A draft's id is public, and a stranger who landed other files under it would end the draft.
+            && record.digest != changeset.digest
+            && !record.authors.contains(&changeset.header.landed_by)
+        {
+            return Ok(Err(Refusal::ChangeIdOfDraft(record.id.clone())));
+        }
+        records.extend(record);
+    }
+    Ok(Ok(records))
+}
+
+/// Records that a draft's change id has just landed.
+pub(crate) fn mark_landed(state: &mut Transaction<'_>, record: DraftRecord) -> io::Result<()> {
+    let landed = history::change_id_row(state, &record.id)?;
+    let landed = landed.ok_or_else(|| damaged("a change id that has just landed is lost"))?;
+    let header = LandRecord::read_existing(state, landed.seq)?.header;
+    let override_reason = header.extensions.text(Extensions::POLICY_OVERRIDE);
+    let actor = Actor { name: header.landed_by, acts_for: None };
+    let mut edit = Edit::begin(state, record, actor, header.time);
+    let (record, seq) = (&mut edit.record, landed.seq);
+    let newest = record.newest();
+    record.landed_version = (record.digest == landed.digest).then_some(newest);
+    (record.state, record.landed_as, record.waiting) = (DraftState::Landed, Some(seq), None);
+    record.revision += 1;
+    edit.emit(newest, DraftEventKind::Landed { seq, override_reason });
+    edit.finish();
+    Ok(())
+}

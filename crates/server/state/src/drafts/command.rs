@@ -1,0 +1,161 @@
+//! The log's command about one draft.
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use trunkline_model::{
+    Actor, ChangeId, CheckResult, Comment, DraftChange, DraftVersion, EventNumber, RepoPath,
+    RetryId, Timestamp, VersionNumber, Vote, codec,
+};
+
+use super::WaitingSubmit;
+use crate::history::paginate;
+use crate::{Command, LandEntries, TokenId, staging};
+
+/// Changes the records of one draft.
+#[derive(Debug, Clone, Encode, Decode)]
+pub struct DraftCommand {
+    /// The token behind the command, or `None` if the server acts by itself.
+    #[n(0)]
+    pub token: Option<TokenId>,
+    /// To whom the command's events are attributed.
+    #[n(1)]
+    pub actor: Actor,
+    /// The proposer's clock.
+    #[n(2)]
+    pub time: Timestamp,
+    /// The draft.
+    #[n(3)]
+    pub id: ChangeId,
+    /// A later command with the same draft, actor and retry id changes nothing.
+    #[n(4)]
+    pub retry_id: RetryId,
+    /// What to do.
+    #[n(5)]
+    pub operation: DraftOperation,
+}
+
+/// What a [`DraftCommand`] does.
+#[derive(Debug, Clone, Encode, Decode)]
+pub enum DraftOperation {
+    /// Adds a version, opens the draft if it was abandoned, and cancels a waiting submit.
+    #[n(0)]
+    Save(#[n(0)] Box<NewVersion>),
+    /// Records a vote, comments, and the resolution of threads.
+    #[n(1)]
+    Review {
+        /// The version that the reviewer looked at.
+        #[n(0)]
+        version: VersionNumber,
+        /// Replaces the reviewer's earlier vote.
+        #[n(1)]
+        vote: Option<Vote>,
+        /// New comments.
+        #[n(2)]
+        comments: Vec<Comment>,
+        /// Threads, each with whether it is resolved now.
+        #[n(3)]
+        resolutions: Vec<(EventNumber, bool)>,
+        /// Whether the reviewer owns one of the files. Others may fill only a part of the record.
+        #[n(4)]
+        is_owner: bool,
+    },
+    /// Records the result of a check.
+    #[n(2)]
+    Check {
+        /// The version that was tested.
+        #[n(0)]
+        version: VersionNumber,
+        /// The result.
+        #[n(1)]
+        result: CheckResult,
+        /// Whether the policy requires this check from this reporter. Other results may fill only
+        /// a part of the record.
+        #[n(2)]
+        is_required: bool,
+    },
+    /// Asks CI to run those of the checks that it has not been asked to run on this version.
+    #[n(3)]
+    RequestChecks {
+        /// The command is refused unless this is the newest version.
+        #[n(0)]
+        version: VersionNumber,
+        /// The names of the checks.
+        #[n(1)]
+        names: Vec<String>,
+    },
+    /// Records a waiting submit, in place of any other.
+    #[n(4)]
+    Wait {
+        /// The command is refused unless this is the newest version and the draft is open.
+        #[n(0)]
+        version: VersionNumber,
+        /// Who submits.
+        #[n(1)]
+        submit: WaitingSubmit,
+    },
+    /// Cancels one waiting submit, if it still waits.
+    #[n(5)]
+    CancelWait {
+        /// The retry id of that submit.
+        #[n(0)]
+        submit: RetryId,
+        /// Why, for people.
+        #[n(1)]
+        reason: String,
+    },
+    /// Gives the draft up.
+    #[n(6)]
+    Abandon,
+}
+
+/// A version that has no number yet, with its file list in the form in which it is stored.
+#[derive(Debug, Clone, Encode, Decode)]
+pub struct NewVersion {
+    /// The newest version when the proposer compared the files. The save is refused if there is
+    /// another now, because `unchanged_since` could then keep an approval that must lapse.
+    #[n(0)]
+    pub(super) previous: Option<VersionNumber>,
+    #[n(1)]
+    pub(super) version: DraftVersion,
+    #[cbor(n(2), with = "codec::foreign")]
+    pub(super) pages: Vec<Bytes>,
+    #[n(3)]
+    pub(super) page_ends: Vec<RepoPath>,
+    /// The checks that CI should run.
+    #[n(4)]
+    pub(super) checks: Vec<String>,
+}
+
+impl NewVersion {
+    /// Prepares a version that follows `previous`. The state machine replaces `version.number`.
+    pub fn new(
+        previous: Option<VersionNumber>,
+        version: DraftVersion,
+        changes: &[DraftChange],
+        checks: Vec<String>,
+    ) -> Self {
+        assert_eq!(version.change_count, changes.len() as u64);
+        let sizes = changes.iter().map(|change| codec::encoded_len(change) as u64);
+        let (pages, page_ends) = paginate(changes, sizes, |it| &it.change.path);
+        NewVersion { previous, version, pages, page_ends, checks }
+    }
+}
+
+impl DraftCommand {
+    /// Cuts the command into log entries of about this size. Only a long save needs several.
+    pub fn into_entries(self, entry_bytes: usize) -> LandEntries {
+        let length = codec::encoded_len(&self);
+        if length <= entry_bytes {
+            return LandEntries {
+                ahead: Vec::new(),
+                verdict: Command::Draft(Box::new(self)).encode(),
+            };
+        }
+        let (ahead, last) = staging::split(&self, entry_bytes);
+        // Applying holds the command once as joined bytes, and once decoded.
+        LandEntries {
+            ahead,
+            verdict: Command::FinishDraft(last).encode_entry(2 * length as u64, 1),
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! Drafts: their versions, their review, and the feed of what happens to them.
+//!
+//! The state machine only keeps these records. The proposing replica checks a request against
+//! facts that never stop being true, such as that a version exists or that the caller is an author,
+//! and works out what the policy needs. The state machine checks what can race: the token, the retry
+//! id, the draft's newest version, whether the draft has landed, and its limits.
+//!
+//! Every row is in [`Table::History`](crate::Table::History), under [`DRAFT_KEY_PREFIX`].
+
+mod apply;
+mod command;
+mod rows;
+
+pub(crate) use apply::{apply, drafts_of_land, mark_landed};
+pub use command::{DraftCommand, DraftOperation, NewVersion};
+pub use rows::{
+    DRAFT_KEY_PREFIX, DraftReceipt, DraftRecord, DraftTotals, WaitingSubmit, drafts_in_state,
+    read_draft_event, read_version, version_changes, version_landed_as, waiting_drafts,
+};

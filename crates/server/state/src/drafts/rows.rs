@@ -1,0 +1,253 @@
+//! The rows of drafts, and how to read them.
+
+use std::io;
+
+use minicbor::{Decode, Encode};
+use trunkline_model::{
+    Actor, ChangeId, ChangesDigest, CheckReport, DraftChange, DraftEvent, DraftState, DraftVersion,
+    EventNumber, Page, RepoPath, RetryId, Review, Seq, Timestamp, VersionNumber,
+};
+
+use crate::tables::{damaged, decode, read};
+use crate::{KeyRange, Table, Tables, TokenId};
+
+/// The first byte of the key of every row about drafts.
+pub const DRAFT_KEY_PREFIX: u8 = b'd';
+
+// The second byte of a key.
+const RECORD: u8 = b'd';
+const VERSION: u8 = b'v';
+const PAGE: u8 = b'p';
+const EVENT: u8 = b'e';
+const RECEIPT: u8 = b'r';
+const BY_STATE: u8 = b's';
+const WAITING: u8 = b'w';
+
+fn key(kind: u8, parts: &[&[u8]]) -> Vec<u8> {
+    [&[DRAFT_KEY_PREFIX, kind][..], &parts.concat()].concat()
+}
+
+pub(super) fn record_key(id: &ChangeId) -> Vec<u8> {
+    key(RECORD, &[id.as_str().as_bytes()])
+}
+
+pub(super) fn version_key(number: VersionNumber) -> Vec<u8> {
+    key(VERSION, &[&number.0.to_be_bytes()])
+}
+
+pub(super) fn page_key(number: VersionNumber, page: usize) -> Vec<u8> {
+    key(PAGE, &[&number.0.to_be_bytes(), &(page as u32).to_be_bytes()])
+}
+
+pub(super) fn event_key(number: EventNumber) -> Vec<u8> {
+    key(EVENT, &[&number.to_be_bytes()])
+}
+
+/// The key covers the caller's name, so that nobody can use up another caller's retry id.
+pub(super) fn receipt_key(id: &ChangeId, caller: &str, retry_id: RetryId) -> Vec<u8> {
+    key(RECEIPT, &[&retry_id.step(id.as_str()).step(caller).0])
+}
+
+/// The number is inverted, so that a scan finds the most recently saved draft first.
+pub(super) fn state_key(state: DraftState, newest: VersionNumber) -> Vec<u8> {
+    key(BY_STATE, &[&[state as u8], &(!newest.0).to_be_bytes()])
+}
+
+pub(super) fn waiting_key(id: &ChangeId) -> Vec<u8> {
+    key(WAITING, &[id.as_str().as_bytes()])
+}
+
+/// The last numbers that were given out.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+pub struct DraftTotals {
+    /// The newest version of any draft.
+    #[n(0)]
+    pub last_version: VersionNumber,
+    /// The newest event of any draft.
+    #[n(1)]
+    pub last_event: EventNumber,
+}
+
+/// What a command about a draft did. A repeated command gets the first one's receipt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub struct DraftReceipt {
+    /// The draft's newest version after the command.
+    #[n(0)]
+    pub version: VersionNumber,
+    /// A replica whose state has this event has applied the command.
+    #[n(1)]
+    pub event: EventNumber,
+}
+
+impl DraftReceipt {
+    /// The receipt of the caller's earlier command with this retry id, if one was applied.
+    pub fn read(
+        tables: &dyn Tables,
+        id: &ChangeId,
+        caller: &Actor,
+        retry_id: RetryId,
+    ) -> io::Result<Option<Self>> {
+        read(tables, Table::History, &receipt_key(id, &caller.name, retry_id))
+    }
+}
+
+/// A request to land a draft once it needs nothing more.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct WaitingSubmit {
+    /// The token that asked. The land is refused if the token has been revoked by then.
+    #[n(0)]
+    pub token: TokenId,
+    /// Who holds that token.
+    #[n(1)]
+    pub actor: Actor,
+    /// Whether the token is an administrator's with no path limit.
+    #[n(2)]
+    pub is_full_admin: bool,
+    /// The last second in which the token is good.
+    #[n(3)]
+    pub expires: Timestamp,
+    /// Tells this request from a later one.
+    #[n(4)]
+    pub retry_id: RetryId,
+}
+
+/// All that is needed to judge a draft, apart from its newest version and that version's files.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct DraftRecord {
+    /// The draft's change id.
+    #[n(0)]
+    pub id: ChangeId,
+    /// Never [`DraftState::Expired`], because expiry follows from the week of the newest version.
+    #[n(1)]
+    pub state: DraftState,
+    /// Rises with every change to the record except a comment. A submit names the revision that it
+    /// has judged, and is refused if the record has another.
+    #[n(2)]
+    pub revision: u64,
+    /// Oldest first, and not empty.
+    #[n(3)]
+    pub versions: Vec<VersionNumber>,
+    /// The hash of the newest version's file list.
+    #[n(4)]
+    pub digest: ChangesDigest,
+    /// Everyone who saved a version, and the people for whom they act. The creator comes first.
+    #[n(5)]
+    pub authors: Vec<String>,
+    /// The newest vote of each reviewer.
+    #[n(6)]
+    pub reviews: Vec<Review>,
+    /// The newest result of each check from each reporter, in the order in which they came.
+    #[n(7)]
+    pub checks: Vec<CheckReport>,
+    /// The checks that CI has been asked to run on the newest version.
+    #[n(8)]
+    pub requested_checks: Vec<String>,
+    /// The draft's events, oldest first.
+    #[n(9)]
+    pub events: Vec<EventNumber>,
+    /// The size of those events and of the versions' messages.
+    #[n(10)]
+    pub history_bytes: u64,
+    /// The submit that waits for this draft's needs.
+    #[n(11)]
+    pub waiting: Option<WaitingSubmit>,
+    /// The number that the draft's change id landed as.
+    #[n(12)]
+    pub landed_as: Option<Seq>,
+    /// The version that landed. It is `None` if an author landed other files under the draft's id.
+    #[n(13)]
+    pub landed_version: Option<VersionNumber>,
+}
+
+impl DraftRecord {
+    /// The record of the draft with this change id.
+    pub fn read(tables: &dyn Tables, id: &ChangeId) -> io::Result<Option<Self>> {
+        let record: Option<Self> = read(tables, Table::History, &record_key(id))?;
+        if record.as_ref().is_some_and(|record| record.versions.is_empty()) {
+            return Err(damaged("a draft has no version"));
+        }
+        Ok(record)
+    }
+
+    /// The number of the newest version.
+    pub fn newest(&self) -> VersionNumber {
+        *self.versions.last().expect("a draft has a version")
+    }
+}
+
+#[derive(Encode, Decode)]
+pub(super) struct VersionRow {
+    #[n(0)]
+    pub(super) version: DraftVersion,
+    /// The last path of each page except the last page.
+    #[n(1)]
+    pub(super) page_ends: Vec<RepoPath>,
+}
+
+#[derive(Encode, Decode)]
+pub(super) struct IndexRow(#[n(0)] pub(super) ChangeId);
+
+/// A version of any draft. The result is `None` for a number that has not been given out.
+pub fn read_version(
+    tables: &dyn Tables,
+    number: VersionNumber,
+) -> io::Result<Option<DraftVersion>> {
+    let row: Option<VersionRow> = read(tables, Table::History, &version_key(number))?;
+    Ok(row.map(|row| row.version))
+}
+
+/// The next changes of a version whose paths sort after `after`. Pass the root for the first page.
+pub fn version_changes(
+    tables: &dyn Tables,
+    version: &DraftVersion,
+    after: &RepoPath,
+) -> io::Result<Page<DraftChange, RepoPath>> {
+    if version.change_count == 0 {
+        return Ok(Page { items: Vec::new(), next: None });
+    }
+    let lost = || damaged(format!("the file list of {} is lost", version.number));
+    let row: VersionRow =
+        read(tables, Table::History, &version_key(version.number))?.ok_or_else(lost)?;
+    let page = row.page_ends.partition_point(|end| end <= after);
+    let mut items: Vec<DraftChange> =
+        read(tables, Table::History, &page_key(version.number, page))?.ok_or_else(lost)?;
+    items.retain(|item| item.change.path > *after);
+    Ok(Page { items, next: row.page_ends.get(page).cloned() })
+}
+
+/// The trunk number that this very version landed as. Its contents are then stored for good.
+pub fn version_landed_as(tables: &dyn Tables, version: &DraftVersion) -> io::Result<Option<Seq>> {
+    let record = DraftRecord::read(tables, &version.draft)?;
+    Ok(record.filter(|it| it.landed_version == Some(version.number)).and_then(|it| it.landed_as))
+}
+
+/// An event whose number has been given out.
+pub fn read_draft_event(tables: &dyn Tables, number: EventNumber) -> io::Result<DraftEvent> {
+    let event = read(tables, Table::History, &event_key(number))?;
+    event.ok_or_else(|| damaged(format!("the event {number} of the drafts is lost")))
+}
+
+/// The drafts in a stored state, most recently saved first, each with its newest version. The list
+/// starts with the first draft whose newest version is older than `before`.
+pub fn drafts_in_state(
+    tables: &dyn Tables,
+    state: DraftState,
+    before: Option<VersionNumber>,
+) -> impl Iterator<Item = io::Result<(VersionNumber, ChangeId)>> + use<> {
+    let all = KeyRange::prefix(&key(BY_STATE, &[&[state as u8]]));
+    let keys = match before {
+        Some(before) => all.after(&state_key(state, before)),
+        None => all,
+    };
+    tables.scan(Table::History, &keys).map(|row| {
+        let (key, value) = row?;
+        let number = key.last_chunk().ok_or_else(|| damaged("a draft's key is cut short"))?;
+        Ok((VersionNumber(!u64::from_be_bytes(*number)), decode::<IndexRow>(&value)?.0))
+    })
+}
+
+/// The drafts that have a waiting submit.
+pub fn waiting_drafts(tables: &dyn Tables) -> io::Result<Vec<ChangeId>> {
+    let rows = tables.scan(Table::History, &KeyRange::prefix(&key(WAITING, &[])));
+    rows.map(|row| Ok(decode::<IndexRow>(&row?.1)?.0)).collect()
+}
