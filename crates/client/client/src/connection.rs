@@ -70,6 +70,8 @@ pub(crate) struct Endpoint {
     port: u16,
     tls: Option<(TlsConnector, ServerName<'static>)>,
     proxy: Option<Arc<dyn Proxy>>,
+    /// How long the newest TCP handshake took, and when it ended.
+    newest_handshake: Mutex<Option<(Duration, Instant)>>,
 }
 
 impl Endpoint {
@@ -100,7 +102,15 @@ impl Endpoint {
             port: uri.port_u16().unwrap_or(default_port),
             tls,
             proxy: trust.proxy.clone(),
+            newest_handshake: Mutex::default(),
         })
+    }
+
+    /// How long a TCP handshake took, if one ended less than `age_max` ago. The node's kernel answers
+    /// a handshake, so the time includes the link's queues but not the node's load.
+    pub(crate) fn recent_handshake(&self, age_max: Duration) -> Option<Duration> {
+        let (time, ended) = (*self.newest_handshake.lock())?;
+        (ended.elapsed() < age_max).then_some(time)
     }
 
     pub(crate) fn unreachable(&self, cause: &dyn std::error::Error) -> Error {
@@ -124,6 +134,7 @@ impl Endpoint {
         let socket = TcpStream::connect((self.host.as_str(), self.port)).await;
         let socket = socket.map_err(|cause| self.unreachable(&cause))?;
         let round_trip = started.elapsed();
+        *self.newest_handshake.lock() = Some((round_trip, Instant::now()));
         socket.set_nodelay(true).map_err(|cause| self.unreachable(&cause))?;
         grow_receive_buffer(socket.as_raw_fd()).map_err(|cause| self.unreachable(&cause))?;
         let Some((connector, name)) = &self.tls else { return Ok((Box::new(socket), round_trip)) };

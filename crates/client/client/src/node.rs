@@ -4,6 +4,7 @@
 //! therefore triggers a probe of the node. The node counts as down only if it then sends nothing at
 //! all.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use http::{Request, Response};
 use http_body_util::Full;
 use hyper::body::{Body, Incoming};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use trunkline_protocol::{Error, Result};
 
 use crate::connection::{CONNECTION_WINDOW_BYTES, Connection, Endpoint};
@@ -26,6 +27,11 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A probe may have to dial: TCP, TLS, then the request.
 const PROBE_ROUND_TRIPS: u32 = 3;
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
+/// A congested link has longer round trips than the shortest one, and a recent TCP handshake shows
+/// how long. The handshake counts for this long, which covers the rest of its dial.
+const HANDSHAKE_AGE_MAX: Duration = Duration::from_secs(2);
+/// A handshake that took longer has probably lost a packet.
+const HANDSHAKE_ROUND_TRIP_MAX: Duration = Duration::from_millis(300);
 /// How often an unhealthy node is probed while a caller wants to use it.
 const RECHECK_AFTER: Duration = Duration::from_millis(500);
 /// TCP backs off for minutes after a partition, so reconnect after this many unanswered probes.
@@ -206,8 +212,14 @@ impl Node {
         let began = Instant::now();
         let request = Request::get(format!("{}/healthz", self.url())).body(Full::default());
         let request = request.expect("the URL was checked");
-        let answer =
-            timeout(self.probe_timeout(), self.send(ConnectionKind::Interactive, request)).await;
+        let mut exchange = pin!(self.send(ConnectionKind::Interactive, request));
+        // The probe's own dial may show that the link is slower than was known.
+        let answer = loop {
+            let answer = timeout_at(began + self.probe_timeout(), &mut exchange).await;
+            if answer.is_ok() || began.elapsed() >= self.probe_timeout() {
+                break answer;
+            }
+        };
         let mut liveness = self.liveness.lock();
         liveness.health = match answer {
             Ok(Ok(response)) if response.status().is_success() => Health::Good,
@@ -229,6 +241,8 @@ impl Node {
         let measured = self.connections.iter().filter_map(Connection::round_trip).min();
         let mut liveness = self.liveness.lock();
         liveness.round_trip = measured.unwrap_or(liveness.round_trip).min(ROUND_TRIP_MAX);
-        PROBE_TIMEOUT + liveness.round_trip * PROBE_ROUND_TRIPS
+        let handshake = self.endpoint.recent_handshake(HANDSHAKE_AGE_MAX).unwrap_or_default();
+        let round_trip = liveness.round_trip.max(handshake.min(HANDSHAKE_ROUND_TRIP_MAX));
+        PROBE_TIMEOUT + round_trip * PROBE_ROUND_TRIPS
     }
 }

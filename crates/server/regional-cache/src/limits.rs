@@ -27,6 +27,11 @@ pub(crate) const REGION_REQUESTS_MAX: usize = 1024;
 pub(crate) const DOWNLOAD_WINDOW_BYTES: u32 = 64 << 20;
 /// Long enough to fail over from one dead cache of that region to the next.
 pub(crate) const REGION_RETRY_FOR: Duration = Duration::from_secs(1);
+/// How long a fetch waits for one of several silent peers to answer. It covers a full queue on the
+/// link and a lost packet. A client waits 3 s before it asks another cache.
+pub(crate) const PEER_RETURN_WAIT: Duration = Duration::from_millis(1500);
+/// A peer that answers probes but never sends objects must not hold a fetch for ever.
+pub(crate) const PEER_RETURNS_MAX: usize = 3;
 
 // Sharing a congested link.
 

@@ -4,16 +4,21 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
-use tokio::time::sleep;
+use futures::stream::FuturesUnordered;
+use tokio::time::{sleep, timeout};
 use trunkline_client::Client;
 use trunkline_model::ObjectId;
 use trunkline_protocol::{Region, Result};
+
+use crate::limits::{PEER_RETURN_WAIT, PEER_RETURNS_MAX};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Peers {
     region: Region,
+    urls: Vec<String>,
     /// One for each cache, this one included, in the region's order.
     clients: Vec<Client>,
     /// The peers that have failed a fetch twice, and have not answered since.
@@ -30,11 +35,21 @@ pub(crate) enum KeyRole {
 
 /// The caches that a fetch may still be routed to. This cache is always among them.
 #[derive(Clone)]
-pub(super) struct UsablePeers(Vec<bool>);
+pub(super) struct UsablePeers {
+    is_usable: Vec<bool>,
+    /// How often the fetch has gone back to a peer that it had given up.
+    return_count: usize,
+}
 
 impl UsablePeers {
+    fn new(is_usable: impl Iterator<Item = bool>) -> Self {
+        UsablePeers { is_usable: is_usable.collect(), return_count: 0 }
+    }
+
     pub(super) fn without(&self, peer: usize) -> Self {
-        UsablePeers(self.0.iter().enumerate().map(|(at, usable)| *usable && at != peer).collect())
+        let mut others = self.clone();
+        others.is_usable[peer] = false;
+        others
     }
 }
 
@@ -42,7 +57,7 @@ impl Peers {
     pub(crate) fn new(client: &Client, urls: &[String], me: usize) -> Result<Self> {
         let clients = urls.iter().map(|url| client.only(url)).collect::<Result<_>>()?;
         let is_down = urls.iter().map(|_| AtomicBool::new(false)).collect();
-        Ok(Peers { region: Region::new(urls), clients, is_down, me })
+        Ok(Peers { region: Region::new(urls), urls: urls.to_vec(), clients, is_down, me })
     }
 
     pub(super) fn client(&self, peer: usize) -> &Client {
@@ -59,25 +74,46 @@ impl Peers {
         self.is_down[peer].store(true, Ordering::Relaxed);
     }
 
+    /// If a fetch has given up several peers, waits for one of them to answer, and makes that peer
+    /// usable again.
+    ///
+    /// Two caches hold each key, so only the loss of a second cache sends reads to the origin. On a
+    /// congested link, a second cache that seems silent is more often slow than lost.
+    pub(super) async fn wait_for_return(&self, usable: &UsablePeers) -> Option<UsablePeers> {
+        let ask = async |at: usize| self.clients[at].is_healthy(&self.urls[at]).await.then_some(at);
+        let given_up = (0..self.clients.len()).filter(|at| !usable.is_usable[*at]);
+        let answers: FuturesUnordered<_> = given_up.map(ask).collect();
+        if answers.len() < 2 || usable.return_count == PEER_RETURNS_MAX {
+            return None;
+        }
+        let mut returned = answers.filter_map(std::future::ready);
+        let peer = timeout(PEER_RETURN_WAIT, returned.next()).await.ok()??;
+        let mut usable = usable.clone();
+        usable.is_usable[peer] = true;
+        usable.return_count += 1;
+        Some(usable)
+    }
+
     pub(super) fn alive(&self) -> UsablePeers {
-        UsablePeers(self.is_down.iter().map(|is_down| !is_down.load(Ordering::Relaxed)).collect())
+        UsablePeers::new(self.is_down.iter().map(|is_down| !is_down.load(Ordering::Relaxed)))
     }
 
     pub(super) fn only_this_cache(&self) -> UsablePeers {
-        UsablePeers((0..self.clients.len()).map(|at| at == self.me).collect())
+        UsablePeers::new((0..self.clients.len()).map(|at| at == self.me))
     }
 
     /// The peer to ask, or `None` if the key is this cache's. A cache asks only peers that rank
     /// above it, so two caches never wait for each other, even if they disagree on who is alive.
     pub(super) fn owner(&self, id: ObjectId, usable: &UsablePeers) -> Option<usize> {
-        self.region.owner(id, |at| usable.0[at]).filter(|owner| *owner != self.me)
+        self.region.owner(id, |at| usable.is_usable[at]).filter(|owner| *owner != self.me)
     }
 
     /// Groups keys by the live peer that would own them if this cache failed.
     pub(super) fn group_by_standby(&self, ids: Vec<ObjectId>) -> HashMap<usize, Vec<ObjectId>> {
         let (alive, mut shares) = (self.alive(), HashMap::<_, Vec<_>>::new());
         for id in ids {
-            if let Some(standby) = self.region.owner(id, |at| at != self.me && alive.0[at]) {
+            if let Some(standby) = self.region.owner(id, |at| at != self.me && alive.is_usable[at])
+            {
                 shares.entry(standby).or_default().push(id);
             }
         }
