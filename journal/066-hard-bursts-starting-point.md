@@ -5,7 +5,7 @@
 `trunkline-bench` has a workload for each hard burst, and `tools/bench/machines` runs them on separate machines
 ([how](../docs/design/benchmarks.md#many-machines)). A land's bytes are made before its clock starts. A large land takes the
 client library's path that `trunkline land` takes. Ordinary lands never touch the last tenth of the projects, so figures
-from before this change do not compare exactly with later ones.
+from before this change do not compare exactly with later ones. The factor of 1.8 for the bytes of `crowded` below was [an error of measurement](084-fewer-bytes-for-a-crowded-region.md).
 
 The table is the starting point against which later designs are judged. It shows the product of 914f062, one run each.
 No run had a wrong answer or a failed job. The reports are in [`reports/fleet/914f062`](../reports/fleet/914f062).

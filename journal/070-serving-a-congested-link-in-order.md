@@ -5,7 +5,7 @@
 - While a regional cache's network link is congested, the cache sends only a few responses of each token at a time, in the order of their requests. The first 256 KiB of a response never wait.
 - The cache detects congestion by probing a replica and a peer every 20 ms while it is busy. If both answer 10 ms later than usual, the number of concurrent responses falls, down to two. Otherwise it rises.
 - Every server socket holds at most 128 KiB that have not been sent (`TCP_NOTSENT_LOWAT`). Without that, the order has no effect.
-- Contents are still compressed once, one file at a time, at zstd level 3. No way of sending fewer bytes gained a tenth on the p99, so none was kept.
+- Contents are still compressed once, one file at a time. Lands use zstd level 3, and [imports now use level 7](084-fewer-bytes-for-a-crowded-region.md). That entry also shows that the factor of 1.8 below was an error of measurement.
 
 The change is commit 34b7513. [The report](../reports/crowded.txt) has every run.
 

@@ -46,6 +46,9 @@ section "What holds today", and leave the rest.
 | 48 | [What a job costs the regional caches, and hot objects](048-what-a-job-costs-the-regional-caches.md) |
 | 69 | [How a land of any size reaches the regions](069-prefetching-lands-of-every-size.md) |
 | 70 | [A crowded region: serving a congested link in order, and sending fewer bytes](070-serving-a-congested-link-in-order.md) |
+| 83 | [What the slowest jobs of the standard burst wait for](083-what-the-slowest-jobs-wait-for.md) |
+| 84 | [Fewer bytes for a crowded region](084-fewer-bytes-for-a-crowded-region.md) |
+| 85 | [A silent cache on a congested link](085-a-silent-cache-on-a-congested-link.md) |
 
 ## The job's machine
 
