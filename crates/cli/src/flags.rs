@@ -16,6 +16,11 @@ pub struct At {
 }
 
 impl At {
+    /// Whether the user has named what to read.
+    pub fn is_given(&self) -> bool {
+        self.at.is_some()
+    }
+
     /// The number given, or a head that covers every land acknowledged so far.
     pub async fn resolve(&self, client: &Client) -> Result<Seq> {
         match self.at {

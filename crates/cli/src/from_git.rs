@@ -33,6 +33,9 @@ pub fn explain(error: &clap::Error) -> Option<CommandError> {
         }
         "clean" => "`trunkline revert` throws away changes, new files included",
         "amend" | "squash" | "describe" => "`trunkline commit --amend` changes the newest commit",
+        "bisect" => "`trunkline pull --to N` moves the working copy to any trunk number",
+        "rev-parse" => "`trunkline root` prints the root, and `trunkline status` the base",
+        "ls-files" | "ls-tree" => "`trunkline ls -R` lists the trunk's files",
         "annotate" => "see `trunkline blame`",
         "sparse" | "sparse-checkout" => "see `trunkline paths`",
         _ => return None,

@@ -8,7 +8,7 @@ use clap::Command;
 const GROUPS: [(&str, &str); 6] = [
     ("Get a working copy (developers and CI jobs)", "checkout mount release"),
     ("Make a change (developers)", "status diff commit pull land resolve revert drop backout"),
-    ("Adjust a working copy (developers)", "paths track prefetch bypass"),
+    ("Adjust a working copy (developers)", "paths track prefetch bypass root"),
     ("Read the trunk (everyone; no working copy needed)", "head log show blame cat ls watch"),
     ("Work with Git", "git-url import export"),
     ("Run a cluster (operators)", "up down init serve cluster token backup restore verify"),

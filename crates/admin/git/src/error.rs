@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use trunkline_model::Seq;
+use trunkline_model::{RepoPath, Seq};
 
 /// Why an import or an export stopped. The commits that an import had landed stay on the trunk.
 #[derive(Debug, thiserror::Error)]
@@ -50,8 +50,8 @@ pub enum GitError {
     /// The trunk holds lands that the Git history does not.
     #[error(
         "the trunk agrees with this Git history only up to {agreed}, and has gone on to {head} with \
-         other lands, so its files would not equal Git's; import into a new cluster, or land the \
-         newer changes from a working copy"
+         other lands, so its files would not equal Git's; import into a new cluster or with \
+         --prefix, or land the newer changes from a working copy"
     )]
     Diverged {
         /// The last number that came from this history, or 0.
@@ -59,6 +59,15 @@ pub enum GitError {
         /// The trunk's head.
         head: Seq,
     },
+    /// The folder to import into was there before the import.
+    #[error("the trunk already has {0:?}; choose another --prefix, or delete that path first")]
+    PrefixTaken(RepoPath),
+    /// This land touched the folder that is imported into, and is not from the Git history.
+    #[error(
+        "land {1} changed {0:?} and is not from this Git history, so the folder's files would not \
+         equal Git's; land the newer changes from a working copy, or choose another --prefix"
+    )]
+    PrefixChanged(RepoPath, Seq),
     /// The cluster refused a request, or could not be reached.
     #[error(transparent)]
     Cluster(#[from] trunkline_protocol::Error),

@@ -1,20 +1,24 @@
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 
 use console::style;
 use futures::TryStreamExt;
 use serde_json::{Value, json};
-use trunkline_protocol::{Blame, BlameRequest, Summary};
+use trunkline_client::Client;
+use trunkline_model::{RepoPath, Seq};
+use trunkline_protocol::{Blame, BlameRequest, Error, NewChangeset, Summary};
+use trunkline_working_copy::{LineSource, WorkingCopyHost, short_id};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::At;
 use crate::render::{self, harmless, named, summary_json};
-use crate::working_copy::locate;
+use crate::working_copy::{CurrentWorkingCopy, commit_json, locate};
 
-/// Show which landed change last wrote each line of a file
+/// Show which change last wrote each line of a file
 ///
-/// Blame follows the file across renames.
+/// In a working copy, this shows the file as it is there, with your local commits and uncommitted
+/// edits. Elsewhere it shows the file at the head. Blame follows the file across renames.
 #[derive(clap::Args)]
 pub struct Args {
     /// The file. In a working copy the path is relative to the current folder; elsewhere it starts
@@ -24,45 +28,136 @@ pub struct Args {
     at: At,
 }
 
-pub async fn run(context: &Context, Args { path, at }: Args) -> Result {
-    let (ui, path, client) = (&context.ui, locate(&path)?, context.client()?);
-    let request = BlameRequest { at: at.resolve(&client).await?, path: path.clone() };
-    let Blame { file, lines, lands } = client.blame(request).await?;
-    let text = client.read_file(file).try_collect::<Vec<_>>().await?.concat();
-    if text.contains(&0) {
+/// A file's text, and what last wrote each of its lines.
+#[derive(Default)]
+struct BlamedFile {
+    text: Vec<u8>,
+    writers: Vec<Writer>,
+    /// Newest first.
+    lands: Vec<Summary>,
+    commits: Vec<NewChangeset>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Writer {
+    Land(Seq),
+    /// An index into [`BlamedFile::commits`].
+    Commit(usize),
+    Uncommitted,
+}
+
+pub fn run(context: &Context, Args { path, at }: Args) -> Result {
+    let path = locate(&path)?;
+    let current = (!at.is_given()).then(|| CurrentWorkingCopy::if_inside(context));
+    let file = match current.transpose()?.flatten() {
+        Some(current) => blame_working_file(context, &current, &path)?,
+        None => {
+            let client = context.client()?;
+            let seq = context.block_on(at.resolve(&client))?;
+            context.block_on(blame_landed_file(&client, seq, &path))?
+        }
+    };
+    if file.text.contains(&0) {
         return Err(CommandError::failed(format!("{path:?} is not text"))
             .hint("`trunkline log PATH` lists its lands"));
     }
-    let texts = text
-        .split_inclusive(|byte| *byte == b'\n')
-        .map(|line| line.strip_suffix(b"\n").unwrap_or(line));
-    if ui.is_json() {
-        let line = |(text, seq)| {
-            let mut line = named("text", text);
-            line["seq"] = json!(seq);
-            line
-        };
-        let lines: Value = texts.zip(&lines).map(line).collect();
-        return ui.json(
-            &json!({"lines": lines, "lands": lands.iter().map(summary_json).collect::<Value>()}),
-        );
+    if context.ui.is_json() { context.ui.json(&file.to_json()) } else { print(context, &file) }
+}
+
+async fn blame_landed_file(client: &Client, at: Seq, path: &RepoPath) -> Result<BlamedFile> {
+    let Blame { file, lines, lands } =
+        client.blame(BlameRequest { at, path: path.clone() }).await?;
+    let text = client.read_file(file).try_collect::<Vec<_>>().await?.concat();
+    let writers = lines.into_iter().map(Writer::Land).collect();
+    Ok(BlamedFile { text, writers, lands, commits: Vec::new() })
+}
+
+fn blame_working_file(
+    context: &Context,
+    current: &CurrentWorkingCopy<'_>,
+    path: &RepoPath,
+) -> Result<BlamedFile> {
+    let working_copy = current.open()?;
+    let (history, base) = (working_copy.local_history(path)?, working_copy.origin().base);
+    let has_landed =
+        history.revisions.is_empty() || current.host.is_file(base, &history.base_path)?;
+    let mut landed = BlamedFile::default();
+    if has_landed {
+        let client = current.host.client()?;
+        landed = context.block_on(blame_landed_file(client, base, &history.base_path))?;
+    }
+    let missing = || Error::not_found(format!("this working copy has no file {path:?}"));
+    let lines = working_copy.attribute_lines(&history, has_landed.then_some(landed.text))?;
+    let (text, sources) = lines.ok_or_else(missing)?;
+    let writer = |source| match source {
+        LineSource::Base(index) => landed.writers.get(index).copied(),
+        LineSource::Commit(index) => Some(Writer::Commit(index)),
+        LineSource::Uncommitted => Some(Writer::Uncommitted),
+    };
+    let writers: Option<Vec<_>> = sources.into_iter().map(writer).collect();
+    let writers = writers.ok_or_else(|| CommandError::failed("the blame has too few lines"))?;
+    let used = HashSet::<_>::from_iter(writers.iter().copied());
+    landed.lands.retain(|land| used.contains(&Writer::Land(land.seq)));
+    let commits = working_copy.applied_commits().to_vec();
+    Ok(BlamedFile { text, writers, lands: landed.lands, commits })
+}
+
+impl BlamedFile {
+    fn lines(&self) -> impl Iterator<Item = (&[u8], &Writer)> {
+        let texts = self.text.split_inclusive(|byte| *byte == b'\n');
+        texts.map(|line| line.strip_suffix(b"\n").unwrap_or(line)).zip(&self.writers)
     }
 
-    let name = |land: &Summary| harmless(land.header.author_name()).into_owned();
-    let name_width = lands.iter().map(|land| name(land).chars().count()).max().unwrap_or(0);
-    let seq_width = lands.first().map_or(0, |newest| newest.seq.to_string().len());
-    let label = |land: &Summary| {
-        let (seq, when) = (format!("{:>seq_width$}", land.seq), render::time(land.header.time));
-        let (day, name) =
-            (when.split(' ').next().unwrap_or_default(), format!("{:name_width$}", name(land)));
-        format!("{} {} {}", style(seq).yellow(), style(day).cyan(), style(name).green())
+    /// The local commits that wrote a line, with their indexes.
+    fn writing_commits(&self) -> impl Iterator<Item = (usize, &NewChangeset)> {
+        let commits = self.commits.iter().enumerate().rev();
+        commits.filter(|(index, _)| self.writers.contains(&Writer::Commit(*index)))
+    }
+
+    /// A line that has not landed has a `seq` of null, and names its local commit if it has one.
+    fn to_json(&self) -> Value {
+        let line = |(text, writer): (_, &Writer)| {
+            let mut line = named("text", text);
+            line["seq"] = if let Writer::Land(seq) = writer { json!(seq) } else { Value::Null };
+            if let Writer::Commit(index) = writer {
+                line["change_id"] = json!(self.commits[*index].change_id);
+            }
+            line
+        };
+        json!({
+            "lines": self.lines().map(line).collect::<Value>(),
+            "lands": self.lands.iter().map(summary_json).collect::<Value>(),
+            "commits": self.writing_commits().map(|(_, it)| commit_json(it)).collect::<Value>(),
+        })
+    }
+}
+
+fn print(context: &Context, file: &BlamedFile) -> Result {
+    let mut columns = HashMap::new();
+    for Summary { seq, header, .. } in &file.lands {
+        let day = render::time(header.time).split(' ').next().unwrap_or_default().to_owned();
+        let name = harmless(header.author_name()).into_owned();
+        columns.insert(Writer::Land(*seq), [seq.to_string(), day, name]);
+    }
+    for (index, commit) in file.writing_commits() {
+        columns.insert(Writer::Commit(index), [short_id(commit), "not landed".into(), "".into()]);
+    }
+    if file.writers.contains(&Writer::Uncommitted) {
+        columns.insert(Writer::Uncommitted, ["".into(), "uncommitted".into(), "".into()]);
+    }
+    let width = |at: usize| columns.values().map(|it| it[at].chars().count()).max().unwrap_or(0);
+    let [id_width, day_width, name_width] = [0, 1, 2].map(width);
+    let label = |[id, day, name]: &[String; 3]| {
+        let (id, day) = (format!("{id:>id_width$}"), format!("{day:day_width$}"));
+        let name = format!("{name:name_width$}");
+        format!("{} {} {}", style(id).yellow(), style(day).cyan(), style(name).green())
     };
-    let labels: HashMap<_, _> = lands.iter().map(|land| (land.seq, label(land))).collect();
-    let number_width = lines.len().to_string().len();
-    ui.page();
-    for ((number, text), seq) in (1..).zip(texts).zip(&lines) {
-        let label = labels.get(seq).map_or("", String::as_str);
-        ui.line(format_args!(
+    let labels: HashMap<_, _> = columns.iter().map(|(writer, it)| (writer, label(it))).collect();
+    let number_width = file.writers.len().to_string().len();
+    context.ui.page();
+    for (number, (text, writer)) in (1..).zip(file.lines()) {
+        let label = labels.get(writer).map_or("", String::as_str);
+        context.ui.line(format_args!(
             "{label} {number:>number_width$}: {}",
             harmless(&String::from_utf8_lossy(text))
         ))?;

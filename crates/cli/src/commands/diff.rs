@@ -1,4 +1,4 @@
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 
 use console::style;
@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use trunkline_model::{FileEntry, RepoPath, Seq};
 use trunkline_protocol::Freshness;
 use trunkline_working_copy::{
-    ContentStore, FileEdit, TEXT_BYTES_MAX, edits_between, exact_renames, patch, rename_patch,
+    ContentStore, FileEdit, Rename, TEXT_BYTES_MAX, edits_between, rename_patch, stored_renames,
 };
 
 use super::status::edit_json;
@@ -41,6 +41,7 @@ pub struct Args {
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
+    let shows_renames = !context.ui.is_json() && !args.name_only;
     let changes = if let Some(from) = args.from {
         let host = NodeHost::new(context);
         let to = match args.to {
@@ -48,7 +49,9 @@ pub fn run(context: &Context, args: Args) -> Result {
             None => context.block_on(context.client()?.head(Freshness::Confirmed))?,
         };
         let edits = edits_between(&host, from, to, &select(&args.paths)?)?;
-        print_stored(context, &edits, &ContentStore::landed(&host), args.detail())?
+        let contents = ContentStore::landed(&host);
+        let renames = if shows_renames { stored_renames(&edits, &contents) } else { Vec::new() };
+        print_stored(context, &edits, &renames, &contents, args.detail())?
     } else {
         let current = CurrentWorkingCopy::here(context)?;
         let working_copy = current.open()?;
@@ -62,7 +65,8 @@ pub fn run(context: &Context, args: Args) -> Result {
         let read_new =
             |path: &RepoPath, file: &FileEntry| working_copy.read_working_file(path, file);
         let stored = |edit: &FileEdit| [edit.old, None];
-        print(context, &edits, working_copy.contents(), args.detail(), stored, read_new)?
+        let renames = if shows_renames { working_copy.renames(&edits) } else { Vec::new() };
+        print(context, &edits, &renames, working_copy.contents(), args.detail(), stored, read_new)?
     };
     if context.ui.is_json() { context.ui.json(&json!({"changes": changes})) } else { Ok(()) }
 }
@@ -89,16 +93,18 @@ impl Args {
 pub fn print_stored(
     context: &Context,
     edits: &[FileEdit],
+    renames: &[Rename],
     contents: &ContentStore<'_>,
     detail: Detail,
 ) -> Result<Vec<Value>> {
     let read_new = |_: &RepoPath, file: &FileEntry| contents.read(file);
-    print(context, edits, contents, detail, |edit| [edit.old, edit.new], read_new)
+    print(context, edits, renames, contents, detail, |edit| [edit.old, edit.new], read_new)
 }
 
 fn print(
     context: &Context,
     edits: &[FileEdit],
+    renames: &[Rename],
     contents: &ContentStore<'_>,
     detail: Detail,
     stored_sides: impl Fn(&FileEdit) -> [Option<FileEntry>; 2],
@@ -112,26 +118,15 @@ fn print(
         return Ok(edits.iter().map(edit_json).collect());
     }
     // In JSON a rename is a deletion and an addition, as in `status`.
-    let mut renames = if ui.is_json() { Vec::new() } else { exact_renames(edits) };
-    renames.sort_unstable();
-    for rename in &renames {
-        match detail {
-            Detail::Lines => print_patch(ui, &rename_patch(rename))?,
-            _ => ui.line(format_args!(
-                "{:16}{} -> {}",
-                "",
-                path_text(&rename.0),
-                path_text(&rename.1)
-            ))?,
-        }
-    }
-    let renamed: HashSet<_> = renames.iter().flat_map(|(from, to)| [from, to]).collect();
-    let edits = Vec::from_iter(edits.iter().filter(|edit| !renamed.contains(&edit.path)));
+    let edits = with_renames_joined(edits, if ui.is_json() { &[] } else { renames });
     for batch in edits.chunks(BATCH_FILES) {
-        let stored = batch.iter().copied().flat_map(&stored_sides).flatten();
+        let content = |file: Option<FileEntry>| file.map(|file| file.content);
+        let edited = batch.iter().filter(|(_, edit)| content(edit.old) != content(edit.new));
+        let stored = edited.flat_map(|(_, edit)| stored_sides(edit)).flatten();
         contents.prefetch(stored.filter(|file| file.size <= TEXT_BYTES_MAX))?;
-        for edit in batch {
-            let patch = patch(edit, |file| contents.read(file), |file| read_new(&edit.path, file))?;
+        for (from, edit) in batch {
+            let read_old = |file: &FileEntry| contents.read(file);
+            let patch = rename_patch(from, edit, read_old, |file| read_new(&edit.path, file))?;
             let (mut change, [added, removed]) = (edit_json(edit), line_counts(&patch));
             match (ui.is_json(), detail) {
                 (true, Detail::Lines) => change["patch"] = json!(String::from_utf8_lossy(&patch)),
@@ -140,7 +135,11 @@ fn print(
                 (false, _) => {
                     let added = style(format!("{:>7}", format!("+{added}"))).green();
                     let removed = style(format!("{:>7}", format!("-{removed}"))).red();
-                    ui.line(format_args!("{added}{removed}  {}", path_text(&edit.path)))?;
+                    let mut name = path_text(&edit.path);
+                    if **from != edit.path {
+                        name = format!("{} -> {name}", path_text(from));
+                    }
+                    ui.line(format_args!("{added}{removed}  {name}"))?;
                 }
             }
             changes.extend(ui.is_json().then_some(change));
@@ -148,6 +147,21 @@ fn print(
         ui.flush()?;
     }
     Ok(changes)
+}
+
+/// Each edit with the old name of its file. The two halves of a rename become one edit.
+fn with_renames_joined<'a>(
+    edits: &'a [FileEdit],
+    renames: &'a [Rename],
+) -> Vec<(&'a RepoPath, FileEdit)> {
+    let old_files: HashMap<_, _> = edits.iter().map(|edit| (&edit.path, edit.old)).collect();
+    let old_names: HashMap<_, _> = renames.iter().map(|(from, to)| (to, from)).collect();
+    let moved_away: HashSet<_> = old_names.values().copied().collect();
+    let join = |edit: &'a FileEdit| {
+        let from = old_names.get(&edit.path).copied().unwrap_or(&edit.path);
+        (from, FileEdit { old: old_files[from], ..edit.clone() })
+    };
+    edits.iter().filter(|edit| !moved_away.contains(&edit.path)).map(join).collect()
 }
 
 /// How many lines a file's diff adds, and how many it removes.

@@ -3,9 +3,11 @@ use std::time::Duration;
 
 use serde_json::json;
 use trunkline_git::{CopySearch, ImportOptions, ImportReport, LeftOut};
+use trunkline_model::RepoPath;
 
 use crate::context::Context;
 use crate::error::Result;
+use crate::flags::repo_path;
 use crate::git::progress_bar;
 use crate::render::count;
 
@@ -21,7 +23,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum System {
-    /// Land a Git repository's first-parent history on an empty trunk
+    /// Land a Git repository's first-parent history on an empty trunk, or in a new folder
     ///
     /// Each commit gets one trunk number, and keeps its files, author, author date and message.
     /// Renames and copies are recorded as Git detects them, so `log` and `blame` follow them. A
@@ -32,13 +34,18 @@ enum System {
     /// Submodules stay links to commits, and Git LFS files stay pointer files.
     ///
     /// Run the command again to finish an interrupted import or to bring in new commits. That
-    /// works until anything else lands on the trunk. The command needs an admin token.
+    /// works until anything else lands on the trunk, or with `--prefix` in that folder. The command needs an admin token.
     Git {
         /// The repository, bare or not
         path: PathBuf,
         /// The branch, tag or commit whose history is imported
         #[arg(long = "ref", value_name = "REF", default_value = "HEAD")]
         reference: String,
+        /// Put the files into this new folder. The trunk may have other lands, and go on taking them
+        ///
+        /// This brings several repositories into one trunk. The commits get new Git ids.
+        #[arg(long, value_name = "DIR", value_parser = repo_path())]
+        prefix: Option<RepoPath>,
         /// Which files may be the source of a copy [default: `all` up to 25,000 files, else `changed`]
         #[arg(long, value_name = "FILES")]
         find_copies: Option<FindCopies>,
@@ -60,12 +67,13 @@ enum FindCopies {
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
-    let System::Git { path, reference, find_copies, skip_invalid_files } = args.from;
+    let System::Git { path, reference, prefix, find_copies, skip_invalid_files } = args.from;
     let copy_search = find_copies.map(|files| match files {
         FindCopies::All => CopySearch::AllFiles,
         FindCopies::Changed => CopySearch::ChangedFiles,
     });
-    let options = ImportOptions { path, reference, copy_search, skip_invalid_files };
+    let prefix = prefix.unwrap_or_default();
+    let options = ImportOptions { path, reference, prefix, copy_search, skip_invalid_files };
     let client = context.client()?;
     // This call has the usual short deadline, so a cluster that is down is reported soon.
     client.status().await?;

@@ -1,15 +1,24 @@
+use std::time::Duration;
+
 use serde_json::json;
-use trunkline_working_copy::{LandOutcome, LandStatus};
+use trunkline_protocol::ErrorCode;
+use trunkline_working_copy::{Error, LandOutcome, LandStatus, WorkingCopy};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::count;
 use crate::working_copy::{CurrentWorkingCopy, path_text};
 
+/// A file that conflicts this often in a row changes too fast for one more attempt to help.
+const PULLS_MAX: u32 = 20;
+/// The longest pause before a pull grows by this much with each conflict.
+const PULL_PAUSE: Duration = Duration::from_millis(100);
+
 /// Add your local commits to the trunk, like `git push`
 ///
 /// Either all commits land or none does. If another change has touched the same paths since your
-/// last pull, the command exits with code 3: run `trunkline pull`, then land again.
+/// last pull, the command exits with code 3: run `trunkline pull`, then land again,
+/// or pass `--pull`.
 ///
 /// If the command is interrupted or gets no answer, run it again. The commits land only once.
 /// Afterwards the working copy is based on the last landed commit.
@@ -18,6 +27,11 @@ pub struct Args {
     /// First commit all changes with this message; repeat the flag to add a paragraph
     #[arg(short, long)]
     message: Vec<String>,
+    /// After a conflict, pull and land again, for as long as the files merge cleanly
+    ///
+    /// The merged files land without being built or tested. The command gives up after 20 pulls.
+    #[arg(long)]
+    pull: bool,
     /// Also send the contents that the cluster already has, which repairs any that it has lost
     #[arg(long)]
     upload_all: bool,
@@ -28,8 +42,19 @@ pub fn run(context: &Context, args: Args) -> Result {
     current.host.uploads_all = args.upload_all;
     let mut working_copy = current.open()?;
     let message = (!args.message.is_empty()).then(|| args.message.join("\n\n"));
-    let landed = working_copy.land(message.as_deref()).map_err(CommandError::from);
+    let mut landed = working_copy.land(message.as_deref());
     current.note_paths("New files in this commit:", working_copy.just_added())?;
+    let mut pull_count = 0;
+    while args.pull && pull_count < PULLS_MAX && is_conflict(&landed) {
+        // Writers that keep colliding on one file would otherwise all come back at the same moment.
+        std::thread::sleep(PULL_PAUSE.mul_f64(rand::random::<f64>() * f64::from(pull_count)));
+        pull_count += 1;
+        landed = pull_and_land(context, &mut working_copy);
+    }
+    if pull_count > 0 {
+        current.note_followed(&working_copy);
+    }
+    let landed = landed.map_err(CommandError::from);
     current.note_displaced(working_copy.just_displaced());
     let LandOutcome { seq, commit_count, base_move } =
         landed.map_err(|error| match working_copy.land_status() {
@@ -62,5 +87,21 @@ pub fn run(context: &Context, args: Args) -> Result {
             seq.0 + 1 - commit_count as u64
         ),
     };
-    ui.result(&json!({"seq": seq}), text)
+    let body =
+        if args.pull { json!({"seq": seq, "pulls": pull_count}) } else { json!({"seq": seq}) };
+    ui.result(&body, text)
+}
+
+fn is_conflict(landed: &Result<LandOutcome, Error>) -> bool {
+    matches!(landed, Err(Error::Trunk(refusal)) if refusal.code == ErrorCode::Conflict)
+}
+
+fn pull_and_land(
+    context: &Context,
+    working_copy: &mut WorkingCopy<'_>,
+) -> Result<LandOutcome, Error> {
+    let seq = working_copy.pull()?.seq;
+    context.ui.note(format_args!("Pulled to trunk {seq}, because the land conflicted."));
+    // If the pull has left markers, this fails and names their files.
+    working_copy.land(None)
 }

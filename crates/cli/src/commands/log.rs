@@ -1,75 +1,362 @@
-use std::path::PathBuf;
+use std::collections::{BTreeMap, VecDeque};
+use std::path::{Path, PathBuf};
 
-use serde_json::json;
+use console::style;
+use regex::{RegexSet, RegexSetBuilder};
+use serde_json::{Value, json};
 use trunkline_client::Client;
-use trunkline_model::{RepoPath, Seq};
-use trunkline_protocol::{LogRequest, Summary};
+use trunkline_model::{Change, RepoPath, Selection, Seq};
+use trunkline_protocol::{Freshness, LogRequest, NewChangeset, Summary};
+use trunkline_working_copy::{
+    ContentStore, FileEdit, LocalRevision, WorkingCopy, edits_between, recorded_renames, short_id,
+};
 
+use super::diff::{Detail, print_stored};
+use super::show::{commit_header, header_lines, print_header};
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{CommandError, Result};
 use crate::flags::At;
-use crate::render::{summary_json, summary_line};
-use crate::working_copy::locate;
+use crate::render::{harmless, summary_json, summary_line};
+use crate::working_copy::{CurrentWorkingCopy, NodeHost, commit_json, locate};
 
 const PAGE_LANDS: usize = 1000;
 
-/// List landed changes, newest first
+/// List changes, newest first
 ///
-/// The history of a file or folder follows renames.
+/// In a working copy, the list starts with your local commits and goes on from the base. Elsewhere it
+/// starts at the head. The history of a file or folder follows renames, including your own.
+///
+/// The first argument may be a range `A..B`, which lists the lands after A up to B. Each end is a
+/// trunk number, `base` or `head`, and may be left out. So `base..head` lists what a pull would bring,
+/// and `base..` lists only your local commits.
 #[derive(clap::Args)]
 pub struct Args {
-    /// List only the changes that touched this file or folder. In a working copy the path is
+    /// List only the changes that touched one of these files or folders. In a working copy a path is
     /// relative to the current folder; elsewhere it starts at the repository's root
-    path: Option<PathBuf>,
+    #[arg(value_name = "[A..B] PATH")]
+    paths: Vec<PathBuf>,
     /// List at most this many changes
-    #[arg(short = 'n', long, value_name = "COUNT")]
+    #[arg(short = 'n', long, alias = "max-count", value_name = "COUNT")]
     limit: Option<usize>,
+    /// Also show each change line by line, within the given paths; in JSON it is in `patches`
+    #[arg(short, long)]
+    patch: bool,
+    /// Also show how many lines each file gains and loses; in JSON that is in `stats`
+    #[arg(long)]
+    stat: bool,
+    /// Show only the number and the first line of the message
+    #[arg(long)]
+    oneline: bool,
+    /// List only the lands whose author matches this regular expression; repeat it to allow several
+    #[arg(long, value_name = "PATTERN")]
+    author: Vec<String>,
+    /// List only the changes whose message matches this regular expression; repeat it to allow several
+    #[arg(long, value_name = "PATTERN")]
+    grep: Vec<String>,
+    /// Let `--author` and `--grep` ignore the case of letters
+    #[arg(short, long, alias = "regexp-ignore-case")]
+    ignore_case: bool,
     #[command(flatten)]
     at: At,
 }
 
-pub async fn run(context: &Context, args: Args) -> Result {
-    let (client, mut path) =
-        (context.client()?, args.path.as_deref().map(locate).transpose()?.unwrap_or_default());
-    let mut from = args.at.resolve(&client).await?;
-    let (mut left, mut lands) = (args.limit.unwrap_or(usize::MAX), Vec::new());
-    let (named, newest) = (path.clone(), from);
+pub fn run(context: &Context, args: Args) -> Result {
+    let range = args.paths.first().and_then(|first| Range::parse(first));
+    let paths = args.paths.iter().skip(range.iter().len()).map(|path| locate(path));
+    let mut paths = paths.collect::<Result<Vec<_>>>()?;
+    if paths.is_empty() || paths.iter().any(RepoPath::is_root) {
+        paths = vec![RepoPath::root()];
+    }
+    let Range { after, through } = range.unwrap_or_default();
+    if through.is_some() && args.at.is_given() {
+        return Err(CommandError::usage("give either `--at` or the end of a range"));
+    }
+    let starts_here = through.is_none() && !args.at.is_given();
+    let needs_working_copy = starts_here || [after, through].contains(&Some(End::Base));
+    let current = needs_working_copy.then(|| CurrentWorkingCopy::if_inside(context));
+    let current = current.transpose()?.flatten();
+    let working_copy = current.as_ref().map(CurrentWorkingCopy::open).transpose()?;
+    let outside = NodeHost::new(context);
+    let host = current.as_ref().map_or(&outside, |current| &current.host);
+    let (client, base) = (host.client()?, working_copy.as_ref().map(|it| it.origin().base));
+
+    let mut printer = Printer::new(context, &args)?;
+    let mut commits = TouchedCommits::new();
+    if let Some(working_copy) = &working_copy {
+        if starts_here {
+            commits = follow_local_commits(working_copy, &mut paths)?;
+        }
+        working_copy.unlock()?;
+    }
+    let resolve = |end| match end {
+        End::Number(seq) => Ok(seq),
+        End::Head => Ok(context.block_on(client.head(Freshness::Confirmed))?),
+        End::Base => base.ok_or_else(|| CommandError::usage("`base` needs a working copy")),
+    };
+    let after = after.map_or(Ok(Seq::ZERO), resolve)?;
+    let newest = match (through, base.filter(|_| starts_here)) {
+        (Some(end), _) => resolve(end)?,
+        (None, Some(base)) => base,
+        (None, None) => context.block_on(args.at.resolve(client))?,
+    };
+
     context.ui.page();
-    while left > 0 && from > Seq::ZERO {
-        let limit = left.min(PAGE_LANDS) as u32;
-        let page = next_page(&client, &mut path, from, limit).await?;
-        let Some(oldest) = page.last() else { break };
-        (from, left) = (Seq(oldest.seq.0 - 1), left.saturating_sub(page.len()));
-        if context.ui.is_json() {
-            lands.extend(page.iter().map(summary_json));
-        } else {
-            page.iter().try_for_each(|summary| context.ui.line(summary_line(summary)))?;
-            context.ui.flush()?;
+    let is_committed = !commits.is_empty();
+    if let Some(working_copy) = &working_copy {
+        for (index, names) in commits.into_iter().rev() {
+            printer.print_commit(working_copy, index, &names.into())?;
         }
     }
-    if from == newest && left > 0 && !named.is_root() {
-        context.ui.note(format_args!("warning: no land up to {newest} has touched {named:?}"));
+    let mut histories = Vec::from_iter(paths.into_iter().map(|it| PathHistory::new(it, newest)));
+    while printer.left > 0 {
+        for history in histories.iter_mut().filter(|it| it.page.is_empty() && it.from > after) {
+            context.ui.flush()?;
+            context.block_on(history.fetch(client, after, printer.page_lands()))?;
+            if history.page.is_empty() && history.is_first_page && range.is_none() && !is_committed
+            {
+                let path = &history.path;
+                context.ui.note(format!("warning: no land up to {newest} has touched {path:?}"));
+            }
+            history.is_first_page = false;
+        }
+        let Some((land, names)) = take_newest(&mut histories) else { break };
+        printer.print_land(host, &land, &names)?;
     }
     if context.ui.is_json() {
-        context.ui.json(&json!({"lands": lands}))?;
+        let mut body = json!({"lands": printer.lands});
+        if working_copy.is_some() && starts_here {
+            body["commits"] = printer.commits.into();
+        }
+        context.ui.json(&body)?;
     }
     Ok(())
 }
 
-/// A page ends at a rename, and `path` becomes the old name.
-async fn next_page(
-    client: &Client,
-    path: &mut RepoPath,
+/// The lands after one number, up to and including another.
+#[derive(Clone, Copy, Default)]
+struct Range {
+    after: Option<End>,
+    through: Option<End>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum End {
+    Number(Seq),
+    Base,
+    Head,
+}
+
+impl Range {
+    /// Gives `None` if the argument is a path, as `..` and `./1..2` are.
+    fn parse(argument: &Path) -> Option<Range> {
+        let end = |text| match text {
+            "" => Some(None),
+            "base" => Some(Some(End::Base)),
+            "head" => Some(Some(End::Head)),
+            number => number.parse().ok().map(|seq| Some(End::Number(seq))),
+        };
+        let (after, through) = argument.to_str().filter(|text| *text != "..")?.split_once("..")?;
+        Some(Range { after: end(after)?, through: end(through)? })
+    }
+}
+
+/// For the index of each local commit to list, the names that the paths have before and after it.
+type TouchedCommits = BTreeMap<usize, Vec<RepoPath>>;
+
+/// Finds the local commits that touched `paths`, and gives each path the name that it has in the base.
+fn follow_local_commits(
+    working_copy: &WorkingCopy<'_>,
+    paths: &mut [RepoPath],
+) -> Result<TouchedCommits> {
+    if paths == [RepoPath::root()] {
+        let indexes = 0..working_copy.applied_commits().len();
+        return Ok(indexes.map(|index| (index, paths.to_vec())).collect());
+    }
+    let mut commits = TouchedCommits::new();
+    for path in paths {
+        let history = working_copy.local_history(path)?;
+        for LocalRevision { commit, path, source, .. } in history.revisions {
+            let Some(index) = commit else { continue };
+            commits.entry(index).or_default().extend(source.into_iter().chain([path]));
+        }
+        *path = history.base_path;
+    }
+    Ok(commits)
+}
+
+/// The lands that touched one path, fetched a page at a time.
+struct PathHistory {
+    /// The path's name at `from`.
+    path: RepoPath,
+    /// The newest number that has not been fetched.
     from: Seq,
-    limit: u32,
-) -> Result<Vec<Summary>> {
-    let request = LogRequest { from, path: path.clone(), limit };
-    if path.is_root() {
-        return Ok(client.log(request).await?);
+    /// Each land, with the names that the path has before and after it.
+    page: VecDeque<(Summary, Vec<RepoPath>)>,
+    is_first_page: bool,
+}
+
+impl PathHistory {
+    fn new(path: RepoPath, from: Seq) -> Self {
+        let is_first_page = !path.is_root();
+        PathHistory { path, from, page: VecDeque::new(), is_first_page }
     }
-    let page = client.revisions(request).await?;
-    if let Some(old_name) = page.last().and_then(|oldest| oldest.source.clone()) {
-        *path = old_name;
+
+    /// A page ends at a rename, and the path then takes its old name.
+    async fn fetch(&mut self, client: &Client, after: Seq, limit: usize) -> Result {
+        let limit = (limit as u64).min(self.from.0 - after.0) as u32;
+        let request = LogRequest { from: self.from, path: self.path.clone(), limit };
+        if self.path.is_root() {
+            let lands = client.log(request).await?.into_iter();
+            self.page = lands.map(|land| (land, vec![RepoPath::root()])).collect();
+        } else {
+            for revision in client.revisions(request).await? {
+                let mut names = vec![self.path.clone()];
+                if let Some(old_name) = revision.source {
+                    names.push(old_name.clone());
+                    self.path = old_name;
+                }
+                self.page.push_back((revision.summary, names));
+            }
+        }
+        self.from = self.page.back().map_or(Seq::ZERO, |(oldest, _)| Seq(oldest.seq.0 - 1));
+        self.page.retain(|(land, _)| land.seq > after);
+        Ok(())
     }
-    Ok(page.into_iter().map(|revision| revision.summary).collect())
+}
+
+/// Takes the newest land from every history that has it.
+fn take_newest(histories: &mut [PathHistory]) -> Option<(Summary, Selection)> {
+    let fronts = histories.iter().filter_map(|history| Some(&history.page.front()?.0));
+    let newest = fronts.max_by_key(|land| land.seq)?.clone();
+    let take = |it: &mut PathHistory| it.page.pop_front_if(|(land, _)| land.seq == newest.seq);
+    let names = histories.iter_mut().filter_map(take).flat_map(|(_, names)| names).collect();
+    Some((newest, names))
+}
+
+/// Filters changes, and prints them or collects their JSON.
+struct Printer<'a> {
+    context: &'a Context,
+    args: &'a Args,
+    authors: RegexSet,
+    messages: RegexSet,
+    /// How many more changes may be listed.
+    left: usize,
+    has_printed: bool,
+    commits: Vec<Value>,
+    lands: Vec<Value>,
+}
+
+impl<'a> Printer<'a> {
+    fn new(context: &'a Context, args: &'a Args) -> Result<Self> {
+        let compile = |patterns| {
+            let mut builder = RegexSetBuilder::new(patterns);
+            let built = builder.case_insensitive(args.ignore_case).multi_line(true).build();
+            built.map_err(|cause| CommandError::usage(cause.to_string()))
+        };
+        Ok(Printer {
+            context,
+            args,
+            authors: compile(&args.author)?,
+            messages: compile(&args.grep)?,
+            left: args.limit.unwrap_or(usize::MAX),
+            has_printed: false,
+            commits: Vec::new(),
+            lands: Vec::new(),
+        })
+    }
+
+    /// The server does not filter, so a filter may have to look at many lands for each that it lists.
+    fn page_lands(&self) -> usize {
+        let lists_all = self.authors.is_empty() && self.messages.is_empty();
+        if lists_all { self.left.min(PAGE_LANDS) } else { PAGE_LANDS }
+    }
+
+    /// Whether to list a change, which is then counted. A local commit has no author yet.
+    fn selects(&mut self, author: Option<&str>, message: &str) -> bool {
+        let is_listed = self.left > 0
+            && (self.authors.is_empty() || author.is_some_and(|it| self.authors.is_match(it)))
+            && (self.messages.is_empty() || self.messages.is_match(message));
+        self.left -= usize::from(is_listed);
+        is_listed
+    }
+
+    fn shows_files(&self) -> bool {
+        self.args.patch || self.args.stat
+    }
+
+    fn print_commit(
+        &mut self,
+        working_copy: &WorkingCopy<'_>,
+        index: usize,
+        names: &Selection,
+    ) -> Result {
+        let commit @ NewChangeset { message, changes, .. } = &working_copy.applied_commits()[index];
+        if !self.selects(None, message) {
+            return Ok(());
+        }
+        let id = style(short_id(commit)).magenta().to_string();
+        let line = format!("{id}  {}  {}", style("not landed").cyan(), subject(message));
+        self.print_title(&id, &line, &commit_header(commit), message)?;
+        let mut body = commit_json(commit);
+        if self.shows_files() {
+            let mut edits = working_copy.edits_of(index)?;
+            edits.retain(|edit| names.covers(&edit.path));
+            self.print_files(&mut body, &edits, changes, working_copy.contents())?;
+        }
+        self.commits.extend(self.context.ui.is_json().then_some(body));
+        Ok(())
+    }
+
+    fn print_land(&mut self, host: &NodeHost<'_>, land: &Summary, names: &Selection) -> Result {
+        let Summary { seq, header, .. } = land;
+        if !self.selects(Some(&header.author), &header.message) {
+            return Ok(());
+        }
+        let (id, line) = (style(seq).yellow().bold().to_string(), summary_line(land).to_string());
+        self.print_title(&id, &line, &header_lines(land), &header.message)?;
+        let mut body = summary_json(land);
+        if self.shows_files() {
+            let edits = edits_between(host, Seq(seq.0 - 1), *seq, names)?;
+            // The file list can be very long, and only tells which of the deleted files were renamed.
+            let changes = match edits.iter().any(|edit| edit.new.is_none()) {
+                true => self.context.block_on(host.client()?.changes(*seq))?,
+                false => Vec::new(),
+            };
+            self.print_files(&mut body, &edits, &changes, &ContentStore::landed(host))?;
+        }
+        self.lands.extend(self.context.ui.is_json().then_some(body));
+        Ok(())
+    }
+
+    /// Prints the form of a change's description that the flags ask for.
+    fn print_title(&mut self, id: &str, line: &str, header: &[String], message: &str) -> Result {
+        let (ui, is_first) = (&self.context.ui, !std::mem::replace(&mut self.has_printed, true));
+        match self.args {
+            _ if ui.is_json() => Ok(()),
+            Args { oneline: true, .. } => ui.line(format_args!("{id} {}", subject(message))),
+            _ if !self.shows_files() => ui.line(line),
+            _ if is_first => print_header(ui, header, message),
+            _ => ui.line("").and_then(|()| print_header(ui, header, message)),
+        }
+    }
+
+    fn print_files(
+        &self,
+        body: &mut Value,
+        edits: &[FileEdit],
+        changes: &[Change],
+        contents: &ContentStore<'_>,
+    ) -> Result {
+        let renames = recorded_renames(changes, edits);
+        let Args { stat, patch, .. } = *self.args;
+        let forms = [(stat, "stats", Detail::LineCounts), (patch, "patches", Detail::Lines)];
+        for (_, key, detail) in forms.into_iter().filter(|(is_wanted, ..)| *is_wanted) {
+            body[key] = print_stored(self.context, edits, &renames, contents, detail)?.into();
+        }
+        Ok(())
+    }
+}
+
+fn subject(message: &str) -> String {
+    harmless(message.lines().next().unwrap_or_default()).into_owned()
 }

@@ -1,9 +1,9 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use console::style;
 use serde_json::{Value, json};
-use trunkline_model::{Mode, Name, PathEntry, resolve};
-use trunkline_protocol::Error;
+use trunkline_model::{FileChange, Mode, PathEntry, RepoPath, Revision, Selection, resolve};
+use trunkline_protocol::{Error, ManifestRequest};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -19,6 +19,9 @@ pub struct Args {
     /// The folder. In a working copy the path is relative to the current folder; elsewhere it
     /// starts at the repository's root [default: .]
     path: Option<PathBuf>,
+    /// List every file beneath the folder, with its path from there, like `git ls-tree -r`
+    #[arg(short = 'R', short_alias = 'r', long)]
+    recursive: bool,
     /// Also show sizes
     #[arg(short, long)]
     long: bool,
@@ -27,31 +30,47 @@ pub struct Args {
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
-    let (client, folder) = (context.client()?, locate(&args.path.unwrap_or_default())?);
+    let (client, folder) =
+        (context.client()?, locate(args.path.as_deref().unwrap_or(Path::new("")))?);
     let seq = args.at.resolve(&client).await?;
     let view = client.view(seq).await?;
     context.ui.page();
-    let (mut entries, mut after) = (Vec::new(), None);
-    loop {
-        let page =
-            resolve(&client, |trees| view.list(trees, &folder, after.as_ref(), PAGE_ENTRIES));
-        let missing = || Error::not_found(format!("there is no folder {folder:?} at {seq}"));
-        let page = page.await?.ok_or_else(missing)?;
-        for (name, found) in &page.items {
-            match found {
-                _ if context.ui.is_json() => entries.push(entry_json(name, found)),
-                PathEntry::File(file) if args.long => {
-                    context.ui.line(format_args!("{:>12}  {}", file.size, entry(name, found)))?;
-                }
-                _ if args.long => {
-                    context.ui.line(format_args!("{:14}{}", "", entry(name, found)))?
-                }
-                _ => context.ui.line(entry(name, found))?,
-            }
+    let mut entries = Vec::new();
+    let mut print = |name: &[u8], found: &PathEntry| match found {
+        _ if context.ui.is_json() => {
+            entries.push(entry_json(name, found));
+            Ok(())
         }
-        after = page.next;
-        if after.is_none() {
-            break;
+        PathEntry::File(file) if args.long => {
+            context.ui.line(format_args!("{:>12}  {}", file.size, entry(name, found)))
+        }
+        _ if args.long => context.ui.line(format_args!("{:14}{}", "", entry(name, found))),
+        _ => context.ui.line(entry(name, found)),
+    };
+    let missing = || Error::not_found(format!("there is no folder {folder:?} at {seq}"));
+    if args.recursive {
+        let found = resolve(&client, |trees| view.find(trees, &folder)).await?;
+        found.filter(|found| *found == PathEntry::Folder).ok_or_else(missing)?;
+        let name_start = folder.as_bytes().len() + usize::from(!folder.is_root());
+        let (selection, mut next) = (Selection::from(vec![folder]), Some(RepoPath::root()));
+        while let Some(after) = next {
+            let (at, since, selection) = (seq.into(), Revision::EMPTY, selection.clone());
+            let page =
+                client.manifest_page(ManifestRequest { at, since, selection, after }).await?;
+            for FileChange { path, file } in page.items {
+                let name = path.as_bytes().get(name_start..).unwrap_or_default();
+                file.map(|file| print(name, &PathEntry::File(file))).transpose()?;
+            }
+            next = page.next;
+        }
+    } else {
+        let mut next = Some(None);
+        while let Some(after) = next {
+            let page =
+                resolve(&client, |trees| view.list(trees, &folder, after.as_ref(), PAGE_ENTRIES));
+            let page = page.await?.ok_or_else(missing)?;
+            page.items.iter().try_for_each(|(name, found)| print(name.as_bytes(), found))?;
+            next = page.next.map(Some);
         }
     }
     if context.ui.is_json() {
@@ -60,8 +79,8 @@ pub async fn run(context: &Context, args: Args) -> Result {
     Ok(())
 }
 
-fn entry(name: &Name, found: &PathEntry) -> String {
-    let name = name.to_string();
+fn entry(name: &[u8], found: &PathEntry) -> String {
+    let name = String::from_utf8_lossy(name);
     let name = style(harmless(&name));
     match found {
         PathEntry::Folder => format!("{}/", name.blue().bold()),
@@ -73,8 +92,8 @@ fn entry(name: &Name, found: &PathEntry) -> String {
     }
 }
 
-fn entry_json(name: &Name, found: &PathEntry) -> Value {
-    let mut entry = named("name", name.as_bytes());
+fn entry_json(name: &[u8], found: &PathEntry) -> Value {
+    let mut entry = named("name", name);
     (entry["mode"], entry["size"]) = match found {
         PathEntry::Folder => (json!("dir"), json!(0)),
         PathEntry::File(file) => (json!(file.mode), json!(file.size)),

@@ -31,6 +31,7 @@ mod release;
 mod resolve;
 mod restore;
 mod revert;
+mod root;
 mod serve;
 mod show;
 mod status;
@@ -66,6 +67,7 @@ pub enum Command {
     Paths(paths::Args),
     Prefetch(prefetch::Args),
     Bypass(bypass::Args),
+    Root(root::Args),
 
     // Reading the trunk.
     Head(head::Args),
@@ -105,7 +107,7 @@ impl Command {
         match self {
             Command::Backout(args) => backout::run(context, args),
             Command::Backup(args) => context.block_on(backup::run(context, args)),
-            Command::Blame(args) => context.block_on(blame::run(context, args)),
+            Command::Blame(args) => blame::run(context, args),
             Command::Bypass(args) => bypass::run(context, args),
             Command::Cat(args) => context.block_on(cat::run(context, args)),
             Command::Checkout(args) => checkout::run(context, args),
@@ -124,7 +126,7 @@ impl Command {
             Command::Import(args) => context.block_on(import::run(context, args)),
             Command::Init(args) => init::run(context, args),
             Command::Land(args) => land::run(context, args),
-            Command::Log(args) => context.block_on(log::run(context, args)),
+            Command::Log(args) => log::run(context, args),
             Command::Ls(args) => context.block_on(ls::run(context, args)),
             Command::Mount(args) => mount::run(context, args),
             Command::Paths(args) => paths::run(context, args),
@@ -134,6 +136,7 @@ impl Command {
             Command::Resolve(args) => resolve::run(context, args),
             Command::Restore(args) => context.block_on(restore::run(context, args)),
             Command::Revert(args) => revert::run(context, args),
+            Command::Root(args) => root::run(context, args),
             Command::Serve(args) => context.block_on(serve::run(context, args)),
             Command::Show(args) => show::run(context, args),
             Command::Status(args) => status::run(context, args),

@@ -1,10 +1,11 @@
 use serde_json::json;
+use trunkline_model::Seq;
 use trunkline_working_copy::PullOutcome;
 
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::count;
-use crate::working_copy::{CurrentWorkingCopy, conflicts, path_text};
+use crate::working_copy::{CurrentWorkingCopy, conflicts};
 
 /// Move the working copy to the head, keeping your commits and changes
 ///
@@ -12,8 +13,14 @@ use crate::working_copy::{CurrentWorkingCopy, conflicts, path_text};
 /// the pull stops there with exit code 3, and leaves markers in the files. Resolve them and run
 /// `pull --continue`. Running `land`, `commit` or `pull` also continues it. If a pull is interrupted, the
 /// next command in the working copy finishes it.
+///
+/// With `--to`, the working copy moves to any number, also an older one, as you need for bisecting.
+/// A land from there is judged as any other: it conflicts if a later land touched the same paths.
 #[derive(clap::Args)]
 pub struct Args {
+    /// Move to this trunk number, forwards or backwards [default: the head]
+    #[arg(long, value_name = "N", conflicts_with_all = ["resume", "abort"])]
+    to: Option<Seq>,
     /// Put the resolved files into their commit, and replay the remaining commits
     #[arg(long = "continue")]
     resume: bool,
@@ -34,11 +41,9 @@ pub fn run(context: &Context, args: Args) -> Result {
     let outcome = match args {
         Args { abort: true, .. } => working_copy.abort_pull().map(|()| None),
         Args { resume: true, .. } => working_copy.continue_pull().map(|()| None),
-        _ => working_copy.pull().map(Some),
+        _ => working_copy.pull_to(args.to).map(Some),
     };
-    for (from, to) in working_copy.just_followed() {
-        context.ui.note(format_args!("Followed {} to {}.", path_text(from), path_text(to)));
-    }
+    current.note_followed(&working_copy);
     current.note_displaced(working_copy.just_displaced());
     let Some(PullOutcome { seq, file_count, unresolved }) = outcome? else {
         let seq = working_copy.origin().base;

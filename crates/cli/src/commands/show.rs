@@ -1,15 +1,19 @@
+use std::collections::HashSet;
+
 use console::style;
 use serde_json::{Value, json};
 use trunkline_model::{Change, RepoPath, Selection, Seq};
-use trunkline_protocol::{Error, Freshness, LogRequest, Summary};
-use trunkline_working_copy::{ContentStore, FileEdit, edits_between};
+use trunkline_protocol::{Error, Freshness, LogRequest, NewChangeset, Summary};
+use trunkline_working_copy::{
+    ContentStore, FileEdit, edits_between, recorded_renames, renames_in_commit,
+};
 
 use super::diff::{Detail, print_stored};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::{self, harmless, named, summary_json};
 use crate::ui::Ui;
-use crate::working_copy::{CurrentWorkingCopy, NodeHost, commit_json};
+use crate::working_copy::{CurrentWorkingCopy, NodeHost, commit_json, path_text};
 
 /// A shorter run of digits is a trunk number, even if a local commit's id starts with it.
 const ID_DIGITS_MIN: usize = 8;
@@ -48,8 +52,7 @@ pub fn run(context: &Context, Args { which, patch }: Args) -> Result {
     };
     let (commit, edits) = (stack[index], patch.then(|| working_copy.edits_of(index)).transpose()?);
     working_copy.unlock()?;
-    let header = [style(format!("Local commit {}", commit.change_id.as_str())).magenta().bold()];
-    describe(&context.ui, &header.map(|line| line.to_string()), &commit.message, &commit.changes)?;
+    describe(&context.ui, &commit_header(commit), &commit.message, &commit.changes)?;
     finish(context, commit_json(commit), &commit.changes, edits, working_copy.contents())
 }
 
@@ -96,7 +99,11 @@ fn show_land(context: &Context, seq: Seq, patch: bool) -> Result {
     )
 }
 
-fn header_lines(Summary { seq, header, .. }: &Summary) -> Vec<String> {
+pub fn commit_header(commit: &NewChangeset) -> Vec<String> {
+    vec![style(format!("Local commit {}", commit.change_id.as_str())).magenta().bold().to_string()]
+}
+
+pub fn header_lines(Summary { seq, header, .. }: &Summary) -> Vec<String> {
     let mut lines = vec![
         style(format_args!("Land {seq}")).yellow().bold().to_string(),
         format!("Change id: {}", harmless(header.change_id.as_str())),
@@ -115,12 +122,21 @@ fn describe(ui: &Ui, header: &[String], message: &str, changes: &[Change]) -> Re
         return Ok(());
     }
     ui.page();
+    print_header(ui, header, message)?;
+    let renames = renames_in_commit(changes);
+    let moved_away: HashSet<_> = renames.iter().map(|(from, _)| from).collect();
+    let new_names: HashSet<_> = renames.iter().map(|(_, to)| to).collect();
+    let mut listed = changes.iter().filter(|change| !moved_away.contains(&change.path));
+    listed.try_for_each(|change| ui.line(change_line(change, new_names.contains(&change.path))))
+}
+
+/// Prints the lines of the header, the indented message and an empty line.
+pub fn print_header(ui: &Ui, header: &[String], message: &str) -> Result {
     ui.line(format_args!("{}\n", header.join("\n")))?;
     for line in message.lines() {
         ui.line(format!("    {}", harmless(line)).trim_end())?;
     }
-    ui.line("")?;
-    changes.iter().try_for_each(|change| ui.line(change_line(change)))
+    ui.line("")
 }
 
 /// Prints the patches of `edits`, or else all of it as JSON.
@@ -136,20 +152,20 @@ fn finish(
         if !ui.is_json() {
             ui.line("")?;
         }
-        body["patches"] = print_stored(context, &edits, contents, Detail::Lines)?.into();
+        let renames = recorded_renames(changes, &edits);
+        body["patches"] = print_stored(context, &edits, &renames, contents, Detail::Lines)?.into();
     }
     body["changes"] = changes.iter().map(change_json).collect();
     if ui.is_json() { ui.json(&body) } else { Ok(()) }
 }
 
-fn change_line(change: &Change) -> String {
-    let line = match (&change.file, &change.copied_from) {
-        (None, _) => format!("{} {}", style("deleted").red(), harmless(&change.path.to_string())),
-        _ => format!("{} {}", style("written").green(), harmless(&change.path.to_string())),
-    };
-    match &change.copied_from {
-        Some(source) => format!("{line} (from {})", harmless(&source.to_string())),
-        None => line,
+fn change_line(change: &Change, is_renamed: bool) -> String {
+    let (path, source) = (path_text(&change.path), change.copied_from.as_ref().map(path_text));
+    match (change.file, source) {
+        (None, _) => format!("{} {path}", style("deleted").red()),
+        (_, None) => format!("{} {path}", style("written").green()),
+        (_, Some(from)) if is_renamed => format!("{} {from} -> {path}", style("renamed").cyan()),
+        (_, Some(from)) => format!("{} {path} (from {from})", style("written").green()),
     }
 }
 

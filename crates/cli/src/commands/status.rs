@@ -4,9 +4,7 @@ use std::path::PathBuf;
 use console::{Color, style};
 use serde_json::{Value, json};
 use trunkline_model::RepoPath;
-use trunkline_working_copy::{
-    ConflictKind, FileEdit, LandStatus, WorkingCopyStatus, exact_renames,
-};
+use trunkline_working_copy::{ConflictKind, FileEdit, LandStatus, Rename, WorkingCopyStatus};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -18,7 +16,8 @@ use crate::working_copy::{CurrentWorkingCopy, commit_json, commit_line, paths_js
 ///
 /// Files are compared by content and mode. You do not need to add new files: they count unless a
 /// `.gitignore` or Git's global ignore file ignores them. Paths are relative to the current folder,
-/// except in JSON, where they start at the repository's root.
+/// except in JSON, where they start at the repository's root. A rename is shown as `commit` would record
+/// it, except in JSON, where it is a deleted and an added file.
 #[derive(clap::Args)]
 pub struct Args {
     /// Show only changes to these files and folders, relative to the current folder
@@ -68,7 +67,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     ui.line(format_args!("Based on trunk {}.", style(base).yellow().bold()))?;
     section(ui, "Local commits, oldest first:", working_copy.stack().into_iter().map(commit_line))?;
     section(ui, "Resolved, and to go back into their commits:", resolutions.iter().map(&shown))?;
-    section(ui, "Not committed:", edit_lines(&edits, &shown))?;
+    section(ui, "Not committed:", edit_lines(&edits, &working_copy.renames(&edits), &shown))?;
     section(ui, "Conflicts to resolve:", unresolved.iter().map(trouble_line))?;
     let set_aside = pull.iter().flat_map(|pull| &pull.set_aside).map(&shown);
     section(ui, "Not committed, and set aside until the pull is finished:", set_aside)?;
@@ -96,8 +95,11 @@ fn section(ui: &Ui, title: &str, lines: impl IntoIterator<Item = String>) -> Res
     lines.try_for_each(|line| ui.line(format_args!("  {line}")))
 }
 
-fn edit_lines(edits: &[FileEdit], shown: impl Fn(&RepoPath) -> String) -> Vec<String> {
-    let renames = exact_renames(edits);
+fn edit_lines(
+    edits: &[FileEdit],
+    renames: &[Rename],
+    shown: impl Fn(&RepoPath) -> String,
+) -> Vec<String> {
     let moved_away: HashSet<_> = renames.iter().map(|(from, _)| from).collect();
     let sources: HashMap<_, _> = renames.iter().map(|(from, to)| (to, from)).collect();
     let line = |edit: &FileEdit| {

@@ -1,13 +1,16 @@
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use serde_json::json;
+use serde_json::{Value, json};
+use trunkline_client::Client;
 use trunkline_model::RepoPath;
-use trunkline_protocol::{AdminReply, AdminRequest, Grant, Role};
+use trunkline_protocol::{AdminReply, AdminRequest, Grant, Role, TokenInfo};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::repo_path;
+use crate::render::{self, harmless, table};
+use crate::working_copy::{path_text, paths_json};
 
-/// Create and revoke access tokens
+/// Create, list and revoke access tokens
 ///
 /// All of these commands but `print` need a token with the role `admin`.
 #[derive(clap::Args)]
@@ -45,6 +48,12 @@ enum Action {
     },
     /// Print the token that commands use, for example as the password for Git
     Print,
+    /// List the tokens that `token create` has made and that have not expired
+    ///
+    /// The tokens themselves are not stored, and cannot be shown again. The tokens that `init` and `up`
+    /// write into a cluster's folder are not listed. An admin token with paths sees only the tokens
+    /// that it has created.
+    List,
     /// Revoke every token with a given name
     ///
     /// The tokens cannot land from that moment on. Within 5 s, every connected node also refuses
@@ -75,9 +84,56 @@ pub async fn run(context: &Context, args: Args) -> Result {
             let token = context.settings()?.token()?;
             context.ui.result(&json!({"token": token}), token)
         }
+        Action::List => list(context, &client).await,
         Action::Revoke { name } => {
             client.admin(AdminRequest::RevokeToken { name: name.clone() }).await?;
             context.ui.result(&json!({"revoked": name}), format!("Revoked the tokens of {name}."))
         }
     }
+}
+
+async fn list(context: &Context, client: &Client) -> Result {
+    let (mut tokens, mut next) = (Vec::new(), Some(None));
+    while let Some(after) = next {
+        let AdminReply::Tokens(page) = client.admin(AdminRequest::ListTokens { after }).await?
+        else {
+            return Err(CommandError::failed("the cluster answered with no list of tokens"));
+        };
+        tokens.extend(page.items);
+        next = page.next.map(Some);
+    }
+    tokens.sort_by(|one, other| one.grant.name.cmp(&other.grant.name));
+    if context.ui.is_json() {
+        return context
+            .ui
+            .json(&json!({"tokens": tokens.iter().map(token_json).collect::<Value>()}));
+    }
+    let titles = ["NAME", "ROLE", "CREATED BY", "EXPIRES", "PATHS"].map(String::from).to_vec();
+    context.ui.page();
+    context
+        .ui
+        .line(table(&Vec::from_iter([titles].into_iter().chain(tokens.iter().map(token_row)))))
+}
+
+fn token_row(TokenInfo { grant, created_by, expires, is_revoked, .. }: &TokenInfo) -> Vec<String> {
+    vec![
+        harmless(&grant.name).into_owned(),
+        json!(grant.role).as_str().unwrap_or_default().to_owned(),
+        harmless(created_by).into_owned(),
+        if *is_revoked { "revoked".to_owned() } else { render::time(*expires) },
+        Vec::from_iter(grant.paths.iter().map(path_text)).join(", "),
+    ]
+}
+
+fn token_json(token: &TokenInfo) -> Value {
+    json!({
+        "name": token.grant.name,
+        "role": token.grant.role,
+        "paths": paths_json(&token.grant.paths),
+        "acts_for": token.grant.acts_for,
+        "created_by": token.created_by,
+        "created": token.created,
+        "expires": token.expires,
+        "revoked": token.is_revoked,
+    })
 }

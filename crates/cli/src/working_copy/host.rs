@@ -114,7 +114,7 @@ impl<'a> NodeHost<'a> {
     }
 
     /// Fails if the settings name another history than the working copy's.
-    fn client(&self) -> Result<&Client> {
+    pub fn client(&self) -> Result<&Client> {
         if let Some(client) = self.client.get() {
             return Ok(client);
         }

@@ -31,6 +31,15 @@ pub use report::{
 /// A longer list would push the command's result off the screen.
 const NOTED_PATHS_MAX: usize = 20;
 
+/// The root of the working copy that holds the current folder, even if that is a mount that has died.
+pub fn current_root() -> Result<&'static Path> {
+    let here = current_folder()?;
+    let dead_mount = || trunkline_mount::dead_mount_above(here);
+    let root = dead_mount().map_or_else(|| trunkline_working_copy::find_root(here), Ok);
+    // The mount may have died just now.
+    Ok(root.or_else(|error| dead_mount().ok_or(error))?)
+}
+
 /// A working copy whose files can be reached: a mount that had gone has been brought back.
 pub struct CurrentWorkingCopy<'a> {
     context: &'a Context,
@@ -42,26 +51,22 @@ pub struct CurrentWorkingCopy<'a> {
 impl<'a> CurrentWorkingCopy<'a> {
     /// The one that holds the current folder.
     pub fn here(context: &'a Context) -> Result<Self> {
-        let here = current_folder()?;
-        if let Some(root) = trunkline_mount::dead_mount_above(here) {
-            return CurrentWorkingCopy::at(context, root);
-        }
-        let root = match trunkline_working_copy::find_root(here) {
-            Ok(root) => root,
-            // It may have died just now.
-            Err(error) => trunkline_mount::dead_mount_above(here).ok_or(error)?,
-        };
-        if trunkline_checkout::is_dormant(root) {
+        let root = current_root()?;
+        if trunkline_mount::dead_mount_above(root).is_none() && trunkline_checkout::is_dormant(root)
+        {
             return Err(Failure::from(trunkline_checkout::Error::Dormant(root.to_owned())).into());
         }
         CurrentWorkingCopy::at(context, root)
     }
 
+    /// Like [`Self::here`], for a command that also works outside a working copy.
+    pub fn if_inside(context: &'a Context) -> Result<Option<Self>> {
+        current_root().ok().map(|_| CurrentWorkingCopy::here(context)).transpose()
+    }
+
     /// Makes the working copy that holds the current folder one of the token's trunk.
     pub fn reattach_here(context: &Context) -> Result {
-        let here = current_folder()?;
-        let root = trunkline_mount::dead_mount_above(here);
-        let root = root.map_or_else(|| trunkline_working_copy::find_root(here), Ok)?;
+        let root = current_root()?;
         trunkline_mount::detach_if_dead(root)?;
         // A mount that is being served would go on asking the old trunk.
         if trunkline_mount::is_mounted(root)? {
@@ -135,6 +140,14 @@ impl<'a> CurrentWorkingCopy<'a> {
             );
         }
         Ok(working_copy)
+    }
+
+    /// Says which renames the merges of this command have followed.
+    pub fn note_followed(&self, working_copy: &WorkingCopy<'_>) {
+        for (from, to) in working_copy.just_followed() {
+            let (from, to) = (path_text(from), path_text(to));
+            self.context.ui.note(format_args!("Followed {from} to {to}."));
+        }
     }
 
     /// Says where the versions are that commits have had to give up, if there are any.

@@ -5,7 +5,7 @@ use console::{Style, style};
 use serde_json::{Value, json};
 use trunkline_model::RepoPath;
 use trunkline_protocol::{ErrorCode, NewChangeset};
-use trunkline_working_copy::{Error, UnfinishedPull};
+use trunkline_working_copy::{Error, UnfinishedPull, short_id};
 
 use crate::error::{CommandError, Result};
 use crate::render::{count, harmless};
@@ -26,13 +26,12 @@ pub fn paths_json(paths: &[RepoPath]) -> Value {
 
 /// A local commit on one line.
 pub fn commit_line(commit: &NewChangeset) -> String {
-    let id: String = commit.change_id.as_str().chars().take(8).collect();
     let subject = harmless(commit.message.lines().next().unwrap_or_default());
     let size = match commit.changes.len() {
         0 => "empty".to_owned(),
         file_count => count(file_count, "file"),
     };
-    format!("{} {subject} ({size})", style(id).magenta())
+    format!("{} {subject} ({size})", style(short_id(commit)).magenta())
 }
 
 /// A local commit without its files.
@@ -176,8 +175,13 @@ impl From<Error> for CommandError {
                 "add to the newest with `trunkline commit --amend`, or `trunkline drop` it"
             }
             Error::NotInBase { .. } => "`trunkline pull` brings in newer lands",
+            Error::LostGoingBack(..) => "to look at that number, run `trunkline mount DIR --at N`",
             Error::NotSelected(_) => "`trunkline paths` lists them",
-            Error::Io { .. } | Error::NothingChanged | Error::NotSparse | Error::LinkChanged(_) => {
+            Error::Io { .. }
+            | Error::BeyondHead { .. }
+            | Error::NothingChanged
+            | Error::NotSparse
+            | Error::LinkChanged(_) => {
                 return CommandError::failed(message);
             }
         };

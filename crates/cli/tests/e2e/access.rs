@@ -356,3 +356,46 @@ fn a_cache_checks_tokens_that_it_has_never_seen_with_no_replica_to_ask() {
         |token: &String| cluster.curl("cache-1", &path, &["--oauth2-bearer", token]).status;
     assert_eq!([&good, &revoked].map(status), [200, 401]);
 }
+
+#[test]
+fn tokens_are_listed_until_they_expire_and_never_shown_again() {
+    let cluster = Cluster::with("--replicas 3 --caches 1");
+    let create = |flags: &str| cluster.run(&format!("token create {flags}")).ok().trim().to_owned();
+    let team = create("--name team --role admin --path team");
+    create(&format!("--name bot --role land --path team/a --path team/b --token {team}"));
+    let reader = create("--name ada --role read");
+    cluster.run("token revoke ada").ok();
+    create("--name ada --role land");
+    create("--name brief --role read --expires-in 2s");
+    crate::harness::wait_until("a token has expired", || {
+        !cluster.run("token list").ok().contains("brief")
+    });
+    let list = |flags: &str| {
+        let text = cluster.run(&format!("token list {flags}")).to_string();
+        regex::Regex::new(r"\d{4}-.{11}")
+            .unwrap()
+            .replace_all(&text, "YYYY-MM-DD hh:mm")
+            .into_owned()
+    };
+    insta::assert_snapshot!(list(""), @"
+    NAME  ROLE   CREATED BY  EXPIRES           PATHS
+    ada   read   admin       revoked
+    ada   land   admin       YYYY-MM-DD hh:mm
+    bot   land   team        YYYY-MM-DD hh:mm  team/a, team/b
+    team  admin  admin       YYYY-MM-DD hh:mm  team
+    ");
+    insta::assert_snapshot!(list(&format!("--token {team}")), @"
+    NAME  ROLE  CREATED BY  EXPIRES           PATHS
+    bot   land  team        YYYY-MM-DD hh:mm  team/a, team/b
+    ");
+    assert_eq!(cluster.run(&format!("token list --token {reader}")).code(), 1);
+
+    cluster.run("token revoke team").ok();
+    cluster.shell("seq 300 | xargs -P 8 -I N trunkline token create --name job-N --role read").ok();
+    let listed = cluster.run("token list --json").json();
+    assert_eq!(listed["tokens"].as_array().unwrap().len(), 304);
+    let bot = &listed["tokens"][2];
+    assert_eq!(bot["paths"], serde_json::json!(["team/a", "team/b"]));
+    assert!(bot["revoked"] == true && bot["created_by"] == "team", "{bot}");
+    assert!(!listed.to_string().contains(&team));
+}

@@ -61,7 +61,7 @@ fn a_second_run_brings_in_only_new_commits_or_says_why_not() {
     in_source(&cluster, "git branch before; git commit -q --amend -m rewritten");
     insta::assert_snapshot!(cluster.run("import git source"), @"
     [stderr]
-    Error: the trunk agrees with this Git history only up to 2, and has gone on to 3 with other lands, so its files would not equal Git's; import into a new cluster, or land the newer changes from a working copy
+    Error: the trunk agrees with this Git history only up to 2, and has gone on to 3 with other lands, so its files would not equal Git's; import into a new cluster or with --prefix, or land the newer changes from a working copy
     [exit 1]
     ");
 
@@ -152,4 +152,83 @@ fn a_commit_too_large_for_one_land_takes_several_numbers() {
     cluster.shell("git init -q copy; trunkline export git | git -C copy fast-import --quiet").ok();
     let tree = |name| cluster.shell(&format!("git -C {name} rev-parse main^{{tree}}")).ok();
     assert_eq!(tree("copy"), tree("source"));
+}
+
+/// Compares a folder of the head with the newest tree of a repository.
+fn assert_folder_has_the_tree_of(cluster: &Cluster, folder: &str, repository: &str) {
+    cluster
+        .shell(
+            "rm -rf copy; git init -q copy; trunkline export git | git -C copy fast-import --quiet",
+        )
+        .ok();
+    let tree = |arguments| cluster.shell(&format!("git -C {arguments}")).ok();
+    assert_eq!(
+        tree(format!("copy rev-parse main:{folder}")),
+        tree(format!("{repository} rev-parse main^{{tree}}"))
+    );
+}
+
+#[test]
+fn repositories_are_imported_into_folders_of_a_trunk_that_has_other_lands() {
+    let cluster = Cluster::small();
+    cluster.land("Not from Git", &[("taken/file", "1")]);
+    in_source(&cluster, "seq 9 > a; save add; save nothing; mv a b; echo 10 >> b; save rename");
+    let import = |prefix| cluster.run(&format!("import git source --prefix {prefix}"));
+    insta::assert_snapshot!(import("libs/one"), @"Imported 3 commits. The head is 4.");
+    insta::assert_snapshot!(import("libs/two/"), @"Imported 3 commits. The head is 7.");
+    insta::assert_snapshot!(import("libs/one"), @"Nothing new to import. The head is 7.");
+    let history = cluster.run("log --oneline libs/two/b").ok();
+    assert_eq!(history, "7 rename\n5 add\n");
+    insta::assert_snapshot!(import("taken"), @r#"
+    [stderr]
+    Error: the trunk already has "taken"; choose another --prefix, or delete that path first
+    [exit 1]
+    "#);
+    assert_eq!(import("taken/file/below").code(), 1);
+
+    cluster.land("An edit", &[("libs/two/c", "mine")]);
+    in_source(&cluster, "echo 1 > c; save more");
+    insta::assert_snapshot!(import("libs/one"), @"Imported 1 commit. The head is 9.");
+    assert_folder_has_the_tree_of(&cluster, "libs/one", "source");
+    insta::assert_snapshot!(import("libs/two"), @r#"
+    [stderr]
+    Error: land 8 changed "libs/two" and is not from this Git history, so the folder's files would not equal Git's; land the newer changes from a working copy, or choose another --prefix
+    [exit 1]
+    "#);
+    in_source(&cluster, "git commit -q --amend -m rewritten");
+    assert!(import("libs/one").to_string().contains("land 9 changed"));
+    assert_eq!(cluster.run("head --json").json()["seq"], 9);
+}
+
+#[test]
+fn a_killed_import_into_a_folder_is_finished_by_the_next_while_others_land() {
+    let cluster = Cluster::small();
+    let commit = r"commit refs/heads/main\ncommitter A <a@b> $n +0000\ndata 0\nM 644 inline f$((n % 50))\ndata <<E\n$n\nE";
+    // The first commit takes several lands, as in the test of a commit that is too large.
+    in_source(
+        &cluster,
+        &format!(
+            r#"deep=$(printf 'd/%.0s' $(seq 29))
+            {{ echo -e 'commit refs/heads/main\ncommitter A <a@b> 0 +0000\ndata 0'
+              for n in $(seq 10000); do echo -e "M 644 inline $n/${{deep}}f\ndata 0"; done
+              for n in $(seq 2000); do echo -e "{commit}"; done
+            }} | git fast-import --quiet"#
+        ),
+    );
+    let (import, head) = ("import git source --prefix sub", || {
+        cluster.run("head --json").json()["seq"].as_u64().unwrap()
+    });
+    for round in 0..3 {
+        let before = head();
+        let mut killed = cluster.trunkline(import).spawn().unwrap();
+        wait_until("the import goes on", || {
+            head() > before || killed.try_wait().unwrap().is_some()
+        });
+        cluster.land("Beside the import", &[(&format!("other/{round}"), "1")]);
+        killed.kill().unwrap();
+        killed.wait().unwrap();
+    }
+    cluster.run(import).ok();
+    assert_eq!(head(), 3 + 2 + 2000);
+    assert_folder_has_the_tree_of(&cluster, "sub", "source");
 }

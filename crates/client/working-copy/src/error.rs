@@ -55,6 +55,20 @@ pub enum Error {
     /// Committing everything would take very large new files that may be there by accident.
     #[error("these new files are larger than {} MiB", NEW_FILE_BYTES_MAX >> 20)]
     LargeNewFiles(Vec<RepoPath>),
+    /// A pull was asked for a number that has not landed.
+    #[error("there is no land {seq}; the head is {head}")]
+    BeyondHead {
+        /// The number that was asked for.
+        seq: Seq,
+        /// The newest number.
+        head: Seq,
+    },
+    /// On an older base, a part of the local work would change nothing, and would be lost on the way
+    /// forward again.
+    #[error(
+        "your change to {0} undoes part of a land after {1}, so going back to {1} would lose it"
+    )]
+    LostGoingBack(RepoPath, Seq),
     /// A file of ignore rules would take too much memory and time.
     #[error("{0} is larger than {limit} MiB", limit = RULES_BYTES_MAX >> 20)]
     RulesTooLarge(RepoPath),

@@ -32,7 +32,7 @@ pub trait WorkingCopyHost: Sync {
     /// The selected files that differ between two numbers, as they are at `at`, in path order.
     fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Manifest>;
 
-    /// For a mount: every file that differs between `since` and the later `at`, as it is at `at`, in path order.
+    /// For a mount: every file that differs between `since` and `at`, as it is at `at`, in path order.
     /// It may also list files that were changed and then changed back.
     fn touched_since(&self, at: Seq, since: Seq) -> Result<Manifest>;
 

@@ -50,9 +50,11 @@ pub use limits::TEXT_BYTES_MAX;
 pub use lock::{RELEASED_MARKER, WorkingCopyLock, is_released};
 pub use mount_table::{Mounted, mounts_within};
 pub use patch::{patch, rename_patch};
-pub use renames::exact_renames;
+pub use rebase::short_id;
+pub use renames::{recorded_renames, renames_in_commit, stored_renames};
 pub use state::{LandStatus, Layout, Origin, Unsynced, create, make_durable, origin};
 pub use working_copy::{
-    ConflictKind, LandOutcome, MarkerPolicy, PowerCutRecovery, PullOutcome, WorkingCopy,
-    WorkingCopyStatus, find_root, has_unlanded_work, mark_unsynced, mark_untrusted, reattach,
+    ConflictKind, LandOutcome, LineSource, LocalHistory, LocalRevision, MarkerPolicy,
+    PowerCutRecovery, PullOutcome, WorkingCopy, WorkingCopyStatus, find_root, has_unlanded_work,
+    mark_unsynced, mark_untrusted, reattach,
 };

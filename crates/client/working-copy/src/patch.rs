@@ -6,7 +6,7 @@ use gix_imara_diff::{Algorithm, Diff, Hunk, InternedInput, Token};
 use trunkline_model::{FileEntry, Mode, RepoPath};
 
 use crate::error::Result;
-use crate::files::{FileEdit, Rename, is_text};
+use crate::files::{FileEdit, is_text};
 use crate::limits::TEXT_BYTES_MAX;
 
 const CONTEXT_LINES: u32 = 3;
@@ -17,23 +17,16 @@ pub fn patch(
     read_old: impl FnOnce(&FileEntry) -> Result<Vec<u8>>,
     read_new: impl FnOnce(&FileEntry) -> Result<Vec<u8>>,
 ) -> Result<Vec<u8>> {
-    // Git shows a file that becomes a link as a deletion and an addition, not as a change of mode.
-    let kind = |file: FileEntry| if file.mode == Mode::Exec { Mode::File } else { file.mode };
-    if edit.old.zip(edit.new).is_some_and(|(old, new)| kind(old) != kind(new)) {
-        let absent = |_: &FileEntry| Ok(Vec::new());
-        let deletion = of_one_kind(&FileEdit { new: None, ..edit.clone() }, read_old, absent)?;
-        let addition = of_one_kind(&FileEdit { old: None, ..edit.clone() }, absent, read_new)?;
-        return Ok([deletion, addition].concat());
-    }
-    of_one_kind(edit, read_old, read_new)
+    rename_patch(&edit.path, edit, read_old, read_new)
 }
 
 fn of_one_kind(
+    from: &RepoPath,
     edit: &FileEdit,
     read_old: impl FnOnce(&FileEntry) -> Result<Vec<u8>>,
     read_new: impl FnOnce(&FileEntry) -> Result<Vec<u8>>,
 ) -> Result<Vec<u8>> {
-    let mut text = title(&edit.path, &edit.path);
+    let mut text = title(from, &edit.path);
     text.extend(
         match (edit.old.map(git_mode), edit.new.map(git_mode)) {
             (None, Some(new)) => format!("new file mode {new}\n"),
@@ -43,7 +36,13 @@ fn of_one_kind(
         }
         .bytes(),
     );
-    if edit.old.map(|file| file.content) == edit.new.map(|file| file.content) {
+    let has_same_content = edit.old.map(|file| file.content) == edit.new.map(|file| file.content);
+    if *from != edit.path {
+        let similarity: &[u8] = if has_same_content { b"similarity index 100%\n" } else { b"" };
+        let (from, to) = (quoted("", from), quoted("", &edit.path));
+        text.extend([similarity, b"rename from ", &from, b"\nrename to ", &to, b"\n"].concat());
+    }
+    if has_same_content {
         return Ok(text);
     }
     if [edit.old, edit.new].iter().flatten().any(|file| file.size > TEXT_BYTES_MAX) {
@@ -55,8 +54,9 @@ fn of_one_kind(
         return Ok([&text, &b"Binary files differ\n"[..]].concat());
     }
     if old != new {
-        for (mark, prefix, file) in [("--- ", "a/", edit.old), ("+++ ", "b/", edit.new)] {
-            let name = file.map_or(b"/dev/null".to_vec(), |_| quoted(prefix, &edit.path));
+        let sides = [("--- ", "a/", from, edit.old), ("+++ ", "b/", &edit.path, edit.new)];
+        for (mark, prefix, path, file) in sides {
+            let name = file.map_or(b"/dev/null".to_vec(), |_| quoted(prefix, path));
             // Without the tab, `patch` takes a space for the name's end.
             let end: &[u8] = if name.contains(&b' ') { b"\t\n" } else { b"\n" };
             text.extend([mark.as_bytes(), &name, end].concat());
@@ -66,11 +66,33 @@ fn of_one_kind(
     Ok(text)
 }
 
-/// The diff of a file that has only been renamed.
-pub fn rename_patch((from, to): &Rename) -> Vec<u8> {
-    let (title, from, to) = (title(from, to), quoted("", from), quoted("", to));
-    [&title[..], b"similarity index 100%\nrename from ", &from, b"\nrename to ", &to, b"\n"]
-        .concat()
+/// The diff of a file that was renamed from `from`. `edit.old` is the file as it was under that name.
+pub fn rename_patch(
+    from: &RepoPath,
+    edit: &FileEdit,
+    read_old: impl FnOnce(&FileEntry) -> Result<Vec<u8>>,
+    read_new: impl FnOnce(&FileEntry) -> Result<Vec<u8>>,
+) -> Result<Vec<u8>> {
+    // Git shows a file that becomes a link as a deletion and an addition, not as a change of mode.
+    let kind = |file: FileEntry| if file.mode == Mode::Exec { Mode::File } else { file.mode };
+    if edit.old.zip(edit.new).is_some_and(|(old, new)| kind(old) != kind(new)) {
+        let absent = |_: &FileEntry| Ok(Vec::new());
+        let deletion = FileEdit { path: from.clone(), old: edit.old, new: None };
+        let deletion = of_one_kind(from, &deletion, read_old, absent)?;
+        let addition = FileEdit { old: None, ..edit.clone() };
+        return Ok([deletion, of_one_kind(&edit.path, &addition, absent, read_new)?].concat());
+    }
+    of_one_kind(from, edit, read_old, read_new)
+}
+
+/// For each line of `new`, the index of the same line in `old`, if the line was kept.
+pub(crate) fn kept_lines(old: &[u8], new: &[u8]) -> Vec<Option<usize>> {
+    let input = InternedInput::new(old, new);
+    let mut diff = Diff::compute(Algorithm::Myers, &input);
+    diff.postprocess_lines(&input);
+    let mut kept = (0..input.before.len()).filter(|at| !diff.is_removed(*at as u32));
+    let source = |at| if diff.is_added(at as u32) { None } else { kept.next() };
+    (0..input.after.len()).map(source).collect()
 }
 
 fn title(from: &RepoPath, to: &RepoPath) -> Vec<u8> {

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use trunkline_model::{Change, Changes, FileEntry, Name, RepoPath, Selection, Seq};
 use trunkline_protocol::{NewChangeset, PathRevision};
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList, Rename};
 use crate::host::WorkingCopyHost;
 use crate::merge::{Labels, Merged, Merger, Versions};
@@ -187,7 +187,11 @@ impl Replayer<'_> {
                 continue;
             }
             let range = (rebase.old_base, self.origin.base);
-            let Some(to) = landed_name(host, &mut lands, from, range)? else { continue };
+            let name = match self.is_going_back(rebase) {
+                true => earlier_name(host, from, range)?,
+                false => landed_name(host, &mut lands, from, range)?,
+            };
+            let Some(to) = name else { continue };
             // If local work uses the new name too, the two files meet there in an ordinary merge.
             if local_paths.contains(&to) || !taken.insert(to.clone()) {
                 continue;
@@ -343,7 +347,8 @@ impl Replayer<'_> {
             };
             return self.merger.oppose(change.file, None, labels).map(Some);
         }
-        let merged = self.merger.merge(Versions { ancestor, ours: change.file, theirs }, labels)?;
+        let versions = Versions { ancestor, ours: change.file, theirs };
+        let merged = self.merge(rebase, to, versions, labels)?;
         if place == *from && theirs != ancestor {
             let trunk_path = rebase.state(from).trunk_path.clone().unwrap_or_else(|| from.clone());
             self.followed.insert(trunk_path.clone(), to.clone());
@@ -368,12 +373,42 @@ impl Replayer<'_> {
         let merged = match (moved, change.file) {
             // We have deleted a file that the trunk has renamed, perhaps without changing it.
             (Some(_), None) => self.merger.oppose(None, theirs, labels)?,
-            (_, ours) => self.merger.merge(Versions { ancestor, ours, theirs }, labels)?,
+            (_, ours) => {
+                self.merge(rebase, &change.path, Versions { ancestor, ours, theirs }, labels)?
+            }
         };
         self.followed.extend(
             moved.filter(|_| change.file.is_some()).map(|to| (change.path.clone(), to.clone())),
         );
         Ok(Outcome { change, path, merged, meanwhile: None })
+    }
+
+    fn is_going_back(&self, rebase: &Rebase) -> bool {
+        self.origin.base < rebase.old_base
+    }
+
+    /// Merges one file. A merge drops the edits that both sides have made. That is right if they have
+    /// landed, but on the way back to an older base it would lose them, so the merge then fails.
+    fn merge(
+        &self,
+        rebase: &Rebase,
+        path: &RepoPath,
+        versions: Versions,
+        labels: impl Fn() -> Labels,
+    ) -> Result<Merged> {
+        let Versions { ancestor, ours, theirs } = versions;
+        let merged = self.merger.merge(versions, labels)?;
+        if let Merged::Clean(file) = merged
+            && self.is_going_back(rebase)
+        {
+            let forward = Versions { ancestor: theirs, ours: file, theirs: ancestor };
+            if let Merged::Clean(restored) = self.merger.merge(forward, Labels::default)?
+                && restored != ours
+            {
+                return Err(Error::LostGoingBack(path.clone(), self.origin.base));
+            }
+        }
+        Ok(merged)
     }
 
     /// Names the lands that changed the file. A merge does not fail for want of a label.
@@ -435,7 +470,8 @@ pub(crate) fn moved_with(path: &RepoPath, from: &RepoPath, to: &RepoPath) -> Res
     Ok(RepoPath::new([to.as_bytes(), &path.as_bytes()[from.as_bytes().len()..]].concat())?)
 }
 
-pub(crate) fn short_id(commit: &NewChangeset) -> String {
+/// The start of a local commit's change id, by which people name the commit.
+pub fn short_id(commit: &NewChangeset) -> String {
     commit.change_id.as_str().chars().take(8).collect()
 }
 
@@ -467,6 +503,27 @@ fn landed_name(
         let Some(Some(next)) = lands[&seq].get(&name) else { return Ok(None) };
         (name, since) = (next.clone(), seq);
     }
+}
+
+/// The name that the file at `path` in `old_base` had at the older number `at`, if that was another.
+fn earlier_name(
+    host: &dyn WorkingCopyHost,
+    path: &RepoPath,
+    (old_base, at): (Seq, Seq),
+) -> Result<Option<RepoPath>> {
+    let (mut name, mut from) = (path.clone(), old_base);
+    while from > at {
+        let page = host.history(&name, from, HISTORY_PAGE_LANDS)?;
+        from = page.last().map_or(at, |oldest| Seq(oldest.summary.seq.0 - 1));
+        for revision in page.into_iter().filter(|it| it.summary.seq > at) {
+            if revision.file.is_none() {
+                return Ok(None);
+            }
+            name = revision.source.unwrap_or(name);
+        }
+    }
+    // History also follows a copy, whose source is a file of its own.
+    Ok((name != *path && !host.is_file(old_base, &name)?).then_some(name))
 }
 
 fn deletions(changes: &[Change]) -> Deletions {

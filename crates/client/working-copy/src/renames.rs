@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::{DefaultHasher, Hasher};
 
-use trunkline_model::{BLOB_BYTES_MAX, FileEntry, RepoPath};
+use trunkline_model::{BLOB_BYTES_MAX, Change, FileEntry, RepoPath};
 
 use crate::contents::ContentStore;
 use crate::error::Result;
@@ -33,13 +33,39 @@ pub(crate) fn find(
     sources
 }
 
-/// The renames among `edits` that change nothing but the path. `edits` is in path order. No content
-/// is read.
-pub fn exact_renames(edits: &[FileEdit]) -> Vec<Rename> {
-    let edit =
-        |path: &RepoPath| edits.binary_search_by(|it| it.path.cmp(path)).map(|at| &edits[at]);
-    let is_exact = |(from, to): &Rename| edit(from).map(|it| it.old) == edit(to).map(|it| it.new);
-    match_equal(edits).0.into_iter().map(|(to, from)| (from, to)).filter(is_exact).collect()
+pub(crate) fn as_pairs(sources: HashMap<RepoPath, RepoPath>) -> Vec<Rename> {
+    sources.into_iter().map(|(to, from)| (from, to)).collect()
+}
+
+/// The renames among `edits`, judged by their contents. `contents` must reach both sides of each edit.
+pub fn stored_renames(edits: &[FileEdit], contents: &ContentStore<'_>) -> Vec<Rename> {
+    as_pairs(find(edits, contents, &|_, file| contents.read(file)))
+}
+
+/// The renames that a commit or a land has recorded. If several files come from one deleted file, the
+/// first is its new name, and the others are copies.
+pub fn renames_in_commit(changes: &[Change]) -> Vec<Rename> {
+    let mut deleted =
+        HashSet::<_>::from_iter(changes.iter().filter(|it| it.file.is_none()).map(|it| &it.path));
+    let rename = |change: &Change| {
+        let source = change.copied_from.as_ref().filter(|source| deleted.remove(*source))?;
+        Some((source.clone(), change.path.clone()))
+    };
+    changes.iter().filter_map(rename).collect()
+}
+
+/// The renames among `edits`, which are some of a commit's `changes`: those that the commit has
+/// recorded, and those of unchanged files, which a land over the HTTP API does not record.
+pub fn recorded_renames(changes: &[Change], edits: &[FileEdit]) -> Vec<Rename> {
+    let mut unpaired = HashMap::<_, _>::from_iter(edits.iter().map(|edit| (&edit.path, edit)));
+    let mut renames = renames_in_commit(changes);
+    renames.retain(|(from, to)| {
+        let is_added = unpaired.get(to).is_some_and(|edit| edit.old.is_none());
+        is_added && unpaired.remove(from).is_some() && unpaired.remove(to).is_some()
+    });
+    let rest = Vec::from_iter(edits.iter().filter(|it| unpaired.contains_key(&it.path)).cloned());
+    renames.extend(as_pairs(match_equal(&rest).0));
+    renames
 }
 
 /// Pairs deleted and added files that have equal contents. Also gives the files that are left on

@@ -5,7 +5,7 @@ use std::fmt;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use trunkline_model::{Actor, RepoPath, Timestamp};
+use trunkline_model::{Actor, Page, RepoPath, Timestamp};
 
 /// What a token may do. Each role includes those before it.
 #[derive(
@@ -195,6 +195,39 @@ pub enum AdminRequest {
     /// Continues with the replicas that are up. Lands that only the other replicas hold are lost.
     #[n(5)]
     AcceptDataLoss,
+    /// Lists a page of the tokens that have not expired, those that expire soonest first.
+    #[n(10)]
+    ListTokens {
+        /// The `next` of the page before.
+        #[n(0)]
+        after: Option<TokenCursor>,
+    },
+}
+
+/// A token's expiry and serial, by which the list of tokens is sorted.
+pub type TokenCursor = (Timestamp, u64);
+
+/// What is known about a token that the replicas have created.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct TokenInfo {
+    /// What it may do.
+    #[n(0)]
+    pub grant: Grant,
+    /// The name on the token that created it.
+    #[n(1)]
+    pub created_by: String,
+    /// The token that created it, if that was an admin token with paths.
+    #[n(2)]
+    pub issuer: Option<Issuer>,
+    /// When it was created.
+    #[n(3)]
+    pub created: Timestamp,
+    /// The last second in which it is good.
+    #[n(4)]
+    pub expires: Timestamp,
+    /// Whether it has been revoked, by its own name or through its issuer.
+    #[n(5)]
+    pub is_revoked: bool,
 }
 
 /// One member of the cluster. While a new disk replaces an old one, the name is listed twice.
@@ -226,4 +259,7 @@ pub enum AdminReply {
     /// The members, sorted by name.
     #[n(2)]
     Members(#[n(0)] Vec<MemberInfo>),
+    /// A page of tokens.
+    #[n(10)]
+    Tokens(#[n(0)] Page<TokenInfo, TokenCursor>),
 }

@@ -17,7 +17,10 @@ mod request_id;
 mod version;
 pub mod wire;
 
-pub use admin::{AdminReply, AdminRequest, Caller, Grant, Issuer, MemberInfo, Revocations, Role};
+pub use admin::{
+    AdminReply, AdminRequest, Caller, Grant, Issuer, MemberInfo, Revocations, Role, TokenCursor,
+    TokenInfo,
+};
 pub use draft::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftSummary, DraftUpdate, Need,
     NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted, Thread,

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use trunkline_consensus::{Consensus, Role, Software};
 use trunkline_state::{Command, FEATURE_LEVEL};
 
@@ -36,6 +36,20 @@ pub(crate) async fn keep_raising(log: Consensus, state: State) {
                 tracing::debug!(%cause, "the feature level will be proposed again");
             }
         }
+    }
+}
+
+/// Whether the cluster is at `level`. If every member supports that level, it is raised at once, so
+/// that a new cluster need not wait for the leader's next survey.
+pub(crate) async fn is_enabled(log: &Consensus, state: &State, level: u32) -> bool {
+    if state.info().feature_level >= level {
+        return true;
+    }
+    match timeout(SURVEY_INTERVAL, level_supported_by_all(log)).await {
+        Ok(Some(supported)) if supported >= level => {
+            log.propose(Command::RaiseFeatureLevel(level).encode()).await.is_ok()
+        }
+        _ => false,
     }
 }
 

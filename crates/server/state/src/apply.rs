@@ -112,6 +112,7 @@ fn execute(
         }
         Command::Tick(number) => weeks::tick(&mut state.info, number),
         Command::BlobsStored(blobs) => uploads::add_lasting_receipts(state, &blobs)?,
+        Command::RecordToken(record) => tokens::record(state, &record)?,
         Command::Noop => {}
     }
     Ok(Ok(Outcome::Done))

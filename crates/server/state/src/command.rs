@@ -10,7 +10,7 @@ use trunkline_model::{
 
 use crate::limits::{DROP_CONTENTS_MEMORY_BYTES, WRITE_OVERHEAD_BYTES};
 use crate::tables::{decode, encode};
-use crate::{BatchNumber, DraftCommand, UploadNumber};
+use crate::{BatchNumber, DraftCommand, TokenRecord, UploadNumber};
 
 /// The highest feature level that this version of the program can apply.
 ///
@@ -33,6 +33,9 @@ pub const STAGING_FEATURE_LEVEL: u32 = 2;
 
 /// From this level on, the state holds drafts and policies, and a land may assert `unchanged`.
 pub const DRAFTS_FEATURE_LEVEL: u32 = 2;
+
+/// From this level on, the state lists the tokens that are created.
+pub const TOKEN_LIST_FEATURE_LEVEL: u32 = 2;
 
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
@@ -185,6 +188,10 @@ pub enum Command {
     /// duplicate is harmless, because the blob store still holds them.
     #[n(21)]
     BlobsStored(#[n(0)] Vec<Chunk>),
+    /// Adds a token to the list, and removes a few tokens that had expired when it was created. The
+    /// list grants nothing. A duplicate writes the same row again.
+    #[n(30)]
+    RecordToken(#[n(0)] TokenRecord),
 }
 
 /// A well-formed stack of changesets that land together. Only a [`Proposal`](crate::Proposal) makes
@@ -382,6 +389,7 @@ impl Command {
             | Command::RaiseFeatureLevel(_)
             | Command::Noop => 1,
             Command::Tick(_) | Command::BlobsStored(_) => STAGING_FEATURE_LEVEL,
+            Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
         }
     }
 }

@@ -56,7 +56,8 @@ pub use apply::{Applied, apply};
 pub use backlog::{BacklogBatch, backlog_object};
 pub use command::{
     Command, DRAFTS_FEATURE_LEVEL, EntryHeader, FEATURE_LEVEL, Fragment, InlineObject,
-    PreparedLand, STAGING_FEATURE_LEVEL, StagingId, TokenId, UploadedObject, check_feature_level,
+    PreparedLand, STAGING_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL, TokenId,
+    UploadedObject, check_feature_level,
 };
 pub use drafts::{
     DRAFT_KEY_PREFIX, DraftCommand, DraftOperation, DraftReceipt, DraftRecord, DraftTotals,
@@ -74,7 +75,7 @@ pub use proposal::{InvalidProposal, LandEntries, Proposal};
 pub use reply::{Misfit, Outcome, PathConflict, Refusal, Reply, decode_reply, encode_reply};
 pub use staging::{StagedLand, staged_lands};
 pub use tables::{KeyRange, Rows, Table, Tables, Writes};
-pub use tokens::revocations;
+pub use tokens::{TokenRecord, revocations, token_records};
 pub use uploads::{Upload, UploadReceipt, UploadStatus, uploaded_object};
 pub use weeks::Week;
 

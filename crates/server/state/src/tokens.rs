@@ -1,15 +1,62 @@
-//! Token serials and revocations.
+//! Token serials, revocations, and the list of tokens.
 
 use std::collections::BTreeMap;
 use std::io;
 
+use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use trunkline_model::{Timestamp, codec};
 
 use crate::tables::{decode, read};
 use crate::transaction::Transaction;
 use crate::{KeyRange, Outcome, Refusal, Reply, Table, Tables, TokenId};
 
 const REVOKED_PREFIX: &[u8] = b"revoked/";
+const RECORD_PREFIX: &[u8] = b"token/";
+/// Each new token removes up to this many expired ones, so the list shrinks faster than it grows.
+const EXPIRED_PER_RECORD: usize = 4;
+
+/// A token in the list. The token itself is never stored.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct TokenRecord {
+    /// The token's serial.
+    #[n(0)]
+    pub serial: u64,
+    /// When the token was created, by the clock of the replica that signed it.
+    #[n(1)]
+    pub created: Timestamp,
+    /// The last second in which the token is good.
+    #[n(2)]
+    pub expires: Timestamp,
+    /// What the token grants, and who created it. The state does not read this.
+    #[cbor(n(3), with = "codec::foreign")]
+    pub description: Bytes,
+}
+
+/// The list is sorted by expiry, so that the expired tokens come first.
+fn record_key(expires: Timestamp, serial: u64) -> Vec<u8> {
+    [RECORD_PREFIX, &expires.0.max(0).to_be_bytes(), &serial.to_be_bytes()].concat()
+}
+
+/// The listed tokens that come after this expiry and serial, in the order of their expiry.
+pub fn token_records(
+    tables: &dyn Tables,
+    (expires, serial): (Timestamp, u64),
+) -> impl Iterator<Item = io::Result<TokenRecord>> + use<> {
+    let keys = KeyRange::prefix(RECORD_PREFIX).after(&record_key(expires, serial));
+    tables.scan(Table::Metadata, &keys).map(|row| decode(&row?.1))
+}
+
+pub(crate) fn record(state: &mut Transaction<'_>, new: &TokenRecord) -> io::Result<()> {
+    let oldest = token_records(state, (Timestamp(0), 0)).take(EXPIRED_PER_RECORD);
+    for old in oldest.collect::<io::Result<Vec<_>>>()? {
+        if old.expires < new.created {
+            state.set(Table::Metadata, &record_key(old.expires, old.serial), None);
+        }
+    }
+    state.put(Table::Metadata, &record_key(new.expires, new.serial), new);
+    Ok(())
+}
 
 #[derive(Encode, Decode)]
 struct RevocationRow {

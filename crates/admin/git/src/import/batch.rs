@@ -4,13 +4,15 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use trunkline_client::Client;
 use trunkline_git_format::commit::COMMIT_BYTES_MAX;
-use trunkline_model::{Change, Changes, FileEntry, LandCost, Mode, ObjectId, Seq, pack_content};
-use trunkline_protocol::{LandRequest, NewChangeset, PackedObject};
+use trunkline_model::{
+    Change, Changes, FileEntry, LandCost, Mode, ObjectId, RepoPath, pack_content,
+};
+use trunkline_protocol::{Error, LandRequest, NewChangeset, PackedObject};
 
-use super::commit::{Commit, CommitReader};
+use super::commit::{ChangedFile, Commit, CommitReader};
 use super::packers::{Packed, Packers};
 use super::repository::GitId;
-use super::resume::{Position, commit_change_id, part_change_id};
+use super::resume::ChangeIds;
 use super::sources::SourceFinders;
 use super::split::{is_within, split};
 use crate::{GitError, ImportReport, OnProgress, TransferProgress};
@@ -28,8 +30,7 @@ pub(super) struct Batcher<'a> {
     history: &'a [GitId],
     /// How many commits of `history` have landed or been read.
     commits_read: usize,
-    /// The trunk's head once all the requests that were handed out have landed.
-    base: Seq,
+    ids: &'a ChangeIds,
     /// The changesets of the current batch that are not in a request yet.
     pending: VecDeque<NewChangeset>,
     /// The small contents of the current batch, which travel inside the requests.
@@ -49,18 +50,18 @@ impl<'a> Batcher<'a> {
     pub(super) fn new(
         client: &'a Client,
         history: &'a [GitId],
-        start: Position,
+        (ids, commits_landed): (&'a ChangeIds, usize),
         reader: CommitReader,
         finders: SourceFinders,
         packers: Packers,
         on_progress: OnProgress<'a>,
     ) -> Self {
-        let commits = (history.len() - start.commits) as u64;
+        let commits = (history.len() - commits_landed) as u64;
         Batcher {
             client,
             history,
-            commits_read: start.commits,
-            base: start.seq,
+            commits_read: commits_landed,
+            ids,
             pending: VecDeque::new(),
             inline_objects: Vec::new(),
             is_inside_commit: false,
@@ -75,6 +76,7 @@ impl<'a> Batcher<'a> {
     }
 
     /// The next request, whose large contents have been uploaded. `None` ends the history.
+    /// The caller sets its base.
     pub(super) async fn next(&mut self) -> Result<Option<LandRequest>, GitError> {
         if self.pending.is_empty() {
             self.prepare_batch().await?;
@@ -83,10 +85,8 @@ impl<'a> Batcher<'a> {
         if stack.is_empty() {
             return Ok(None);
         }
-        let base = self.base;
-        self.base = Seq(base.0 + stack.len() as u64);
         let objects = self.take_objects(&stack);
-        Ok(Some(LandRequest { base, base_id: None, stack, objects, ..Default::default() }))
+        Ok(Some(LandRequest { stack, objects, ..Default::default() }))
     }
 
     /// Adds to the report the commits that were split or malformed, and the skipped files.
@@ -102,10 +102,10 @@ impl<'a> Batcher<'a> {
         self.progress.commits_done += commits.len() as u64;
         (self.on_progress)(self.progress);
         for commit in commits {
-            if commit.raw.is_none() {
+            if commit.raw.is_none() && self.ids.prefix.is_root() {
                 self.first_malformed_commit.get_or_insert_with(|| commit.id.to_string());
             }
-            let changesets = changesets_of(commit, &entries)?;
+            let changesets = changesets_of(commit, &entries, self.ids)?;
             self.split_commits += u64::from(changesets.len() > 1);
             self.pending.extend(changesets);
         }
@@ -165,7 +165,7 @@ impl<'a> Batcher<'a> {
     fn take_stack(&mut self) -> Vec<NewChangeset> {
         let (mut stack, mut total) = (Vec::new(), LandCost::default());
         while let Some(next) = self.pending.front() {
-            let is_unfinished = next.change_id.as_str().matches(':').count() > 1;
+            let is_unfinished = self.ids.is_part(&next.change_id);
             let is_part = is_unfinished || self.is_inside_commit;
             total = total + next.cost();
             if !stack.is_empty() && (is_part || !is_within(total, LandCost::MAX)) {
@@ -191,26 +191,36 @@ impl<'a> Batcher<'a> {
 }
 
 /// One changeset, unless the commit is too large for one land.
-fn changesets_of(commit: Commit, entries: &Entries) -> Result<Vec<NewChangeset>, GitError> {
+fn changesets_of(
+    commit: Commit,
+    entries: &Entries,
+    ids: &ChangeIds,
+) -> Result<Vec<NewChangeset>, GitError> {
     let Commit { id, authorship, message, raw, files, .. } = commit;
-    let changes = files.into_iter().map(|file| Change {
-        file: file.new.map(|(mode, id)| FileEntry { mode, ..entries[&id] }),
-        path: file.path,
-        copied_from: file.source,
-    });
-    let changes = Changes::new(changes.collect()).map_err(|cause| GitError::InvalidCommit {
-        commit: id.to_string(),
-        cause: Box::new(cause.into()),
+    let place = |path: RepoPath| match ids.prefix.is_root() {
+        true => Ok(path),
+        false => RepoPath::new([ids.prefix.as_bytes(), b"/", path.as_bytes()].concat()),
+    };
+    let change = |file: ChangedFile| {
+        Ok::<_, Error>(Change {
+            file: file.new.map(|(mode, id)| FileEntry { mode, ..entries[&id] }),
+            path: place(file.path)?,
+            copied_from: file.source.map(place).transpose()?,
+        })
+    };
+    let changes = files.into_iter().map(change).collect::<Result<_, _>>();
+    let changes = changes.and_then(|changes| Ok(Changes::new(changes)?)).map_err(|cause| {
+        GitError::InvalidCommit { commit: id.to_string(), cause: Box::new(cause) }
     })?;
     let list_bytes = LandCost::MAX.list_bytes - COMMIT_BYTES_MAX as u64;
     let parts = split(&message, changes, LandCost { list_bytes, ..LandCost::MAX });
     let last = parts.len() as u64;
     let changeset = |(changes, part)| NewChangeset {
-        change_id: if part == last { commit_change_id(&id) } else { part_change_id(&id, part) },
+        change_id: if part == last { ids.of_commit(&id) } else { ids.of_part(&id, part) },
         message: message.clone(),
         authorship: Some(authorship.clone()),
         changes,
-        git_commit: raw.clone().filter(|_| part == last),
+        git_commit: raw.clone().filter(|_| part == last && ids.prefix.is_root()),
     };
     Ok(parts.into_iter().zip(1..).map(changeset).collect())
 }

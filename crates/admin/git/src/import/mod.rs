@@ -3,6 +3,7 @@
 mod batch;
 pub(crate) mod commit;
 mod packers;
+mod prefixed;
 mod repository;
 mod resume;
 mod sources;
@@ -15,11 +16,12 @@ use std::path::PathBuf;
 
 use tokio::task::block_in_place;
 use trunkline_client::Client;
-use trunkline_model::Seq;
+use trunkline_model::{RepoPath, Seq};
 use trunkline_protocol::{Freshness, LandRequest};
 
 use self::batch::Batcher;
 use self::repository::Repository;
+use self::resume::ChangeIds;
 pub use self::sources::CopySearch;
 use crate::{GitError, OnProgress};
 
@@ -30,6 +32,8 @@ pub struct ImportOptions {
     pub path: PathBuf,
     /// The branch, tag or commit whose first-parent history is imported.
     pub reference: String,
+    /// The folder of the trunk that gets the files. Only an import at the root keeps its Git ids.
+    pub prefix: RepoPath,
     /// Where to look for the source of a copied file. `None` chooses by the repository's size.
     pub copy_search: Option<CopySearch>,
     /// Whether to leave out the files that the trunk refuses, instead of stopping at the first.
@@ -74,7 +78,7 @@ pub struct LeftOut {
 /// Lands the commits of a first-parent history that the trunk does not have yet.
 ///
 /// Each commit takes one trunk number, unless it is too large for one land. The import stops
-/// rather than mix with other lands. It must run on a multi-threaded runtime.
+/// rather than mix with other lands in its folder. It must run on a multi-threaded runtime.
 pub async fn import(
     client: &Client,
     options: &ImportOptions,
@@ -90,7 +94,11 @@ pub async fn import(
     let left_out = block_in_place(|| repository.left_out(&history))?;
 
     let head = client.head(Freshness::Confirmed).await?;
-    let start = resume::find_position(client, &repository, &history, head).await?;
+    let ids = ChangeIds::new(options.prefix.clone());
+    let start = match ids.prefix.is_root() {
+        true => resume::find_position(client, &ids, &repository, &history, head).await?,
+        false => prefixed::find_position(client, &ids, &history, head).await?,
+    };
     let commits = (history.len() - start.commits) as u64;
     let mut report = ImportReport {
         head,
@@ -107,21 +115,29 @@ pub async fn import(
     let reader = commit::CommitReader::new(&repository, options.skip_invalid_files)?;
     let finders = sources::SourceFinders::new(&repository, copy_search)?;
     let packers = packers::Packers::new(&repository)?;
+    let (mut base, start) = (start.seq, (&ids, start.commits));
     let mut batcher = Batcher::new(client, &history, start, reader, finders, packers, on_progress);
     let mut next = batcher.next().await?;
     while let Some(request) = next {
         // `try_join` would cancel this land if a later commit turned out to be invalid.
-        let (landed, prepared) = futures::join!(land(client, request), batcher.next());
-        report.head = landed?;
+        let landing = land(client, &ids, LandRequest { base, ..request });
+        let (landed, prepared) = futures::join!(landing, batcher.next());
+        base = landed?;
+        report.head = base;
         next = prepared?;
     }
     batcher.finish(&mut report);
     Ok(report)
 }
 
-/// Fails if another writer has landed since the previous batch.
-async fn land(client: &Client, request: LandRequest) -> Result<Seq, GitError> {
+/// Fails if another writer has landed in the import's folder since the previous batch.
+async fn land(client: &Client, ids: &ChangeIds, request: LandRequest) -> Result<Seq, GitError> {
     let (base, count) = (request.base, request.stack.len() as u64);
     let head = client.land(request).await?;
-    if head.0 == base.0 + count { Ok(head) } else { Err(GitError::Diverged { agreed: base, head }) }
+    let parent = Seq(head.0.saturating_sub(count));
+    if ids.prefix.is_root() && parent != base {
+        return Err(GitError::Diverged { agreed: base, head });
+    }
+    prefixed::check_lands(client, &ids.prefix, (base, parent), |_, _| false).await?;
+    Ok(head)
 }

@@ -2,7 +2,7 @@
 
 use futures::{TryStreamExt, future};
 use trunkline_client::Client;
-use trunkline_model::{ChangeId, Header, Seq};
+use trunkline_model::{ChangeId, Header, RepoPath, Seq};
 use trunkline_protocol::{Authorship, FeedEvent, NewChangeset};
 
 use super::commit::read_metadata;
@@ -14,18 +14,56 @@ use crate::GitError;
 pub(super) struct Position {
     /// How many commits have landed whole.
     pub(super) commits: usize,
-    /// The trunk number of the last of those commits.
+    /// The trunk number of the last of those commits, or the number before the import.
     pub(super) seq: Seq,
 }
 
-/// The change id of the land that completes a commit.
-pub(super) fn commit_change_id(commit: &GitId) -> ChangeId {
-    ChangeId::new(format!("{}{commit}", NewChangeset::GIT_ID_PREFIX)).expect("a hash is short")
+/// Names the lands of one import.
+pub(super) struct ChangeIds {
+    /// The folder that is imported into. It is the root for a plain import.
+    pub(super) prefix: RepoPath,
+    /// Follows a commit's hash, so that one commit can be imported into several folders.
+    suffix: String,
 }
 
-/// The change id of an earlier part of a commit that takes several lands. Parts count from 1.
-pub(super) fn part_change_id(commit: &GitId, part: u64) -> ChangeId {
-    ChangeId::new(format!("{}:{part}", commit_change_id(commit))).expect("a hash is short")
+impl ChangeIds {
+    pub(super) fn new(prefix: RepoPath) -> Self {
+        // A path can be longer than a change id.
+        let hash = blake3::hash(prefix.as_bytes()).to_hex();
+        let suffix = if prefix.is_root() { String::new() } else { format!("@{}", &hash[..32]) };
+        ChangeIds { prefix, suffix }
+    }
+
+    /// The change id of the land that completes a commit.
+    pub(super) fn of_commit(&self, commit: &GitId) -> ChangeId {
+        let id = format!("{}{commit}{}", NewChangeset::GIT_ID_PREFIX, self.suffix);
+        ChangeId::new(id).expect("two hashes are short")
+    }
+
+    /// The change id of an earlier part of a commit that takes several lands. Parts count from 1.
+    pub(super) fn of_part(&self, commit: &GitId, part: u64) -> ChangeId {
+        let id = format!("{}{}{part}", self.of_commit(commit), self.part_separator());
+        ChangeId::new(id).expect("two hashes are short")
+    }
+
+    /// A Git gateway joins the parts of a plain import into one commit again. It must not do that for
+    /// a folder, where other lands may come between the parts.
+    fn part_separator(&self) -> char {
+        if self.prefix.is_root() { ':' } else { '.' }
+    }
+
+    pub(super) fn is_part(&self, id: &ChangeId) -> bool {
+        let rest = id.as_str().strip_prefix(NewChangeset::GIT_ID_PREFIX);
+        rest.is_some_and(|rest| rest.contains(self.part_separator()))
+    }
+
+    pub(super) fn is_part_of(&self, id: &ChangeId, commit: &GitId) -> bool {
+        self.is_part(id) && id.as_str().starts_with(self.of_commit(commit).as_str())
+    }
+
+    pub(super) fn is_own(&self, id: &ChangeId) -> bool {
+        id.as_str().starts_with(NewChangeset::GIT_ID_PREFIX) && id.as_str().contains(&self.suffix)
+    }
 }
 
 /// Compares every land from number 1 with the history. Fails if the history has more commits to
@@ -35,6 +73,7 @@ pub(super) fn part_change_id(commit: &GitId, part: u64) -> ChangeId {
 /// Only an administrator could ever set the author and the time, so those are compared too.
 pub(super) async fn find_position(
     client: &Client,
+    ids: &ChangeIds,
     repository: &Repository,
     history: &[GitId],
     head: Seq,
@@ -50,9 +89,9 @@ pub(super) async fn find_position(
         let Header { change_id, author, time, .. } = &landed.summary.header;
         let (authorship, ..) = tokio::task::block_in_place(|| read_metadata(&mut objects, commit))?;
         let is_by_author = authorship == Authorship { author: author.clone(), time: *time };
-        if is_by_author && *change_id == commit_change_id(commit) {
+        if is_by_author && *change_id == ids.of_commit(commit) {
             position = Position { commits: position.commits + 1, seq };
-        } else if !is_by_author || *change_id != part_change_id(commit, seq.0 - position.seq.0) {
+        } else if !is_by_author || *change_id != ids.of_part(commit, seq.0 - position.seq.0) {
             return Err(GitError::Diverged { agreed: Seq(seq.0 - 1), head });
         }
     }

@@ -34,7 +34,7 @@ fn a_commit_is_made_and_looked_at_from_a_folder_below_the_root() {
     Hint: `trunkline land` puts your commits on the trunk
     [exit 2]
     $ trunkline diff --stat; trunkline diff --name-only; trunkline diff ..
-                    b -> c
+         +0     -0  b -> c
          +1     -1  src/a
     b
     c
@@ -69,8 +69,7 @@ fn a_commit_is_made_and_looked_at_from_a_folder_below_the_root() {
 
         Body
 
-    deleted b
-    written c (from b)
+    renamed b -> c
     written src/a
 
     diff --git a/b b/c

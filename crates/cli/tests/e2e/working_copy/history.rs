@@ -20,7 +20,7 @@ fn history_follows_renamed_files_and_folders() {
         trunkline blame new/c
         trunkline blame new/a
         trunkline blame new
-        trunkline show 4 | tail -2
+        trunkline show 4 | tail -1
         trunkline show 2 --patch | tail -n +7
         trunkline diff --from 5 --to 4 misc
     "), @r#"
@@ -58,9 +58,8 @@ fn history_follows_renamed_files_and_folders() {
     $ trunkline blame new
     Error: 5 has no file "new" of up to 8 MiB
     [exit 1]
-    $ trunkline show 4 | tail -2
-    deleted new/a
-    written new/c (from new/a)
+    $ trunkline show 4 | tail -1
+    renamed new/a -> new/c
     $ trunkline show 2 --patch | tail -n +7
 
     written old/a
@@ -188,14 +187,14 @@ fn paths_start_at_the_current_folder_in_a_working_copy_and_else_at_the_root() {
     let first = "mkdir -p src/in; echo top > f; echo inner > src/f; echo deep > src/in/g";
     assert_snapshot!(in_every_kind(first, r"
         elsewhere 'echo again >> f' Top; ln -s work ../link; cd src
-        trunkline log f; trunkline log ../f -n 1; trunkline log . ; trunkline log -n 1
+        trunkline log f; trunkline log ..head ../f -n 1; trunkline log . ; trunkline log ..head -n 1
         trunkline blame f; trunkline cat :/f; trunkline cat $top/link/src/in/g
         trunkline ls; trunkline ls :/; trunkline diff --from 1 .
         trunkline cat ../../f
         cd ../..; trunkline cat ./src/f; trunkline ls src/; trunkline cat ../f
     "), @r#"
     $ elsewhere 'echo again >> f' Top; ln -s work ../link; cd src
-    $ trunkline log f; trunkline log ../f -n 1; trunkline log . ; trunkline log -n 1
+    $ trunkline log f; trunkline log ..head ../f -n 1; trunkline log . ; trunkline log ..head -n 1
     1  <date>  admin  Elsewhere
     2  <date>  admin  Top
     1  <date>  admin  Elsewhere

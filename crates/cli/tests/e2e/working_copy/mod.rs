@@ -1,5 +1,6 @@
 //! Working in checkouts and mounts.
 
+mod git_habits;
 mod habits;
 mod history;
 mod ignoring;

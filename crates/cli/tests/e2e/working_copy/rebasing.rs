@@ -117,7 +117,7 @@ fn each_conflict_stops_the_pull_in_turn() {
     first theirs1 2 3 4 uncommitted theirs5 6 7 8 second theirs9
     $ for n in 5 6 7; do trunkline show $n | tail -n+6 | xargs; done
     First written fix written list
-    Second deleted list written moved (from list)
+    Second renamed list -> moved
     Third written moved
     "#);
 }

@@ -49,7 +49,7 @@ fn the_trunks_edits_follow_our_renames() {
         trunkline pull 2>&1 | grep -v Hint
         find * -type f | sort | while read file; do echo $file: $(cat $file); done
         sed -i '/^[<=>]/d' d; trunkline land -m Third; trunkline cat between/a --at 3 | xargs
-        trunkline show 3 | grep from; trunkline log e
+        trunkline show 3 | grep renamed; trunkline log e
     "), @r#"
     $ mv old between; mv c d; sed -i s/25/ours/ d; trunkline commit -m First
     Committed <id> First (6 files).
@@ -71,10 +71,10 @@ fn the_trunks_edits_follow_our_renames() {
     $ sed -i '/^[<=>]/d' d; trunkline land -m Third; trunkline cat between/a --at 3 | xargs
     Landed 3 commits as 3 to 5.
     1 2 3 4 5 6 7 8 nine
-    $ trunkline show 3 | grep from; trunkline log e
-    written between/a (from old/a)
-    written between/b (from old/b)
-    written d (from c)
+    $ trunkline show 3 | grep renamed; trunkline log e
+    renamed old/a -> between/a
+    renamed old/b -> between/b
+    renamed c -> d
     4  <date>  admin  Second
     3  <date>  admin  First
     2  <date>  admin  Elsewhere

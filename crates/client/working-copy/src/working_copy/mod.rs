@@ -4,6 +4,7 @@
 
 mod commit;
 mod conflicts;
+mod history;
 mod land;
 mod plan;
 mod power_cut;
@@ -31,6 +32,7 @@ use crate::scan::{Differences, compare};
 use crate::state::{LandStatus, Layout, Origin, State, hide_from_git};
 
 pub use self::conflicts::{ConflictKind, MarkerPolicy};
+pub use self::history::{LineSource, LocalHistory, LocalRevision};
 pub use self::land::LandOutcome;
 pub use self::power_cut::{PowerCutRecovery, mark_unsynced, mark_untrusted};
 pub use self::pull::PullOutcome;
@@ -331,12 +333,9 @@ impl<'a> WorkingCopy<'a> {
     }
 
     /// The renames among uncommitted edits, as a commit of them would record them.
-    fn renames(&self, edits: &[FileEdit]) -> Vec<Rename> {
+    pub fn renames(&self, edits: &[FileEdit]) -> Vec<Rename> {
         let read = |path: &RepoPath, file: &FileEntry| self.disk.read(path, file.mode);
-        renames::find(edits, &self.contents, &read)
-            .into_iter()
-            .map(|(to, from)| (from, to))
-            .collect()
+        renames::as_pairs(renames::find(edits, &self.contents, &read))
     }
 
     fn save(&self) -> Result<()> {

@@ -60,10 +60,19 @@ struct LocalFindings {
 impl WorkingCopy<'_> {
     /// Moves to the head, and rebases the stack and the uncommitted edits onto it.
     pub fn pull(&mut self) -> Result<PullOutcome> {
+        self.pull_to(None)
+    }
+
+    /// Like [`Self::pull`], to any number up to the head. The number may be older than the base.
+    pub fn pull_to(&mut self, seq: Option<Seq>) -> Result<PullOutcome> {
         self.settle_land()?;
         self.finish_resolving()?;
-        let seq = self.host.head(self.state.origin.base, Freshness::Confirmed)?;
-        if seq > self.state.origin.base {
+        let head = self.host.head(self.state.origin.base, Freshness::Confirmed)?;
+        let seq = seq.unwrap_or(head);
+        if seq > head {
+            return Err(Error::BeyondHead { seq, head });
+        }
+        if seq != self.state.origin.base {
             self.move_base(seq)
         } else {
             self.state.origin.confirm_base(self.host)?;

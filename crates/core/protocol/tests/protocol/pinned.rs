@@ -85,12 +85,23 @@ pub fn samples() -> Vec<Sample> {
     let revocations = Arc::new(Revocations([("ada".into(), 2)].into()));
     let (name, address) = (|| "replica-1".to_owned(), "host:1".into());
     let revision = PathRevision { summary: summary(), file: Some(file), source: Some(path()) };
+    let token = TokenInfo {
+        grant: grant.clone(),
+        created_by: "root".into(),
+        issuer: Some(Issuer { name: "root".into(), serial: 3 }),
+        created: Timestamp(4),
+        expires: Timestamp(5),
+        is_revoked: true,
+    };
+    let after = Some((Timestamp(5), 6));
     vec![
         message("AdminReply::Done", AdminReply::Done),
         message("AdminReply::Token", AdminReply::Token("token".into())),
+        message("AdminReply::Tokens", AdminReply::Tokens(Page { items: vec![token], next: after })),
         message("AdminRequest::AcceptDataLoss", AdminRequest::AcceptDataLoss),
         message("AdminRequest::AddReplica", AdminRequest::AddReplica { name: name(), address }),
         message("AdminRequest::CreateToken", AdminRequest::CreateToken { grant, lifetime_s: 7 }),
+        message("AdminRequest::ListTokens", AdminRequest::ListTokens { after }),
         message("AdminRequest::RemoveReplica", AdminRequest::RemoveReplica { name: name() }),
         message("AdminRequest::RevokeToken", AdminRequest::RevokeToken { name: name() }),
         message("Blame", Blame { file, lines: vec![Seq(1)], lands: vec![summary()] }),

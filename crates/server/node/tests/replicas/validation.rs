@@ -359,6 +359,7 @@ async fn an_import_does_not_take_a_squatted_change_id_for_its_commit() {
     let options = ImportOptions {
         path: folder.path().into(),
         reference: "HEAD".into(),
+        prefix: Default::default(),
         copy_search: None,
         skip_invalid_files: false,
     };

@@ -4,10 +4,11 @@ use trunkline_consensus::{Member, MemberStatus};
 use trunkline_protocol::{
     AdminReply, AdminRequest, Caller, Error, Grant, MemberInfo, Result, Role,
 };
+use trunkline_repo::RequestContext;
 use trunkline_state::{Command, Outcome};
 
 use super::validate::is_one_line;
-use super::{Replica, log_error, unexpected};
+use super::{Replica, log_error, token_list, unexpected};
 use crate::state::token_id;
 
 const NAME_BYTES_MAX: usize = 256;
@@ -19,9 +20,10 @@ const COUNT_BITS: u32 = 40;
 
 pub(super) async fn admin(
     replica: &Replica,
-    caller: &Caller,
+    context: &RequestContext,
     request: AdminRequest,
 ) -> Result<AdminReply> {
+    let caller = context.caller();
     check_access(&caller.grant, &request)?;
     check_form(&request)?;
     // `AcceptDataLoss` runs without a quorum, so it cannot catch up here. Instead, the log checks
@@ -36,7 +38,12 @@ pub(super) async fn admin(
     match request {
         AdminRequest::CreateToken { grant, lifetime_s } => {
             let serial = take_serial(replica, caller).await?;
-            Ok(AdminReply::Token(replica.key.sign_for(caller, &grant, serial, lifetime_s)))
+            let token = replica.key.sign_for(caller, &grant, serial, lifetime_s);
+            token_list::record(replica, caller, &token).await?;
+            Ok(AdminReply::Token(token))
+        }
+        AdminRequest::ListTokens { after } => {
+            Ok(AdminReply::Tokens(token_list::list(replica, context, after).await?))
         }
         AdminRequest::RevokeToken { name } => {
             let through = take_serial(replica, caller).await?;
@@ -82,7 +89,7 @@ fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
     }
     let is_allowed = match request {
         _ if caller.is_full_admin() => true,
-        AdminRequest::ListMembers => true,
+        AdminRequest::ListMembers | AdminRequest::ListTokens { .. } => true,
         AdminRequest::CreateToken { grant, .. } => {
             // An empty list of paths means anywhere.
             let is_within =

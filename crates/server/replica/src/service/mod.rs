@@ -10,6 +10,7 @@ mod objects;
 mod pacing;
 mod policy_gate;
 mod staging;
+mod token_list;
 mod uploads;
 mod validate;
 mod views;
@@ -396,6 +397,6 @@ impl WriteService for Replica {
 #[async_trait]
 impl AdminService for Replica {
     async fn admin(&self, context: &RequestContext, request: AdminRequest) -> Result<AdminReply> {
-        admin::admin(self, context.caller(), request).await
+        admin::admin(self, context, request).await
     }
 }

@@ -96,6 +96,28 @@ fn a_revocation_binds_the_next_entry_and_never_a_later_token() {
 }
 
 #[test]
+fn a_new_token_in_the_list_removes_only_those_that_have_expired() {
+    use trunkline_model::Timestamp;
+    use trunkline_state::{TokenRecord, token_records};
+
+    let mut trunk = Trunk::default();
+    let record = |serial, created, expires| {
+        let (created, expires) = (Timestamp(created), Timestamp(expires));
+        Command::RecordToken(TokenRecord { serial, created, expires, description: "d".into() })
+    };
+    assert_eq!(trunk.command(record(1, 0, 9)), Err(Refusal::FeatureNotEnabled(2)));
+    trunk.command(Command::RaiseFeatureLevel(2)).unwrap();
+    for (serial, created, expires) in [(1, 0, 50), (2, 0, 9), (3, 0, 10), (4, 10, 20), (4, 10, 20)]
+    {
+        trunk.command(record(serial, created, expires)).unwrap();
+    }
+    let after =
+        |cursor| Vec::from_iter(token_records(&trunk.0, cursor).map(|it| it.unwrap().serial));
+    assert_eq!(after((Timestamp(0), 0)), [3, 4, 1]);
+    assert_eq!(after((Timestamp(20), 4)), [1]);
+}
+
+#[test]
 fn states_that_differ_have_different_digests() {
     let digest = |list| {
         let mut trunk = Trunk::default();
