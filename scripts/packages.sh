@@ -4,6 +4,7 @@
 tools=${XDG_CACHE_HOME:-$HOME/.cache}/trunkline/tools
 export PATH=$PATH:$tools/bin
 schemathesis=$tools/schemathesis-4.32.5/bin/schemathesis
+git_libraries=$tools/git-libraries-1
 
 # Once a run, and only as root; anybody else makes do with the lists that are there.
 update_package_lists() {
@@ -38,6 +39,18 @@ need_schemathesis() {
   "$schemathesis" --version >/dev/null 2>&1 && return
   python3 -c 'import ensurepip' 2>/dev/null || install_package python3-venv || return
   python3 -m venv --clear "$home" && "$home/bin/pip" install --quiet "schemathesis==${home##*-}"
+}
+
+# Git libraries with which the tests use the Git gateway. Change the folder's number with a version.
+need_git_libraries() {
+  local python=$git_libraries/python
+  if ! "$python/bin/python" -c 'import dulwich, pygit2' 2>/dev/null; then
+    python3 -c 'import ensurepip' 2>/dev/null || install_package python3-venv || return
+    python3 -m venv --clear "$python" && "$python/bin/pip" install --quiet dulwich==1.2.22 pygit2==1.21.1 || return
+  fi
+  [[ -d $git_libraries/node_modules/isomorphic-git ]] && return
+  need_package node nodejs && need_package npm npm &&
+    npm install --silent --ignore-scripts --prefix "$git_libraries" isomorphic-git@1.47.2
 }
 
 # Every script builds the same targets. Another choice would change the dependencies' features, and

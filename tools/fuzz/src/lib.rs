@@ -73,7 +73,13 @@ pub fn sample_land(id: &str, base: u64, paths: &[&str]) -> LandRequest {
         git_commit: None,
     };
     let objects = objects.into_iter().map(PackedObject::from).collect();
-    LandRequest { base: Seq(base), base_id: None, stack: vec![draft], objects, ..Default::default() }
+    LandRequest {
+        base: Seq(base),
+        base_id: None,
+        stack: vec![draft],
+        objects,
+        ..Default::default()
+    }
 }
 
 /// The log's entries for a land, each of about `entry_bytes`; `None` if it is malformed.

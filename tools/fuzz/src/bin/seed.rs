@@ -3,6 +3,9 @@
 use std::fs;
 
 use trunkline_fuzz::{KEY, commands, sample_land};
+use trunkline_git_format::GitKind;
+use trunkline_git_format::pack::PackWriter;
+use trunkline_git_format::packet::put_line;
 use trunkline_model::{
     Changes, Changeset, ChangesetId, FileChange, Mode, Name, Seq, TreeEntry, TreeId, TreeItem,
     TreeNode, TreeShard, pack_content,
@@ -18,7 +21,49 @@ fn seed(target: &str, input: &[u8]) {
         .unwrap();
 }
 
+fn seed_git() {
+    let id = "1".repeat(40);
+    for request in [
+        format!(
+            "command=fetch|0001|want {id}|have {id}|deepen 3|filter combine:tree:1+blob:limit=1k|done|0000"
+        ),
+        "command=ls-refs|0001|symrefs|ref-prefix HEAD|0000".to_owned(),
+        format!(
+            "want {id} multi_ack_detailed side-band-64k|shallow {id}|deepen-since 5|0000|have {id}|done"
+        ),
+        format!(
+            "shallow {id}|{id} {id} refs/heads/main\0side-band-64k push-options|0000|option|0000"
+        ),
+    ] {
+        let mut body = Vec::new();
+        for line in request.split('|') {
+            if line.starts_with("000") {
+                body.extend(line.bytes())
+            } else {
+                put_line(&mut body, line)
+            }
+        }
+        seed("git_request", &body);
+    }
+    let people = "author A <a> 1 +0000\ncommitter B <b> 2 -0100";
+    seed(
+        "git_object",
+        format!("tree {id}\nparent {id}\n{people}\ngpgsig a\n b\n\nWhy\n").as_bytes(),
+    );
+    seed("git_object", &[&b"100644 a\0"[..], &[1; 20], b"40000 b\0", &[2; 20]].concat());
+
+    // A blob, and a delta that copies its 4 bytes and adds one. The delta is written as a blob, and
+    // its first byte is then replaced by the header of a delta.
+    let mut writer = PackWriter::new(2);
+    writer.add(GitKind::Blob, b"text");
+    let start = writer.take();
+    writer.add(GitKind::Blob, b"\x04\x05\x90\x04\x01s");
+    let header = [0x66, start.len() as u8 - 12];
+    seed("git_pack", &[&start[..], &header, &writer.take()[1..]].concat());
+}
+
 fn main() {
+    seed_git();
     let mut land = sample_land("three", 2, &["a", "b/d/f", "g"]);
     for entry_bytes in [60, 250] {
         let entries = commands(&land, entry_bytes).unwrap().into_iter();
@@ -94,6 +139,11 @@ fn main() {
         seed("configuration", &fs::read(file.unwrap().path()).unwrap());
     }
 
-    let grant = Grant { name: "ada".into(), role: Role::Land, paths: vec!["a".parse().unwrap()], acts_for: None };
+    let grant = Grant {
+        name: "ada".into(),
+        role: Role::Land,
+        paths: vec!["a".parse().unwrap()],
+        acts_for: None,
+    };
     seed("token", KEY.sign(&grant, 1, 3600).as_bytes());
 }

@@ -2,6 +2,8 @@
 
 mod fetching;
 mod ids;
+mod libraries;
+mod like_upload_pack;
 mod node;
 mod pushing;
 mod traps;
