@@ -89,6 +89,11 @@ impl<'a> GitCommit<'a> {
         String::from_utf8_lossy(self.body.get(1..).unwrap_or_default())
     }
 
+    /// The whole `author` line, with its date.
+    pub fn author_line(&self) -> &'a [u8] {
+        self.people.split_inclusive(|byte| *byte == b'\n').next().unwrap_or_default()
+    }
+
     /// The value of a single-line header, such as Jujutsu's `change-id`.
     pub fn header(&self, name: &[u8]) -> Option<&'a [u8]> {
         let (_, lines) = self.other_headers.iter().find(|(own, _)| *own == name)?;

@@ -126,3 +126,35 @@ fn save(store: &Store, tree: Vec<u8>) -> Result<GitId> {
     let id = GitId::of(GitKind::Tree, &tree).unwrap_or_else(|collision| collision.safe_id);
     store.put_tree(id, tree.into()).map(|()| id)
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio_util::sync::CancellationToken;
+    use trunkline_model::{Changes, TrunkId, pack_content};
+
+    use super::*;
+
+    /// Never change this id, which `git mktree` gives for the files that Git can hold.
+    #[test]
+    fn files_that_git_cannot_hold_are_left_out() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path(), TrunkId([1; 16]), 1 << 20, CancellationToken::new());
+        let (store, mut batch) = (store.unwrap(), Batch::default());
+        let file = |mode| pack_content(b"text", mode).0;
+        batch.put_content(file(Mode::File), GitId::of(GitKind::Blob, b"text").ok());
+        batch.put_content(file(Mode::Gitlink), None);
+        store.write(batch).unwrap();
+        let files = [
+            (".GIT/config", Mode::File),
+            ("git~1", Mode::File),
+            ("only/.gitmodules", Mode::Symlink),
+            ("bad-link", Mode::Gitlink),
+            ("con", Mode::Exec),
+            ("link", Mode::Symlink),
+        ];
+        let changes = files.map(|(path, mode)| Change::write(path.parse().unwrap(), file(mode)));
+        let changes = Changes::new(changes.into()).unwrap();
+        let (tree, _) = patch_tree(&store, None, &RepoPath::root(), &changes).unwrap();
+        assert_eq!(tree.to_string(), "990fcb58921bdbc7c2df8bef170ea33f9cf424c7");
+    }
+}

@@ -80,3 +80,13 @@ fn a_fetch_that_is_too_large_is_told_what_to_run_instead() {
     let unknown = "cd trunk; git fetch origin 1111111111111111111111111111111111111111";
     expect_refusal(cluster.shell(unknown), "has no object 1111");
 }
+
+#[test]
+fn a_land_whose_file_list_has_several_pages_is_derived_whole() {
+    let cluster = small_cluster();
+    let write = |number: u32| json!({"path": format!("{}/{number}", number % 3), "text": "same"});
+    cluster.land_changes("Many files", (0..15_000).map(write).collect());
+    let count = "for name in '' :/0.git :/1.git :/2.git; do
+        rm -rf bare; git clone -q --bare $GIT/trunk.git$name bare; git -C bare ls-tree -r main | wc -l; done";
+    assert_eq!(cluster.shell(count).ok(), "15000\n5000\n5000\n5000\n");
+}

@@ -2,6 +2,9 @@
 
 use rustix::process::Signal;
 use serde_json::json;
+use trunkline_client::{Client, Config};
+use trunkline_model::{Change, ChangeId, Changes, Mode, Seq, Timestamp, pack_content};
+use trunkline_protocol::{Authorship, LandRequest, NewChangeset};
 
 use super::{expect_refusal, for_git, small_cluster};
 use crate::harness::Cluster;
@@ -97,4 +100,36 @@ fn two_gateways_and_a_rebuilt_one_agree() {
         trunkline checkout native >/dev/null; diff -r -x .git -x .trunkline trunk native
         git -C trunk rev-list --count main";
     assert_eq!(cluster.shell(script).ok().trim(), cluster.head_seq().to_string());
+}
+
+/// The lands are those that an import makes of a commit with over 300,000 files.
+#[test]
+fn a_commit_that_was_imported_in_parts_keeps_its_id() {
+    let cluster = small_cluster();
+    let old =
+        "git init -q old; cd old; touch a b; git add -A; git commit -qm Large; git rev-parse HEAD";
+    let id = cluster.shell(old).ok().trim().to_owned();
+    let raw = cluster.shell("git -C old cat-file commit HEAD").output.stdout;
+    let manifest = cluster.manifest();
+    let client = Client::new(Config::new(&manifest.url, &manifest.token)).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for (base, (path, suffix, git_commit)) in (0..).zip([("a", ":1", None), ("b", "", Some(raw))]) {
+        assert_eq!(cluster.shell("git ls-remote $GIT/trunk.git").ok(), "");
+        let (file, objects) = pack_content(b"", Mode::File);
+        let changeset = NewChangeset {
+            change_id: ChangeId::new(format!("git:{id}{suffix}")).unwrap(),
+            message: "Large\n".into(),
+            authorship: Some(Authorship { author: "Ada".into(), time: Timestamp(1) }),
+            changes: Changes::new(vec![Change::write(path.parse().unwrap(), file)]).unwrap(),
+            git_commit,
+        };
+        let objects = objects.into_iter().map(Into::into).collect();
+        let request =
+            LandRequest { base: Seq(base), stack: vec![changeset], objects, ..Default::default() };
+        runtime.block_on(client.land(request)).unwrap();
+    }
+    assert_eq!(
+        cluster.shell("git clone -q $GIT/trunk.git; git -C trunk rev-parse HEAD").ok().trim(),
+        id
+    );
 }

@@ -6,6 +6,7 @@ mod libraries;
 mod like_upload_pack;
 mod node;
 mod pushing;
+mod review;
 mod traps;
 
 use serde_json::Value;

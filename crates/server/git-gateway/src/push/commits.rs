@@ -11,9 +11,10 @@ use trunkline_git_format::request::RefUpdate;
 use trunkline_git_format::tree::{Entry, EntryKind, GitTree};
 use trunkline_git_format::{GitId, GitKind, Malformed};
 use trunkline_model::{
-    Change, Changes, ContentId, FileEntry, LandCost, Mode, Name, Object, RepoPath, pack_content,
+    Change, ChangeId, Changes, ContentId, FileEntry, LandCost, Mode, Name, Object, RepoPath,
+    pack_content,
 };
-use trunkline_protocol::{Error, Result};
+use trunkline_protocol::{Error, NewChangeset, Result};
 
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
@@ -33,9 +34,33 @@ pub(super) struct Chain {
 
 pub(super) struct PushedCommit {
     pub(super) id: GitId,
-    pub(super) raw: Bytes,
-    pub(super) message: String,
+    /// What stays the same when the commit is amended or rebased.
+    pub(super) identity: Vec<u8>,
     pub(super) changes: Changes,
+    raw: Bytes,
+    message: String,
+}
+
+impl PushedCommit {
+    pub(super) fn changeset(&self, change_id: ChangeId) -> NewChangeset {
+        NewChangeset {
+            change_id,
+            message: self.message.clone(),
+            authorship: None,
+            changes: self.changes.clone(),
+            git_commit: Some(self.raw.to_vec()),
+        }
+    }
+}
+
+/// Jujutsu's change id, or else Gerrit's, or else the author, the author's date and the subject.
+fn identity(commit: &GitCommit<'_>, message: &str) -> Vec<u8> {
+    let trailer = message.lines().rev().find_map(|line| line.strip_prefix("Change-Id: "));
+    let subject = message.lines().next().unwrap_or_default();
+    match commit.header(b"change-id").or(trailer.map(str::as_bytes)) {
+        Some(id) => id.to_vec(),
+        None => [commit.author_line(), subject.as_bytes()].concat(),
+    }
 }
 
 /// Why a pack was not read.
@@ -88,6 +113,7 @@ pub(super) fn read(
         let message = commit.message().into_owned();
         commits.push(PushedCommit {
             id,
+            identity: identity(&commit, &message),
             raw: raw.clone(),
             message,
             changes: changes.map_err(in_commit)?,

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use trunkline_client::Staging;
 use trunkline_git_format::GitId;
 use trunkline_model::{ChangeId, ChangesetId, RepoPath, Seq};
 use trunkline_protocol::{
-    Caller, Error, ErrorCode, Freshness, LandRequest, NewChangeset, Result, Summary,
+    Caller, Error, ErrorCode, Freshness, LandRequest, PackedObject, Result, Summary,
 };
 
 use super::commits::{Chain, PushedCommit, forced_push};
@@ -19,35 +20,6 @@ use crate::trunk::{TrunkFollower, summary};
 /// Each attempt but the last is undone by a concurrent push of some of the same commits.
 const ATTEMPTS_MAX: usize = 4;
 
-/// Lands the chain with the pusher's token, and gives the text for the user.
-pub(super) async fn land(
-    trunk: &TrunkFollower,
-    payer: &Payer,
-    repository: &Repository,
-    caller: &Caller,
-    chain: Chain,
-) -> Result<String> {
-    let push = PushInProgress { trunk, payer, repository, caller, chain };
-    let Some(first) = push.chain.commits.first() else { return push.without_new_commits().await };
-    // A history that starts from nothing may fill an empty repository, or repeat the push that did.
-    if push.chain.base.is_none()
-        && repository.tip().is_some()
-        && push.find(first.id).await?.is_none()
-    {
-        return Err(forced_push());
-    }
-    // A client that pushes again without pulling sends its landed commits again, because they have
-    // other ids on the trunk. That is rare enough to be found out from the refusal.
-    let mut landed = Vec::new();
-    for _ in 0..ATTEMPTS_MAX {
-        match push.land_after(&landed).await {
-            Err(error) if is_about_a_landed_id(&error) => landed = push.find_landed().await?,
-            outcome => return outcome.map(describe),
-        }
-    }
-    Err(Error::unavailable("the same commits are being pushed from elsewhere"))
-}
-
 /// A stack of which only a part has landed is `invalid`, and names that part's number.
 fn is_about_a_landed_id(error: &Error) -> bool {
     matches!(error.code, ErrorCode::ChangeIdReused | ErrorCode::Invalid) && error.seq.is_some()
@@ -57,26 +29,79 @@ fn describe(seq: Seq) -> String {
     format!("Landed as {seq}.\n")
 }
 
-struct PushInProgress<'a> {
-    trunk: &'a TrunkFollower,
-    payer: &'a Payer,
-    repository: &'a Repository,
-    caller: &'a Caller,
-    chain: Chain,
+/// A push whose pack has been read.
+pub(super) struct PushInProgress<'a> {
+    pub(super) trunk: &'a TrunkFollower,
+    pub(super) payer: &'a Payer,
+    pub(super) repository: &'a Repository,
+    pub(super) caller: &'a Caller,
+    pub(super) chain: Chain,
 }
 
 impl PushInProgress<'_> {
-    /// The same for every push of this commit to this repository by this token's name. It can never
-    /// change, or a push that is repeated across an upgrade would be judged twice.
-    fn change_id(&self, commit: GitId) -> ChangeId {
+    /// Lands the chain with the pusher's token, and gives the text for the user.
+    pub(super) async fn land(&self) -> Result<String> {
+        if self.chain.commits.is_empty() {
+            return self.without_new_commits().await;
+        }
+        self.check_related().await?;
+        // A client that pushes again without pulling sends its landed commits again, because they
+        // have other ids on the trunk. That is rare enough to be found out from the refusal.
+        let mut landed = Vec::new();
+        for _ in 0..ATTEMPTS_MAX {
+            match self.land_after(&landed).await {
+                Err(error) if is_about_a_landed_id(&error) => landed = self.find_landed().await?,
+                outcome => return outcome.map(describe),
+            }
+        }
+        Err(Error::unavailable("the same commits are being pushed from elsewhere"))
+    }
+
+    /// A history that starts from nothing may fill an empty repository, or repeat the push that did.
+    pub(super) async fn check_related(&self) -> Result<()> {
+        let is_related = self.chain.base.is_some()
+            || self.repository.tip().is_none()
+            || self.find(self.chain.commits[0].id).await?.is_some();
+        if is_related { Ok(()) } else { Err(forced_push()) }
+    }
+
+    /// The land that the chain was written against.
+    pub(super) fn base(&self) -> (Seq, ChangesetId) {
+        self.chain.base.as_ref().map_or((Seq::ZERO, ChangesetId::ROOT), |it| (it.seq, it.land))
+    }
+
+    /// Stands for this repository and this token's name in change ids. It can never change, or a
+    /// push that is repeated across an upgrade would be judged twice.
+    pub(super) fn pusher_key(&self) -> [u8; 16] {
         let names = format!("{}\0{}", self.caller.account(), self.caller.grant.name);
         let hash = blake3::hash(&[&self.repository.key, names.as_bytes()].concat());
-        let id = format!("push:{commit}:{}", hex::encode(&hash.as_bytes()[..16]));
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+
+    fn change_id(&self, commit: GitId) -> ChangeId {
+        let id = format!("push:{commit}:{}", hex::encode(self.pusher_key()));
         ChangeId::new(id).expect("it has 78 bytes")
     }
 
+    /// Uploads the contents that came in the pack for these commits, or returns them if they are few.
+    pub(super) async fn send_contents(
+        &self,
+        mut staging: Staging,
+        commits: &[PushedCommit],
+    ) -> Result<Vec<PackedObject>> {
+        let files = commits.iter().flat_map(|it| it.changes.iter()).filter_map(|it| it.file);
+        let contents =
+            files.filter_map(|file| Some((file.content, self.chain.contents.get(&file.content)?)));
+        for objects in BTreeMap::from_iter(contents).into_values() {
+            for object in objects {
+                staging.add_object(object.clone()).await?;
+            }
+        }
+        staging.finish().await
+    }
+
     /// The land that an earlier push made of this commit, if any.
-    async fn find(&self, commit: GitId) -> Result<Option<Summary>> {
+    pub(super) async fn find(&self, commit: GitId) -> Result<Option<Summary>> {
         let client = &self.payer.client;
         let Some(seq) = client.find_change(self.change_id(commit), Freshness::Confirmed).await?
         else {
@@ -121,10 +146,7 @@ impl PushInProgress<'_> {
     /// Lands the commits that follow those which have landed, and gives the last number.
     async fn land_after(&self, landed: &[Summary]) -> Result<Seq> {
         let commits = &self.chain.commits[landed.len()..];
-        let (mut base, mut base_id) = match &self.chain.base {
-            Some(base) => (base.seq, base.land),
-            None => (Seq::ZERO, ChangesetId::ROOT),
-        };
+        let (mut base, mut base_id) = self.base();
         if let Some(last) = landed.last() {
             if commits.is_empty() {
                 return Ok(last.seq);
@@ -132,23 +154,8 @@ impl PushInProgress<'_> {
             self.check_lands_in_between(base, landed, commits).await?;
             (base, base_id) = (last.seq, last.id);
         }
-        let mut staging = self.payer.client.stage();
-        let files = commits.iter().flat_map(|it| it.changes.iter()).filter_map(|it| it.file);
-        let contents =
-            files.filter_map(|file| Some((file.content, self.chain.contents.get(&file.content)?)));
-        for objects in BTreeMap::from_iter(contents).into_values() {
-            for object in objects {
-                staging.add_object(object.clone()).await?;
-            }
-        }
-        let stack = commits.iter().map(|commit| NewChangeset {
-            change_id: self.change_id(commit.id),
-            message: commit.message.clone(),
-            authorship: None,
-            changes: commit.changes.clone(),
-            git_commit: Some(commit.raw.to_vec()),
-        });
-        let (stack, objects) = (stack.collect(), staging.finish().await?);
+        let objects = self.send_contents(self.payer.client.stage(), commits).await?;
+        let stack = commits.iter().map(|it| it.changeset(self.change_id(it.id))).collect();
         let request =
             LandRequest { base, base_id: Some(base_id), stack, objects, ..Default::default() };
         self.payer.client.land(request).await

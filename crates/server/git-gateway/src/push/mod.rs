@@ -1,9 +1,11 @@
-//! Answers `git push`. `commits` turns the pack into changesets, and `land` lands them.
+//! Answers `git push`. `commits` turns the pack into changesets. `land` lands them, or `drafts` saves
+//! them for review.
 //!
 //! The gateway does not advertise `main` for a push. If it did, Git itself would refuse every push
 //! that is behind the head, and the land rule would never get to rebase one.
 
 mod commits;
+mod drafts;
 mod land;
 
 use std::collections::BTreeSet;
@@ -16,6 +18,7 @@ use trunkline_git_format::request::{Push, RefUpdate};
 use trunkline_model::RepoPath;
 use trunkline_protocol::{Caller, Error, ErrorCode, Result, Role};
 
+use self::land::PushInProgress;
 use crate::fetch::put_refs;
 use crate::limits::CONFLICTS_SHOWN_MAX;
 use crate::repository::{MAIN_BRANCH, RepositoryName};
@@ -27,6 +30,10 @@ const CAPABILITIES: &str =
     "report-status delete-refs side-band-64k ofs-delta push-options no-thin object-format=sha1";
 /// Jujutsu refuses to push a branch that it cannot see on the server, unless the branch is new.
 const LAND_BRANCH_PREFIX: &str = "refs/heads/land/";
+/// Jujutsu can push only branches, so a push to one of these saves drafts too.
+const REVIEW_BRANCH_PREFIX: &str = "refs/heads/review/";
+/// A push to this ref saves drafts. Gerrit uses the same name.
+const REVIEW_REF: &str = "refs/for/main";
 
 impl GitGateway {
     /// The refs and capabilities with which a push begins.
@@ -74,12 +81,20 @@ impl GitGateway {
         }
         let outcome = async {
             let update = check_request(&push)?.clone();
+            let is_for_review = is_for_review(&update);
             let repository = self.open_current(payer, name).await?;
             let (budget, pack, pushed_to) =
                 (payer.budget.clone(), push.pack.clone(), repository.clone());
             let read = move || commits::read(&pushed_to, &budget, &pack, &update);
             let chain = payer.compute(read).await?;
-            land::land(&self.trunk, payer, &repository, caller, chain).await
+            let push = PushInProgress {
+                trunk: &self.trunk,
+                payer,
+                repository: &repository,
+                caller,
+                chain,
+            };
+            if is_for_review { push.save_drafts().await } else { push.land().await }
         };
         let outcome = outcome.await;
         let verdict = match outcome.as_ref().map_err(|error| error.code) {
@@ -93,14 +108,22 @@ impl GitGateway {
     }
 }
 
+fn is_for_review(update: &RefUpdate) -> bool {
+    update.name == REVIEW_REF || update.name.starts_with(REVIEW_BRANCH_PREFIX)
+}
+
 /// Refuses what can be refused without the pack, and returns the one ref of the push.
 fn check_request(push: &Push) -> Result<&RefUpdate> {
     let [update] = &push.updates[..] else {
         return Err(Error::invalid("push one ref at a time, as in `git push origin HEAD:main`"));
     };
-    if update.name != MAIN_BRANCH && !update.name.starts_with(LAND_BRANCH_PREFIX) {
+    if update.name != MAIN_BRANCH
+        && !update.name.starts_with(LAND_BRANCH_PREFIX)
+        && !is_for_review(update)
+    {
         return Err(Error::invalid(
-            "the trunk has no other branches and no tags; land with `git push origin HEAD:main`",
+            "the trunk has no other branches and no tags; land with `git push origin HEAD:main`, \
+             or ask for review with `git push origin HEAD:refs/for/main`",
         ));
     }
     if update.new == GitId::ZERO {
@@ -148,9 +171,13 @@ fn explain(error: &Error, folder: &RepoPath) -> (String, String) {
     }
     if let Some(needs) = &error.needs {
         let lines = needs.0.iter().map(|need| format!("- {}\n", one_line(&need.message)));
-        let details =
-            format!("The policy does not let this change land yet:\n{}", String::from_iter(lines));
-        return (details, one_line(&error.message));
+        let lines = String::from_iter(lines);
+        let details = format!(
+            "The policy does not let this change land yet:\n{lines}\
+             Ask for review with `git push origin HEAD:{REVIEW_REF}`.\n"
+        );
+        let first_need = needs.0.first().map_or(&error.message, |need| &need.message);
+        return (details, format!("policy: {}", one_line(first_need)));
     }
     if error.code != ErrorCode::Conflict {
         return (String::new(), one_line(&error.message));

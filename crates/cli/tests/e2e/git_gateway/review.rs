@@ -1,0 +1,72 @@
+//! Pushes under a policy, and pushes that save drafts.
+
+use serde_json::{Value, json};
+
+use super::{expect_refusal, small_cluster};
+use crate::harness::{Cluster, wait_until};
+
+/// The folder `app` needs the approval of `admin`, and its clone pushes as `ada`.
+fn cluster_with_policy() -> Cluster {
+    let cluster = small_cluster();
+    wait_until("the cluster supports drafts", || {
+        cluster.run("cluster status --json").json()["feature_level"].as_u64() >= Some(2)
+    });
+    cluster.land("Policy", &[("app/POLICY", "owners = [\"admin\"]\napprovals = 1\n")]);
+    cluster.land("Start", &[("other/c", "c\n")]);
+    let ada = cluster.git_url("git-1", &cluster.new_token("--name ada --role land"));
+    cluster.shell(&format!("git clone -q {ada}/trunk.git:/app.git")).ok();
+    cluster
+}
+
+/// Pushes for review, and gives the id and the version of each draft.
+fn push_for_review(cluster: &Cluster, before: &str) -> Vec<(String, String)> {
+    let output = cluster.in_app(&format!("{before}; git push origin HEAD:refs/for/main 2>&1")).ok();
+    let lines = output.lines().filter_map(|line| line.strip_prefix("remote: Saved the draft "));
+    let pairs =
+        lines.filter_map(|line| line.trim_end_matches([' ', '.']).split_once(" as version "));
+    pairs.map(|(id, version)| (id.to_owned(), version.to_owned())).collect()
+}
+
+fn post(cluster: &Cluster, id: &str, action: &str, body: Value) -> Value {
+    cluster.post("cache-1", &format!("/v1/draft/{id}/{action}"), &body).json()
+}
+
+#[test]
+fn a_push_that_the_policy_forbids_shows_what_it_needs() {
+    let cluster = cluster_with_policy();
+    insta::assert_snapshot!(cluster.in_app("save a mine; git push 2>&1 | sed 's/ *$//'"), @r#"
+    remote: The policy does not let this change land yet:
+    remote: - "app/a" needs 1 approval from an owner who is not an author (admin)
+    remote: Ask for review with `git push origin HEAD:refs/for/main`.
+    To http://127.0.0.1:$PORT+3/trunk.git:/app.git
+     ! [remote rejected] main -> main (policy: "app/a" needs 1 approval from an owner who is not an author (admin))
+    error: failed to push some refs to 'http://127.0.0.1:$PORT+3/trunk.git:/app.git'
+    [exit 1]
+    "#);
+    assert_eq!(cluster.head_seq(), 2);
+}
+
+#[test]
+fn a_push_for_review_saves_drafts_that_keep_their_ids_and_land_once_approved() {
+    let cluster = cluster_with_policy();
+    let first = push_for_review(
+        &cluster,
+        "save a 1; save a 2; head -c 3000000 /dev/urandom > large; save b 3",
+    );
+    assert_eq!((first.len(), cluster.head_seq()), (3, 2));
+    assert_eq!(push_for_review(&cluster, "true"), first);
+
+    let amended = push_for_review(&cluster, "echo 4 > b; git commit -qa --amend --no-edit");
+    assert_eq!((&amended[..2], &amended[2].0), (&first[..2], &first[2].0));
+    assert_ne!(amended[2].1, first[2].1);
+
+    for (id, version) in &amended {
+        post(&cluster, id, "review", json!({"version": version, "vote": "approve"}));
+    }
+    assert_eq!(post(&cluster, &amended[2].0, "submit", json!({})), json!({"seq": 5}));
+    expect_refusal(cluster.in_app("git push origin HEAD:refs/for/main"), "has landed");
+    let pulled = cluster.in_app(
+        "git pull -q --rebase; git status -sb; cat a b; trunkline cat app/large | cmp - large",
+    );
+    assert_eq!(pulled.ok(), "## main...origin/main\n2\n4\n");
+}
