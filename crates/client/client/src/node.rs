@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, WeakShared};
 use http::{Request, Response};
 use http_body_util::Full;
 use hyper::body::{Body, Incoming};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 use trunkline_protocol::{Error, Result};
 
 use crate::connection::{CONNECTION_WINDOW_BYTES, Connection, Endpoint};
@@ -63,6 +64,8 @@ pub(crate) enum ConnectionKind {
     Upload,
 }
 
+type Monitor = WeakShared<BoxFuture<'static, ()>>;
+
 pub(crate) struct Node {
     endpoint: Arc<Endpoint>,
     /// One for each kind, and then the further connections for uploads.
@@ -70,6 +73,8 @@ pub(crate) struct Node {
     /// For each connection for uploads, the size of the requests that have not been answered.
     outstanding_bytes: Mutex<[usize; UPLOAD_CONNECTIONS]>,
     liveness: Mutex<Liveness>,
+    /// For each level of health, the task that watches for that level.
+    monitors: Mutex<[Option<Monitor>; Health::Down as usize + 1]>,
 }
 
 /// Counts an upload against its connection until it is dropped.
@@ -111,6 +116,7 @@ impl Node {
             connections: std::array::from_fn(|at| Connection::new(window_bytes(at))),
             outstanding_bytes: Mutex::default(),
             liveness: Mutex::new(liveness),
+            monitors: Mutex::default(),
         }
     }
 
@@ -185,12 +191,30 @@ impl Node {
 
     /// Returns once a probe finds the node's health to be `bad` or worse.
     pub(crate) async fn until_health(self: &Arc<Self>, bad: Health) {
+        sleep(PROBE_AFTER).await;
+        self.monitor(bad).await;
+    }
+
+    /// Joins the task that watches for `bad` health, which ends when nobody waits for it. A busy
+    /// cache has thousands of lands waiting, and waking each of them for every probe is costly.
+    fn monitor(self: &Arc<Self>, bad: Health) -> Shared<BoxFuture<'static, ()>> {
+        let known = &mut self.monitors.lock()[bad as usize];
+        let running = known.as_ref().and_then(WeakShared::upgrade);
+        running.filter(|monitor| monitor.peek().is_none()).unwrap_or_else(|| {
+            let task = AbortOnDropHandle::new(tokio::spawn(self.clone().probe_until(bad)));
+            let monitor = task.map(drop).boxed().shared();
+            *known = monitor.downgrade();
+            monitor
+        })
+    }
+
+    async fn probe_until(self: Arc<Self>, bad: Health) {
         loop {
-            sleep(PROBE_AFTER).await;
             let is_talking = self.liveness.lock().last_heard.elapsed() < PROBE_AFTER;
             if !(is_talking && bad == Health::Down) && self.probe(PROBE_AFTER).await >= bad {
                 return;
             }
+            sleep(PROBE_AFTER).await;
         }
     }
 

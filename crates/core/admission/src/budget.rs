@@ -9,11 +9,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::caller_memory::{MemoryAccount, RequestSize};
+use crate::land_queue::QueuePosition;
 use crate::pool::drop_after;
 use crate::{Acquire, Admission, CallerName, FairPool, Permit, Refusal, Resource, Workload};
 
-/// A land that waits longer for its turn shows that the node has no time for background work.
-const LONG_LAND_WAIT: Duration = Duration::from_millis(100);
+/// A queue of lands is kept so short that its lands wait for this part of `queue_wait_ms`.
+const LAND_WAIT_TARGET: f64 = 0.25;
 /// A late refusal counts as this many open requests, for as long as `Retry-After` asks the caller to
 /// wait. At the default limits a node then passes on at most 256 such lands a second for a caller.
 const LATE_REFUSAL_WEIGHT: usize = 8;
@@ -87,14 +88,19 @@ impl Budget {
 
     /// Waits in the fair queue for the request's turn to run.
     pub async fn wait_to_run(&self) -> Result<Permit, Refusal> {
-        let began = Instant::now();
-        let permit = self.acquire_briefly(Resource::Running, 1).await;
-        if let Some(Request { node, workload: Workload::Land, .. }) = self.0.as_deref()
-            && began.elapsed() > LONG_LAND_WAIT
-        {
-            node.background().record_queueing_lands();
+        let (turns, caller) = self.pool(Resource::Running);
+        if let Some(turn) = turns.try_acquire(caller, 1) {
+            return Ok(turn);
         }
-        permit
+        let (began, running) = (Instant::now(), turns.held_by(caller));
+        let waiting = self.pool(Resource::Requests).0.held_by(caller).saturating_sub(running);
+        let turn = self.acquire_briefly(Resource::Running, 1).await;
+        if let Some(Request { node, workload: Workload::Land, .. }) = self.0.as_deref() {
+            let (position, target) =
+                (QueuePosition { running, waiting }, node.queue_wait.mul_f64(LAND_WAIT_TARGET));
+            node.land_queues.record_wait(caller, position, began.elapsed(), target);
+        }
+        turn
     }
 
     /// Charges memory for as long as the permit lives, and waits briefly if that is necessary.

@@ -20,6 +20,7 @@
 mod background;
 mod budget;
 mod caller_memory;
+mod land_queue;
 mod limits;
 mod node;
 mod pool;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use metrics::{Counter, counter, gauge};
 
 use crate::caller_memory::CallerMemories;
+use crate::land_queue::LandQueues;
 use crate::quota::DailyQuota;
 use crate::{BackgroundPriority, Budget, FairPool, Limits, Refusal, Resource, Workload};
 
@@ -18,7 +19,7 @@ pub struct Admission {
     pub(crate) caller_memories: CallerMemories,
     pub(crate) upload_quota: DailyQuota,
     pub(crate) queue_wait: Duration,
-    background: BackgroundPriority,
+    pub(crate) land_queues: Arc<LandQueues>,
 }
 
 struct Pool {
@@ -45,12 +46,13 @@ impl Admission {
             caller_memories: CallerMemories::new(limits.total_memory_bytes),
             upload_quota: DailyQuota::new(limits.upload_bytes_per_day),
             queue_wait: Duration::from_millis(limits.queue_wait_ms),
-            background: BackgroundPriority::default(),
+            land_queues: Arc::default(),
         })
     }
 
     /// Lets a request in, or refuses at once if the caller has its share of open requests. That
-    /// share also bounds every queue, since only an admitted request can wait.
+    /// share also bounds every queue, since only an admitted request can wait. The share of lands
+    /// is lower while they wait long.
     ///
     /// An administrator's request may be larger than a caller's share of memory, and has no upload
     /// quota, because an import cannot be split.
@@ -60,16 +62,19 @@ impl Admission {
         workload: Workload,
         is_administrator: bool,
     ) -> Result<Budget, Refusal> {
-        if workload == Workload::Draft && self.background.must_yield() {
+        if workload == Workload::Draft && self.land_queues.congested_until().is_some() {
             return Err(self.refuse(workload, Resource::Requests));
         }
-        match self.pool(workload, Resource::Requests).try_acquire(caller, 1) {
+        let (open, is_land) = (self.pool(workload, Resource::Requests), workload == Workload::Land);
+        let open_max = if is_land { self.land_queues.open_max(caller) } else { usize::MAX };
+        let has_room = open_max == usize::MAX || open.held_by(caller) < open_max;
+        match has_room.then(|| open.try_acquire(caller, 1)).flatten() {
             Some(permit) => {
                 Budget::new(self.clone(), caller.clone(), workload, is_administrator, permit)
             }
             None => {
-                if workload == Workload::Land {
-                    self.background.record_queueing_lands();
+                if is_land {
+                    self.land_queues.record_refusal(caller);
                 }
                 Err(self.refuse(workload, Resource::Requests))
             }
@@ -77,8 +82,8 @@ impl Admission {
     }
 
     /// Tells this node's background work when to yield.
-    pub fn background(&self) -> &BackgroundPriority {
-        &self.background
+    pub fn background(&self) -> BackgroundPriority {
+        BackgroundPriority(self.land_queues.clone())
     }
 
     /// What all callers together hold of one pool.

@@ -106,7 +106,7 @@ impl Server {
 
     /// Tells the node's background work when to yield to lands. Set the limits first.
     pub fn background_priority(&self) -> BackgroundPriority {
-        self.admission.background().clone()
+        self.admission.background()
     }
 
     /// Adds routes. A route needs no token unless it is put behind the [`AuthLayer`].

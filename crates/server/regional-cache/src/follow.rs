@@ -12,6 +12,7 @@ use trunkline_protocol::{Error, ErrorCode, FeedEvent, Freshness, LogRequest, Res
 
 use crate::RegionalCache;
 use crate::limits::{PEERS_WAIT, RETRY_PAUSE, TREE_INTERVAL};
+use crate::prefetch::count_dropped;
 use crate::trees::VisitedNodes;
 use crate::trunk::TreeLocation;
 
@@ -111,7 +112,11 @@ impl RegionalCache {
         match &event {
             FeedEvent::Landed(land) => {
                 *state.newest_land.lock() = (land.summary.seq, land.summary.id);
-                if let Some(changes) = &land.changes {
+                let changes = land.changes.as_deref().unwrap_or_default();
+                // Little of a flood is ever read, and this cache is too busy to fetch it.
+                if self.background.must_yield_for(&land.summary.header.landed_by) {
+                    count_dropped(changes.len());
+                } else {
                     self.prefetch_if_new(land.summary.seq, changes, state);
                 }
             }

@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use trunkline_admission::BackgroundPriority;
 use trunkline_model::{Change, FileEntry, ObjectId};
 use trunkline_protocol::Uploaded;
 
@@ -32,7 +31,6 @@ pub(crate) struct Prefetcher {
     owned: Arc<Queue>,
     copies: Arc<Queue>,
     allowance: Mutex<TokenBucket>,
-    background: BackgroundPriority,
 }
 
 impl Prefetcher {
@@ -40,7 +38,6 @@ impl Prefetcher {
     pub(crate) fn start(
         objects: Arc<ObjectCache>,
         burst_bytes: u64,
-        background: BackgroundPriority,
         tasks: &mut JoinSet<()>,
     ) -> Self {
         let mut start_queue = |delay| {
@@ -52,7 +49,6 @@ impl Prefetcher {
             owned: start_queue(Duration::ZERO),
             copies: start_queue(STANDBY_COPY_DELAY),
             allowance: Mutex::new(TokenBucket::full(burst_bytes)),
-            background,
             objects,
         }
     }
@@ -78,9 +74,6 @@ impl Prefetcher {
 
     /// Queues the objects that this cache should hold and lacks, as far as the allowance goes.
     fn enqueue_share(&self, objects_and_sizes: impl Iterator<Item = (ObjectId, u64)>) {
-        if self.background.must_yield() {
-            return count_dropped(objects_and_sizes.count());
-        }
         let (mut owned, mut copies) = (Vec::new(), Vec::new());
         for (id, size) in objects_and_sizes.filter(|(id, _)| !self.objects.local.is_in_memory(*id))
         {
@@ -165,7 +158,7 @@ impl Queue {
     }
 }
 
-fn count_dropped(objects: usize) {
+pub(crate) fn count_dropped(objects: usize) {
     counter!("trunkline_cache_prefetch_dropped_total").increment(objects as u64);
 }
 

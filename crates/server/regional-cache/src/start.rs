@@ -104,12 +104,7 @@ async fn assemble(
         trees: Arc::new(TreeCache::new(objects.clone(), trees_bytes)),
         send_queues,
         last_start_error: Default::default(),
-        prefetcher: Prefetcher::start(
-            objects.clone(),
-            prefetch_burst_bytes,
-            background.clone(),
-            tasks,
-        ),
+        prefetcher: Prefetcher::start(objects.clone(), prefetch_burst_bytes, tasks),
         background,
         replicas,
         objects,

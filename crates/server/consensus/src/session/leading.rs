@@ -10,7 +10,7 @@ use super::Session;
 use crate::Error;
 use crate::node::{Node, Route};
 use crate::peer::{LeaderRequest, Response};
-use crate::types::{Command, LogId, ReplicaId};
+use crate::types::{LogId, ReplicaId};
 
 /// A peer counts as alive while its last answer to a ping is younger than this.
 const ALIVE_FOR: Duration = Duration::from_secs(1);
@@ -38,13 +38,15 @@ impl Session {
     async fn propose(&self, node: &Node, command: Bytes) -> Result<Bytes, Error> {
         // Proposers give up and come from every replica, so the log itself is what is measured.
         let (count, size_bytes) = self.disk.log.backlog(self.disk.progress.applied());
+        let (queued_count, queued_bytes) = self.proposals.backlog();
+        let (count, size_bytes) = (count + queued_count, size_bytes + queued_bytes);
         let config = &node.config;
         if count >= config.pending_count_max as u64 || size_bytes >= config.pending_bytes_max as u64
         {
             return Err(Error::Overloaded);
         }
-        let written = self.raft.client_write(Command(command)).await.map_err(Error::unavailable)?;
-        Ok(written.data)
+        let reply = self.proposals.push(command).await;
+        reply.map_err(|_| Error::unavailable("this replica has stopped leading"))?
     }
 
     pub(super) async fn write_marker(&self) -> Result<LogId, Error> {

@@ -1,6 +1,7 @@
 //! One run of Raft on an open disk, and the duties that go with it.
 
 mod audit;
+mod batching;
 mod compaction;
 mod elections;
 mod leading;
@@ -43,6 +44,7 @@ pub(crate) struct Session {
     pub raft: Raft,
     pub disk: Disk,
     floor: Mutex<Floor>,
+    proposals: batching::ProposalQueue,
     /// Counts the pings from the current leader.
     pings: AtomicU64,
     /// When each peer last answered this replica's ping.
@@ -75,6 +77,7 @@ impl Session {
             raft,
             disk,
             floor: Mutex::new(floor),
+            proposals: batching::ProposalQueue::default(),
             pings: AtomicU64::new(0),
             pongs: Mutex::default(),
             membership_change: tokio::sync::Mutex::default(),
@@ -88,6 +91,7 @@ impl Session {
             error = audit::recover_then_audit(self, node) => Err(error),
             never = audit::write_checkpoints(self, node) => match never {},
             never = recovery::refresh_floor(self, node) => match never {},
+            never = self.proposals.keep_writing(&self.raft) => match never {},
             never = members::finish_changes(self, node) => match never {},
             never = compaction::keep_log_short(self, node) => match never {},
         }

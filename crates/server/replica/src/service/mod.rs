@@ -211,7 +211,8 @@ impl Replica {
 
     /// Proposes a command that may take as long as `work` to apply. A refusal is in the reply.
     async fn propose_slow(&self, command: Bytes, work: Duration) -> Result<Reply> {
-        let reply = self.log.propose_slow(command, work).await.map_err(log_error)?;
+        // Boxed, because the nested futures of a land would otherwise exceed the compiler's limit.
+        let reply = Box::pin(self.log.propose_slow(command, work)).await.map_err(log_error)?;
         decode_reply(&reply).map_err(disk_error)
     }
 
