@@ -64,7 +64,7 @@ pub trait LandSource: Send + Sync {
     /// Waits until the state meets a condition.
     fn wait_until(
         &self,
-        condition: impl Fn(&StateInfo) -> bool + Send + Sync,
+        condition: impl Fn(&StateInfo) -> bool + Send + 'static,
     ) -> impl Future<Output = StateInfo> + Send;
 }
 

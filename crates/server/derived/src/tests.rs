@@ -27,7 +27,7 @@ impl LandSource for Trunk {
         0
     }
 
-    async fn wait_until(&self, _: impl Fn(&StateInfo) -> bool + Send + Sync) -> StateInfo {
+    async fn wait_until(&self, _: impl Fn(&StateInfo) -> bool + Send + 'static) -> StateInfo {
         std::future::pending().await
     }
 }

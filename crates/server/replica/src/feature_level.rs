@@ -24,7 +24,7 @@ pub fn software() -> Software {
 pub(crate) async fn keep_raising(log: Consensus, state: State) {
     let own_level = log.software().feature_level;
     loop {
-        state.reach(|info| info.feature_level < own_level).await;
+        state.reach(move |info| info.feature_level < own_level).await;
         sleep(SURVEY_INTERVAL).await;
         let is_leader = log.status().borrow().role == Role::Leader;
         if is_leader

@@ -16,7 +16,7 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(10);
 
 /// Runs for as long as it is polled.
 pub(crate) async fn keep_collecting(replica: Replica) {
-    replica.state.reach(|info| info.feature_level >= STAGING_FEATURE_LEVEL).await;
+    replica.state.reach(move |info| info.feature_level >= STAGING_FEATURE_LEVEL).await;
     tokio::join!(count_ticks(&replica), delete_closed_weeks(&replica));
 }
 
@@ -33,7 +33,7 @@ async fn count_ticks(replica: &Replica) {
     loop {
         let seen = replica.state.info();
         gauge!("trunkline_staging_week").set(seen.week() as f64);
-        let has_ticked = |info: &StateInfo| info.ticks != seen.ticks;
+        let has_ticked = move |info: &StateInfo| info.ticks != seen.ticks;
         let mut wait = tick_length(replica);
         while timeout(wait, replica.state.reach(has_ticked)).await.is_err() {
             wait = wait.min(RETRY_PAUSE_MAX);
@@ -50,7 +50,7 @@ async fn count_ticks(replica: &Replica) {
 async fn delete_closed_weeks(replica: &Replica) {
     let mut deleted_before = 0;
     loop {
-        replica.state.reach(|info| info.first_open_week() > deleted_before).await;
+        replica.state.reach(move |info| info.first_open_week() > deleted_before).await;
         let first_open = replica.state.info().first_open_week();
         if is_leader(replica) {
             match replica.store.delete_staged_before(first_open).await {

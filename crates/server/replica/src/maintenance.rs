@@ -94,7 +94,8 @@ async fn clear_stages(replica: &Replica) {
 async fn expire_uploads(replica: &Replica) {
     let keep = Duration::from_secs(replica.limits.upload_keep_s.max(1));
     loop {
-        let through = replica.state.reach(|it| it.uploads.last > it.uploads.expired_through).await;
+        let through =
+            replica.state.reach(move |it| it.uploads.last > it.uploads.expired_through).await;
         let through = through.uploads.last;
         sleep(keep).await;
         while replica.log.status().borrow().role == Role::Leader

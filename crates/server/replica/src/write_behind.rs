@@ -83,7 +83,7 @@ fn grouping(replica: &Replica) -> Grouping {
 async fn store_backlog(replica: &Replica) -> io::Result<()> {
     let (grouping, after) = (grouping(replica), replica.state.info().backlog.stored_through);
     let reads = stream::try_unfold(after, move |after| async move {
-        replica.state.reach(|info| info.backlog.last > after).await;
+        replica.state.reach(move |info| info.backlog.last > after).await;
         // Most of the room in the backlog is kept for an outage of the blob store.
         let can_wait = || replica.state.info().backlog.bytes < replica.limits.backlog_bytes_max / 8;
         replica.background.yield_while(can_wait).await;
@@ -126,11 +126,11 @@ async fn store_uploads(replica: &Replica) -> io::Result<()> {
     let held_bytes_max = replica.limits.upload_backlog_bytes_max / 2;
     let mut staged_through = 0;
     loop {
-        let is_crowded = |info: &StateInfo| {
+        let is_crowded = move |info: &StateInfo| {
             info.uploads.unstored_bytes > held_bytes_max
                 && info.feature_level >= STAGING_FEATURE_LEVEL
         };
-        replica.state.reach(|info| info.uploads.named_objects > 0 || is_crowded(info)).await;
+        replica.state.reach(move |info| info.uploads.named_objects > 0 || is_crowded(info)).await;
         let named = replica.state.read(|live| Upload::oldest_named(live, NAMED_UPLOADS_AT_ONCE));
         let (named, before) = (named.await?, replica.state.info());
         if !named.is_empty() {

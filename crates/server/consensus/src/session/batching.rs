@@ -16,8 +16,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use super::Raft;
 use crate::Error;
-use crate::types::{Command, Raft};
+use crate::types::Command;
 
 /// A slow batch, such as one with a very large land, holds up the next batch for at most this long.
 const COLLECT_TIME_MAX: Duration = Duration::from_millis(10);

@@ -176,7 +176,7 @@ impl Replica {
     /// Waits until the head is at least `min`, and returns the head.
     async fn reach(&self, min: Seq) -> Result<Seq> {
         self.check_ready()?;
-        match timeout(READ_WAIT_MAX, self.state.reach(|info| info.head >= min)).await {
+        match timeout(READ_WAIT_MAX, self.state.reach(move |info| info.head >= min)).await {
             Ok(info) => Ok(info.head),
             Err(_) => {
                 let head = self.state.info().head;

@@ -43,7 +43,7 @@ pub(super) async fn propose_verdict(
     let mut next_turn = 0;
     loop {
         let is_ready = async {
-            state.reach(|info| info.turn >= next_turn).await;
+            state.reach(move |info| info.turn >= next_turn).await;
             state.flush_caught_up().await;
         };
         if Instant::now() >= deadline || timeout_at(deadline, is_ready).await.is_err() {

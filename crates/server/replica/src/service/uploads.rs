@@ -110,7 +110,7 @@ pub(super) async fn replicate(
 
 async fn wait_for_room(replica: &Replica) -> Result<()> {
     let bytes_max = replica.limits.upload_backlog_bytes_max;
-    let has_room = |info: &StateInfo| info.uploads.unstored_bytes < bytes_max;
+    let has_room = move |info: &StateInfo| info.uploads.unstored_bytes < bytes_max;
     let waited = timeout(BACKLOG_PATIENCE, replica.state.reach(has_room)).await;
     let full = |_| Error::overloaded("the blob store is down or far behind; retry shortly");
     waited.map(drop).map_err(full)

@@ -22,7 +22,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use metrics::histogram;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use trunkline_consensus::{Chunks, Digest, Machine, Snapshot, StagedState};
 use trunkline_database::{Database, DiskFolder, Folder, TableOptions};
 use trunkline_derived::LandSource;
@@ -78,8 +78,15 @@ struct Shared {
     /// Held while `live` is being opened or replaced.
     opening: Mutex<()>,
     progress: watch::Sender<Progress>,
+    waiters: Mutex<Vec<Waiter>>,
     flush_wanted: Notify,
     flush_ended: Notify,
+}
+
+/// A call of [`State::reach`] whose condition has not been met yet.
+struct Waiter {
+    condition: Box<dyn Fn(&StateInfo) -> bool + Send>,
+    sender: oneshot::Sender<StateInfo>,
 }
 
 impl State {
@@ -91,6 +98,7 @@ impl State {
             live: RwLock::default(),
             opening: Mutex::default(),
             progress: watch::Sender::default(),
+            waiters: Mutex::default(),
             flush_wanted: Notify::new(),
             flush_ended: Notify::new(),
         }))
@@ -149,10 +157,35 @@ impl State {
     }
 
     /// Waits until the state meets a condition.
-    pub(crate) async fn reach(&self, condition: impl Fn(&StateInfo) -> bool) -> StateInfo {
-        let mut progress = self.watch();
-        let reached = progress.wait_for(|progress| condition(&progress.info)).await;
-        reached.expect("`self` holds the sender").info
+    ///
+    /// The applying thread tests the condition, so it must be quick. Waking each waiter after each
+    /// batch to test for itself would cost more than applying a small batch does.
+    pub(crate) async fn reach(
+        &self,
+        condition: impl Fn(&StateInfo) -> bool + Send + 'static,
+    ) -> StateInfo {
+        let (sender, reached) = oneshot::channel();
+        {
+            let mut waiters = self.0.waiters.lock();
+            let info = self.info();
+            if condition(&info) {
+                return info;
+            }
+            // Waiters that have given up must not pile up while no batch comes.
+            if waiters.len() == waiters.capacity() {
+                waiters.retain(|waiter| !waiter.sender.is_closed());
+            }
+            waiters.push(Waiter { condition: Box::new(condition), sender });
+        }
+        reached.await.expect("`self` keeps each waiter until its condition is met")
+    }
+
+    fn announce(&self, progress: Progress) {
+        let info = progress.info;
+        self.0.progress.send_replace(progress);
+        let is_over = |waiter: &mut Waiter| waiter.sender.is_closed() || (waiter.condition)(&info);
+        let mut waiters = self.0.waiters.lock();
+        waiters.extract_if(.., is_over).for_each(|waiter| _ = waiter.sender.send(info));
     }
 
     /// Moves writes from memory to the database, for as long as it is polled. Polling blocks.
@@ -227,7 +260,7 @@ impl State {
         };
         let live = Arc::new(live);
         let replaced = self.0.live.write().replace(live.clone());
-        self.0.progress.send_replace(progress);
+        self.announce(progress);
         if let Some(replaced) = replaced {
             replaced.database.keep(false);
         }
@@ -248,7 +281,7 @@ impl State {
         }
         progress.policies = with_edits(progress.policies, applied.policy_edits);
         if progress.info != applied.info {
-            self.0.progress.send_replace(Progress { info: applied.info, ..progress });
+            self.announce(Progress { info: applied.info, ..progress });
         }
         if live.unflushed_bytes() > UNFLUSHED_BYTES_MAX {
             live.flush()?;
@@ -348,7 +381,10 @@ impl LandSource for State {
         State::generation(self)
     }
 
-    async fn wait_until(&self, condition: impl Fn(&StateInfo) -> bool + Send + Sync) -> StateInfo {
+    async fn wait_until(
+        &self,
+        condition: impl Fn(&StateInfo) -> bool + Send + 'static,
+    ) -> StateInfo {
         self.reach(condition).await
     }
 }
