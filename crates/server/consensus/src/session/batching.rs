@@ -2,7 +2,7 @@
 //!
 //! Each batch costs every replica a message, a disk sync and several thread wake-ups, however few
 //! commands it holds. Raft alone would start a batch for nearly every command, for as long as the
-//! machine has any time to spare. So commands collect here while the previous batch is under way.
+//! machine has any time to spare. So commands collect here while earlier batches are under way.
 //! Batches then grow with the load, and a command that finds the log idle does not wait.
 
 use std::convert::Infallible;
@@ -20,6 +20,9 @@ use super::Raft;
 use crate::Error;
 use crate::types::Command;
 
+/// One batch can be written while the other is replicated and applied. With only one, a land took
+/// half as long again at 3,000 lands a second.
+const BATCHES_AT_ONCE: usize = 2;
 /// A slow batch, such as one with a very large land, holds up the next batch for at most this long.
 const COLLECT_TIME_MAX: Duration = Duration::from_millis(10);
 /// A batch of this size gains nothing from growing, and bulk transfers need several under way.
@@ -70,7 +73,7 @@ impl ProposalQueue {
         let mut collect_until = Instant::now();
         loop {
             let (count, size_bytes) = self.backlog();
-            let is_due = under_way.is_empty()
+            let is_due = under_way.len() < BATCHES_AT_ONCE
                 || size_bytes >= FULL_BATCH_BYTES
                 || Instant::now() >= collect_until;
             if count > 0 && is_due {

@@ -92,7 +92,7 @@ pub(super) async fn land(
     if let Ok(seq) = verdict {
         // The verdict may come from the leader before this replica has applied the land. Wait, so
         // that the client's next read from this replica sees the land.
-        let _ = timeout(CATCH_UP_TIMEOUT, replica.state.reach(|info| info.head >= seq)).await;
+        let _ = timeout(CATCH_UP_TIMEOUT, replica.state.reach(move |info| info.head >= seq)).await;
         charge_until_caught_up(replica, context);
         histogram!("trunkline_land_seconds").record(start.elapsed());
     }
@@ -147,7 +147,7 @@ async fn decide(
                 candidate
             }
             Step::Unresolved(mut candidate) => {
-                let has_base = replica.state.reach(|info| info.head >= base);
+                let has_base = replica.state.reach(move |info| info.head >= base);
                 let has_base = timeout(CATCH_UP_TIMEOUT, has_base).await.is_ok();
                 if is_confirmed {
                     let staged =

@@ -199,7 +199,7 @@ impl Replica {
     }
 
     async fn reach_feature_level(&self, level: u32) -> Result<StateInfo> {
-        let enabled = self.state.reach(|info| info.feature_level >= level);
+        let enabled = self.state.reach(move |info| info.feature_level >= level);
         let too_old = |_| refusal_error(Refusal::FeatureNotEnabled(level));
         timeout(FEATURE_LEVEL_WAIT, enabled).await.map_err(too_old)
     }

@@ -171,7 +171,7 @@ async fn propose(
         Err(refusal) => return Ok(Err(refusal)),
     };
     counter!("trunkline_draft_records_total").increment(1);
-    let applied = replica.state.reach(|info| info.last_draft_event() >= receipt.event);
+    let applied = replica.state.reach(move |info| info.last_draft_event() >= receipt.event);
     if timeout(READ_WAIT_MAX, applied).await.is_err() {
         replica.confirm().await?;
     }

@@ -243,7 +243,8 @@ pub(super) async fn events(
         });
     };
     let Ok(info) =
-        timeout(READ_WAIT_MAX, replica.state.reach(|info| info.last_draft_event() >= from)).await
+        timeout(READ_WAIT_MAX, replica.state.reach(move |info| info.last_draft_event() >= from))
+            .await
     else {
         // A replica that is cut off must fail, so that its follower moves to another.
         replica.confirm().await?;

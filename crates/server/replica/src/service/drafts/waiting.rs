@@ -105,7 +105,7 @@ impl Agenda {
 
 /// Ends only if the state cannot be read.
 async fn lead(replica: &Replica) -> Result<()> {
-    let start = replica.state.reach(|info| info.drafts.is_some()).await;
+    let start = replica.state.reach(move |info| info.drafts.is_some()).await;
     let (mut seen, mut swept_policies) = (start.last_draft_event(), start.policy_version);
     let (mut agenda, mut running) = (Agenda::default(), FuturesUnordered::new());
     let (mut swept_at, mut next_sweep) = (Instant::now(), Instant::now());
@@ -137,7 +137,7 @@ async fn lead(replica: &Replica) -> Result<()> {
                 (id, outcome)
             });
         }
-        let news = replica.state.reach(|now| {
+        let news = replica.state.reach(move |now| {
             now.last_draft_event() > seen || now.policy_version != info.policy_version
         });
         tokio::select! {
