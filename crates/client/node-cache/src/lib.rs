@@ -25,6 +25,7 @@ mod large;
 mod limits;
 mod memory;
 mod pinned;
+mod reserve;
 mod segment;
 mod segment_index;
 
@@ -33,3 +34,4 @@ pub use contents::{CachedContents, Upstream};
 pub use limits::{BLOCK_BYTES, SMALL_OBJECT_BYTES_MAX};
 pub use memory::{MemoryFile, MemoryFileName, default_memory_bytes};
 pub use pinned::{FileCopier, FileLocation, PinnedFiles};
+pub use reserve::PageLoan;
