@@ -25,7 +25,6 @@ mod large;
 mod limits;
 mod memory;
 mod pinned;
-mod reserve;
 mod segment;
 mod segment_index;
 
@@ -34,4 +33,3 @@ pub use contents::{CachedContents, Upstream};
 pub use limits::{BLOCK_BYTES, SMALL_OBJECT_BYTES_MAX};
 pub use memory::{MemoryFile, MemoryFileName, default_memory_bytes};
 pub use pinned::{FileCopier, FileLocation, PinnedFiles};
-pub use reserve::PageLoan;

@@ -49,9 +49,3 @@ pub(crate) const LARGE_FILES_AT_ONCE: usize = 32;
 pub(crate) const ATTEMPTS_MAX: usize = 4;
 /// For dividing objects of unknown size among segments.
 pub(crate) const SIZE_GUESS_BYTES: u64 = 8 << 10;
-
-/// The page reserve has files of this size. Larger files would need larger blocks of free memory
-/// than most of those that a job leaves behind.
-pub(crate) const RESERVE_FILE_BYTES: u64 = 128 << 10;
-/// A machine that has had no job for this long gets all of the reserve back.
-pub(crate) const RESERVE_LIFETIME: Duration = Duration::from_secs(60);

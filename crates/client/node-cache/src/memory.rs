@@ -15,7 +15,6 @@ use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::limits::{MEMORY_DIVISOR, PAGE_BYTES};
-use crate::reserve::{PageLoan, PageReserve};
 
 /// The tmpfs. The kernel frees it once this process and all overlays that use it have ended.
 #[derive(Debug)]
@@ -24,21 +23,22 @@ pub(crate) struct MemoryStore {
     pub limit_bytes: u64,
     used_bytes: AtomicU64,
     next_number: AtomicU64,
-    pub reserve: Arc<PageReserve>,
 }
 
 impl MemoryStore {
     /// Fails unless this process may mount.
     pub fn mount(limit_bytes: u64) -> io::Result<Arc<Self>> {
-        let root = Arc::new(mount_tmpfs()?);
-        let reserve = PageReserve::start(mount_tmpfs()?, limit_bytes)?;
-        Ok(Arc::new(MemoryStore {
-            root,
-            reserve,
-            limit_bytes,
-            used_bytes: 0.into(),
-            next_number: 0.into(),
-        }))
+        let context = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        // `create` enforces the limit, so that no write fails halfway through a file.
+        for (key, value) in [("size", "0"), ("nr_inodes", "0"), ("mode", "0700")] {
+            mount::fsconfig_set_string(&context, key, value)?;
+        }
+        // Large pages are quicker to write and to free. Not every kernel has them.
+        let _ = mount::fsconfig_set_string(&context, "huge", "within_size");
+        mount::fsconfig_create(&context)?;
+        let attributes = MountAttrFlags::MOUNT_ATTR_NOATIME;
+        let root = Arc::new(mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?);
+        Ok(Arc::new(MemoryStore { root, limit_bytes, used_bytes: 0.into(), next_number: 0.into() }))
     }
 
     /// An empty file with room for `bytes`, unless the store is full.
@@ -48,8 +48,7 @@ impl MemoryStore {
             |used: u64| used.checked_add(charged_bytes).filter(|it| *it <= self.limit_bytes);
         self.used_bytes.try_update(Ordering::Relaxed, Ordering::Relaxed, charge).ok()?;
         let name = MemoryFileName::new(self.next_number.fetch_add(1, Ordering::Relaxed));
-        let _pages = self.reserve.lend(charged_bytes);
-        let handle = Arc::new(MemoryFile { store: self.clone(), name, charged_bytes, _pages });
+        let handle = Arc::new(MemoryFile { store: self.clone(), name, charged_bytes });
         let flags = OFlags::CREATE | OFlags::EXCL | OFlags::RDWR | OFlags::CLOEXEC;
         let file = fs::openat(&self.root, name.as_bytes(), flags, Mode::RUSR).ok()?;
         Some((file.into(), handle))
@@ -96,7 +95,6 @@ pub struct MemoryFile {
     store: Arc<MemoryStore>,
     pub(crate) name: MemoryFileName,
     charged_bytes: u64,
-    _pages: PageLoan,
 }
 
 impl MemoryFile {
@@ -124,17 +122,4 @@ pub fn default_memory_bytes() -> u64 {
         Some(system.process(own)?.cgroup_limits()?.total_memory)
     });
     system.total_memory().min(group_limit_bytes.unwrap_or(u64::MAX)) / MEMORY_DIVISOR
-}
-
-fn mount_tmpfs() -> io::Result<OwnedFd> {
-    let context = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    // `create` enforces the limit, so that no write fails halfway through a file.
-    for (key, value) in [("size", "0"), ("nr_inodes", "0"), ("mode", "0700")] {
-        mount::fsconfig_set_string(&context, key, value)?;
-    }
-    // Large pages are quicker to write and to free. Not every kernel has them.
-    let _ = mount::fsconfig_set_string(&context, "huge", "within_size");
-    mount::fsconfig_create(&context)?;
-    let attributes = MountAttrFlags::MOUNT_ATTR_NOATIME;
-    Ok(mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?)
 }

@@ -49,15 +49,6 @@ impl PinnedFiles {
         self.cache.nameless_file()
     }
 
-    /// Announces that the kernel is about to copy the small files into a job's page cache.
-    pub fn borrow_pages_for_copies(&self) -> Option<crate::PageLoan> {
-        let memory = self.cache.0.memory.as_ref()?;
-        let sizes = (0..self.addresses.len()).map(|index| u64::from(self.slots(index)[0].size));
-        let small = sizes.filter(|size| *size <= crate::SMALL_OBJECT_BYTES_MAX);
-        let bytes = small.map(|size| size.next_multiple_of(crate::limits::PAGE_BYTES)).sum();
-        Some(memory.reserve.lend(bytes))
-    }
-
     /// The segments' files. They must not be written.
     pub fn segments(&self) -> impl ExactSizeIterator<Item = &File> {
         self.pins.iter().map(|pin| &body(&pin.segment).file)

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use rustix::process::{getegid, geteuid};
-use trunkline_node_cache::{CachedContents, FileLocation, MemoryFile, PageLoan, PinnedFiles};
+use trunkline_node_cache::{CachedContents, FileLocation, MemoryFile, PinnedFiles};
 
 use self::image::{Attributes, ImageFile};
 pub(crate) use self::kernel::path_of;
@@ -44,7 +44,6 @@ pub(crate) struct Lease {
     pub pins: Option<PinnedFiles>,
     /// Must live until the kernel has freed the overlay, which may be long after the release.
     pub memory_files: Vec<Arc<MemoryFile>>,
-    _pages: Option<PageLoan>,
 }
 
 impl LowerLayers {
@@ -107,13 +106,12 @@ impl LowerLayers {
     /// Called once an overlay of these layers has been attached.
     pub(crate) fn into_lease(self) -> Lease {
         let LowerLayers { image, files, mut pinned, memory_files, .. } = self;
-        let _pages = pinned.borrow_pages_for_copies();
         let spare = pinned.split_off_sparsely_used();
         // Preloading only saves time, so a daemon with too many tasks leaves it out.
         let _ = background::try_spawn(move || {
             drop(spare);
             preload::preload(&image, &files);
         });
-        Lease { pins: Some(pinned), memory_files, _pages }
+        Lease { pins: Some(pinned), memory_files }
     }
 }
