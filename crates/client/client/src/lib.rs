@@ -44,6 +44,7 @@ mod objects;
 mod request;
 mod retry;
 mod staging;
+mod upload_routes;
 
 pub use client::{Client, Config};
 pub use connection::{Proxy, Transport};

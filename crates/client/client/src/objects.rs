@@ -116,7 +116,7 @@ impl Client {
         Ok(ObjectOwners { nodes: nodes.into(), region: Some(Region::new(&urls)) })
     }
 
-    async fn region_urls(&self) -> Result<Arc<[String]>> {
+    pub(crate) async fn region_urls(&self) -> Result<Arc<[String]>> {
         if let Some((asked, urls)) = &mut *self.shared.owners.0.lock() {
             if asked.elapsed() > OWNERS_LIFETIME {
                 *asked = Instant::now();

@@ -20,12 +20,11 @@ use trunkline_model::{
 use trunkline_protocol::{Error, ErrorCode, LandRequest, NewChangeset, PackedObject, Result};
 
 use crate::Client;
+use crate::upload_routes::{UploadRoutes, UploadSlot};
 
 /// Each node on the way receives a whole batch before it passes the batch on, so a batch must take
 /// only milliseconds to send.
 const BATCH_BYTES: usize = 2 << 20;
-/// Enough for 400 MB/s if a batch takes two round trips of 40 ms, and 40 ms more in the nodes.
-const UPLOADS_AT_ONCE: usize = 24;
 /// Replicas refuse uploads while the blob store is far behind, and take them again as it makes room.
 const OVERLOAD_PATIENCE: Duration = Duration::from_secs(60);
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(500);
@@ -54,6 +53,8 @@ pub struct Staging {
     is_uploading: bool,
     sends_known_blobs: bool,
     is_for_draft: bool,
+    /// `None` until the first upload.
+    routes: Option<UploadRoutes>,
     uploads: JoinSet<Result<()>>,
 }
 
@@ -75,6 +76,7 @@ impl Client {
             is_uploading: false,
             sends_known_blobs: false,
             is_for_draft: false,
+            routes: None,
             uploads: JoinSet::new(),
         }
     }
@@ -137,8 +139,7 @@ impl Staging {
         self.batch.push(object);
         if self.batch_bytes >= BATCH_BYTES {
             self.is_uploading = true;
-            self.wait_until_fewer_than(UPLOADS_AT_ONCE).await?;
-            self.start_upload();
+            self.start_upload().await?;
         }
         Ok(())
     }
@@ -146,7 +147,7 @@ impl Staging {
     /// Waits for the uploads, and returns the objects to send inline in a [`LandRequest`].
     pub async fn finish(mut self) -> Result<Vec<PackedObject>> {
         if self.is_uploading && !self.batch.is_empty() {
-            self.start_upload();
+            self.start_upload().await?;
         }
         self.wait_until_fewer_than(1).await?;
         Ok(self.batch.into_iter().map(PackedObject::from).collect())
@@ -166,12 +167,21 @@ impl Staging {
             .await
     }
 
-    fn start_upload(&mut self) {
+    async fn start_upload(&mut self) -> Result<()> {
+        if self.routes.is_none() {
+            self.routes = Some(UploadRoutes::find(&self.client).await);
+        }
+        let slot = loop {
+            match self.routes.as_ref().and_then(UploadRoutes::try_reserve) {
+                Some(slot) => break slot,
+                None => self.wait_until_fewer_than(self.uploads.len()).await?,
+            }
+        };
         self.batch_bytes = 0;
         let batch = std::mem::take(&mut self.batch);
         let Staging { sends_known_blobs, is_for_draft, .. } = *self;
-        let client = self.client.clone();
-        self.uploads.spawn(BatchUpload { client, batch, sends_known_blobs, is_for_draft }.run());
+        self.uploads.spawn(BatchUpload { slot, batch, sends_known_blobs, is_for_draft }.run());
+        Ok(())
     }
 
     async fn wait_until_fewer_than(&mut self, uploads: usize) -> Result<()> {
@@ -187,7 +197,7 @@ impl Staging {
 }
 
 struct BatchUpload {
-    client: Client,
+    slot: UploadSlot,
     batch: Vec<Object>,
     sends_known_blobs: bool,
     is_for_draft: bool,
@@ -207,22 +217,24 @@ impl BatchUpload {
     }
 
     async fn attempt(&self) -> Result<()> {
-        let mut needed = self.batch.clone();
+        let (client, mut needed) = (&self.slot.client, self.batch.clone());
         if !self.sends_known_blobs {
             let is_blob = |object: &Object| object.kind() == ObjectKind::Blob;
             let describe = |blob: &Object| Chunk { blob: blob.id(), size: blob.plain_len() as u32 };
             let blobs = needed.iter().filter(|it| is_blob(it)).map(describe).collect();
+            let asked_at = Instant::now();
             let missing: HashSet<_> = HashSet::from_iter(match self.is_for_draft {
-                true => self.client.missing_draft_blobs(blobs).await?,
-                false => self.client.missing_blobs(blobs).await?,
+                true => client.missing_draft_blobs(blobs).await?,
+                false => client.missing_blobs(blobs).await?,
             });
+            self.slot.record_answer(asked_at.elapsed());
             needed.retain(|object| !is_blob(object) || missing.contains(&object.id()));
         }
         let needed = Vec::from_iter(needed.into_iter().map(PackedObject::from));
         match self.is_for_draft {
             _ if needed.is_empty() => Ok(()),
-            true => self.client.upload_for_draft(needed).await,
-            false => self.client.upload(needed).await,
+            true => client.upload_for_draft(needed).await,
+            false => client.upload(needed).await,
         }
     }
 }
