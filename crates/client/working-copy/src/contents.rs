@@ -222,7 +222,13 @@ impl<'a> ContentStore<'a> {
         let doomed = self.folder().with_extension("old");
         // Failures are ignored, because what is left behind only takes up space.
         let _ = fs::remove_dir_all(&doomed);
-        let _ = fs::rename(self.folder(), &doomed).and_then(|()| fs::remove_dir_all(&doomed));
+        if let Ok(entries) = fs::rename(self.folder(), &doomed).and_then(|()| fs::read_dir(&doomed))
+        {
+            // Removing a file may wait for the disk, and a large land leaves tens of thousands.
+            let paths = Vec::from_iter(entries.flatten().map(|entry| entry.path()));
+            let _ = parallel::map(&paths, 64, |path| fs::remove_file(path).at(path));
+            let _ = fs::remove_dir_all(&doomed);
+        }
     }
 
     pub(crate) fn is_local(&self, file: &FileEntry) -> bool {
