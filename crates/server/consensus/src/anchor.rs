@@ -10,7 +10,7 @@ pub struct Anchor {
     path: PathBuf,
     identity: (u64, u64),
     /// While it is open, no other file can get its inode number.
-    _file: File,
+    file: File,
 }
 
 impl Anchor {
@@ -18,7 +18,11 @@ impl Anchor {
     pub fn new(path: PathBuf) -> io::Result<Self> {
         let file = File::open(&path)?;
         let metadata = file.metadata()?;
-        Ok(Anchor { path, identity: (metadata.dev(), metadata.ino()), _file: file })
+        Ok(Anchor { path, identity: (metadata.dev(), metadata.ino()), file })
+    }
+
+    pub(crate) fn file(&self) -> &File {
+        &self.file
     }
 
     /// Fails with `NotFound` if the path has ceased to lead to that file.

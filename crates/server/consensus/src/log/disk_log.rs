@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use protobuf::well_known_types::BytesValue;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
+use rustix::fs::{Advice, fadvise};
 
 use super::{LogStore, LogWrite, StoredLog};
 use crate::Anchor;
@@ -23,6 +24,10 @@ const HEADER_KEY: &[u8] = b"header.v1";
 
 /// Reading one entry reads and checks the whole batch that it was written in.
 const BATCH_BYTES_MAX: usize = 4 << 20;
+/// After a larger write, the file's pages leave the page cache. The newest entries are in memory
+/// anyway, and the next write is quicker in pages that were just freed. A smaller write would not repay
+/// reading the file's last page again. See journal/075-uploads-beside-the-log.md.
+const UNCACHED_WRITE_BYTES: usize = 256 << 10;
 /// Where a file's header has its alignment: after a magic text and the version.
 const ALIGNMENT_AT: usize = 53 + 8;
 const INDEX_BYTES: usize = size_of::<u64>();
@@ -64,6 +69,11 @@ impl Anchors {
 
     fn log_file(folder: &Path, number: u64) -> io::Result<(Anchor, u64)> {
         Ok((Anchor::new(folder.join(format!("{number:016}.raftlog")))?, number))
+    }
+
+    /// This is only advice to the kernel, so a failure does not matter.
+    fn drop_cached_pages(&self) {
+        let _ = fadvise(self.newest.0.file(), 0, None, Advice::DontNeed);
     }
 
     fn check(&mut self) -> io::Result<()> {
@@ -135,9 +145,13 @@ impl LogStore for DiskLog {
     async fn write(&self, write: LogWrite) -> io::Result<()> {
         let anchors = self.anchors.clone();
         let write_and_check = move |engine: &Engine| {
+            let bytes: usize = write.entries.iter().map(Bytes::len).sum();
             let dropped_entries = write_batches(engine, write)?;
             // After the fsync, so that nothing is acknowledged which a restart would not find.
             anchors.lock().iter_mut().try_for_each(Anchors::check)?;
+            if bytes > UNCACHED_WRITE_BYTES {
+                anchors.lock().iter().for_each(Anchors::drop_cached_pages);
+            }
             Ok(dropped_entries)
         };
         if self.with_engine(write_and_check).await? {

@@ -16,6 +16,7 @@ use fjall::{
 use futures::TryStreamExt;
 use futures::executor::block_on;
 use futures::stream::BoxStream;
+use rustix::fs::{Advice, fadvise};
 use tokio::task::coop::unconstrained;
 use trunkline_consensus::Anchor;
 
@@ -155,6 +156,10 @@ impl Engine for Fjall {
                 ingestion.write(*key, *value).map_err(io_error)?;
             }
             ingestion.finish().map_err(io_error)?;
+            if bytes >= INGEST_BYTES / 4 {
+                // This is only advice to the kernel, so a failure does not matter.
+                let _ = drop_newest_values_from_cache(&self.keyspaces[table]);
+            }
         }
         Ok(())
     }
@@ -174,6 +179,17 @@ impl Engine for Fjall {
         let mut checks = folders.chain([self.anchor.check()]);
         !checks.any(|check| check.is_err_and(|cause| cause.kind() == ErrorKind::NotFound))
     }
+}
+
+/// Frees the cached pages of a table's newest file of large values. The next part of a long ingestion
+/// is then written into those pages, which is several times as fast as into memory that a virtual
+/// machine must first get from its host. See journal/075-uploads-beside-the-log.md.
+fn drop_newest_values_from_cache(keyspace: &Keyspace) -> io::Result<()> {
+    let folder = keyspace.path().join("blobs");
+    let names = fs::read_dir(&folder)?.flatten().map(|entry| entry.file_name());
+    let newest = names.filter_map(|name| name.to_str()?.parse::<u64>().ok()).max();
+    let file = File::open(folder.join(newest.ok_or(ErrorKind::NotFound)?.to_string()))?;
+    Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
 }
 
 impl TableOptions {
@@ -292,6 +308,19 @@ mod tests {
         let engine = folder.open(0).unwrap();
         assert_eq!(engine.get(0, b"kept").unwrap().as_deref(), Some(value));
         assert_eq!(engine.get(0, b"removed").unwrap(), None);
+    }
+
+    /// Ingestion ignores the error, so only this test would notice a change in `fjall`'s folders.
+    #[test]
+    fn the_file_of_ingested_values_is_found() {
+        let root = tempfile::tempdir().unwrap();
+        let database = fjall::Database::builder(root.path()).open().unwrap();
+        let table = TableOptions { name: "rows".into(), has_large_values: true };
+        let keyspace = database.keyspace(&table.name, || table.for_fjall()).unwrap();
+        let mut ingestion = keyspace.start_ingestion().unwrap();
+        ingestion.write("key", &[7; 999][..]).unwrap();
+        ingestion.finish().unwrap();
+        drop_newest_values_from_cache(&keyspace).unwrap();
     }
 
     /// Found by the fuzzer.

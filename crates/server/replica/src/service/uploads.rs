@@ -15,9 +15,9 @@ use super::contents::{LOGGED_OBJECT_BYTES_MAX, logged_bytes, verify};
 use super::{Replica, disk_error, unexpected};
 use crate::state::LiveState;
 
-/// Enough to keep the network, the log's disk and the applying thread busy at the same time. A small
-/// land waits behind at most this many entries of uploads from each replica.
-pub(super) const ENTRIES_AT_ONCE: usize = 8;
+/// A small land waits behind at most this many entries of uploads from each replica. Twice as many made
+/// an upload a tenth faster, and took small lands beyond 100 ms.
+pub(super) const ENTRIES_AT_ONCE: usize = 4;
 /// The least that an object counts against the upload quota, since it takes a block of a disk.
 const STORED_BYTES_MIN: usize = 4096;
 /// How long an upload waits for the blob store or the disk to catch up, before the caller is told to retry.
