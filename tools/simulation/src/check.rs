@@ -26,6 +26,10 @@ pub enum Violation {
     WrongRead(String),
     /// An answer was older than one that had been given before its request was sent.
     WentBack(String),
+    /// An acknowledged version, vote or check result is missing, or took effect twice.
+    LostRecord(String),
+    /// A land did not meet the policy before it, with the votes and results that stood then.
+    BrokenPolicy(String),
     /// The cluster did not recover by itself.
     Stuck(String),
     /// An assertion failed inside a replica.
@@ -35,8 +39,8 @@ pub enum Violation {
 /// A changeset of the trunk.
 pub(crate) struct Landed {
     id: ChangesetId,
-    /// Its land's place in the record.
-    land: usize,
+    /// Its land's place in the record, unless it is a reviewer's.
+    land: Option<usize>,
     changes: Vec<Change>,
 }
 
@@ -47,7 +51,7 @@ pub(crate) fn read_trunk(state: &State) -> Vec<Landed> {
     let read = |seq| {
         let record = trunkline_state::LandRecord::read(tables, Seq(seq)).ok()??;
         let changes = record.pages(tables).collect::<Result<Vec<_>, _>>().ok()?.concat();
-        let land = record.header.change_id.as_str().parse().ok()?;
+        let land = record.header.change_id.as_str().parse().ok();
         Some(Landed { id: record.id, land, changes })
     };
     (1..=head).map(|seq| read(seq).unwrap_or_else(|| panic!("number {seq} is a gap"))).collect()
@@ -79,10 +83,11 @@ pub(crate) fn check_contents(
 pub(crate) fn check_prefix(record: &Record, trunk: &[Landed]) -> Result<(), Violation> {
     for (index, land) in record.lands.iter().enumerate() {
         if let Some((_, Verdict::Landed(seq))) = land.verdict
-            && let Some(other) = trunk.get(seq as usize - 1).filter(|landed| landed.land != index)
+            && let Some(other) =
+                trunk.get(seq as usize - 1).filter(|landed| landed.land != Some(index))
         {
             return Err(Violation::LostLand(format!(
-                "{seq} was change {index}, and is {}",
+                "{seq} was change {index}, and is {:?}",
                 other.land
             )));
         }
@@ -93,11 +98,10 @@ pub(crate) fn check_prefix(record: &Record, trunk: &[Landed]) -> Result<(), Viol
 pub(crate) fn check(record: &Record, trunk: &[Landed]) -> Result<(), Violation> {
     let mut numbers = BTreeMap::new();
     for (seq, landed) in (1u64..).zip(trunk) {
-        if let Some(first) = numbers.insert(landed.land, seq) {
-            return Err(Violation::LandedTwice(format!(
-                "change {} is {first} and {seq}",
-                landed.land
-            )));
+        if let Some(land) = landed.land
+            && let Some(first) = numbers.insert(land, seq)
+        {
+            return Err(Violation::LandedTwice(format!("change {land} is {first} and {seq}")));
         }
     }
     for (index, land) in record.lands.iter().enumerate() {

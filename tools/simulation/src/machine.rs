@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_consensus::{Chunks, Digest, Machine, Snapshot, StagedState};
 use trunkline_replica::State;
-use trunkline_state::{Command, TokenId};
+use trunkline_state::{Command, EntryHeader, TokenId};
 
 use crate::Bug;
 use crate::disk::Disk;
@@ -44,6 +44,11 @@ impl Machine for SlowState {
         }
         if self.bug == Some(Bug::ContentsDroppedEarly) {
             commands.iter_mut().for_each(mark_everything);
+        }
+        if self.bug == Some(Bug::StaleJudgement) {
+            for command in &mut commands {
+                *command = EntryHeader::judged_by(command, self.state.info().policy_version)?;
+            }
         }
         let mut replies = self.state.apply(commands, meta).await?;
         replies.truncate(count);

@@ -8,7 +8,7 @@ use clap::Parser;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::fmt::format::Writer;
-use trunkline_simulation::LOG_TIME;
+use trunkline_simulation::{LOG_TIME, sweep, sweep_with_reviews};
 
 /// Runs the replicas under random faults. Set RUST_LOG=trunkline=info to follow one seed.
 #[derive(Parser)]
@@ -22,6 +22,9 @@ struct Args {
     /// How many to run at once.
     #[arg(long, default_value_t = 4)]
     threads: usize,
+    /// Also review and submit drafts, while the policy keeps changing.
+    #[arg(long)]
+    reviews: bool,
 }
 
 fn main() -> io::Result<ExitCode> {
@@ -35,7 +38,8 @@ fn main() -> io::Result<ExitCode> {
         .with_timer(stamp)
         .with_writer(io::stderr)
         .init();
-    let summary = trunkline_simulation::sweep(args.first..args.first + args.seeds, args.threads);
+    let sweep = if args.reviews { sweep_with_reviews } else { sweep };
+    let summary = sweep(args.first..args.first + args.seeds, args.threads);
     write!(io::stdout(), "{summary}")?;
     Ok(if summary.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -22,14 +22,16 @@ use crate::clients::{Land, Verdict};
 /// So short that uploads expire all the time, and some of them just as their land is judged.
 pub(crate) const UPLOAD_KEEP: Duration = Duration::from_secs(1);
 
-/// Every simulated client uses this token.
-static ADMIN: LazyLock<RequestContext> = LazyLock::new(|| {
-    let grant = Grant { name: "ada".into(), role: Role::Admin, paths: Vec::new(), acts_for: None };
+/// Every ordinary client uses this token.
+static ADMIN: LazyLock<RequestContext> = LazyLock::new(|| context_of("ada", Role::Admin, None));
+
+pub(crate) fn context_of(name: &str, role: Role, acts_for: Option<&str>) -> RequestContext {
+    let grant =
+        Grant { name: name.into(), role, paths: Vec::new(), acts_for: acts_for.map(Into::into) };
     let caller =
         Caller { grant, serial: 1, issuer: None, expires: Timestamp::MAX, token: String::new() };
-    let token = Arc::new(VerifiedToken { caller });
-    RequestContext { token, budget: Budget::unlimited() }
-});
+    RequestContext { token: Arc::new(VerifiedToken { caller }), budget: Budget::unlimited() }
+}
 
 /// `None` stands for a retryable error.
 pub(crate) type Answer = Option<Fact>;

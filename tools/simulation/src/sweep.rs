@@ -22,6 +22,8 @@ pub struct Summary {
     pub reads: u64,
     /// Files of acknowledged lands that were read back.
     pub files_read: u64,
+    /// Submits of drafts that were answered with a trunk number.
+    pub submitted: u64,
     /// Covers all that the clients saw, and when.
     pub fingerprint: [u8; 32],
     runs: u64,
@@ -41,7 +43,11 @@ pub fn run(seed: u64, options: Options) -> Summary {
         Summary {
             violations: violation.map(|violation| (seed, violation)).into_iter().collect(),
             acknowledged: record.acknowledgements().len() as u64,
-            fingerprint: blake3::hash(format!("{record:?}").as_bytes()).into(),
+            fingerprint: blake3::hash(
+                format!("{record:?} {:?}", world.reviewers.record).as_bytes(),
+            )
+            .into(),
+            submitted: world.reviewers.submitted() as u64,
             runs: 1,
             simulated: world.now(),
             lands: record.lands.len() as u64,
@@ -63,13 +69,23 @@ pub fn run(seed: u64, options: Options) -> Summary {
 
 /// Runs many seeds: the even ones on three replicas, the odd ones on five.
 pub fn sweep(seeds: Range<u64>, threads: usize) -> Summary {
+    run_many(seeds, threads, false)
+}
+
+/// Like [`sweep`], with drafts being reviewed and submitted as well.
+pub fn sweep_with_reviews(seeds: Range<u64>, threads: usize) -> Summary {
+    run_many(seeds, threads, true)
+}
+
+fn run_many(seeds: Range<u64>, threads: usize, has_reviews: bool) -> Summary {
     let (seeds, total) = (Mutex::new(seeds), Mutex::new(Summary::default()));
     let next_seed = || seeds.lock().next();
     thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
-                    let summary = run(seed, Options::new(if seed % 2 == 0 { 3 } else { 5 }));
+                    let options = Options::new(if seed % 2 == 0 { 3 } else { 5 });
+                    let summary = run(seed, Options { has_reviews, ..options });
                     total.lock().add(summary);
                 }
             });
@@ -83,6 +99,7 @@ impl Summary {
         self.violations.extend(other.violations);
         self.acknowledged += other.acknowledged;
         self.fingerprint.iter_mut().zip(other.fingerprint).for_each(|(own, other)| *own ^= other);
+        self.submitted += other.submitted;
         self.runs += other.runs;
         self.simulated += other.simulated;
         self.lands += other.lands;
@@ -100,6 +117,7 @@ impl fmt::Display for Summary {
         writeln!(f, "seeds        {}", self.runs)?;
         writeln!(f, "simulated    {} s", self.simulated.as_secs())?;
         writeln!(f, "lands        {} sent, {} accepted", self.lands, self.acknowledged)?;
+        writeln!(f, "submits      {} answered with a number", self.submitted)?;
         writeln!(f, "reads        {} of the head, {} of files", self.reads, self.files_read)?;
         writeln!(f, "snapshots    {} that carried contents", self.backlogs_installed)?;
         writeln!(f, "faults       {}", self.faults.values().sum::<u64>())?;

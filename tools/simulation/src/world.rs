@@ -18,6 +18,7 @@ use crate::clients::Clients;
 use crate::disk::Disk;
 use crate::host::Host;
 use crate::network::Network;
+use crate::reviews::{self, Reviewers};
 use crate::store::{Store, StoreHealth};
 
 const TICK: Duration = Duration::from_millis(2);
@@ -40,6 +41,8 @@ pub enum Bug {
     ContentsDroppedEarly,
     /// A replica that catches up by snapshot does not get the contents that are not stored yet.
     SnapshotWithoutContents,
+    /// A land counts as judged by the current policies, whichever it was judged by.
+    StaleJudgement,
 }
 
 /// What to simulate.
@@ -51,12 +54,14 @@ pub struct Options {
     pub configure: fn(&mut Config),
     /// The bug to plant.
     pub bug: Option<Bug>,
+    /// Whether drafts are reviewed and submitted beside the ordinary lands.
+    pub has_reviews: bool,
 }
 
 impl Options {
     /// No bug is planted.
     pub fn new(replicas: usize) -> Self {
-        Self { replicas, configure: |_| {}, bug: None }
+        Self { replicas, configure: |_| {}, bug: None, has_reviews: false }
     }
 }
 
@@ -66,6 +71,7 @@ pub struct World {
     pub(crate) network: Arc<Mutex<Network>>,
     pub(crate) store: Arc<Store>,
     pub(crate) clients: Clients,
+    pub(crate) reviewers: Reviewers,
     pub(crate) random: StdRng,
     pub(crate) options: Options,
     now: Duration,
@@ -79,6 +85,7 @@ impl World {
             network: Arc::default(),
             store: Store::new(seed),
             clients: Clients::default(),
+            reviewers: Reviewers::default(),
             random: StdRng::seed_from_u64(seed),
             options,
             now: Duration::ZERO,
@@ -101,17 +108,24 @@ impl World {
         // Small, so that logs are cut and snapshots sent all the time.
         config.log_keep_count = self.random.random_range(5..100);
         config.log_cache_bytes = self.random.random_range(0..20_000);
+        if self.options.has_reviews {
+// Only then does the cluster reach the feature level of drafts.
+config.software = trunkline_replica::software();
+}
         (self.options.configure)(&mut config);
         let disk = Disk::default();
         disk.contents().skips_fsync = self.options.bug == Some(Bug::AckBeforeFsync);
         // With the blob store down, the smaller backlog fills in a few seconds.
         let backlog_bytes_max = if self.random.random_bool(0.2) { 4000 } else { u64::MAX };
-        let limits = Limits {
+        let mut limits = Limits {
             backlog_bytes_max,
             upload_backlog_bytes_max: backlog_bytes_max,
             upload_keep_s: crate::requests::UPLOAD_KEEP.as_secs(),
             ..Limits::default()
         };
+        if self.options.has_reviews {
+            limits.week_s = reviews::WEEK.as_secs();
+        }
         let last_info = StateInfo::default();
         self.hosts.push(Host {
             config,
@@ -139,6 +153,9 @@ impl World {
             host.step(TICK);
         }
         self.clients.step(self.now, &self.hosts, &mut self.random);
+        if self.options.has_reviews {
+            self.reviewers.step(self.now, &self.hosts, &mut self.random);
+        }
     }
 
     /// Lets time pass.
@@ -277,7 +294,8 @@ impl World {
         self.set_store(StoreHealth::Up);
         self.direct_clients_to(&[]);
         self.settle()?;
-        self.clients.is_winding_down = true;
+        (self.clients.is_winding_down, self.reviewers.is_winding_down) = (true, true);
+        self.run_until("every reviewer has an answer", |world| world.reviewers.are_idle())?;
         self.run_until("every land has a verdict", |world| world.clients.are_idle())?;
         let running = self.running_states();
         let all = |condition: fn(StateInfo, StateInfo) -> bool| {
@@ -293,6 +311,10 @@ impl World {
         self.run_until("the contents are stored", all(|own, _| own.objects_to_store() == 0))?;
         self.run_until("unnamed uploads expire", all(|own, _| own.uploads.unstored_bytes == 0))?;
         self.check_contents()?;
-        self.run_until("the states are equal", all(|own, first| own == first))
+        self.run_until("the states are equal", all(|own, first| own == first))?;
+        // A waiting submit may have landed meanwhile.
+        self.run_until("its contents are stored", all(|own, _| own.objects_to_store() == 0))?;
+        let check = |state| reviews::check(&self.reviewers.record, state, &self.store);
+        running.first().filter(|_| self.options.has_reviews).map_or(Ok(()), check)
     }
 }

@@ -8,7 +8,7 @@ use crate::{Outcome, assert_lands, busy_cluster};
 fn every_disk_is_replaced(health: StoreHealth, bug: Option<Bug>) -> Outcome {
     let short_log = |config: &mut trunkline_consensus::Config| config.log_keep_count = 5;
     let (mut world, hosts) =
-        busy_cluster::<3>(1, Options { configure: short_log, bug, replicas: 3 })?;
+        busy_cluster::<3>(1, Options { configure: short_log, bug, ..Options::new(3) })?;
     world.set_store(health);
     assert_lands(&mut world);
     let backlog = world.backlog(hosts[0]);

@@ -5,6 +5,7 @@ mod contents;
 mod disks;
 mod membership;
 mod overrides;
+mod reviews;
 mod rollback;
 mod seeds;
 

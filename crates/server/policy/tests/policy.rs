@@ -1,0 +1,129 @@
+//! The rules of `docs/reference/policy.md`, one by one.
+
+use trunkline_model::{
+    Actor, ChangeId, ChangesDigest, CheckReport, CheckResult, DraftVersion, RepoPath, Review,
+    Revision, Seq, Timestamp, VersionNumber, Vote,
+};
+use trunkline_policy::{DraftReview, Evidence, Exemptions, Policies, Policy, TouchedFile};
+use trunkline_protocol::Need;
+
+fn policies(files: &[(&str, &str)]) -> Policies {
+    let mut policies = Policies::default();
+    for (folder, text) in files {
+        policies.set(&folder.parse().unwrap(), Some(text), false);
+    }
+    policies
+}
+
+/// `"agent:ada"` is the token `agent`, made for `ada`.
+fn actor(name: &str) -> Actor {
+    let (name, acts_for) = name.split_once(':').map_or((name, None), |(name, of)| (name, Some(of.into())));
+    Actor { name: name.into(), acts_for }
+}
+
+/// Every file has 100 bytes.
+fn judge(policies: &Policies, paths: &str, evidence: Evidence<'_>) -> Vec<String> {
+    let mut paths = Vec::<RepoPath>::from_iter(paths.split(' ').map(|path| path.parse().unwrap()));
+    paths.sort();
+    let files = Vec::from_iter(paths.into_iter().map(|path| TouchedFile::new(path, Some(100))));
+    let needs = policies.govern(&files, Exemptions::default()).needs(&ChangeId::new("id").unwrap(), evidence);
+    let describe = |it: Need| format!("{:?} {} of {} from {}", it.kind, it.check.unwrap_or(it.approvals.unwrap_or(0).to_string()), it.paths.join(","), it.who.join(","));
+    needs.into_iter().map(describe).collect()
+}
+
+fn direct(policies: &Policies, name: &str, paths: &str) -> Vec<String> {
+    judge(policies, paths, Evidence::Direct(&actor(name)))
+}
+
+/// The draft is by `ada`. Its version 3 is a rebase of its version 2.
+fn drafted(policies: &Policies, approvers: &[&str], results: &[(&str, u64, bool)]) -> Vec<String> {
+    let version = DraftVersion {
+        number: VersionNumber(3),
+        draft: ChangeId::new("id").unwrap(),
+        base: Seq::ZERO,
+        parent: None,
+        message: String::new(),
+        actor: actor("ada"),
+        time: Timestamp(0),
+        change_count: 1,
+        rebase_of: Some(VersionNumber(2)),
+        digest: ChangesDigest([0; 32]),
+        week: 0,
+    };
+    let approval = |name: &&str| Review { actor: actor(name), vote: Vote::Approve, version: version.number };
+    let report = |&(name, tested, passed): &(&str, u64, bool)| {
+        let version = VersionNumber(tested);
+        let result = CheckResult { name: "test".into(), at: Revision::Draft(version), passed, link: None };
+        CheckReport { actor: actor(name), result, version }
+    };
+    let (reviews, checks) = (Vec::from_iter(approvers.iter().map(approval)), Vec::from_iter(results.iter().map(report)));
+    let review = DraftReview { version: &version, authors: &["ada".into()], reviews: &reviews, checks: &checks };
+    judge(policies, "a", Evidence::Draft(review))
+}
+
+const NOTHING: [&str; 0] = [];
+
+#[test]
+fn owners_are_inherited_until_a_folder_says_otherwise_but_checks_and_sizes_always_are() {
+    let policies = policies(&[
+        ("", "owners = ['root']\napprovals = 2\ndirect = ['bot']\nmax_file_bytes = 99\n[check.lint]\nby = 'ci'"),
+        ("a", "owners = ['olga']\nmax_file_bytes = 100"),
+        ("a/own", "owners = ['sam']\ninherit = false\n[check.test]\nby = 'ci'"),
+    ]);
+    let expected = [
+        "Approval 1 of a/own/x/y from sam",
+        "Approval 2 of a/owner,a/x from olga,root",
+        "Approval 2 of ab/x from root",
+        "Check lint of a/own/x/y,a/owner,a/x,ab/x from ci",
+        "Check test of a/own/x/y from ci",
+        "SmallerFile 0 of ab/x from ",
+    ];
+    assert_eq!(direct(&policies, "ada", "a/own/x/y a/owner a/x ab/x"), expected);
+    assert_eq!(direct(&policies, "bot", "a/x"), NOTHING);
+    assert_eq!(direct(&policies, "bot", "a/own/x").len(), 3);
+}
+
+#[test]
+fn approvals_count_people_and_not_tokens() {
+    let owned = policies(&[("", "owners = ['@team']\napprovals = 2\n[groups]\nteam = ['ada', 'olga', 'bot', 'pat']")]);
+    assert_eq!(drafted(&owned, &["ada", "olga", "bot:olga", "sam", "@team"], &[]), ["Approval 1 of a from pat"]);
+    assert_eq!(drafted(&owned, &["olga", "bot:ada", "helper:pat"], &[]), ["Approval 1 of a from bot,pat"]);
+    assert_eq!(drafted(&owned, &["olga", "pat"], &[]), NOTHING);
+
+    let unowned = policies(&[("", "approvals = 1")]);
+    assert_eq!(drafted(&unowned, &["bot:ada"], &[]), ["Approval 1 of a from "]);
+    assert_eq!(drafted(&unowned, &["sam"], &[]), NOTHING);
+}
+
+#[test]
+fn a_group_that_is_gone_or_a_file_that_does_not_parse_lets_nobody_approve() {
+    for text in ["owners = ['@gone']", "a syntax from a later version"] {
+        assert_eq!(drafted(&policies(&[("", text)]), &["sam", "@gone", "@"], &[]), ["Approval 1 of a from "]);
+    }
+}
+
+#[test]
+fn the_last_result_for_the_newest_tested_version_decides_a_check() {
+    let policies = policies(&[("", "[check.test]\nby = '@ci'\n[groups]\nci = ['one', 'two']")]);
+    let passes = |results| drafted(&policies, &[], results).is_empty();
+    assert!(passes(&[("one", 2, true)]));
+    assert!(passes(&[("one", 3, false), ("two", 3, true)]));
+    assert!(!passes(&[("one", 3, true), ("two", 3, false)]));
+    assert!(!passes(&[("one", 3, false), ("two", 2, true)]));
+    assert!(!passes(&[("one", 1, true)]));
+    assert!(!passes(&[("sam", 3, true)]));
+}
+
+#[test]
+fn many_policy_files_at_once_need_an_administrator() {
+    let policies = policies(&[("elsewhere", "owners = ['olga']")]);
+    let paths = |count| Vec::from_iter((10..10 + count).map(|n| format!("{n}/POLICY"))).join(" ");
+    assert_eq!(direct(&policies, "ada", &paths(64)), NOTHING);
+    assert_eq!(direct(&policies, "ada", &paths(65)), ["Approval 0 of 74/POLICY from "]);
+}
+
+#[test]
+fn an_error_names_its_line() {
+    let error = Policy::parse("owners = ['ada']\naprovals = 2", true).unwrap_err().to_string();
+    assert!(error.starts_with("line 2: unknown field `aprovals`"), "{error}");
+}

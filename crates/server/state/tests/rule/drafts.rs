@@ -1,0 +1,186 @@
+//! Policies and drafts, when entries race, come twice or come late.
+
+use bytes::Bytes;
+use trunkline_model::{
+    Actor, ChangeId, Comment, DraftChange, DraftVersion, Extensions, RetryId, Seq, Timestamp,
+    VersionNumber, Vote,
+};
+use trunkline_state::{
+    Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, DraftRecord, ENTRY_BYTES,
+    EntryHeader, NewVersion, Outcome, PolicyEdit, Proposal, Refusal, Reply, policies_in_force,
+};
+
+use crate::support::{Trunk, changes, header, path, proposal, token};
+
+fn raised() -> Trunk {
+    let mut trunk = Trunk::default();
+    trunk.command(Command::RaiseFeatureLevel(DRAFTS_FEATURE_LEVEL)).unwrap();
+    trunk
+}
+
+fn entry(proposal: Proposal, policy_version: Option<u64>) -> Bytes {
+    EntryHeader::judged_by(&proposal.into_entries(Vec::new()).verdict, policy_version).unwrap()
+}
+
+/// A land on the head that writes a folder's `POLICY`.
+fn policy_edit(trunk: &Trunk, id: &str, folder: &str) -> Proposal {
+    let edit = PolicyEdit { folder: path(folder), text: Some(id.into()), is_imported: false };
+    let mut header = header(id);
+    header.extensions.insert(Extensions::POLICY_EDITS, PolicyEdit::encode_all(vec![edit]));
+    let list = changes(format!("{folder}/POLICY").trim_start_matches('/'));
+    Proposal::new(token(0), trunk.info().head, [(header, &list)]).unwrap()
+}
+
+fn set_policy(trunk: &mut Trunk, folder: &str) {
+    let (id, version) = (format!("policy {}", trunk.info().head), trunk.info().policy_version);
+    trunk.apply(entry(policy_edit(trunk, &id, folder), version)).unwrap();
+}
+
+#[test]
+fn lands_go_on_across_the_rise_and_must_be_judged_once_a_policy_exists() {
+    let mut trunk = Trunk::default();
+    let asserting = || proposal(0, &[("asserting", "b")]).unwrap().with_unchanged(vec![path("c")]);
+    let too_early = Err(Refusal::FeatureNotEnabled(DRAFTS_FEATURE_LEVEL));
+    assert_eq!(trunk.send(asserting().into_entries_of(Vec::new(), 40)), too_early);
+    assert_eq!(trunk.send(policy_edit(&trunk, "early", "").into_entries(Vec::new())), too_early);
+    assert_eq!(trunk.land(0, "an ordinary file", "POLICY"), Ok(1));
+
+    trunk.command(Command::RaiseFeatureLevel(DRAFTS_FEATURE_LEVEL)).unwrap();
+    assert_eq!(trunk.land(1, "proposed before the rise", "a"), Ok(2));
+    assert_eq!(trunk.send(asserting().into_entries(Vec::new())), Ok(3));
+    assert_eq!(policies_in_force(&trunk.0).unwrap(), []);
+
+    set_policy(&mut trunk, "lib");
+    assert_eq!(trunk.land(4, "not judged", "elsewhere"), Err(Refusal::PolicyChanged));
+}
+
+#[test]
+fn a_judgement_is_lost_only_to_a_policy_that_concerns_the_land() {
+    let holds_after = |changed: &str, land: &dyn Fn(&Trunk) -> Proposal| {
+        let mut trunk = raised();
+        set_policy(&mut trunk, "first");
+        set_policy(&mut trunk, changed);
+        (0..100).for_each(|_| set_policy(&mut trunk, "busy"));
+        let reply = trunk.apply(entry(land(&trunk), Some(1)));
+        assert!(matches!(reply, Ok(_) | Err(Refusal::PolicyChanged)), "{reply:?}");
+        reply.is_ok()
+    };
+    let files = |_: &Trunk| proposal(0, &[("1", "a/b/c a/bb/d"), ("2", "e/f")]).unwrap();
+    let policy = |trunk: &Trunk| policy_edit(trunk, "edit", "a/b");
+    for (changed, holds_for_files, holds_for_policy) in [
+        ("", false, false),
+        ("a", false, false),
+        ("a/b", false, false),
+        ("a/bb", false, true),
+        ("e", false, true),
+        ("a/b/deep/down", true, false),
+        ("a/bbb", true, true),
+        ("b", true, true),
+    ] {
+        let holds = (holds_after(changed, &files), holds_after(changed, &policy));
+        assert_eq!(holds, (holds_for_files, holds_for_policy), "{changed:?}");
+    }
+}
+
+#[test]
+fn a_long_land_that_is_judged_again_sends_only_its_last_entry_again() {
+    let mut trunk = raised();
+    let long = proposal(0, &[("long", "lib/a lib/b")]).unwrap().into_entries_of(Vec::new(), 40);
+    long.ahead.into_iter().for_each(|fragment| assert!(trunk.command(fragment).is_ok()));
+    set_policy(&mut trunk, "lib");
+    assert_eq!(trunk.apply(long.verdict.clone()), Err(Refusal::PolicyChanged));
+    let judged_again = EntryHeader::judged_by(&long.verdict, Some(1)).unwrap();
+    assert_eq!(trunk.apply(judged_again), Ok(Outcome::Landed(Seq(2))));
+}
+
+fn id() -> ChangeId {
+    ChangeId::new("draft").unwrap()
+}
+
+fn actor(name: &str) -> Actor {
+    Actor { name: name.into(), acts_for: None }
+}
+
+fn act(trunk: &mut Trunk, name: &str, retry_id: &str, operation: DraftOperation) -> Reply {
+    let (token, actor, retry_id) = (Some(token(0)), actor(name), RetryId::of(retry_id));
+    let command = DraftCommand { token, actor, time: Timestamp(0), id: id(), retry_id, operation };
+    trunk.apply(command.into_entries(ENTRY_BYTES).verdict)
+}
+
+fn save(previous: Option<u64>) -> DraftOperation {
+    let list = changes("a");
+    let version = DraftVersion {
+        number: VersionNumber::default(),
+        draft: id(),
+        base: Seq::ZERO,
+        parent: None,
+        message: String::new(),
+        actor: actor("ada"),
+        time: Timestamp(0),
+        change_count: 1,
+        rebase_of: None,
+        digest: list.digest(),
+        week: 0,
+    };
+    let changes = [DraftChange { change: list[0].clone(), before: None, unchanged_since: None }];
+    DraftOperation::Save(Box::new(NewVersion::new(previous.map(VersionNumber), version, &changes, Vec::new())))
+}
+
+fn review(vote: Option<Vote>, comment_bytes: usize, is_owner: bool) -> DraftOperation {
+    let comment = Comment { text: "x".repeat(comment_bytes), ..Comment::default() };
+    let comments = Vec::from_iter((comment_bytes > 0).then_some(comment));
+    DraftOperation::Review { version: VersionNumber(1), vote, comments, resolutions: Vec::new(), is_owner }
+}
+
+fn record(trunk: &Trunk) -> DraftRecord {
+    DraftRecord::read(&trunk.0, &id()).unwrap().unwrap()
+}
+
+#[test]
+fn a_late_copy_of_a_command_does_not_undo_a_later_command() {
+    let mut trunk = raised();
+    let first = act(&mut trunk, "ada", "1", save(None));
+    act(&mut trunk, "ada", "2", save(Some(1))).unwrap();
+    assert_eq!(act(&mut trunk, "ada", "1", save(None)), first);
+    assert_eq!(act(&mut trunk, "bob", "1", save(Some(1))), Err(Refusal::DraftChanged));
+    for (retry_id, vote) in [("1", Vote::Approve), ("2", Vote::Withdraw), ("1", Vote::Approve)] {
+        act(&mut trunk, "olga", retry_id, review(Some(vote), 0, true)).unwrap();
+    }
+    let record = record(&trunk);
+    assert_eq!((record.versions.len(), record.reviews[0].vote, record.events), (2, Vote::Withdraw, vec![1, 2, 3, 4]));
+}
+
+#[test]
+fn a_submit_is_refused_if_a_vote_came_after_it_was_judged_but_not_if_a_comment_did() {
+    let mut trunk = raised();
+    act(&mut trunk, "ada", "1", save(None)).unwrap();
+    let judge = |trunk: &Trunk| {
+        let revisions = Some(vec![record(trunk).revision]);
+        entry(proposal(0, &[("draft", "a")]).unwrap().with_draft_revisions(revisions), None)
+    };
+    let submit = judge(&trunk);
+    act(&mut trunk, "olga", "1", review(Some(Vote::Withdraw), 0, true)).unwrap();
+    assert_eq!(trunk.apply(submit), Err(Refusal::DraftChanged));
+
+    let submit = judge(&trunk);
+    act(&mut trunk, "olga", "2", review(None, 10, true)).unwrap();
+    assert_eq!(trunk.apply(submit), Ok(Outcome::Landed(Seq(1))));
+    assert_eq!(act(&mut trunk, "olga", "3", review(Some(Vote::Block), 0, true)), Err(Refusal::DraftLanded(Seq(1))));
+    assert_eq!(record(&trunk).landed_version, Some(VersionNumber(1)));
+}
+
+#[test]
+fn a_flood_of_comments_keeps_neither_an_author_from_saving_nor_an_owner_from_blocking() {
+    let mut trunk = raised();
+    act(&mut trunk, "ada", "1", save(None)).unwrap();
+    let flood = |trunk: &mut Trunk, name, is_owner| {
+        let comment = |n: u32| act(trunk, name, &format!("flood {n}"), review(None, 60_000, is_owner));
+        assert_eq!((0..100).map(comment).find_map(Result::err), Some(Refusal::DraftFull));
+    };
+    flood(&mut trunk, "stranger", false);
+    act(&mut trunk, "ada", "2", save(Some(1))).unwrap();
+    flood(&mut trunk, "ada", true);
+    act(&mut trunk, "olga", "1", review(Some(Vote::Block), 0, true)).unwrap();
+    flood(&mut trunk, "olga", true);
+    act(&mut trunk, "olga", "2", review(Some(Vote::Withdraw), 0, true)).unwrap();
+}
