@@ -109,9 +109,9 @@ impl World {
         config.log_keep_count = self.random.random_range(5..100);
         config.log_cache_bytes = self.random.random_range(0..20_000);
         if self.options.has_reviews {
-// Only then does the cluster reach the feature level of drafts.
-config.software = trunkline_replica::software();
-}
+            // Only then does the cluster reach the feature level of drafts.
+            config.software = trunkline_replica::software();
+        }
         (self.options.configure)(&mut config);
         let disk = Disk::default();
         disk.contents().skips_fsync = self.options.bug == Some(Bug::AckBeforeFsync);

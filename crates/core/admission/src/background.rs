@@ -58,4 +58,16 @@ mod tests {
         assert!(admit(Workload::Land).is_err() && background.must_yield_for("ada"));
         assert!(!background.must_yield_for("bob"));
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn drafts_give_way_to_queueing_lands_but_one_flood_does_not_stop_all_reviews() {
+        let node = Admission::new(&Limits { land_requests: 1, ..Limits::default() });
+        let admit = |caller: &str, workload| node.admit(&caller.into(), workload, false).ok();
+        let drafts_admitted =
+            |caller| Vec::from_iter((0..100).map_while(|_| admit(caller, Workload::Draft))).len();
+        assert_eq!(drafts_admitted("ada"), 100);
+        let lands = [admit("ada", Workload::Land), admit("ada", Workload::Land)];
+        assert!(lands[1].is_none());
+        assert_eq!([drafts_admitted("ada"), drafts_admitted("bob")], [0, 16]);
+    }
 }

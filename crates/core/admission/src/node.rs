@@ -7,6 +7,7 @@ use metrics::{Counter, counter, gauge};
 
 use crate::caller_memory::CallerMemories;
 use crate::land_queue::LandQueues;
+use crate::limits::DRAFTS_WHILE_LANDS_QUEUE;
 use crate::quota::DailyQuota;
 use crate::{BackgroundPriority, Budget, FairPool, Limits, Refusal, Resource, Workload};
 
@@ -62,7 +63,7 @@ impl Admission {
         workload: Workload,
         is_administrator: bool,
     ) -> Result<Budget, Refusal> {
-        if workload == Workload::Draft && self.land_queues.congested_until().is_some() {
+        if workload == Workload::Draft && self.must_drafts_yield(caller) {
             return Err(self.refuse(workload, Resource::Requests));
         }
         let (open, is_land) = (self.pool(workload, Resource::Requests), workload == Workload::Land);
@@ -79,6 +80,14 @@ impl Admission {
                 Err(self.refuse(workload, Resource::Requests))
             }
         }
+    }
+
+    /// Drafts give way while lands are queueing. A few still get in, because under a policy a draft
+    /// is the only way to land, and one caller's flood must not stop everyone else's work.
+    fn must_drafts_yield(&self, caller: &str) -> bool {
+        self.land_queues.congested_until().is_some()
+            && (self.land_queues.is_congested_for(caller)
+                || self.used(Workload::Draft, Resource::Requests) >= DRAFTS_WHILE_LANDS_QUEUE)
     }
 
     /// Tells this node's background work when to yield.

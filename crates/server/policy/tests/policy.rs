@@ -17,7 +17,8 @@ fn policies(files: &[(&str, &str)]) -> Policies {
 
 /// `"agent:ada"` is the token `agent`, made for `ada`.
 fn actor(name: &str) -> Actor {
-    let (name, acts_for) = name.split_once(':').map_or((name, None), |(name, of)| (name, Some(of.into())));
+    let (name, acts_for) =
+        name.split_once(':').map_or((name, None), |(name, of)| (name, Some(of.into())));
     Actor { name: name.into(), acts_for }
 }
 
@@ -26,8 +27,18 @@ fn judge(policies: &Policies, paths: &str, evidence: Evidence<'_>) -> Vec<String
     let mut paths = Vec::<RepoPath>::from_iter(paths.split(' ').map(|path| path.parse().unwrap()));
     paths.sort();
     let files = Vec::from_iter(paths.into_iter().map(|path| TouchedFile::new(path, Some(100))));
-    let needs = policies.govern(&files, Exemptions::default()).needs(&ChangeId::new("id").unwrap(), evidence);
-    let describe = |it: Need| format!("{:?} {} of {} from {}", it.kind, it.check.unwrap_or(it.approvals.unwrap_or(0).to_string()), it.paths.join(","), it.who.join(","));
+    let needs = policies
+        .govern(&files, Exemptions::default())
+        .needs(&ChangeId::new("id").unwrap(), evidence);
+    let describe = |it: Need| {
+        format!(
+            "{:?} {} of {} from {}",
+            it.kind,
+            it.check.unwrap_or(it.approvals.unwrap_or(0).to_string()),
+            it.paths.join(","),
+            it.who.join(",")
+        )
+    };
     needs.into_iter().map(describe).collect()
 }
 
@@ -50,14 +61,24 @@ fn drafted(policies: &Policies, approvers: &[&str], results: &[(&str, u64, bool)
         digest: ChangesDigest([0; 32]),
         week: 0,
     };
-    let approval = |name: &&str| Review { actor: actor(name), vote: Vote::Approve, version: version.number };
+    let approval =
+        |name: &&str| Review { actor: actor(name), vote: Vote::Approve, version: version.number };
     let report = |&(name, tested, passed): &(&str, u64, bool)| {
         let version = VersionNumber(tested);
-        let result = CheckResult { name: "test".into(), at: Revision::Draft(version), passed, link: None };
+        let result =
+            CheckResult { name: "test".into(), at: Revision::Draft(version), passed, link: None };
         CheckReport { actor: actor(name), result, version }
     };
-    let (reviews, checks) = (Vec::from_iter(approvers.iter().map(approval)), Vec::from_iter(results.iter().map(report)));
-    let review = DraftReview { version: &version, authors: &["ada".into()], reviews: &reviews, checks: &checks };
+    let (reviews, checks) = (
+        Vec::from_iter(approvers.iter().map(approval)),
+        Vec::from_iter(results.iter().map(report)),
+    );
+    let review = DraftReview {
+        version: &version,
+        authors: &["ada".into()],
+        reviews: &reviews,
+        checks: &checks,
+    };
     judge(policies, "a", Evidence::Draft(review))
 }
 
@@ -66,7 +87,10 @@ const NOTHING: [&str; 0] = [];
 #[test]
 fn owners_are_inherited_until_a_folder_says_otherwise_but_checks_and_sizes_always_are() {
     let policies = policies(&[
-        ("", "owners = ['root']\napprovals = 2\ndirect = ['bot']\nmax_file_bytes = 99\n[check.lint]\nby = 'ci'"),
+        (
+            "",
+            "owners = ['root']\napprovals = 2\ndirect = ['bot']\nmax_file_bytes = 99\n[check.lint]\nby = 'ci'",
+        ),
         ("a", "owners = ['olga']\nmax_file_bytes = 100"),
         ("a/own", "owners = ['sam']\ninherit = false\n[check.test]\nby = 'ci'"),
     ]);
@@ -85,9 +109,18 @@ fn owners_are_inherited_until_a_folder_says_otherwise_but_checks_and_sizes_alway
 
 #[test]
 fn approvals_count_people_and_not_tokens() {
-    let owned = policies(&[("", "owners = ['@team']\napprovals = 2\n[groups]\nteam = ['ada', 'olga', 'bot', 'pat']")]);
-    assert_eq!(drafted(&owned, &["ada", "olga", "bot:olga", "sam", "@team"], &[]), ["Approval 1 of a from pat"]);
-    assert_eq!(drafted(&owned, &["olga", "bot:ada", "helper:pat"], &[]), ["Approval 1 of a from bot,pat"]);
+    let owned = policies(&[(
+        "",
+        "owners = ['@team']\napprovals = 2\n[groups]\nteam = ['ada', 'olga', 'bot', 'pat']",
+    )]);
+    assert_eq!(
+        drafted(&owned, &["ada", "olga", "bot:olga", "sam", "@team"], &[]),
+        ["Approval 1 of a from pat"]
+    );
+    assert_eq!(
+        drafted(&owned, &["olga", "bot:ada", "helper:pat"], &[]),
+        ["Approval 1 of a from bot,pat"]
+    );
     assert_eq!(drafted(&owned, &["olga", "pat"], &[]), NOTHING);
 
     let unowned = policies(&[("", "approvals = 1")]);
@@ -98,7 +131,10 @@ fn approvals_count_people_and_not_tokens() {
 #[test]
 fn a_group_that_is_gone_or_a_file_that_does_not_parse_lets_nobody_approve() {
     for text in ["owners = ['@gone']", "a syntax from a later version"] {
-        assert_eq!(drafted(&policies(&[("", text)]), &["sam", "@gone", "@"], &[]), ["Approval 1 of a from "]);
+        assert_eq!(
+            drafted(&policies(&[("", text)]), &["sam", "@gone", "@"], &[]),
+            ["Approval 1 of a from "]
+        );
     }
 }
 

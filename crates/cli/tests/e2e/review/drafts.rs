@@ -3,18 +3,22 @@
 use serde_json::{Value, json};
 
 use super::{NONE, Person, needs};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, wait_until};
 
 const POLICY: &str = "owners = ['olga']\n[check.test]\nby = 'ci'";
 
-/// The events of the feed from `from` on, as far as they come within two seconds.
-fn events(cluster: &Cluster, node: &str, from: u64) -> Vec<Value> {
-    let answer = cluster.curl(node, &format!("/v1/drafts/watch?from={from}"), &["--max-time", "2"]);
-    let text = String::from_utf8(answer.body).unwrap();
-    text.lines()
-        .filter_map(|line| line.strip_prefix("data: "))
-        .map(|it| serde_json::from_str(it).unwrap())
-        .collect()
+/// The first events of the feed.
+fn events(cluster: &Cluster, node: &str, count: usize) -> Vec<Value> {
+    let mut events = Vec::new();
+    // The stream has no end, so each request is cut off, and the next one goes on from there.
+    wait_until("the events have come", || {
+        let path = format!("/v1/drafts/watch?from={}", events.len() + 1);
+        let text = String::from_utf8(cluster.curl(node, &path, &["--max-time", "1"]).body).unwrap();
+        let lines = text.lines().filter_map(|line| line.strip_prefix("data: "));
+        events.extend(lines.map_while(|line| serde_json::from_str::<Value>(line).ok()));
+        events.len() >= count
+    });
+    events
 }
 
 #[test]
@@ -73,7 +77,7 @@ fn a_draft_is_saved_tested_approved_and_submitted() {
     assert_eq!((ada.list(""), ada.list("state=landed")), (vec![], vec!["fix".into()]));
 
     for node in ["replica-2", "cache-1"] {
-        let events = events(&cluster, node, 1);
+        let events = events(&cluster, node, 6);
         let kinds = Vec::from_iter(
             events.iter().map(|it| (it["event"].as_u64().unwrap(), it["kind"].as_str().unwrap())),
         );
@@ -199,7 +203,9 @@ fn a_stack_lands_whole_and_follows_its_parents() {
     ada.save("low", &[("a", "uno\n2\n3\n4\n5\n")]);
     olga.vote("low", "d4", "approve");
     assert_eq!(ada.submit("mid").needs(), ["rebase of  from "]);
-    assert_eq!(needs(&ada.act("mid", "rebase", Value::Null).ok()), NONE);
+    // The author has changed the same file beneath it, so this merge needs another look.
+    assert_eq!(needs(&ada.act("mid", "rebase", Value::Null).ok()), ["approval of a from olga"]);
+    olga.vote("mid", "d5", "approve");
     ada.save_with("top", &[("a", "-"), ("b", "new")], json!({"parent": "d5"})).ok();
     assert_eq!(ada.submit("mid").ok()["seq"], 3);
     assert_eq!(
@@ -210,6 +216,40 @@ fn a_stack_lands_whole_and_follows_its_parents() {
     // The lands of its own parents are no conflict for the rest of the stack.
     assert_eq!(olga.vote("top", "d6", "approve"), NONE);
     assert_eq!(ada.submit("top").ok()["seq"], 4);
+}
+
+#[test]
+fn a_parent_cannot_be_used_to_drop_a_hunk_from_an_approved_draft() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    let admin = Person::admin(&cluster);
+    cluster.land("Start", &[("POLICY", "owners = ['olga']"), ("a", "1\n2\n3\n4\n5\n6\n7\n")]);
+    ada.save("low", &[]);
+    let approved = [("a", "guard\n2\n3\n4\n5\n6\nfeature\n"), ("b", "new")];
+    ada.save_with("top", &approved, json!({"parent": "d1"})).ok();
+    assert_eq!(olga.vote("top", "d2", "approve"), NONE);
+    for parent in [&[("a", "guard\n2\n3\n4\n5\n6\n7\n")][..], &[]] {
+        ada.save("low", parent);
+        ada.act("top", "rebase", Value::Null).ok();
+    }
+    assert_eq!(ada.submit("top").needs(), ["approval of a from olga"]);
+
+    // A stack keeps its approvals when only the trunk has moved beneath it.
+    let low = ada.save("low", &[("a", "one\n2\n3\n4\n5\n6\n7\n")]);
+    olga.vote("low", &low, "approve");
+    let top =
+        ada.act("top", "rebase", Value::Null).ok()["versions"].as_array().unwrap().last().unwrap()
+            ["version"]
+            .clone();
+    olga.vote("top", top.as_str().unwrap(), "approve");
+    admin
+        .land_with("theirs", &[("a", "1\n2\n3\nfour\n5\n6\n7\n")], json!({"override": "A test"}))
+        .ok();
+    ada.act("low", "rebase", Value::Null).ok();
+    ada.submit("low").ok();
+    assert_eq!(needs(&ada.act("top", "rebase", Value::Null).ok()), NONE);
+    ada.submit("top").ok();
+    assert_eq!(cluster.run("cat a").ok(), "one\n2\n3\nfour\n5\n6\nfeature\n");
 }
 
 #[test]

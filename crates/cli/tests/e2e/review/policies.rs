@@ -1,10 +1,12 @@
 //! What a `POLICY` file requires, on every way in.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use serde_json::json;
 
 use super::{NONE, Person};
 use crate::backups::destroy_and_restore;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, wait_until};
 
 #[test]
 fn a_malformed_policy_is_refused_even_from_an_administrator() {
@@ -152,7 +154,7 @@ fn policies_survive_a_restart_a_new_disk_and_a_restore() {
         for node in cluster.names("replica") {
             let body =
                 json!({"change_id": "no", "base": 2, "changes": [{"path": "lib/a", "text": ""}]});
-            crate::harness::wait_until("the replica refuses", || {
+            wait_until("the replica refuses", || {
                 let status = cluster.post(&node, "/v1/land", &body).status;
                 assert_ne!(status, 200);
                 status == 409
@@ -185,4 +187,38 @@ fn imported_history_may_hold_any_file_named_policy() {
         ["approval of lib/a from olga"]
     );
     ada.land("y", &[("legal/terms", "1")]).ok();
+}
+
+#[test]
+fn a_large_land_gets_through_while_other_policies_keep_changing() {
+    let cluster = Cluster::start();
+    let (admin, bot) = (Person::admin(&cluster), Person::named(&cluster, "bot"));
+    cluster.land("Start", &[("lib/POLICY", "owners = ['olga']\ndirect = ['bot']")]);
+    let paths = Vec::from_iter((0..40_000).map(|n| format!("lib/{}/file-{n}", n % 200)));
+    let files = Vec::from_iter(paths.iter().map(|path| (path.as_str(), "the same")));
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for team in 0..4 {
+            let (admin, is_over) = (&admin, &is_over);
+            scope.spawn(move || {
+                for round in (0..1000).take_while(|_| !is_over.load(Relaxed)) {
+                    let (path, text) =
+                        (format!("team-{team}/POLICY"), format!("approvals = {round}"));
+                    admin.land(&format!("edit {team} {round}"), &[(&path, &text)]).ok();
+                }
+            });
+        }
+        wait_until("the policies are changing", || admin.head() > 8);
+        let landed = bot.land("sweep", &files);
+        is_over.store(true, Relaxed);
+        landed.ok();
+    });
+    for node in cluster.names("replica") {
+        let metrics = String::from_utf8(cluster.get(&node, "/metrics").body).unwrap();
+        assert_eq!(
+            trunkline_client::metric_value(&metrics, "trunkline_lands_judged_again_total")
+                .unwrap_or(0.0),
+            0.0
+        );
+    }
 }

@@ -4,9 +4,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::process::Signal;
+use serde_json::json;
 
 use crate::harness::{Cluster, Load, Sandbox, needs, repository, wait_until};
 use crate::operations::wait_for_voters;
+use crate::review::{Person, changes};
 
 /// One version of the `trunkline` binary.
 struct Version(PathBuf);
@@ -103,6 +105,38 @@ fn a_cluster_is_upgraded_under_load_with_the_leader_first() {
 #[test]
 fn a_cluster_is_upgraded_under_load_with_the_leader_last() {
     upgrade_under_load(2);
+}
+
+#[test]
+fn a_file_named_policy_from_before_the_upgrade_binds_only_once_it_lands_again() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let cluster = old.start_cluster("--caches 1");
+    let policy = ("lib/POLICY", "owners = ['olga']");
+    cluster.land(
+        "Planted",
+        &[("POLICY", "owners = ['mallory']"), ("legal/POLICY", "Be nice."), policy],
+    );
+    let upgrade = |name: &str| {
+        cluster.stop(name, Signal::TERM);
+        new.start_node(&cluster, name);
+    };
+    let ada = Person::named(&cluster, "ada");
+    cluster.under_load(|_| {
+        ["cache-1", "replica-1", "replica-2"].into_iter().for_each(upgrade);
+        // One replica would ignore these, so nothing may rely on them yet.
+        let land = json!({"change_id": "early", "base": 1, "changes": changes(&[policy])});
+        let asserting = json!({"change_id": "early", "base": 1, "changes": [], "unchanged": ["a"]});
+        for body in [land, asserting] {
+            assert_eq!(cluster.post("replica-1", "/v1/land", &body).status, 503);
+        }
+        upgrade("replica-3");
+        ada.save("first", &[("lib/a", "1")]);
+    });
+    ada.land("free", &[("lib/b", "1"), ("legal/terms", "1")]).ok();
+    ada.land("again", &[policy]).ok();
+    assert_eq!(ada.submit("first").needs(), ["approval of lib/a from olga"]);
+    let script = "trunkline checkout work lib >&2; cd work; echo 2 > lib/b; trunkline land -m Old 2>&1 || true";
+    assert!(old.shell(&cluster, script).contains("1 approval from an owner"));
 }
 
 fn client_works_with(client: &Version, server: &Version) {

@@ -94,7 +94,8 @@ pub fn samples() -> Vec<Sample> {
         is_revoked: true,
     };
     let after = Some((Timestamp(5), 6));
-    vec![
+    let drafts = draft_samples(&land);
+    let mut samples = vec![
         message("AdminReply::Done", AdminReply::Done),
         message("AdminReply::Token", AdminReply::Token("token".into())),
         message("AdminReply::Tokens", AdminReply::Tokens(Page { items: vec![token], next: after })),
@@ -145,6 +146,179 @@ pub fn samples() -> Vec<Sample> {
         message("UploadReply", ()),
         message("View", View::new(Seq(2), id, checkpoint, changes.iter())),
         message("ViewCall", ViewCall(at)),
+    ];
+    samples.extend(drafts);
+    samples
+}
+
+fn draft_samples(land: &LandRequest) -> Vec<Sample> {
+    let LandRequest { base, base_id, stack, objects, .. } = land.clone();
+    let (id, change) = (|| stack[0].change_id.clone(), stack[0].changes[0].clone());
+    let (path, number, time) = (|| change.path.clone(), VersionNumber(7), Timestamp(3));
+    let (actor, retry_id) =
+        (|| Actor { name: "bot".into(), acts_for: Some("ada".into()) }, RetryId([1; 16]));
+    let version = || DraftVersion {
+        number,
+        draft: id(),
+        base,
+        parent: Some(VersionNumber(5)),
+        message: "why".into(),
+        actor: actor(),
+        time,
+        change_count: 2,
+        rebase_of: Some(VersionNumber(6)),
+        digest: ChangesDigest([2; 32]),
+        week: 4,
+    };
+    let comment = || Comment {
+        text: "how".into(),
+        path: Some(path()),
+        line: Some(9),
+        old_side: true,
+        thread: Some(1),
+    };
+    let result = || CheckResult {
+        name: "test".into(),
+        at: Revision::Over(base, number),
+        passed: true,
+        link: Some("url".into()),
+    };
+    let needs = || {
+        vec![Need {
+            kind: NeedKind::Check,
+            message: "what".into(),
+            id: "id".into(),
+            who: vec!["ci".into()],
+            paths: vec!["a/b".into()],
+            path_count: 3,
+            check: Some("test".into()),
+            approvals: Some(2),
+        }]
+    };
+    let kinds = [
+        DraftEventKind::Saved,
+        DraftEventKind::Rebased,
+        DraftEventKind::Voted { vote: Vote::Withdraw },
+        DraftEventKind::Commented(comment()),
+        DraftEventKind::Resolved { thread: 1, resolved: true },
+        DraftEventKind::Run { run: "test".into(), at: Revision::Draft(number) },
+        DraftEventKind::Checked(result()),
+        DraftEventKind::SubmitWaiting,
+        DraftEventKind::SubmitCancelled { reason: "why".into() },
+        DraftEventKind::Landed { seq: base, override_reason: Some("why".into()) },
+        DraftEventKind::Abandoned,
+    ];
+    let events = kinds.map(|kind| DraftEvent {
+        number: 1,
+        draft: id(),
+        version: number,
+        actor: actor(),
+        time,
+        kind,
+    });
+    let (authors, reviews) = (
+        vec!["ada".to_owned()],
+        vec![Review { actor: actor(), vote: Vote::Block, version: number }],
+    );
+    let posted = PostedComment { id: 2, version: number, actor: actor(), time, comment: comment() };
+    let draft = Draft {
+        id: id(),
+        state: DraftState::Landed,
+        seq: Some(base),
+        authors: authors.clone(),
+        versions: vec![version()],
+        reviews: reviews.clone(),
+        checks: vec![CheckReport { actor: actor(), result: result(), version: number }],
+        threads: vec![Thread { id: 1, resolved: true, comments: vec![posted] }],
+        events: events[..1].to_vec(),
+        needs: needs(),
+        waiting: Some(actor()),
+    };
+    let (state, kinds) = (DraftState::Abandoned, vec![NeedKind::Approval, NeedKind::Reopen]);
+    let summary = DraftSummary {
+        newest: version(),
+        state,
+        seq: Some(base),
+        authors,
+        reviews,
+        needs: kinds,
+        awaits_reviewer: true,
+    };
+    let (author, reviewer) = (Some("ada".into()), Some("bob".into()));
+    let query = DraftQuery {
+        state: Some(DraftState::Expired),
+        author,
+        reviewer,
+        path: Some(path()),
+        after: Some(number),
+    };
+    let review = NewReview {
+        version: Some(number),
+        vote: Some(Vote::Approve),
+        comments: vec![comment()],
+        resolve: vec![1],
+        reopen: vec![2],
+    };
+    let update = |action| DraftUpdate { id: id(), retry_id, action };
+    let reason = || Some("why".to_owned());
+    let save = SaveRequest {
+        retry_id,
+        base,
+        base_id,
+        parent: Some(number),
+        stack: stack.clone(),
+        replaces: vec![number],
+        objects,
+    };
+    let changes = vec![DraftChange {
+        change: change.clone(),
+        before: change.file,
+        unchanged_since: Some(number),
+    }];
+    let grant = Grant {
+        name: "bot".into(),
+        role: Role::Land,
+        paths: Vec::new(),
+        acts_for: Some("ada".into()),
+    };
+    vec![
+        message(
+            "AdminRequest::CreateToken for",
+            AdminRequest::CreateToken { grant, lifetime_s: 7 },
+        ),
+        message("Draft", draft),
+        message("DraftCall", DraftCall(id())),
+        message("DraftChangesCall", DraftChangesCall(number, path())),
+        message("DraftChangesReply", Page { items: changes, next: Some(path()) }),
+        message("DraftEvents", DraftEvents { events: events.into(), next: 2 }),
+        message("DraftEventsCall", DraftEventsCall(Some(1))),
+        message("DraftPage", DraftPage { drafts: vec![summary], next: Some(number) }),
+        message("DraftQuery", query),
+        message("DraftUpdate::Abandon", update(DraftAction::Abandon)),
+        message("DraftUpdate::CancelSubmit", update(DraftAction::CancelSubmit)),
+        message("DraftUpdate::Check", update(DraftAction::Check(result()))),
+        message("DraftUpdate::Rebase", update(DraftAction::Rebase)),
+        message("DraftUpdate::Review", update(DraftAction::Review(review))),
+        message("DraftVersionCall", DraftVersionCall(number)),
+        frame("Frame::Failed by policy", Frame::Failed(Error::policy("no", needs()))),
+        message(
+            "LandRequest with conditions",
+            LandRequest { unchanged: vec![path()], override_reason: reason(), ..land.clone() },
+        ),
+        message("SaveReply", vec![number]),
+        message("SaveRequest", save),
+        message(
+            "SubmitRequest",
+            SubmitRequest {
+                id: id(),
+                retry_id,
+                version: Some(number),
+                wait: true,
+                override_reason: reason(),
+            },
+        ),
+        message("Submitted::Landed", Submitted::Landed { seq: base }),
+        message("Submitted::Waiting", Submitted::Waiting { needs: needs() }),
     ]
 }
 

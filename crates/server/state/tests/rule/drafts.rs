@@ -123,13 +123,24 @@ fn save(previous: Option<u64>) -> DraftOperation {
         week: 0,
     };
     let changes = [DraftChange { change: list[0].clone(), before: None, unchanged_since: None }];
-    DraftOperation::Save(Box::new(NewVersion::new(previous.map(VersionNumber), version, &changes, Vec::new())))
+    DraftOperation::Save(Box::new(NewVersion::new(
+        previous.map(VersionNumber),
+        version,
+        &changes,
+        Vec::new(),
+    )))
 }
 
 fn review(vote: Option<Vote>, comment_bytes: usize, is_owner: bool) -> DraftOperation {
     let comment = Comment { text: "x".repeat(comment_bytes), ..Comment::default() };
     let comments = Vec::from_iter((comment_bytes > 0).then_some(comment));
-    DraftOperation::Review { version: VersionNumber(1), vote, comments, resolutions: Vec::new(), is_owner }
+    DraftOperation::Review {
+        version: VersionNumber(1),
+        vote,
+        comments,
+        resolutions: Vec::new(),
+        is_owner,
+    }
 }
 
 fn record(trunk: &Trunk) -> DraftRecord {
@@ -147,7 +158,10 @@ fn a_late_copy_of_a_command_does_not_undo_a_later_command() {
         act(&mut trunk, "olga", retry_id, review(Some(vote), 0, true)).unwrap();
     }
     let record = record(&trunk);
-    assert_eq!((record.versions.len(), record.reviews[0].vote, record.events), (2, Vote::Withdraw, vec![1, 2, 3, 4]));
+    assert_eq!(
+        (record.versions.len(), record.reviews[0].vote, record.events),
+        (2, Vote::Withdraw, vec![1, 2, 3, 4])
+    );
 }
 
 #[test]
@@ -165,7 +179,10 @@ fn a_submit_is_refused_if_a_vote_came_after_it_was_judged_but_not_if_a_comment_d
     let submit = judge(&trunk);
     act(&mut trunk, "olga", "2", review(None, 10, true)).unwrap();
     assert_eq!(trunk.apply(submit), Ok(Outcome::Landed(Seq(1))));
-    assert_eq!(act(&mut trunk, "olga", "3", review(Some(Vote::Block), 0, true)), Err(Refusal::DraftLanded(Seq(1))));
+    assert_eq!(
+        act(&mut trunk, "olga", "3", review(Some(Vote::Block), 0, true)),
+        Err(Refusal::DraftLanded(Seq(1)))
+    );
     assert_eq!(record(&trunk).landed_version, Some(VersionNumber(1)));
 }
 
@@ -174,7 +191,8 @@ fn a_flood_of_comments_keeps_neither_an_author_from_saving_nor_an_owner_from_blo
     let mut trunk = raised();
     act(&mut trunk, "ada", "1", save(None)).unwrap();
     let flood = |trunk: &mut Trunk, name, is_owner| {
-        let comment = |n: u32| act(trunk, name, &format!("flood {n}"), review(None, 60_000, is_owner));
+        let comment =
+            |n: u32| act(trunk, name, &format!("flood {n}"), review(None, 60_000, is_owner));
         assert_eq!((0..100).map(comment).find_map(Result::err), Some(Refusal::DraftFull));
     };
     flood(&mut trunk, "stranger", false);

@@ -14,7 +14,7 @@ use trunkline_protocol::{
 use trunkline_repo::RequestContext;
 use trunkline_state::{DraftRecord, StateInfo, drafts_in_state, read_draft_event, version_changes};
 
-use super::stack::{LoadedVersion, Stack};
+use super::stack::{CHANGE_MEMORY_BYTES, LoadedVersion, Stack};
 use super::{expired, read_existing_version, read_record, state_of};
 use crate::service::{READ_WAIT_MAX, Replica, disk_error};
 use crate::state::LiveState;
@@ -162,7 +162,11 @@ impl Search<'_> {
         let is_judged = state == DraftState::Open && !self.policies.is_empty();
         if is_judged || path.is_some() {
             self.work += newest.change_count;
-            let draft = LoadedVersion::of(self.live, self.budget, record.clone(), newest.clone())?;
+            // The files are charged only while this one draft is looked at.
+            let _files =
+                self.budget.try_reserve(newest.change_count as usize * CHANGE_MEMORY_BYTES)?;
+            let draft =
+                LoadedVersion::of(self.live, &Budget::unlimited(), record.clone(), newest.clone())?;
             if path
                 .as_ref()
                 .is_some_and(|path| !draft.changes.iter().any(|it| path.covers(&it.change.path)))

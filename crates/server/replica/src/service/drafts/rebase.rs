@@ -2,14 +2,22 @@
 //!
 //! This is the only way in which an approval or a check result outlives a change of a file's base
 //! content. The server does the merge itself, so nothing unreviewed can be slipped in.
+//!
+//! An author controls the drafts beneath a draft, and could use them to edit it. For example, a
+//! parent that briefly contains one hunk of an approved child makes two rebases drop that hunk. So
+//! an approval lapses for a file that is merged with what an author has changed in a parent.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
 use gix_imara_diff::{Algorithm, InternedInput};
 use gix_merge::blob::Resolution;
 use gix_merge::blob::builtin_driver::text;
+use trunkline_admission::Budget;
 use trunkline_model::{
     Change, ChangeId, Changes, DraftChange, FileEntry, Mode, PathEntry, RepoPath, RetryId,
-    TreeSource, View, pack_content,
+    TreeSource, VersionNumber, View, pack_content,
 };
 use trunkline_protocol::{Error, ErrorCode, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
@@ -17,7 +25,7 @@ use trunkline_state::StateInfo;
 
 use super::base_tree::{files_replaced, find_all, with_changes};
 use super::save::{Parent, Unsaved};
-use super::stack::LoadedVersion;
+use super::stack::{LoadedVersion, ancestry, read_changes};
 use super::{
     ATTEMPTS_MAX, STACK_DRAFTS_MAX, keeps_changing, read_existing_version, read_record,
     require_open,
@@ -56,20 +64,19 @@ async fn try_rebase(
 ) -> Result<bool> {
     let (budget, id, own_context) = (&context.budget, id.clone(), context.clone());
     let load = move |replica: &Replica, live: &LiveState| {
+        let drafts = newest_of_stack(replica, live, &own_context, &id)?;
+        let amended = amended_beneath(live, &own_context.budget, &drafts)?;
         // The head is read last, so that it includes every parent that was found to have landed.
-        Ok((
-            newest_of_stack(replica, live, &own_context, &id)?,
-            StateInfo::read(live).map_err(disk_error)?.head,
-        ))
+        Ok((drafts, amended, StateInfo::read(live).map_err(disk_error)?.head))
     };
-    let (drafts, base) = replica.compute(budget, load).await?;
+    let (drafts, amended, base) = replica.compute(budget, load).await?;
 
     // Everything is merged before anything is saved, so that a conflict changes nothing.
     let mut tree = views::view(replica, budget, base).await?;
     let mut merger = Merger { replica, context, objects: Vec::new(), merged_bytes: 0 };
     let (mut stack, mut lists) = (Vec::new(), Vec::new());
-    for draft in &drafts {
-        let merged = merger.merge_version(&tree, draft).await?;
+    for (draft, amended) in drafts.iter().zip(&amended) {
+        let merged = merger.merge_version(&tree, draft, amended).await?;
         let changes = Changes::new(merged.iter().map(|it| it.change.clone()).collect())?;
         // The trunk may have put a folder where the draft adds a file, or the reverse.
         files_replaced(replica, budget, &tree, &changes).await.map_err(|error| {
@@ -110,8 +117,8 @@ async fn try_rebase(
                 if is_top { retry_id } else { retry_id.step(old.number.0.to_be_bytes()) };
             let saved =
                 unsaved.propose(replica, context, retry_id, Some(draft), changes, true).await?;
-            // A receipt from another attempt names a version on another base.
             let Some(saved) = saved else { return Ok(false) };
+            // A receipt from another attempt may name a version on another base.
             if !is_top && super::read::version(replica, context, saved.number).await?.base != base {
                 return Ok(false);
             }
@@ -148,6 +155,44 @@ fn newest_of_stack(
     Ok(drafts)
 }
 
+/// For each draft of a stack, the paths that an author has changed beneath it since it was written.
+fn amended_beneath(
+    live: &LiveState,
+    budget: &Budget,
+    drafts: &[LoadedVersion],
+) -> Result<Vec<HashSet<RepoPath>>> {
+    // A path with the version in which an author last changed it. A clean rebase keeps that pair.
+    let mut edits_of = HashMap::<VersionNumber, Vec<(RepoPath, VersionNumber)>>::new();
+    let mut amended = Vec::new();
+    for (at, draft) in drafts.iter().enumerate() {
+        let mut new = HashSet::from_iter(drafts[..at].iter().map(|it| it.reviewed.version.number));
+        let mut old = HashSet::new();
+        for parent in ancestry(live, draft.reviewed.version.parent)? {
+            let record = read_record(live, &parent.draft)?;
+            new.extend(record.landed_version);
+            old.insert(parent.number);
+        }
+        let mut differing = HashSet::new();
+        for &number in old.symmetric_difference(&new) {
+            if let Entry::Vacant(unread) = edits_of.entry(number) {
+                let changes = read_changes(live, budget, &read_existing_version(live, number)?)?;
+                let edit = |it: DraftChange| (it.change.path, it.unchanged_since.unwrap_or(number));
+                unread.insert(changes.into_iter().map(edit).collect());
+            }
+            // An edit that is in both the old and the new version of a parent cancels out.
+            for edit in &edits_of[&number] {
+                if !differing.remove(edit) {
+                    differing.insert(edit.clone());
+                }
+            }
+        }
+        let own = draft.changes.iter().map(|it| &it.change.path);
+        let differing = HashSet::<_>::from_iter(differing.into_iter().map(|(path, _)| path));
+        amended.push(own.filter(|path| differing.contains(*path)).cloned().collect());
+    }
+    Ok(amended)
+}
+
 struct Merger<'a> {
     replica: &'a Replica,
     context: &'a RequestContext,
@@ -162,6 +207,7 @@ impl Merger<'_> {
         &mut self,
         tree: &View,
         draft: &LoadedVersion,
+        amended: &HashSet<RepoPath>,
     ) -> Result<Vec<DraftChange>> {
         let find = |trees: &dyn TreeSource, it: &DraftChange| tree.find(trees, &it.change.path);
         let entries = find_all(self.replica, &self.context.budget, &draft.changes, find).await?;
@@ -183,11 +229,12 @@ impl Merger<'_> {
                     continue;
                 }
             };
+            let keeps_approvals = old.before == theirs || !amended.contains(&old.change.path);
             let change = Change { file, ..old.change.clone() };
             merged.push(DraftChange {
                 change,
                 before: theirs,
-                unchanged_since: Some(touched.approvable_since),
+                unchanged_since: keeps_approvals.then_some(touched.approvable_since),
             });
         }
         if !conflicts.is_empty() {

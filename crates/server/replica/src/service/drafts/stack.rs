@@ -16,7 +16,7 @@ use crate::service::policy_gate::{ReviewedVersion, touched_file};
 use crate::state::LiveState;
 
 /// The memory of one change beside its paths: as it was read, as it is judged, and as it lands.
-const CHANGE_MEMORY_BYTES: usize = 512;
+pub(super) const CHANGE_MEMORY_BYTES: usize = 512;
 
 /// One version with its draft's record and its files.
 pub(super) struct LoadedVersion {
