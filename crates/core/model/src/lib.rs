@@ -22,6 +22,7 @@ mod draft;
 mod git_rules;
 mod id;
 mod object;
+mod patch;
 mod path;
 mod revision;
 mod selection;
@@ -47,6 +48,7 @@ pub use object::{
     BLOB_BYTES_MAX, Compression, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind,
     UnpackedObject,
 };
+pub use patch::{ChangedLines, FilePatch};
 pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath};
 pub use revision::{InvalidRevision, Revision, VersionNumber};
 pub use selection::Selection;

@@ -87,8 +87,11 @@ impl ConnectionHandler {
         let descriptor = socket.as_raw_fd();
         let Some(tls) = &self.tls else { return self.serve_http(socket, descriptor, state).await };
         // The state of TLS is boxed, so that the task of a plain connection needs no space for it.
-        let handshake =
-            Box::pin(timeout(HANDSHAKE_TIMEOUT, tls.accept(ReadAheadSocket::new(socket))));
+        let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, async {
+            socket.readable().await?;
+            state.record_first_bytes();
+            tls.accept(ReadAheadSocket::new(socket)).await
+        }));
         match state.closing.run_until_cancelled(handshake).await {
             Some(socket) => self.serve_http(Box::new(socket??), descriptor, state).await,
             None => Ok(()),

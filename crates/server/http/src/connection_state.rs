@@ -5,6 +5,7 @@
 //! so both deadlines are kept here.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,6 +26,7 @@ pub(crate) struct ConnectionState {
     pub(crate) owner: Mutex<Owner>,
     /// Cancelled when the connection should take no more requests.
     pub(crate) closing: CancellationToken,
+    has_sent_bytes: AtomicBool,
     progress: Mutex<Progress>,
 }
 
@@ -71,15 +73,30 @@ impl ConnectionState {
             newest_request: StreamPlacement::OwnTask,
             is_corked: false,
         });
-        Arc::new(ConnectionState { id, owner: Mutex::new(Owner::Anonymous), closing, progress })
+        Arc::new(ConnectionState {
+            id,
+            owner: Mutex::new(Owner::Anonymous),
+            closing,
+            has_sent_bytes: false.into(),
+            progress,
+        })
     }
 
     pub(crate) fn is_anonymous(&self) -> bool {
         matches!(*self.owner.lock(), Owner::Anonymous)
     }
 
+    pub(crate) fn record_first_bytes(&self) {
+        self.has_sent_bytes.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn has_sent_bytes(&self) -> bool {
+        self.has_sent_bytes.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn record_read(&self, bytes: &[u8]) {
         let mut progress = self.progress.lock();
+        self.record_first_bytes();
         progress.pacer.record_read(bytes.len());
         let is_http2 =
             *progress.is_http2.get_or_insert_with(|| bytes.starts_with(HTTP2_PREFACE_START));

@@ -6,7 +6,7 @@
 //! a refusal would be one more thing to hold.
 //!
 //! Connections that have not shown a valid token share one small budget: a fixed number of
-//! connections, with a few requests on each. The oldest is closed to make room for a new one.
+//! connections, with a few requests on each. An old one is closed to make room for a new one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -49,6 +49,20 @@ struct Entries {
     attributed: BTreeMap<u64, Arc<ConnectionState>>,
 }
 
+impl Entries {
+    /// The id of the anonymous connection that makes room next, and the time from which it may.
+    ///
+    /// A connection that has sent nothing goes first, because a slow client may be in the middle of its
+    /// handshake. Only the older half is searched. Otherwise clients that have sent a byte could take
+    /// all places but one, and the node would accept only one connection in each protected period.
+    fn next_to_displace(&self) -> Option<(u64, Instant)> {
+        let mut older_half = self.anonymous.iter().take(self.anonymous.len() / 2);
+        let silent = older_half.find(|(_, (_, connection))| !connection.has_sent_bytes());
+        let (id, (protected_until, _)) = silent.or(self.anonymous.first_key_value())?;
+        Some((*id, *protected_until))
+    }
+}
+
 impl ConnectionTable {
     pub(crate) fn new(limits: &Limits, connections_max: usize) -> Self {
         let anonymous_max = limits.anonymous_connections.min(connections_max / 8).max(1);
@@ -70,11 +84,14 @@ impl ConnectionTable {
             let retry_at = {
                 let mut entries = self.entries.lock();
                 let is_full = entries.anonymous.len() >= self.anonymous_max;
-                match entries.anonymous.first_entry().filter(|_| is_full) {
-                    Some(oldest) if oldest.get().0 > Instant::now() => oldest.get().0,
-                    oldest => {
-                        if let Some((_, oldest)) = oldest.map(|entry| entry.remove()) {
-                            close(&oldest, Duration::ZERO, "displaced");
+                match is_full.then(|| entries.next_to_displace()).flatten() {
+                    Some((_, protected_until)) if protected_until > Instant::now() => {
+                        protected_until
+                    }
+                    displaced => {
+                        let displaced = displaced.and_then(|(id, _)| entries.anonymous.remove(&id));
+                        if let Some((_, displaced)) = displaced {
+                            close(&displaced, Duration::ZERO, "displaced");
                         }
                         entries.next_id += 1;
                         let state = ConnectionState::new(entries.next_id, shutdown.child_token());

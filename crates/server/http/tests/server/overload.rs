@@ -238,3 +238,22 @@ async fn the_oldest_connection_without_a_token_makes_room_and_those_with_one_sta
         assert!(connections[kept].send_request(get(&node, "/healthz", None)).await.is_ok());
     }
 }
+
+#[tokio::test]
+async fn silent_connections_make_room_before_a_slow_client_that_has_begun() {
+    use tokio::io::AsyncReadExt;
+
+    let node = start_with(Limits { anonymous_connections: 4, ..Limits::default() }).await;
+    let mut slow = stalled_connection(&node).await;
+    assert!(slow.send_request(get(&node, "/healthz", None)).await.is_ok());
+    let mut silent = Vec::new();
+    for _ in 0..5 {
+        let address = node.url.trim_start_matches("http://");
+        silent.push(tokio::net::TcpStream::connect(address).await.unwrap());
+    }
+    // Something has been displaced once a silent connection is closed.
+    let closings =
+        silent.iter_mut().map(|it| Box::pin(async { it.read_to_end(&mut vec![]).await }));
+    drop(futures::future::select_all(closings).await);
+    assert!(slow.send_request(get(&node, "/healthz", Some("ada"))).await.is_ok());
+}
