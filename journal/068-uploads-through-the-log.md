@@ -9,8 +9,8 @@ This replaces uploads to the blob store, and the large inline lands of [decision
 - A replica verifies a batch and puts it into the Raft log, in entries of 512 KiB. Each replica has at most eight such entries under way, so small lands pass
   between them. An upload is durable on a quorum, and no land waits for the blob store.
 - The state keeps a *receipt* for each uploaded object, with its size. Any replica checks a land against the receipts, and reads no chunk again.
-- An upload is *held* until an accepted land names it. Only then does the leader copy it to the blob store. Other uploads expire after 3 to 6 hours.
-- Uploads that the blob store lacks may take 4 GiB. From 2 GiB on, the leader also stores the oldest held uploads. At 4 GiB, uploads wait. So a land may be
+- An upload is *held* until an accepted land names it. Only then does the leader copy it to the blob store. Other uploads expire after 3 to 6 hours. A land that names part of an upload stores only that part.
+- Uploads that the blob store lacks may take 4 GiB. From 2 GiB on, the leader moves the oldest held uploads to [staging](094-staging-and-garbage.md). At 4 GiB, uploads wait. So a land may be
   larger than that limit, and then proceeds at the blob store's speed.
 - Uploads and the contents of small lands have separate queues and separate limits. Both queues keep equally many puts under way.
 - The state writes contents straight into its table files, and not through its journal.

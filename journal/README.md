@@ -49,6 +49,7 @@ section "What holds today", and leave the rest.
 | 83 | [What the slowest jobs of the standard burst wait for](083-what-the-slowest-jobs-wait-for.md) |
 | 84 | [Fewer bytes for a crowded region](084-fewer-bytes-for-a-crowded-region.md) |
 | 85 | [A silent cache on a congested link](085-a-silent-cache-on-a-congested-link.md) |
+| 95 | [Reading drafts, and drafts in a working copy](095-reading-drafts.md) |
 
 ## The job's machine
 
@@ -72,6 +73,7 @@ section "What holds today", and leave the rest.
 | 17 | [Reading and writing the blob store, and a regional cache's disk](017-blob-store-access.md) |
 | 42 | [Write-behind to a folder, in batches](042-write-behind-to-a-folder.md) |
 | 50 | [What limits write-behind to Garage](050-write-behind-to-garage.md) |
+| 94 | [Staging the contents of drafts, and collecting garbage](094-staging-and-garbage.md) |
 
 ## Overload
 
@@ -115,6 +117,7 @@ section "What holds today", and leave the rest.
 | 12 | [What a backup holds](012-backup-format.md) |
 | 13 | [Bootstrapping a cluster, and how `up` finds its processes](013-bootstrapping-a-cluster.md) |
 | 56 | [Renames, copies and invalid files in a Git import](056-renames-and-copies-in-an-import.md) |
+| 96 | [Drafts in a backup](096-drafts-in-a-backup.md) |
 
 ## Structure
 

@@ -70,12 +70,20 @@ impl CommandError {
         self
     }
 
+    /// The API's code for the failure, if it has one.
+    pub fn code(&self) -> Option<ErrorCode> {
+        match &self.kind {
+            Kind::Api(error) => Some(error.code),
+            _ => None,
+        }
+    }
+
     /// 1 failed, 2 bad usage, 3 conflict, 75 try again.
     pub fn exit_code(&self) -> u8 {
         match &self.kind {
             Kind::OutputClosed => 0,
             Kind::Usage => 2,
-            Kind::Api(error) if error.code == ErrorCode::Conflict => 3,
+            Kind::Api(error) if matches!(error.code, ErrorCode::Conflict | ErrorCode::Stale) => 3,
             Kind::Api(error) if error.is_retryable() => 75,
             Kind::Api(_) | Kind::Failed | Kind::Detailed(..) => 1,
         }

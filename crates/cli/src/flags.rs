@@ -2,17 +2,17 @@
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use trunkline_client::Client;
-use trunkline_model::{RepoPath, Seq};
+use trunkline_model::{RepoPath, Revision, RevisionName, Seq};
 use trunkline_protocol::Freshness;
 
 use crate::error::Result;
 
-/// Which number to read.
+/// Which trunk number to read history from.
 #[derive(clap::Args)]
 pub struct At {
-    /// Read this trunk number [default: the head]
-    #[arg(long, value_name = "N")]
-    at: Option<Seq>,
+    /// Read this trunk number [default: head]
+    #[arg(long, value_name = "N", value_parser = trunk_number)]
+    at: Option<RevisionName>,
 }
 
 impl At {
@@ -23,11 +23,29 @@ impl At {
 
     /// The number given, or a head that covers every land acknowledged so far.
     pub async fn resolve(&self, client: &Client) -> Result<Seq> {
-        match self.at {
-            Some(seq) => Ok(seq),
-            None => Ok(client.head(Freshness::Confirmed).await?),
-        }
+        Ok(resolve(self.at, client).await?.trunk_seq())
     }
+}
+
+fn trunk_number(text: &str) -> Result<RevisionName, &'static str> {
+    match text.parse() {
+        Ok(name @ (RevisionName::Head(None) | RevisionName::Fixed(Revision::Trunk(_)))) => Ok(name),
+        _ => Err("only the trunk has a history; write a trunk number or `head`"),
+    }
+}
+
+/// Which revision to read files from.
+#[derive(clap::Args)]
+pub struct AtRevision {
+    /// Read this revision: a trunk number, a draft's version such as `d7`, or both as in `41+d7`
+    /// and `head+d7` [default: head]
+    #[arg(long, value_name = "REV")]
+    pub at: Option<RevisionName>,
+}
+
+/// The revision that a name stands for. `head` covers every land acknowledged so far.
+pub async fn resolve(name: Option<RevisionName>, client: &Client) -> Result<Revision> {
+    Ok(name.unwrap_or_default().resolve(client.head(Freshness::Confirmed)).await?)
 }
 
 /// Parses a file or folder, from the root of the repository. It need not be UTF-8.

@@ -10,6 +10,7 @@ mod cluster;
 mod commands;
 mod context;
 mod daemon;
+mod drafts;
 mod error;
 mod flags;
 mod from_git;

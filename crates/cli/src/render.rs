@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use console::style;
 use serde_json::{Value, json};
 use time::OffsetDateTime;
-use trunkline_model::Timestamp;
+use trunkline_model::{Revision, Seq, Timestamp, VersionNumber};
 use trunkline_protocol::Summary;
 
 /// A number with its noun.
@@ -37,6 +37,15 @@ pub fn named(name: &str, bytes: &[u8]) -> Value {
         Ok(text) => json!({name: text}),
         Err(_) => json!({format!("{name}_base64"): BASE64_STANDARD.encode(bytes)}),
     }
+}
+
+/// Adds the fields that say which tree was read: `seq`, and `revision` if a draft lies over that number.
+pub fn with_revision(mut body: Value, seq: Seq, draft: Option<VersionNumber>) -> Value {
+    body["seq"] = json!(seq);
+    if draft.is_some() {
+        body["revision"] = json!(Revision::new(seq, draft));
+    }
+    body
 }
 
 /// Formats a time in UTC, to the minute.

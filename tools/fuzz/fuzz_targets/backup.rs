@@ -22,7 +22,8 @@ async fn restore(store: BlobStore, index: Vec<u8>) {
     let mut history = Vec::new();
     if backup.restore(&self::store(), &mut history, &|_| ()).await.is_ok() {
         let read = read_history(&history[..]).unwrap().map(Result::unwrap);
-        assert_eq!(read.count() as u64, backup.seq().0);
+        let events = backup.draft_event_count();
+        assert_eq!(read.count() as u64, backup.seq().0 + events + u64::from(events > 0));
     }
 }
 

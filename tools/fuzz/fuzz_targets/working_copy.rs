@@ -22,6 +22,7 @@ static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
         let paths = ["b/c", "b/d"].map(|path| path.parse::<RepoPath>().unwrap());
         let selection = Selection::from_iter(["b".parse().unwrap()]);
         let origin = Origin {
+            draft: None,
             trunk: TrunkId([1; 16]),
             base: Seq(1),
             selection,

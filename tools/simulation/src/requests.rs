@@ -130,7 +130,7 @@ pub(crate) async fn revisit(replica: Replica, index: usize, seq: u64, path: Repo
 }
 
 async fn read_file(replica: &Replica, seq: Seq, path: &RepoPath) -> Result<Option<FileEntry>> {
-    let view = replica.view(&ADMIN, seq.into()).await?;
+    let view = replica.view(&ADMIN, seq).await?;
     let found = loop {
         match view.find(replica as &dyn TreeSource, path) {
             Ok(found) => break found,

@@ -1,4 +1,4 @@
-//! Reading, copying and checking the contents that changesets name.
+//! Reading, copying and checking the contents that changesets and drafts name.
 
 use std::collections::{HashMap, HashSet};
 
@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use trunkline_client::Client;
 use trunkline_model::{Changeset, Content, DamagedObject, FileEntry, Object, ObjectId};
 use trunkline_protocol::{self as protocol, ErrorCode, ObjectRequester, PackedObject};
+use trunkline_state::Week;
 use trunkline_store::{self as store, BlobStore};
 
 use crate::BackupError;
@@ -17,8 +18,41 @@ const OBJECTS_IN_FLIGHT: usize = 128;
 /// Where objects are read.
 #[derive(Clone, Copy)]
 pub(crate) enum ObjectSource<'a> {
-    Cluster(&'a Client),
-    Store(&'a BlobStore),
+    Cluster(&'a Client, ObjectRequester),
+    Store(StoreArea<'a>),
+}
+
+/// A blob store's permanent keys, and perhaps one week of its staging area.
+#[derive(Clone, Copy)]
+pub(crate) struct StoreArea<'a> {
+    pub(crate) store: &'a BlobStore,
+    /// If this is set, objects are also looked for in this week, and they are written there.
+    pub(crate) week: Option<Week>,
+}
+
+impl<'a> StoreArea<'a> {
+    pub(crate) fn permanent(store: &'a BlobStore) -> Self {
+        StoreArea { store, week: None }
+    }
+
+    pub(crate) async fn get(self, id: ObjectId) -> Result<Object, BackupError> {
+        match self.store.get(id).await {
+            Ok(Some(object)) => Ok(object),
+            Ok(None) => {
+                let staged = self.store.find_staged(self.week.into_iter(), vec![id]).await?.pop();
+                staged.map(|(_, object)| object).ok_or_else(|| lost(id))
+            }
+            Err(store::Error::Damaged(damage)) => Err(BackupError::Damaged(damage.to_string())),
+            Err(other) => Err(other.into()),
+        }
+    }
+
+    async fn put(self, object: Object) -> Result<(), store::Error> {
+        match self.week {
+            Some(week) => self.store.stage_all(week, vec![object]).await,
+            None => self.store.put(&object).await,
+        }
+    }
 }
 
 /// A verified object, or why there is none.
@@ -28,27 +62,23 @@ impl<'a> ObjectSource<'a> {
     /// One answer for each of these distinct ids, in any order.
     pub(crate) fn fetch(self, ids: Vec<ObjectId>) -> BoxStream<'a, FetchedObject> {
         match self {
-            ObjectSource::Cluster(client) => from_cluster(client, ids),
-            ObjectSource::Store(store) => {
-                let read = move |id| async move { (id, from_store(store, id).await) };
+            ObjectSource::Cluster(client, requester) => from_cluster(client, requester, ids),
+            ObjectSource::Store(area) => {
+                let read = move |id| async move { (id, area.get(id).await) };
                 stream::iter(ids).map(read).buffer_unordered(OBJECTS_IN_FLIGHT).boxed()
             }
         }
     }
 }
 
-pub(crate) async fn from_store(store: &BlobStore, id: ObjectId) -> Result<Object, BackupError> {
-    match store.get(id).await {
-        Ok(found) => found.ok_or_else(|| lost(id)),
-        Err(store::Error::Damaged(damage)) => Err(BackupError::Damaged(damage.to_string())),
-        Err(other) => Err(other.into()),
-    }
-}
-
 /// A node sends every object that it can before it fails, so its error concerns the objects that
 /// are still missing. The error names only one of them. If few are missing, each is requested again
 /// by itself, to get its own error.
-fn from_cluster(client: &Client, ids: Vec<ObjectId>) -> BoxStream<'_, FetchedObject> {
+fn from_cluster(
+    client: &Client,
+    requester: ObjectRequester,
+    ids: Vec<ObjectId>,
+) -> BoxStream<'_, FetchedObject> {
     let mut awaited: HashSet<_> = ids.iter().copied().collect();
     let sort = move |batch: protocol::Result<Vec<PackedObject>>| match batch {
         Ok(mut batch) => {
@@ -57,7 +87,8 @@ fn from_cluster(client: &Client, ids: Vec<ObjectId>) -> BoxStream<'_, FetchedObj
             stream::iter(batch).map(move |it| (it.id, it.verify().map_err(damaged))).boxed()
         }
         Err(_) if (2..=OBJECTS_IN_FLIGHT).contains(&awaited.len()) => {
-            stream::select_all(awaited.drain().map(|id| from_cluster(client, vec![id]))).boxed()
+            stream::select_all(awaited.drain().map(|id| from_cluster(client, requester, vec![id])))
+                .boxed()
         }
         Err(error) => {
             let failed = move |id| match error.code {
@@ -67,15 +98,18 @@ fn from_cluster(client: &Client, ids: Vec<ObjectId>) -> BoxStream<'_, FetchedObj
             stream::iter(std::mem::take(&mut awaited)).map(failed).boxed()
         }
     };
-    client.objects(ids, ObjectRequester::Client).flat_map(sort).boxed()
+    client.objects(ids, requester).flat_map(sort).boxed()
 }
 
 fn lost(id: ObjectId) -> BackupError {
     BackupError::Damaged(format!("object {id} is missing"))
 }
 
+/// Files by the ids of their contents.
+pub(crate) type Files = HashMap<ObjectId, FileEntry>;
+
 /// The distinct files that these changesets write.
-pub(crate) fn files_of(run: &[Changeset]) -> HashMap<ObjectId, FileEntry> {
+pub(crate) fn files_of(run: &[Changeset]) -> Files {
     let files = run.iter().flat_map(|changeset| changeset.changes.iter()).filter_map(|c| c.file);
     files.map(|file| (file.content.into(), file)).collect()
 }
@@ -95,17 +129,16 @@ pub(crate) fn chunks_of(file: &FileEntry, object: &Object) -> Result<Vec<ObjectI
     }
 }
 
-/// Makes the contents of these changesets durable in `target`, and reports each object that it copies.
+/// Makes the contents of these files durable in `target`, and reports each object that it copies.
 pub(crate) async fn copy(
-    run: &[Changeset],
+    files: &Files,
     source: ObjectSource<'_>,
-    target: &BlobStore,
+    target: StoreArea<'_>,
     on_object: &(dyn Fn() + Sync),
 ) -> Result<(), BackupError> {
-    let files = files_of(run);
     copy_objects(files.keys().copied().collect(), source, target, on_object).await?;
     for (id, file) in files.iter().filter(|(_, file)| file.is_chunked()) {
-        let chunks = chunks_of(file, &from_store(target, *id).await?)?;
+        let chunks = chunks_of(file, &target.get(*id).await?)?;
         copy_objects(chunks, source, target, on_object).await?;
     }
     Ok(())
@@ -116,7 +149,7 @@ pub(crate) async fn copy(
 async fn copy_objects(
     ids: Vec<ObjectId>,
     source: ObjectSource<'_>,
-    target: &BlobStore,
+    target: StoreArea<'_>,
     on_object: &(dyn Fn() + Sync),
 ) -> Result<(), BackupError> {
     let (mut present, mut lacking) = (ObjectSource::Store(target).fetch(ids), Vec::new());
@@ -127,7 +160,7 @@ async fn copy_objects(
             Err(other) => return Err(other),
         }
     }
-    let put = |object| async move { Ok(target.put(&object).await.map(|()| on_object())?) };
+    let put = |object| async move { Ok(target.put(object).await.map(|()| on_object())?) };
     source
         .fetch(lacking)
         .map(|(_, object)| object)

@@ -2,76 +2,145 @@
 //!
 //! The first line says where the history ends, so a truncated file is never mistaken for a shorter
 //! history. Each changeset follows, after its length in eight little-endian bytes.
+//!
+//! If there are drafts, the line has another label, and also gives the last event and the week. The
+//! events then follow the changesets. Each has a checksum of itself, the line and all earlier events.
 
 use std::io::{self, BufRead, Read, Write};
 
-use trunkline_model::{Changeset, codec};
+use trunkline_model::{Changeset, ContentId, codec};
+use trunkline_state::{DraftHistoryEntry, HistoryItem};
 
 use crate::chain::ChainEnd;
+use crate::drafts::{DraftsEnd, hash_of};
 
 const LABEL: &str = "trunkline-history-v2";
+const LABEL_WITH_DRAFTS: &str = "trunkline-history-v3";
 
 /// The history file of a new, empty trunk.
 pub fn empty_history() -> Vec<u8> {
-    header(ChainEnd::ROOT)
+    header(ChainEnd::ROOT, None).into()
 }
 
-pub(crate) fn header(end: ChainEnd) -> Vec<u8> {
-    format!("{LABEL} {} {}\n", end.seq, end.id).into()
+fn header(ChainEnd { seq, id }: ChainEnd, drafts: Option<DraftsEnd>) -> String {
+    match drafts {
+        None => format!("{LABEL} {seq} {id}\n"),
+        Some(DraftsEnd { last_event, week }) => {
+            format!("{LABEL_WITH_DRAFTS} {seq} {id} {last_event} {week}\n")
+        }
+    }
 }
 
-pub(crate) fn append(file: &mut impl Write, changeset: &Changeset) -> io::Result<()> {
-    let encoded = codec::encode(changeset);
-    file.write_all(&(encoded.len() as u64).to_le_bytes())?;
-    file.write_all(&encoded)
+fn next_checksum(previous: ContentId, encoded: &[u8]) -> ContentId {
+    hash_of(&[previous.0, hash_of(encoded).0].concat())
 }
 
-/// Reads the changesets, oldest first. If the file was altered, the iterator yields an error before
-/// it would yield the last changeset.
+pub(crate) struct HistoryWriter<W> {
+    file: W,
+    checksum: ContentId,
+}
+
+impl<W: Write> HistoryWriter<W> {
+    pub(crate) fn begin(mut file: W, end: ChainEnd, drafts: Option<DraftsEnd>) -> io::Result<Self> {
+        let line = header(end, drafts);
+        file.write_all(line.as_bytes())?;
+        Ok(HistoryWriter { file, checksum: hash_of(line.as_bytes()) })
+    }
+
+    pub(crate) fn append_land(&mut self, changeset: &Changeset) -> io::Result<()> {
+        self.append(&codec::encode(changeset))
+    }
+
+    pub(crate) fn append_draft(&mut self, entry: &DraftHistoryEntry) -> io::Result<()> {
+        let encoded = codec::encode(entry);
+        self.checksum = next_checksum(self.checksum, &encoded);
+        self.append(&[&self.checksum.0[..], &encoded].concat())
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all(&(bytes.len() as u64).to_le_bytes())?;
+        self.file.write_all(bytes)
+    }
+}
+
+/// Reads the history, oldest first. If the file was altered, the iterator yields an error before it
+/// would yield the last item.
 pub fn read_history(
     mut file: impl BufRead,
-) -> io::Result<impl Iterator<Item = io::Result<Changeset>>> {
+) -> io::Result<impl Iterator<Item = io::Result<HistoryItem>>> {
     let mut line = String::new();
     file.by_ref().take(200).read_line(&mut line)?;
     let parse = || {
-        let (seq, id) = line.strip_prefix(LABEL)?.trim().split_once(' ')?;
-        Some(ChainEnd { seq: seq.parse().ok()?, id: id.parse().ok()? })
+        let (seq, id, drafts) = match Vec::from_iter(line.split_whitespace())[..] {
+            [LABEL, seq, id] => (seq, id, None),
+            [LABEL_WITH_DRAFTS, seq, id, last_event, week] => (
+                seq,
+                id,
+                Some(DraftsEnd { last_event: last_event.parse().ok()?, week: week.parse().ok()? }),
+            ),
+            _ => return None,
+        };
+        let end = ChainEnd { seq: seq.parse().ok()?, id: id.parse().ok()? };
+        let is_sound =
+            (end.seq.0 > 0 || end == ChainEnd::ROOT) && drafts.is_none_or(|it| it.last_event > 0);
+        is_sound.then_some((end, drafts))
     };
-    let end = parse().filter(|end| end.seq.0 > 0 || *end == ChainEnd::ROOT);
-    let end = end.ok_or_else(|| {
-        io::Error::other(format!(
-            "it is not a {LABEL} file; make it again with this version of trunkline"
-        ))
+    let (end, drafts) = parse().ok_or_else(|| {
+        io::Error::other("it is not a history file; make it again with this version of trunkline")
     })?;
-    let mut tip = ChainEnd::ROOT;
-    Ok((0..end.seq.0).map(move |_| {
-        let changeset = read_one(&mut file).filter(|changeset| tip.advance(changeset).is_ok());
-        changeset.filter(|_| tip.seq < end.seq || tip == end).ok_or_else(|| {
-            io::Error::other(format!("the history is damaged near land {}; copy it again", tip.seq))
-        })
-    }))
+    let (mut tip, mut checksum) = (ChainEnd::ROOT, hash_of(line.as_bytes()));
+    let DraftsEnd { last_event, week } = drafts.unwrap_or_default();
+    let damaged = |place: String| {
+        io::Error::other(format!("the history is damaged near {place}; copy it again"))
+    };
+    let read = move |index: u64| {
+        let bytes = read_one(&mut file).unwrap_or_default();
+        let Some(earlier_events) = index.checked_sub(end.seq.0) else {
+            let changeset =
+                codec::decode(&bytes).ok().filter(|changeset| tip.advance(changeset).is_ok());
+            let changeset = changeset.filter(|_| tip.seq < end.seq || tip == end);
+            return vec![
+                changeset
+                    .map(HistoryItem::Land)
+                    .ok_or_else(|| damaged(format!("land {}", tip.seq))),
+            ];
+        };
+        let (stated, encoded) = bytes.split_at(bytes.len().min(size_of::<ContentId>()));
+        checksum = next_checksum(checksum, encoded);
+        match codec::decode(encoded).ok().filter(|_| stated == checksum.0) {
+            // The first checksum covers the week, which is not trusted before that.
+            Some(entry) if earlier_events == 0 => {
+                vec![Ok(HistoryItem::Week(week)), Ok(HistoryItem::Draft(entry))]
+            }
+            Some(entry) => vec![Ok(HistoryItem::Draft(entry))],
+            None => vec![Err(damaged(format!("event {} of the drafts", earlier_events + 1)))],
+        }
+    };
+    Ok((0..end.seq.0.saturating_add(last_event)).flat_map(read))
 }
 
-fn read_one(file: &mut impl Read) -> Option<Changeset> {
-    let (mut length, mut encoded) = ([0; 8], Vec::new());
+fn read_one(file: &mut impl Read) -> Option<Vec<u8>> {
+    let (mut length, mut bytes) = ([0; 8], Vec::new());
     file.read_exact(&mut length).ok()?;
-    file.take(u64::from_le_bytes(length)).read_to_end(&mut encoded).ok()?;
-    codec::decode(&encoded).ok()
+    file.take(u64::from_le_bytes(length)).read_to_end(&mut bytes).ok()?;
+    Some(bytes)
 }
 
 #[cfg(test)]
 mod tests {
-    use trunkline_model::{ChangeId, Changes, Header, Timestamp};
+    use trunkline_model::{
+        Actor, ChangeId, Changes, DraftEvent, DraftEventKind, Header, Timestamp, VersionNumber,
+    };
 
     use super::*;
 
-    fn read_all(file: &[u8]) -> io::Result<Vec<Changeset>> {
+    fn read_all(file: &[u8]) -> io::Result<Vec<HistoryItem>> {
         read_history(file)?.collect()
     }
 
     #[test]
     fn no_cut_or_flipped_byte_gives_another_history() {
-        let (mut tip, mut body, mut history) = (ChainEnd::ROOT, Vec::new(), Vec::new());
+        let (mut tip, mut lands) = (ChainEnd::ROOT, Vec::new());
         for id in ["one", "two"] {
             let (change_id, time) = (ChangeId::new(id).unwrap(), Timestamp(7));
             let (author, landed_by, message) = ("ada".into(), "ada".into(), id.into());
@@ -85,10 +154,34 @@ mod tests {
             };
             let changeset = Changeset { parent: tip.id, header, changes: Changes::default() };
             tip.advance(&changeset).unwrap();
-            append(&mut body, &changeset).unwrap();
-            history.push(changeset);
+            lands.push(changeset);
         }
-        let file = [header(tip), body].concat();
+        let entry = |number| DraftHistoryEntry {
+            event: DraftEvent {
+                number,
+                draft: ChangeId::new("draft").unwrap(),
+                version: VersionNumber(1),
+                actor: Actor { name: "ada".into(), acts_for: None },
+                time: Timestamp(7),
+                kind: DraftEventKind::Abandoned,
+            },
+            version: None,
+            changes: Vec::new(),
+        };
+        for drafts in [None, Some(DraftsEnd { last_event: 2, week: 9 })] {
+            let mut writer = HistoryWriter::begin(Vec::new(), tip, drafts).unwrap();
+            lands.iter().for_each(|land| writer.append_land(land).unwrap());
+            let mut history = Vec::from_iter(lands.iter().cloned().map(HistoryItem::Land));
+            history.extend(drafts.map(|it| HistoryItem::Week(it.week)));
+            for entry in (1..=drafts.map_or(0, |it| it.last_event)).map(entry) {
+                writer.append_draft(&entry).unwrap();
+                history.push(HistoryItem::Draft(entry.into()));
+            }
+            expect_all_damage_to_be_found(writer.file, history);
+        }
+    }
+
+    fn expect_all_damage_to_be_found(file: Vec<u8>, history: Vec<HistoryItem>) {
         assert_eq!(read_all(&file).unwrap(), history);
         for (at, bit) in (0..file.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
             assert!(read_all(&file[..at]).is_err(), "cut at {at}");

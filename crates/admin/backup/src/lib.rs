@@ -2,7 +2,8 @@
 //!
 //! A [`Backup`] is a blob store of its own, in a folder or behind the S3 API. It holds every content
 //! that ever landed, the changesets cut into segments, and one small index that names the segments.
-//! It holds no trees, tokens or keys: trees are derived again, and a restored cluster is a new trunk.
+//! It also holds the events of all drafts, in segments of their own, and the contents of the drafts
+//! that have not expired. It holds no trees, tokens or keys: trees are derived again, and a restored cluster is a new trunk.
 //!
 //! - [`Backup::update`] adds what has landed since the last time, through an ordinary client.
 //! - [`Backup::restore`] fills a new cluster's blob store, and writes the history with which its
@@ -12,6 +13,7 @@
 mod archive;
 mod chain;
 mod contents;
+mod drafts;
 mod format_1;
 mod history_file;
 mod progress;
@@ -52,4 +54,9 @@ pub enum BackupError {
         "the backup ends at a land {0} that this cluster does not have; back up to a new place"
     )]
     OtherHistory(Seq),
+    /// Adding to the backup would mix two histories of drafts.
+    #[error(
+        "the backup ends at an event {0} of drafts that this cluster does not have; back up to a new place"
+    )]
+    OtherDrafts(u64),
 }

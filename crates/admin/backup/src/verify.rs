@@ -1,4 +1,4 @@
-//! Checking a cluster or a backup: the hash chain, every content, and each replica's trees.
+//! Checking a cluster or a backup: the hash chain, every content, the drafts, and each replica's trees.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -6,11 +6,14 @@ use futures::StreamExt;
 use serde::Serialize;
 use trunkline_client::Client;
 use trunkline_model::{
-    Changeset, FileChange, FileEntry, ObjectId, RepoPath, Selection, Seq, net_changes,
+    Changeset, ContentId, FileChange, FileEntry, ObjectId, RepoPath, Selection, Seq, net_changes,
 };
+use trunkline_protocol::ObjectRequester;
+use trunkline_state::{DraftHistoryEntry, STAGING_FEATURE_LEVEL, Week, oldest_live_week};
 
 use crate::chain::{ChainEnd, next_batch};
-use crate::contents::{ObjectSource, chunks_of, files_of};
+use crate::contents::{self, ObjectSource, StoreArea, chunks_of, files_of};
+use crate::drafts::{self, DraftsEnd};
 use crate::{Backup, BackupError, OnProgress, ProgressCounter};
 
 /// With more damaged files than this, the whole store is probably lost or down, so the check stops.
@@ -37,11 +40,33 @@ impl Backup {
         let mut tip = ChainEnd::ROOT;
         for segment in &self.segments {
             match self.read_segment(tip, segment).await {
-                Ok(run) => check.contents(tip.seq, &run, ObjectSource::Store(&self.store)).await,
+                Ok(run) => {
+                    check
+                        .contents(
+                            tip.seq,
+                            &run,
+                            ObjectSource::Store(StoreArea::permanent(&self.store)),
+                        )
+                        .await
+                }
                 Err(error) => check.damage.push(error.to_string()),
             }
             check.progress.add_lands(segment.through.seq.0.saturating_sub(tip.seq.0) as usize);
             tip = segment.through;
+        }
+        let mut after = 0;
+        for segment in &self.drafts.segments {
+            match self.read_draft_segment(after, segment).await {
+                Ok(entries) => {
+                    let source = |week| {
+                        ObjectSource::Store(StoreArea { store: &self.store, week: Some(week) })
+                    };
+                    let damage = check.draft_contents(&entries, self.drafts.week, source).await;
+                    check.damage.extend(damage.into_iter().map(|(_, line)| line));
+                }
+                Err(error) => check.damage.push(error.to_string()),
+            }
+            after = segment.through;
         }
         check.finish(self.seq())
     }
@@ -58,9 +83,18 @@ pub async fn verify_cluster(
 ) -> VerifyReport {
     let progress = ProgressCounter::new(head.0 * replicas.len() as u64, on_progress);
     let mut check = Verification { progress, damage: Vec::new() };
-    let mut first: Option<(&str, ChainEnd)> = None;
+    let mut first: Option<(&str, (ChainEnd, ContentId))> = None;
+    let mut drafts_end = None;
     for (name, client) in replicas {
-        match (check.replica(client, head, first.is_none()).await, first) {
+        let checked = async {
+            let tip = check.replica(client, head, first.is_none()).await?;
+            let end = match drafts_end {
+                Some(end) => end,
+                None => *drafts_end.insert(DraftsEnd::of_cluster(client).await?),
+            };
+            Ok::<_, BackupError>((tip, check.drafts(client, end, first.is_none()).await?))
+        };
+        match (checked.await, first) {
             (Err(error), _) => check.damage.push(format!("{name}: {error}")),
             (Ok(tip), None) => first = Some((name, tip)),
             (Ok(tip), Some((_, agreed))) if tip == agreed => {}
@@ -87,11 +121,16 @@ impl Verification<'_> {
         with_contents: bool,
     ) -> Result<ChainEnd, BackupError> {
         let (mut tip, mut files) = (ChainEnd::ROOT, Files::new());
+        // An older replica has no staging area, and does not know this requester.
+        let levels = client.status().await?.feature_levels;
+        let has_staging = levels.is_some_and(|levels| levels.supported >= STAGING_FEATURE_LEVEL);
+        let requester =
+            if has_staging { ObjectRequester::Verifier } else { ObjectRequester::Client };
         while tip.seq < head {
             let before = tip.seq;
             let run = next_batch(client, &mut tip, head).await?;
             if with_contents {
-                self.contents(before, &run, ObjectSource::Cluster(client)).await;
+                self.contents(before, &run, ObjectSource::Cluster(client, requester)).await;
             }
             compare_trees(client, before, tip.seq, replay(&mut files, &run)).await?;
             self.progress.add_lands(run.len());
@@ -101,12 +140,71 @@ impl Verification<'_> {
         Ok(tip)
     }
 
-    /// Reads the contents of the lands that follow `before`.
-    async fn contents(&mut self, before: Seq, run: &[Changeset], source: ObjectSource<'_>) {
-        if self.damage.len() >= DAMAGE_MAX {
-            return;
+    /// Reads one replica's drafts up to `end`, and returns a hash of all their events and versions.
+    async fn drafts(
+        &mut self,
+        client: &Client,
+        end: DraftsEnd,
+        with_contents: bool,
+    ) -> Result<ContentId, BackupError> {
+        let (mut after, mut hash) = (0, drafts::hash_of(&[]));
+        while after < end.last_event {
+            let entries = drafts::next_batch(client, after, end.last_event, Seq(u64::MAX)).await?;
+            after += entries.len() as u64;
+            hash =
+                drafts::hash_of(&[&hash.0[..], &trunkline_model::codec::encode(&entries)].concat());
+            if with_contents {
+                let source = |_| ObjectSource::Cluster(client, ObjectRequester::Client);
+                let damage = self.draft_contents(&entries, end.week, source).await;
+                // A version may have expired while it was being read.
+                let now =
+                    if damage.is_empty() { end } else { DraftsEnd::of_cluster(client).await? };
+                let live =
+                    damage.into_iter().filter(|(week, _)| *week >= oldest_live_week(now.week));
+                self.damage.extend(live.map(|(_, line)| line));
+            }
         }
-        let (files, mut large, mut failures) = (files_of(run), Vec::new(), HashMap::new());
+        Ok(hash)
+    }
+
+    /// Reads the contents of the versions that have not expired in the week `now`. Returns the
+    /// damage, each line with its version's week.
+    async fn draft_contents<'s>(
+        &mut self,
+        entries: &[DraftHistoryEntry],
+        now: Week,
+        source_of_week: impl Fn(Week) -> ObjectSource<'s>,
+    ) -> Vec<(Week, String)> {
+        let mut damage = Vec::new();
+        for (week, files) in drafts::live_files(entries, now) {
+            let failures = self.read_files(&files, source_of_week(week)).await;
+            for DraftHistoryEntry { version, changes, .. } in entries {
+                let Some(version) = version.as_ref().filter(|it| it.week == week) else { continue };
+                for change in changes.iter().map(|it| &it.change) {
+                    if let Some(error) =
+                        change.file.and_then(|file| failures.get(&file.content.into()))
+                    {
+                        damage.push((
+                            week,
+                            format!("{:?} of {}: {error}", change.path, version.number),
+                        ));
+                    }
+                }
+            }
+        }
+        damage
+    }
+
+    /// Reads files with their chunks, and returns the failures by the ids of the files' contents.
+    async fn read_files(
+        &mut self,
+        files: &contents::Files,
+        source: ObjectSource<'_>,
+    ) -> HashMap<ObjectId, BackupError> {
+        let (mut large, mut failures) = (Vec::new(), HashMap::new());
+        if self.damage.len() >= DAMAGE_MAX {
+            return failures;
+        }
         let mut arrivals = source.fetch(files.keys().copied().collect());
         while let Some((id, object)) = arrivals.next().await {
             self.progress.add_object();
@@ -122,6 +220,12 @@ impl Verification<'_> {
                 failures.extend(chunk.err().map(|error| (id, error)));
             }
         }
+        failures
+    }
+
+    /// Reads the contents of the lands that follow `before`.
+    async fn contents(&mut self, before: Seq, run: &[Changeset], source: ObjectSource<'_>) {
+        let failures = self.read_files(&files_of(run), source).await;
         for (changeset, seq) in run.iter().zip(before.0 + 1..) {
             for change in changeset.changes.iter() {
                 let id = change.file.map(|file| ObjectId::from(file.content));

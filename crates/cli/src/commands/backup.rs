@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::render::count;
 
-/// Back up the trunk's history and files while the cluster runs
+/// Back up the trunk's history, files and drafts while the cluster runs
 ///
 /// A later run with the same destination adds only what is new. An interrupted run leaves a
 /// complete backup of an earlier trunk number. A token with the role `read` is enough.
@@ -20,13 +20,16 @@ pub struct Args {
 pub async fn run(context: &Context, args: Args) -> Result {
     let client = context.client()?;
     let mut backup = trunkline_cluster::open_or_create_backup(&args.dest).await?;
-    let before = backup.seq();
+    let (before, events_before) = (backup.seq(), backup.draft_event_count());
     let objects = backup.update(&client, &progress_bar(&context.ui, "Backing up")).await?;
     let (seq, lands) = (backup.seq(), backup.seq().0 - before.0);
+    let events = backup.draft_event_count() - events_before;
+    let drafts =
+        if events > 0 { format!(", {} of drafts", count(events, "event")) } else { String::new() };
     context.ui.result(
         &json!({"seq": seq, "lands": lands, "objects": objects}),
         format_args!(
-            "The backup holds everything up to {seq}. New: {}, {}.",
+            "The backup holds everything up to {seq}. New: {}, {}{drafts}.",
             count(lands, "land"),
             count(objects, "object")
         ),

@@ -3,17 +3,19 @@ use std::path::PathBuf;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
 use serde_json::json;
+use trunkline_model::{PathEntry, resolve};
 use trunkline_protocol::Error;
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
-use crate::flags::At;
+use crate::flags::{self, AtRevision};
+use crate::render::with_revision;
 use crate::working_copy::locate;
 
 /// JSON is built in memory; plain output is streamed, and has no limit.
 const JSON_BYTES_MAX: u64 = 64 << 20;
 
-/// Print a file from the trunk
+/// Print a file from the trunk or from a draft
 ///
 /// For a symlink, the command prints the target. A terminal gets control characters in escaped
 /// form; a pipe or a file gets the exact bytes. With `--json`, the content is in the field `text`,
@@ -24,14 +26,16 @@ pub struct Args {
     /// at the repository's root
     path: PathBuf,
     #[command(flatten)]
-    at: At,
+    at: AtRevision,
 }
 
 pub async fn run(context: &Context, Args { path, at }: Args) -> Result {
     let (path, client) = (locate(&path)?, context.client()?);
-    let seq = at.resolve(&client).await?;
-    let file = client.find_file(seq, &path).await?.ok_or_else(|| {
-        CommandError::from(Error::not_found(format!("there is no file {path:?} at {seq}")))
+    let at = flags::resolve(at.at, &client).await?;
+    let view = client.view(at).await?;
+    let found = resolve(&client, |trees| view.find(trees, &path)).await?;
+    let file = found.and_then(PathEntry::file).ok_or_else(|| {
+        CommandError::from(Error::not_found(format!("there is no file {path:?} at {at}")))
             .hint("`trunkline ls FOLDER` shows what there is")
     })?;
     let mut pieces = client.read_file(file);
@@ -44,7 +48,8 @@ pub async fn run(context: &Context, Args { path, at }: Args) -> Result {
     if file.size > JSON_BYTES_MAX {
         return Err(Error::too_large("the file has over 64 MiB; read it without --json").into());
     }
-    let mut body = json!({"seq": seq, "mode": file.mode, "size": file.size});
+    let mut body =
+        with_revision(json!({"mode": file.mode, "size": file.size}), view.seq(), at.version());
     match String::from_utf8(pieces.try_collect::<Vec<_>>().await?.concat()) {
         Ok(text) => body["text"] = text.into(),
         Err(binary) => body["base64"] = BASE64_STANDARD.encode(binary.as_bytes()).into(),

@@ -6,13 +6,13 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use trunkline_checkout::Method;
 use trunkline_daemon::CheckedOut;
-use trunkline_model::{RepoPath, Selection, Seq};
+use trunkline_model::{RepoPath, Selection};
 
 use crate::context::Context;
 use crate::daemon;
 use crate::error::{CommandError, Result};
-use crate::flags::repo_path;
-use crate::render::{count, harmless};
+use crate::flags::{AtRevision, repo_path};
+use crate::render::{count, harmless, with_revision};
 
 const WARNINGS_MAX: usize = 10;
 
@@ -20,6 +20,9 @@ const WARNINGS_MAX: usize = 10;
 ///
 /// Only the files that this machine has not cached are fetched. A path that does not exist on the
 /// trunk is skipped with a warning.
+///
+/// A working copy of a draft's version is for reading and testing. It refuses `commit`, `land` and
+/// `pull`.
 ///
 /// Remove the working copy with `trunkline release` rather than `rm`, because it may be a mount.
 #[derive(clap::Args)]
@@ -29,9 +32,8 @@ pub struct Args {
     /// Files and folders, from the root of the repository [default: everything]
     #[arg(value_name = "PATH", value_parser = repo_path())]
     paths: Vec<RepoPath>,
-    /// Read this trunk number [default: the head]
-    #[arg(long, value_name = "N")]
-    at: Option<Seq>,
+    #[command(flatten)]
+    at: AtRevision,
     /// Also check out the paths in this file, one per line; `-` is standard input
     #[arg(long, value_name = "FILE")]
     paths_from: Option<PathBuf>,
@@ -67,20 +69,25 @@ pub fn run(context: &Context, args: Args) -> Result {
     }
     let (folder, mut daemon) = (std::path::absolute(&dir)?, daemon::client(context.settings()?)?);
     let spinner = trunkline_daemon::without_signals(|| context.ui.progress("Checking out", None));
-    let CheckedOut { seq, files, fetched_bytes, method, absent } =
-        daemon.check_out(&folder, at, &Selection::from(paths), method)?;
+    let CheckedOut { revision, files, fetched_bytes, method, absent } =
+        daemon.check_out(&folder, at.at.unwrap_or_default(), &Selection::from(paths), method)?;
     drop(spinner);
 
     for path in absent.iter().take(WARNINGS_MAX) {
         let path = path.to_string();
-        context.ui.note(format_args!("warning: trunk {seq} has no {}", harmless(&path)));
+        context.ui.note(format_args!("warning: trunk {revision} has no {}", harmless(&path)));
     }
     if let Some(more @ 1..) = absent.len().checked_sub(WARNINGS_MAX) {
         context.ui.note(format_args!("warning: {more} more paths are left out too"));
     }
+    let body = json!({"files": files, "fetched_bytes": fetched_bytes, "method": method});
     context.ui.result(
-        &json!({"seq": seq, "files": files, "fetched_bytes": fetched_bytes, "method": method}),
-        format_args!("Checked out {} of trunk {seq} into {}.", count(files, "file"), dir.display()),
+        &with_revision(body, revision.trunk_seq(), revision.version()),
+        format_args!(
+            "Checked out {} of trunk {revision} into {}.",
+            count(files, "file"),
+            dir.display()
+        ),
     )
 }
 

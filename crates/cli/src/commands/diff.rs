@@ -3,8 +3,7 @@ use std::path::PathBuf;
 
 use console::style;
 use serde_json::{Value, json};
-use trunkline_model::{FileEntry, RepoPath, Seq};
-use trunkline_protocol::Freshness;
+use trunkline_model::{FileEntry, RepoPath, RevisionName};
 use trunkline_working_copy::{
     ContentStore, FileEdit, Rename, TEXT_BYTES_MAX, edits_between, rename_patch, stored_renames,
 };
@@ -12,12 +11,13 @@ use trunkline_working_copy::{
 use super::status::edit_json;
 use crate::context::Context;
 use crate::error::Result;
+use crate::flags;
 use crate::working_copy::{CurrentWorkingCopy, NodeHost, path_text, print_patch, select};
 
 /// Contents are fetched for this many files at a time, as the output is read.
 const BATCH_FILES: usize = 128;
 
-/// Show uncommitted changes, or the changes between two trunk numbers
+/// Show uncommitted changes, or the changes between two revisions
 #[derive(clap::Args)]
 pub struct Args {
     /// Show only these files and folders, relative to the current folder
@@ -26,12 +26,19 @@ pub struct Args {
     /// Include the local commits, to show everything that has not landed
     #[arg(long, conflicts_with = "from")]
     stack: bool,
-    /// Compare from this trunk number; no working copy is needed
-    #[arg(long, value_name = "N")]
-    from: Option<Seq>,
-    /// Compare to this trunk number [default: the head]
-    #[arg(long, value_name = "N", requires = "from")]
-    to: Option<Seq>,
+    /// Compare from this revision, such as `41`, `d7` or `head+d7`; no working copy is needed
+    #[arg(long, value_name = "REV")]
+    from: Option<RevisionName>,
+    /// Compare to this revision [default: head]
+    #[arg(long, value_name = "REV", requires = "from")]
+    to: Option<RevisionName>,
+    #[command(flatten)]
+    detail: DetailFlags,
+}
+
+/// How much to show of each file.
+#[derive(clap::Args)]
+pub struct DetailFlags {
     /// Show only how many lines each file gains and loses
     #[arg(long)]
     stat: bool,
@@ -41,17 +48,15 @@ pub struct Args {
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
-    let shows_renames = !context.ui.is_json() && !args.name_only;
+    let shows_renames = !context.ui.is_json() && !args.detail.name_only;
     let changes = if let Some(from) = args.from {
         let host = NodeHost::new(context);
-        let to = match args.to {
-            Some(to) => to,
-            None => context.block_on(context.client()?.head(Freshness::Confirmed))?,
-        };
+        let resolve = |name| context.block_on(flags::resolve(name, &context.client()?));
+        let (from, to) = (resolve(Some(from))?, resolve(args.to)?);
         let edits = edits_between(&host, from, to, &select(&args.paths)?)?;
         let contents = ContentStore::landed(&host);
         let renames = if shows_renames { stored_renames(&edits, &contents) } else { Vec::new() };
-        print_stored(context, &edits, &renames, &contents, args.detail())?
+        print_stored(context, &edits, &renames, &contents, args.detail.get())?
     } else {
         let current = CurrentWorkingCopy::here(context)?;
         let working_copy = current.open()?;
@@ -66,7 +71,15 @@ pub fn run(context: &Context, args: Args) -> Result {
             |path: &RepoPath, file: &FileEntry| working_copy.read_working_file(path, file);
         let stored = |edit: &FileEdit| [edit.old, None];
         let renames = if shows_renames { working_copy.renames(&edits) } else { Vec::new() };
-        print(context, &edits, &renames, working_copy.contents(), args.detail(), stored, read_new)?
+        print(
+            context,
+            &edits,
+            &renames,
+            working_copy.contents(),
+            args.detail.get(),
+            stored,
+            read_new,
+        )?
     };
     if context.ui.is_json() { context.ui.json(&json!({"changes": changes})) } else { Ok(()) }
 }
@@ -79,8 +92,8 @@ pub enum Detail {
     Lines,
 }
 
-impl Args {
-    fn detail(&self) -> Detail {
+impl DetailFlags {
+    pub fn get(&self) -> Detail {
         match (self.name_only, self.stat) {
             (true, _) => Detail::Name,
             (_, true) => Detail::LineCounts,

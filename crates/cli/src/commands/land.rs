@@ -1,13 +1,14 @@
+use std::path::PathBuf;
 use std::time::Duration;
 
 use serde_json::json;
 use trunkline_protocol::ErrorCode;
-use trunkline_working_copy::{Error, LandOutcome, LandStatus, WorkingCopy};
+use trunkline_working_copy::{Error, LandConditions, LandOutcome, LandStatus, WorkingCopy};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::count;
-use crate::working_copy::{CurrentWorkingCopy, path_text};
+use crate::working_copy::{CurrentWorkingCopy, locate, path_text};
 
 /// A file that conflicts this often in a row changes too fast for one more attempt to help.
 const PULLS_MAX: u32 = 20;
@@ -35,6 +36,13 @@ pub struct Args {
     /// Also send the contents that the cluster already has, which repairs any that it has lost
     #[arg(long)]
     upload_all: bool,
+    /// Land only if no change since your last pull has touched this file or folder; may be repeated
+    // A pull would move the base past the very change that this flag is meant to catch.
+    #[arg(long, value_name = "PATH", conflicts_with = "pull")]
+    unchanged: Vec<PathBuf>,
+    /// Land whatever the policy says, and record this reason; only for administrators
+    #[arg(long = "override", value_name = "REASON")]
+    override_reason: Option<String>,
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
@@ -42,14 +50,16 @@ pub fn run(context: &Context, args: Args) -> Result {
     current.host.uploads_all = args.upload_all;
     let mut working_copy = current.open()?;
     let message = (!args.message.is_empty()).then(|| args.message.join("\n\n"));
-    let mut landed = working_copy.land(message.as_deref());
+    let unchanged = args.unchanged.iter().map(|path| locate(path)).collect::<Result<_>>()?;
+    let conditions = LandConditions { unchanged, override_reason: args.override_reason };
+    let mut landed = working_copy.land_with(message.as_deref(), conditions.clone());
     current.note_paths("New files in this commit:", working_copy.just_added())?;
     let mut pull_count = 0;
     while args.pull && pull_count < PULLS_MAX && is_conflict(&landed) {
         // Writers that keep colliding on one file would otherwise all come back at the same moment.
         std::thread::sleep(PULL_PAUSE.mul_f64(rand::random::<f64>() * f64::from(pull_count)));
         pull_count += 1;
-        landed = pull_and_land(context, &mut working_copy);
+        landed = pull_and_land(context, &mut working_copy, conditions.clone());
     }
     if pull_count > 0 {
         current.note_followed(&working_copy);
@@ -60,6 +70,12 @@ pub fn run(context: &Context, args: Args) -> Result {
         landed.map_err(|error| match working_copy.land_status() {
             LandStatus::Unanswered => error
                 .hint("it may have landed; run `trunkline land` again, which lands it only once"),
+            _ if error.code() == Some(ErrorCode::Policy) => {
+                error.hint("your commits are still in this working copy")
+            }
+            _ if error.code() == Some(ErrorCode::ChangeIdReused) => {
+                error.hint("if the commit has landed as a draft, `trunkline pull` keeps what you have added to it")
+            }
             _ => error,
         })?;
     // The land has happened, so a failure to give this warning must not hide its number.
@@ -99,9 +115,10 @@ fn is_conflict(landed: &Result<LandOutcome, Error>) -> bool {
 fn pull_and_land(
     context: &Context,
     working_copy: &mut WorkingCopy<'_>,
+    conditions: LandConditions,
 ) -> Result<LandOutcome, Error> {
     let seq = working_copy.pull()?.seq;
     context.ui.note(format_args!("Pulled to trunk {seq}, because the land conflicted."));
     // If the pull has left markers, this fails and names their files.
-    working_copy.land(None)
+    working_copy.land_with(None, conditions)
 }

@@ -7,13 +7,13 @@ use trunkline_protocol::{Error, ManifestRequest};
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::flags::At;
-use crate::render::{harmless, named};
+use crate::flags::{self, AtRevision};
+use crate::render::{harmless, named, with_revision};
 use crate::working_copy::locate;
 
 const PAGE_ENTRIES: usize = 10_000;
 
-/// List a folder of the trunk
+/// List a folder of the trunk or of a draft
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder. In a working copy the path is relative to the current folder; elsewhere it
@@ -26,14 +26,14 @@ pub struct Args {
     #[arg(short, long)]
     long: bool,
     #[command(flatten)]
-    at: At,
+    at: AtRevision,
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
     let (client, folder) =
         (context.client()?, locate(args.path.as_deref().unwrap_or(Path::new("")))?);
-    let seq = args.at.resolve(&client).await?;
-    let view = client.view(seq).await?;
+    let at = flags::resolve(args.at.at, &client).await?;
+    let view = client.view(at).await?;
     context.ui.page();
     let mut entries = Vec::new();
     let mut print = |name: &[u8], found: &PathEntry| match found {
@@ -47,14 +47,14 @@ pub async fn run(context: &Context, args: Args) -> Result {
         _ if args.long => context.ui.line(format_args!("{:14}{}", "", entry(name, found))),
         _ => context.ui.line(entry(name, found)),
     };
-    let missing = || Error::not_found(format!("there is no folder {folder:?} at {seq}"));
+    let missing = || Error::not_found(format!("there is no folder {folder:?} at {at}"));
     if args.recursive {
         let found = resolve(&client, |trees| view.find(trees, &folder)).await?;
         found.filter(|found| *found == PathEntry::Folder).ok_or_else(missing)?;
         let name_start = folder.as_bytes().len() + usize::from(!folder.is_root());
         let (selection, mut next) = (Selection::from(vec![folder]), Some(RepoPath::root()));
         while let Some(after) = next {
-            let (at, since, selection) = (seq.into(), Revision::EMPTY, selection.clone());
+            let (since, selection) = (Revision::EMPTY, selection.clone());
             let page =
                 client.manifest_page(ManifestRequest { at, since, selection, after }).await?;
             for FileChange { path, file } in page.items {
@@ -74,7 +74,11 @@ pub async fn run(context: &Context, args: Args) -> Result {
         }
     }
     if context.ui.is_json() {
-        context.ui.json(&json!({"seq": seq, "entries": entries, "next": null}))?;
+        context.ui.json(&with_revision(
+            json!({"entries": entries, "next": null}),
+            view.seq(),
+            at.version(),
+        ))?;
     }
     Ok(())
 }

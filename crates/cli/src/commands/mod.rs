@@ -5,6 +5,7 @@ mod backup;
 mod blame;
 mod bypass;
 mod cat;
+mod check;
 mod checkout;
 mod cluster;
 mod commit;
@@ -13,6 +14,7 @@ mod config;
 mod daemon;
 mod diff;
 mod down;
+mod draft;
 mod drop;
 mod export;
 mod git_url;
@@ -31,10 +33,12 @@ mod release;
 mod resolve;
 mod restore;
 mod revert;
+mod review;
 mod root;
 mod serve;
 mod show;
 mod status;
+mod submit;
 mod token;
 mod track;
 mod up;
@@ -68,6 +72,12 @@ pub enum Command {
     Prefetch(prefetch::Args),
     Bypass(bypass::Args),
     Root(root::Args),
+
+    // Review.
+    Draft(draft::Args),
+    Review(review::Args),
+    Check(check::Args),
+    Submit(submit::Args),
 
     // Reading the trunk.
     Head(head::Args),
@@ -110,6 +120,7 @@ impl Command {
             Command::Blame(args) => blame::run(context, args),
             Command::Bypass(args) => bypass::run(context, args),
             Command::Cat(args) => context.block_on(cat::run(context, args)),
+            Command::Check(args) => check::run(context, args),
             Command::Checkout(args) => checkout::run(context, args),
             Command::Cluster(args) => context.block_on(cluster::run(context, args)),
             Command::Commit(args) => commit::run(context, args),
@@ -118,6 +129,7 @@ impl Command {
             Command::Daemon(args) => daemon::run(context, args),
             Command::Diff(args) => diff::run(context, args),
             Command::Down(args) => down::run(context, args),
+            Command::Draft(args) => draft::run(context, args),
             Command::Drop(args) => drop::run(context, args),
             Command::Export(args) => context.block_on(export::run(context, args)),
             Command::GitUrl(args) => git_url::run(context, args),
@@ -136,10 +148,12 @@ impl Command {
             Command::Resolve(args) => resolve::run(context, args),
             Command::Restore(args) => context.block_on(restore::run(context, args)),
             Command::Revert(args) => revert::run(context, args),
+            Command::Review(args) => review::run(context, args),
             Command::Root(args) => root::run(context, args),
             Command::Serve(args) => context.block_on(serve::run(context, args)),
             Command::Show(args) => show::run(context, args),
             Command::Status(args) => status::run(context, args),
+            Command::Submit(args) => submit::run(context, args),
             Command::Token(args) => context.block_on(token::run(context, args)),
             Command::Track(args) => track::run(context, args),
             Command::Up(args) => context.block_on(up::run(context, args)),

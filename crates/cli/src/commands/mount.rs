@@ -2,11 +2,13 @@ use std::path::PathBuf;
 
 use rustix::io::Errno;
 use serde_json::json;
-use trunkline_model::Seq;
+use trunkline_model::Revision;
 use trunkline_working_copy::Error;
 
 use crate::context::Context;
 use crate::error::Result;
+use crate::flags::AtRevision;
+use crate::render::with_revision;
 use crate::working_copy::NodeHost;
 
 /// Mount the whole repository, and fetch each file on first use
@@ -20,22 +22,23 @@ use crate::working_copy::NodeHost;
 pub struct Args {
     /// Where to mount: a new or empty folder, or a folder that was mounted before
     dir: PathBuf,
-    /// Read this trunk number [default: the head]
-    #[arg(long, value_name = "N")]
-    at: Option<Seq>,
+    #[command(flatten)]
+    at: AtRevision,
 }
 
 pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
     let is_new = matches!(dir.try_exists(), Ok(false));
     let is_here = dir.canonicalize().is_ok_and(|it| std::env::current_dir().ok() == Some(it));
-    let (seq, fetched_bytes) = NodeHost::new(context).mount(&std::path::absolute(&dir)?, at)?;
+    let (seq, fetched_bytes) = NodeHost::new(context).mount(&std::path::absolute(&dir)?, at.at)?;
     is_new.then(|| crate::daemon::apply_umask(&dir)).transpose().map_err(lost_if_io_failed)?;
     if is_here {
         context.ui.note("A shell that is in it must `cd \"$PWD\"` to see the files.");
     }
+    // The folder may have held a mount already.
+    let draft = trunkline_working_copy::origin(&dir).map_err(lost_if_io_failed)?.draft;
     context.ui.result(
-        &json!({"seq": seq, "fetched_bytes": fetched_bytes}),
-        format_args!("Mounted trunk {seq} at {}.", dir.display()),
+        &with_revision(json!({"fetched_bytes": fetched_bytes}), seq, draft),
+        format_args!("Mounted trunk {} at {}.", Revision::new(seq, draft), dir.display()),
     )
 }
 

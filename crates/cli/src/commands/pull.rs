@@ -14,6 +14,9 @@ use crate::working_copy::{CurrentWorkingCopy, conflicts};
 /// `pull --continue`. Running `land`, `commit` or `pull` also continues it. If a pull is interrupted, the
 /// next command in the working copy finishes it.
 ///
+/// Commits that have landed as drafts leave the stack. Whatever you added to them after their last
+/// `draft save` stays, as a new commit.
+///
 /// With `--to`, the working copy moves to any number, also an older one, as you need for bisecting.
 /// A land from there is judged as any other: it conflicts if a later land touched the same paths.
 #[derive(clap::Args)]
@@ -45,7 +48,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     };
     current.note_followed(&working_copy);
     current.note_displaced(working_copy.just_displaced());
-    let Some(PullOutcome { seq, file_count, unresolved }) = outcome? else {
+    let Some(PullOutcome { seq, file_count, landed_draft_count, unresolved }) = outcome? else {
         let seq = working_copy.origin().base;
         let text = format!(
             "At trunk {seq}; the pull is {}.",
@@ -53,6 +56,15 @@ pub fn run(context: &Context, args: Args) -> Result {
         );
         return context.ui.result(&json!({"seq": seq}), text);
     };
+    if landed_draft_count > 0 {
+        let (commits, verb) = (
+            count(landed_draft_count, "commit"),
+            if landed_draft_count == 1 { "has" } else { "have" },
+        );
+        context
+            .ui
+            .note(format_args!("{commits} {verb} landed through review, and left your stack."));
+    }
     current.note_newly_ignored(&working_copy)?;
     if !unresolved.is_empty() {
         let message = format!("moved to trunk {seq}, but these files did not merge");

@@ -10,7 +10,8 @@ use crate::error::Result;
 /// Create a new cluster from a backup
 ///
 /// Afterwards, `trunkline up --dir D` runs the cluster on this machine, or `trunkline init FILE
-/// --dir D` prepares it for several machines. Trunk numbers and change ids are preserved.
+/// --dir D` prepares it for several machines. Trunk numbers, change ids, drafts and their reviews
+/// are preserved.
 ///
 /// The restored cluster has a new identity and new keys. It refuses old tokens, working copies and
 /// caches, because they may know changes that the backup lacks.

@@ -117,7 +117,7 @@ pub fn header_lines(Summary { seq, header, .. }: &Summary) -> Vec<String> {
 }
 
 /// Prints all but the patches, unless the output is JSON.
-fn describe(ui: &Ui, header: &[String], message: &str, changes: &[Change]) -> Result {
+pub fn describe(ui: &Ui, header: &[String], message: &str, changes: &[Change]) -> Result {
     if ui.is_json() {
         return Ok(());
     }
@@ -169,7 +169,7 @@ fn change_line(change: &Change, is_renamed: bool) -> String {
     }
 }
 
-fn change_json(change: &Change) -> Value {
+pub fn change_json(change: &Change) -> Value {
     let mut body = named("path", change.path.as_bytes());
     match change.file {
         Some(file) => (body["mode"], body["size"]) = (json!(file.mode), json!(file.size)),

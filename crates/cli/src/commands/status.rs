@@ -4,7 +4,10 @@ use std::path::PathBuf;
 use console::{Color, style};
 use serde_json::{Value, json};
 use trunkline_model::RepoPath;
-use trunkline_working_copy::{ConflictKind, FileEdit, LandStatus, Rename, WorkingCopyStatus};
+use trunkline_protocol::NewChangeset;
+use trunkline_working_copy::{
+    ConflictKind, DraftStatus, FileEdit, LandStatus, Rename, WorkingCopyStatus,
+};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -30,7 +33,8 @@ pub fn run(context: &Context, args: Args) -> Result {
     let working_copy = current.open()?;
     let WorkingCopyStatus { edits, unresolved, resolutions, filled_links, nested, lacks_rules } =
         working_copy.status(&current.select_known(&working_copy, &args.paths)?)?;
-    let base = working_copy.origin().base;
+    let (base, revision) = (working_copy.origin().base, working_copy.origin().revision());
+    let draft = |commit: &NewChangeset| working_copy.draft_status(commit);
     current.note_displaced(working_copy.displaced());
     current.note_newly_ignored(&working_copy)?;
     if lacks_rules {
@@ -41,10 +45,17 @@ pub fn run(context: &Context, args: Args) -> Result {
         matches!(working_copy.land_status(), LandStatus::Unanswered | LandStatus::Acknowledged(_));
     let pull = working_copy.unfinished_pull();
     if ui.is_json() {
-        return ui.json(&json!({
+        let describe = |commit| {
+            let mut body = commit_json(commit);
+            if let Some(DraftStatus { version, is_saved }) = draft(commit) {
+                body["draft"] = json!({"version": version, "saved": is_saved});
+            }
+            body
+        };
+        let mut body = json!({
             "base": base,
             "changes": edits.iter().map(edit_json).collect::<Value>(),
-            "commits": working_copy.stack().into_iter().map(commit_json).collect::<Value>(),
+            "commits": working_copy.stack().into_iter().map(describe).collect::<Value>(),
             "conflicts": paths_json(&Vec::from_iter(unresolved.into_keys())),
             "resolved": paths_json(&resolutions),
             "land_unsettled": is_cut_short,
@@ -54,7 +65,11 @@ pub fn run(context: &Context, args: Args) -> Result {
                 "waiting_count": pull.waiting_count,
                 "set_aside": paths_json(&pull.set_aside),
             })),
-        }));
+        });
+        if revision.version().is_some() {
+            body["revision"] = json!(revision);
+        }
+        return ui.json(&body);
     }
     let shown = current.path_writer()?;
     let is_plain =
@@ -64,8 +79,22 @@ pub fn run(context: &Context, args: Args) -> Result {
         format!("{}: {}", style(shown(path)).red(), advice(*trouble))
     };
     ui.page();
-    ui.line(format_args!("Based on trunk {}.", style(base).yellow().bold()))?;
-    section(ui, "Local commits, oldest first:", working_copy.stack().into_iter().map(commit_line))?;
+    ui.line(format_args!("Based on trunk {}.", style(revision).yellow().bold()))?;
+    if let Some(version) = revision.version() {
+        ui.line(format_args!(
+            "This copy of the draft version {version} is for reading and testing."
+        ))?;
+    }
+    let describe = |commit| match draft(commit) {
+        Some(DraftStatus { version, is_saved: true }) => {
+            format!("{}, saved as {version}", commit_line(commit))
+        }
+        Some(DraftStatus { version, .. }) => {
+            format!("{}, changed since {version}", commit_line(commit))
+        }
+        None => commit_line(commit),
+    };
+    section(ui, "Local commits, oldest first:", working_copy.stack().into_iter().map(describe))?;
     section(ui, "Resolved, and to go back into their commits:", resolutions.iter().map(&shown))?;
     section(ui, "Not committed:", edit_lines(&edits, &working_copy.renames(&edits), &shown))?;
     section(ui, "Conflicts to resolve:", unresolved.iter().map(trouble_line))?;

@@ -17,7 +17,7 @@ const RETRY_FOR: Duration = Duration::from_secs(3);
 
 /// Check a cluster or a backup for damage
 ///
-/// The command checks the history's hash chain, every file content and each replica's derived
+/// The command checks the history's hash chain, every file content, the drafts, and each replica's derived
 /// trees. It asks each replica directly, never a cache. Exit code 1 means that it found damage, or
 /// could not check a replica.
 #[derive(clap::Args)]

@@ -9,14 +9,16 @@ use std::sync::{Mutex, OnceLock, PoisonError};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use trunkline_checkout::UpperFolder;
-use trunkline_client::Client;
+use trunkline_client::{Client, Staging};
 use trunkline_daemon::calls::{self, Call};
 use trunkline_daemon::{DaemonClient, Failure, Resources};
 use trunkline_model::{
-    Change, ChangeId, ChangesetId, FileChange, FileEntry, Object, RepoPath, Selection, Seq, TrunkId,
+    Change, ChangeId, ChangesetId, FileChange, FileEntry, Object, RepoPath, Revision, RevisionName,
+    Selection, Seq, TrunkId, VersionNumber,
 };
 use trunkline_protocol::{
-    ErrorCode, Freshness, LandRequest, LogRequest, Manifest, PackedObject, PathRevision,
+    Draft, ErrorCode, Freshness, LandRequest, LogRequest, Manifest, PackedObject, PathRevision,
+    SaveRequest,
 };
 use trunkline_working_copy::{
     ChangedPaths, Error, FileEdit, Layout, Origin, Result, WorkingCopyHost,
@@ -71,13 +73,21 @@ impl<'a> NodeHost<'a> {
 
     /// Makes a mount in a folder, or brings back the one that is there. Gives its base, and the bytes
     /// that were fetched for it.
-    pub fn mount(&self, folder: &Path, at: Option<Seq>) -> Result<(Seq, u64)> {
-        self.start_mount(folder, at, true).map(|it| (it.base, it.fetched_bytes))
+    pub fn mount(&self, folder: &Path, at: Option<RevisionName>) -> Result<(Seq, u64)> {
+        let (at, draft) = match at {
+            None => (None, None),
+            // A number makes the daemon refuse a folder that holds a mount of something else.
+            Some(RevisionName::Head(draft)) => {
+                (Some(self.head(Seq::ZERO, Freshness::Confirmed)?), draft)
+            }
+            Some(RevisionName::Fixed(at)) => (Some(self.trunk_seq(at)?), at.version()),
+        };
+        self.start_mount(folder, at, draft, true).map(|it| (it.base, it.fetched_bytes))
     }
 
     /// Brings back the mount at `root` if it has stopped. It fails if that has been released.
     pub fn remount(&self, root: &Path) -> Result<()> {
-        self.start_mount(root, None, false).map(drop)
+        self.start_mount(root, None, None, false).map(drop)
     }
 
     /// Lets a folder of the mount go around FUSE, or ends that.
@@ -90,10 +100,35 @@ impl<'a> NodeHost<'a> {
         &self,
         folder: &Path,
         at: Option<Seq>,
+        draft: Option<VersionNumber>,
         may_create: bool,
     ) -> Result<calls::Mounted> {
         let (root, resources) = (trunkline_daemon::real_path(folder), Some(Resources::own()));
-        self.call(calls::StartMount { root, at, may_create, resources })
+        self.call(calls::StartMount { root, at, may_create, resources, draft })
+    }
+
+    /// The trunk number that a revision is based on.
+    fn trunk_seq(&self, revision: Revision) -> Result<Seq> {
+        match revision {
+            Revision::Draft(draft) => Ok(self.call(calls::GetDraftBase { draft })?.seq),
+            other => Ok(other.trunk_seq()),
+        }
+    }
+
+    fn upload(
+        &self,
+        mut staging: Staging,
+        objects: &mut dyn Iterator<Item = Result<Object>>,
+    ) -> Result<Vec<PackedObject>> {
+        if self.uploads_all {
+            staging.send_known_blobs();
+        }
+        self.context.block_on(async {
+            for object in objects {
+                staging.add_object(object?).await?;
+            }
+            Ok(staging.finish().await?)
+        })
     }
 
     fn call<C: Call>(&self, call: C) -> Result<C::Reply> {
@@ -137,8 +172,17 @@ impl WorkingCopyHost for NodeHost<'_> {
         Ok(self.call(calls::GetHead { base, freshness })?.seq)
     }
 
-    fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Manifest> {
-        Ok(self.call(calls::GetManifest { at, since, selection: selection.clone() })?.decode()?)
+    fn manifest_between(
+        &self,
+        at: Revision,
+        since: Revision,
+        selection: &Selection,
+    ) -> Result<Manifest> {
+        let (at_draft, since_draft, selection) = (at.version(), since.version(), selection.clone());
+        let (at, since) = (self.trunk_seq(at)?, self.trunk_seq(since)?);
+        Ok(self
+            .call(calls::GetManifest { at, since, selection, at_draft, since_draft })?
+            .decode()?)
     }
 
     fn touched_since(&self, at: Seq, since: Seq) -> Result<Manifest> {
@@ -176,16 +220,25 @@ impl WorkingCopyHost for NodeHost<'_> {
         &self,
         objects: &mut dyn Iterator<Item = Result<Object>>,
     ) -> Result<Vec<PackedObject>> {
-        let mut staging = self.client()?.stage();
-        if self.uploads_all {
-            staging.send_known_blobs();
+        self.upload(self.client()?.stage(), objects)
+    }
+
+    fn stage_drafts(
+        &self,
+        objects: &mut dyn Iterator<Item = Result<Object>>,
+    ) -> Result<Vec<PackedObject>> {
+        self.upload(self.client()?.stage_draft(), objects)
+    }
+
+    fn save_drafts(&self, request: SaveRequest) -> Result<Vec<VersionNumber>> {
+        Ok(self.context.block_on(self.client()?.save_drafts(request))?)
+    }
+
+    fn draft(&self, id: &ChangeId) -> Result<Option<Draft>> {
+        match self.context.block_on(self.client()?.draft(id.clone())) {
+            Err(error) if error.code == ErrorCode::NotFound => Ok(None),
+            other => Ok(Some(other?)),
         }
-        self.context.block_on(async {
-            for object in objects {
-                staging.add_object(object?).await?;
-            }
-            Ok(staging.finish().await?)
-        })
     }
 
     fn land(&self, request: LandRequest) -> Result<Seq> {

@@ -165,6 +165,20 @@ impl From<Error> for CommandError {
                 return CommandError::from(trunkline_protocol::Error::unavailable(message))
                     .hint("name or `trunkline track` the new files that you mean, or wait for the cluster");
             }
+            Error::ShowsDraft(version) => {
+                return CommandError::failed(message)
+                    .hint(format!("to work on the draft, run `trunkline draft take {version}` in a working copy of the trunk"))
+                    .hint("`trunkline diff` shows the edits that you have made here");
+            }
+            Error::SavedElsewhere(newest) => {
+                let version = newest.number;
+                return CommandError::from(trunkline_protocol::Error::new(ErrorCode::Stale, message))
+                    .hint(format!("`trunkline draft diff {version}` shows that version, and `trunkline draft take {version}` continues from it"))
+                    .hint("`trunkline draft save --force` replaces it with yours");
+            }
+            Error::UnsavedWork => {
+                "save it with `trunkline draft save`, land it, or take the draft in another working copy"
+            }
             Error::Busy => "wait for it, and try again",
             Error::MountLost => {
                 return CommandError::from(trunkline_protocol::Error::unavailable(message))

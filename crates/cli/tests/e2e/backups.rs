@@ -8,7 +8,8 @@ use serde_json::{Value, json};
 use trunkline_model::{Mode, ObjectId, pack_content};
 use trunkline_store::BlobStore;
 
-use crate::harness::Cluster;
+use crate::garbage::{set_week, week};
+use crate::harness::{Cluster, wait_until};
 
 /// Lands of every kind: modes, a deletion, none, a chunked file, a list too long for the feed.
 pub fn land_variety(cluster: &Cluster) {
@@ -149,7 +150,7 @@ fn a_damaged_backup_is_named_and_never_restored() {
     cluster.write("safe/backup.json", r#"{"format": 900}"#);
     assert_snapshot!(cluster.run("restore safe --dir new"), @"
     [stderr]
-    Error: the backup has format 900, and this program reads formats 1 to 2; upgrade trunkline
+    Error: the backup has format 900, and this program reads formats 1 to 3; upgrade trunkline
     [exit 1]
     ");
     assert_snapshot!(cluster.run("restore nowhere --dir other"), @"
@@ -180,4 +181,86 @@ fn landing_a_large_file_again_with_all_its_contents_repairs_a_lost_chunk() {
     cluster.shell("cd work; cp large copy; trunkline land --upload-all -m Copy").ok();
     cluster.wait_until_stored(2);
     cluster.run("verify").ok();
+}
+
+#[test]
+fn drafts_come_back_with_their_contents_and_reviews() {
+    let cluster = Cluster::small();
+    cluster.land(
+        "First",
+        &[("POLICY", "owners = [\"bob\"]\napprovals = 1\n[check.test]\nby = \"admin\"\n")],
+    );
+    let script = |commands: &str| {
+        let bob = "bob=$(trunkline token create --name bob --role land --json | cut -d'\"' -f4)";
+        cluster.shell(&format!("{bob}\n{commands}")).ok()
+    };
+    script(
+        "trunkline checkout old; (cd old; echo expires > old; trunkline draft save -m Old)
+        trunkline checkout landed; cd landed; echo landed > landed; trunkline draft save -m Landed
+        trunkline review d2 --approve -m Fine --line landed:1 --token $bob
+        trunkline check d2 test --at d2 --pass; trunkline submit d2
+        trunkline backup ../safe",
+    );
+    assert!(cluster.path("safe/staging/0").exists());
+    set_week(&cluster, 1);
+    wait_until("the first drafts have expired", || week(&cluster) >= 7);
+    set_week(&cluster, 3600);
+    script(
+        "trunkline checkout open; cd open; echo one > one; trunkline commit -m One
+        head -c 3M /dev/urandom > large; trunkline draft save -m Two
+        trunkline backup ../safe
+        trunkline review d4 --block -m Why --token $bob; trunkline submit d3 --wait; trunkline submit d3 --cancel
+        trunkline review d3 --approve --token $bob; trunkline draft abandon d4
+        trunkline backup ../safe; trunkline verify --backup ../safe; trunkline verify",
+    );
+    assert!(!cluster.path("safe/staging/0").exists(), "the backup forgets expired contents");
+    let drafts = |cluster: &Cluster| {
+        ["d1", "d2", "d3", "d4"].map(|it| cluster.run(&format!("draft show {it} --json")).json())
+    };
+    let before = drafts(&cluster);
+    assert_eq!(
+        before.clone().map(|it| it["state"].clone()),
+        ["expired", "landed", "open", "abandoned"]
+    );
+
+    let cluster = destroy_and_restore(cluster, "safe");
+    assert_eq!(drafts(&cluster), before);
+    cluster
+        .shell(
+            "trunkline checkout again --at d4; diff -r -x .trunkline again open; trunkline verify",
+        )
+        .ok();
+    assert_eq!(cluster.run("cat old --at d1 --json").error_json(1)["error"], "expired");
+    assert_eq!(cluster.run("submit d3 --json").error_json(1)["needs"][0]["kind"], "check");
+    cluster
+        .shell("trunkline check d3 test --at d3 --pass; trunkline submit d3; trunkline backup safe")
+        .ok();
+    assert_eq!(cluster.run("cat one").ok(), "one\n");
+}
+
+#[test]
+fn verify_names_a_lost_content_of_a_draft_and_is_not_fooled_by_a_staged_copy() {
+    let cluster = Cluster::small();
+    let script = "trunkline checkout work; cd work; printf landed > a; trunkline draft save -m Landed
+        trunkline submit; trunkline pull; printf open > b; trunkline draft save -m Open; trunkline backup ../safe";
+    cluster.shell(script).ok();
+    wait_until("the land is stored", || {
+        object_file(&cluster, "cluster/blobs", first_object("landed")).exists()
+    });
+    cluster.wait_until_stored(1);
+    fs::remove_file(object_file(&cluster, "cluster/blobs", first_object("landed"))).unwrap();
+    for (store, command, expected) in [
+        ("cluster/blobs", "verify", &["\"a\" of land 1", "\"b\" of d2"][..]),
+        ("safe", "verify --backup safe", &["\"b\" of d2"]),
+    ] {
+        fs::remove_file(cluster.path(&format!("{store}/staging/0/{}", first_object("open"))))
+            .unwrap();
+        wait_until("verify finds the damage", || {
+            let report = cluster.run(&format!("{command} --json")).error_json(1);
+            let lines =
+                report["damage"].as_array().unwrap().iter().map(|line| line.as_str().unwrap());
+            lines.map(|line| line.split(':').next().unwrap()).eq(expected.iter().copied())
+        });
+    }
+    assert_eq!(cluster.run("restore safe --dir other").code(), 1);
 }

@@ -21,6 +21,8 @@ fn clocks_jump(replicas: usize) {
     sandbox.set_variable("CLOCKS", sandbox.path("clocks").display());
     sandbox.set_variable("LD_PRELOAD", sandbox.path("clocks/clocks.so").display());
     let cluster = Cluster::in_sandbox(sandbox, &format!("--tls --replicas {replicas}"));
+    let saved = "trunkline checkout work; cd work; echo text > file; trunkline draft save -m Draft";
+    cluster.shell(saved).ok();
     let pid = |node: &str| i64::from(cluster.node(node).pid.unwrap());
 
     let times = [0, MONTH_S].map(|offset_s| {
@@ -33,7 +35,7 @@ fn clocks_jump(replicas: usize) {
     assert!(times[1] - times[0] >= MONTH_S, "the clock does jump");
 
     cluster.under_load(|load| {
-        for offsets_s in [[-MONTH_S, 7200, MONTH_S], [MONTH_S, -MONTH_S, -5]] {
+        for offsets_s in [[-MONTH_S, 7200, MONTH_S], [MONTH_S, -MONTH_S, -5], [3 * MONTH_S; 3]] {
             let daemon = cluster.run("daemon status --json --cache-dir cache-load0").json();
             let nodes = cluster.manifest().nodes.into_iter().map(|node| pid(&node.name));
             let pids = nodes.chain([daemon["pid"].as_i64().unwrap()]);
@@ -49,6 +51,9 @@ fn clocks_jump(replicas: usize) {
             }
         }
     });
+    // The clocks have jumped past the lifetime of a draft, and no week has passed.
+    assert_eq!(crate::garbage::week(&cluster), 0);
+    assert_eq!(cluster.run("cat file --at d1").ok(), "text\n");
 }
 
 #[test]

@@ -152,6 +152,37 @@ fn the_ci_runner_tests_each_land_once_across_restarts() {
 }
 
 #[test]
+fn an_agent_proposes_a_draft_that_ci_tests_and_an_owner_approves() {
+    let cluster = Cluster::small();
+    let policy = "owners = [\"owner\"]\napprovals = 1\n[check.test]\nby = \"ci\"\n";
+    cluster.land("Start", &[("app/POLICY", policy), ("app/code", "good\n")]);
+    let [agent, ci, owner] = ["agent", "ci", "owner"].map(|name| {
+        let made = cluster.run(&format!("token create --name {name} --role land --json")).json();
+        made["token"].as_str().unwrap().to_owned()
+    });
+    let start_runner = || {
+        let mut runner = cluster.command(repository().join("docs/examples/draft-runner"));
+        runner.args(["ci", "test", "grep -q good app/code", "app/"]).env("TRUNKLINE_TOKEN", &ci);
+        Runner(Running::start(runner.process_group(0)))
+    };
+    let propose = |text: &str| {
+        let script = repository().join("docs/examples/propose");
+        let propose = format!("TRUNKLINE_TOKEN={agent} {} 'fix #1' app/code Fix", script.display());
+        cluster.shell(&format!("echo {text} | {propose}")).ok()
+    };
+    let runner = start_runner();
+    assert_eq!([propose("bad"), runner.0.next_line()], ["d1\n", "d1 fail"]);
+    cluster.stop("cache-1", Signal::KILL);
+    cluster.restart();
+    assert_eq!([propose("good again"), runner.0.next_line()], ["d2\n", "d2 pass"]);
+    assert_eq!(cluster.run("head").ok(), "1\n");
+    cluster.run(&format!("review d2 --approve --token {owner}")).ok();
+    crate::harness::wait_until("the draft lands", || {
+        cluster.run("cat app/code").ok() == "good again\n"
+    });
+}
+
+#[test]
 fn racing_curl_scripts_each_land_their_line_once() {
     let cluster = Cluster::with("--replicas 1 --caches 1 --tls");
     let script = repository().join("docs/examples/append-line");

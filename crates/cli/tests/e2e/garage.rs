@@ -343,3 +343,9 @@ fn with_a_node_cut_one_way_contents_are_stored_and_read_under_load() {
         });
     });
 }
+
+#[test]
+fn collecting_garbage_under_faults_loses_nothing_and_keeps_nothing_else() {
+    let garage = Garage::start();
+    crate::garbage::collect_garbage_under_faults(&garage.cluster(), &garage.store());
+}

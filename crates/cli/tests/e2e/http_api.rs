@@ -273,7 +273,8 @@ fn the_open_routes_need_no_token_and_reveal_no_path() {
         let metrics = String::from_utf8(metrics.body).unwrap();
         assert!(metrics.contains("\nprocess_cpu_seconds_total ") && !metrics.contains("secret"));
         assert!(
-            metrics.contains(r#"trunkline_http_requests_total{route="/v1/file/{seq}/{*path}""#)
+            metrics
+                .contains(r#"trunkline_http_requests_total{route="/v1/file/{revision}/{*path}""#)
         );
         assert!(api.json()["paths"]["/v1/land"]["post"]["responses"]["503"].is_object());
     }

@@ -12,6 +12,7 @@ mod documents;
 mod fairness;
 mod folder_store;
 mod garage;
+mod garbage;
 mod git;
 mod git_gateway;
 mod house_rules;

@@ -2,9 +2,12 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{
-    ChangeId, DraftChange, DraftEvent, DraftVersion, EventNumber, Page, RepoPath, VersionNumber,
+    ChangeId, DraftChange, DraftEvent, DraftOverlay, DraftVersion, EventNumber, Page, RepoPath,
+    Seq, VersionNumber,
 };
-use trunkline_protocol::wire::{DraftCall, DraftChangesCall, DraftEventsCall, DraftVersionCall};
+use trunkline_protocol::wire::{
+    DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftOverlayCall, DraftVersionCall,
+};
 use trunkline_protocol::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, Freshness, Result,
     SaveRequest, Stream, SubmitRequest, Submitted, new_retry_id,
@@ -52,6 +55,16 @@ impl Client {
         self.call(DraftVersionCall(number)).await
     }
 
+    /// The trunk number on which a version was written. Fails if the version has expired.
+    pub async fn draft_base(&self, number: VersionNumber) -> Result<Seq> {
+        self.call(DraftBaseCall(number)).await
+    }
+
+    /// What a version and its parents do to a tree. Fails if the version has expired.
+    pub async fn draft_overlay(&self, number: VersionNumber) -> Result<DraftOverlay> {
+        self.call_in_bulk(DraftOverlayCall(number)).await
+    }
+
     /// The changes of one version whose paths sort after `after` (the root, for the first page).
     pub async fn draft_changes_page(
         &self,
@@ -82,7 +95,7 @@ impl Client {
     /// of nodes. Without `from`, the feed starts with the next event to come.
     pub fn draft_feed(&self, from: Option<EventNumber>) -> Stream<DraftEvent> {
         let batches = stream::try_unfold((self.clone(), from), |(client, from)| async move {
-            let DraftEvents { events, next } = client.draft_events(from).await?;
+            let DraftEvents { events, next, .. } = client.draft_events(from).await?;
             Ok::<_, Error>(Some((stream::iter(events).map(Ok), (client, Some(next)))))
         });
         batches.try_flatten().boxed()

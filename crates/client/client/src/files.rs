@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{
-    Content, FileEntry, ObjectId, PathEntry, RepoPath, Seq, TreeFetcher, TreeId, TreeNode,
+    Content, FileEntry, ObjectId, PathEntry, RepoPath, Revision, TreeFetcher, TreeId, TreeNode,
     TreeSource, UnpackedObject, resolve,
 };
 use trunkline_protocol::{Error, ObjectRequester, PackedObject, Result, Stream};
@@ -19,7 +19,11 @@ const ATTEMPTS_ON_DAMAGE: usize = 3;
 
 impl Client {
     /// The file at `path`; `None` if there is none, or a folder. It does not fetch the listing.
-    pub async fn find_file(&self, at: Seq, path: &RepoPath) -> Result<Option<FileEntry>> {
+    pub async fn find_file(
+        &self,
+        at: impl Into<Revision>,
+        path: &RepoPath,
+    ) -> Result<Option<FileEntry>> {
         let view = self.view(at).await?;
         Ok(resolve(self, |trees| view.find(trees, path)).await?.and_then(PathEntry::file))
     }

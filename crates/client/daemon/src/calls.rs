@@ -9,7 +9,9 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_checkout::Method;
 use trunkline_model::codec::foreign;
-use trunkline_model::{ChangesetId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId};
+use trunkline_model::{
+    ChangesetId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId, VersionNumber,
+};
 use trunkline_protocol::wire::Wire;
 use trunkline_protocol::{Freshness, Manifest};
 
@@ -21,6 +23,12 @@ pub trait Call: Encode<()> + for<'b> Decode<'b, ()> {
     const NUMBER: u32;
     /// What the daemon answers.
     type Reply: Encode<()> + for<'b> Decode<'b, ()>;
+
+    /// A call that names a draft has a second number. An older daemon would skip the draft's field
+    /// and serve the trunk, but it refuses an unknown number.
+    fn number(&self) -> u32 {
+        Self::NUMBER
+    }
 }
 
 /// Declares structs with public, numbered fields.
@@ -33,10 +41,13 @@ macro_rules! messages {
 }
 
 macro_rules! calls {
-    ($($number:literal: $call:ident => $reply:ty;)*) => {
+    ($($number:literal: $call:ident => $reply:ty $(, or $second:literal with $($draft:ident)|+)?;)*) => {
         $(impl Call for $call {
             const NUMBER: u32 = $number;
             type Reply = $reply;
+            $(fn number(&self) -> u32 {
+                if $(self.$draft.is_some())||+ { $second } else { $number }
+            })?
         })*
 
         /// A call of any kind, as the daemon receives it.
@@ -48,7 +59,7 @@ macro_rules! calls {
             /// `None` for a call that only a later version knows.
             pub(crate) fn decode(number: u32, bytes: &[u8]) -> Result<Option<Self>> {
                 Ok(Some(match number {
-                    $($number => AnyCall::$call(crate::wire::decode(bytes)?),)*
+                    $($number $(| $second)? => AnyCall::$call(crate::wire::decode(bytes)?),)*
                     _ => return Ok(None),
                 }))
             }
@@ -61,7 +72,7 @@ calls! {
     2: GetCluster => ClusterNodes;
     3: OpenTunnel => Done;
 
-    10: BeginCheckout => CheckoutListing;
+    10: BeginCheckout => CheckoutListing, or 110 with draft;
     11: FetchLayers => FetchedBytes;
     12: AttachOverlay => Done;
     13: SendContents => ContentsPiece;
@@ -69,13 +80,14 @@ calls! {
     15: DetachOverlay => Done;
 
     20: GetHead => Head;
-    21: GetManifest => ManifestPages;
+    29: GetDraftBase => Head;
+    21: GetManifest => ManifestPages, or 121 with at_draft | since_draft;
     22: GetTouchedSince => ManifestPages;
     23: Prefetch => Done;
     24: ReadRange => FileBytes;
     25: ReadFiles => FilesBytes;
 
-    30: StartMount => Mounted;
+    30: StartMount => Mounted, or 130 with draft;
     31: StopMount => Done;
     32: MoveMount => Done;
     33: GetTouchedInMount => TouchedPaths;
@@ -135,6 +147,8 @@ messages! {
         #[n(2)] method: Method,
         /// What a daemon would inherit from the caller.
         #[n(3)] resources: Option<Resources>,
+        /// A draft's version to lay over that number.
+        #[n(8)] draft: Option<VersionNumber>,
     }
     /// The files of a checkout.
     CheckoutListing {
@@ -188,7 +202,12 @@ messages! {
         /// How new the head must be.
         #[n(1)] freshness: Freshness,
     }
-    /// The newest number.
+    /// Asks for the trunk number on which a draft's version was written.
+    GetDraftBase {
+        /// The version.
+        #[n(0)] draft: VersionNumber,
+    }
+    /// A trunk number.
     Head {
         /// The number.
         #[n(0)] seq: Seq,
@@ -201,6 +220,10 @@ messages! {
         #[n(1)] since: Seq,
         /// The files and folders of interest.
         #[n(2)] selection: Selection,
+        /// A draft's version to lay over `at`.
+        #[n(3)] at_draft: Option<VersionNumber>,
+        /// A draft's version to lay over `since`.
+        #[n(4)] since_draft: Option<VersionNumber>,
     }
     /// Asks for all files that differ between two numbers. The reply may also hold files that were
     /// changed and changed back.
@@ -256,6 +279,8 @@ messages! {
         #[n(2)] may_create: bool,
         /// What a daemon would inherit from the caller.
         #[n(3)] resources: Option<Resources>,
+        /// A draft's version to lay over that number.
+        #[n(4)] draft: Option<VersionNumber>,
     }
     /// A mount that is usable.
     Mounted {
@@ -331,6 +356,13 @@ messages! {
         #[n(1)] folder: RepoPath,
         /// Whether it goes around FUSE from now on.
         #[n(2)] is_on: bool,
+    }
+}
+
+impl GetManifest {
+    /// Compares two trunk numbers.
+    pub fn of_trunk(at: Seq, since: Seq, selection: Selection) -> Self {
+        GetManifest { at, since, selection, at_draft: None, since_draft: None }
     }
 }
 

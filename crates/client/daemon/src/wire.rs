@@ -59,7 +59,7 @@ struct SentFailure {
 }
 
 pub(crate) fn encode_request<C: Call>(call: &C, access: Option<&Access>) -> Vec<u8> {
-    message(&RequestEnvelope { call: C::NUMBER, access: access.cloned() }, Some(call))
+    message(&RequestEnvelope { call: call.number(), access: access.cloned() }, Some(call))
 }
 
 pub(crate) fn decode_request(body: &[u8]) -> Result<(AnyCall, Option<Access>)> {

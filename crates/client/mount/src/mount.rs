@@ -11,8 +11,8 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use trunkline_model::{
-    ChangesetId, FileChange, FileEntry, RepoPath, Selection, Seq, TreeFetcher, TreeSource, TrunkId,
-    View, codec, resolve,
+    ChangesetId, FileChange, FileEntry, RepoPath, Revision, Selection, Seq, TreeFetcher,
+    TreeSource, TrunkId, VersionNumber, View, codec, resolve,
 };
 use trunkline_protocol::ErrorCode;
 use trunkline_working_copy::{Origin, WorkingCopyLock};
@@ -46,6 +46,7 @@ pub struct Mount {
     replay: Arc<Replay>,
     notifier: Notifier,
     unmounter: Mutex<SessionUnmounter>,
+    draft: Option<VersionNumber>,
     /// Held from the start of a move of the base until the kernel's cache has been invalidated.
     moving: tokio::sync::Mutex<()>,
 }
@@ -59,7 +60,7 @@ impl Mount {
         if is_mounted(root)? {
             return Err(Error::MountedElsewhere(root.to_owned()));
         }
-        let Origin { trunk, base: seq, base_id, .. } = trunkline_working_copy::origin(root)?;
+        let Origin { trunk, base: seq, base_id, draft, .. } = trunkline_working_copy::origin(root)?;
         check_trunk(trunk, &source)?;
         block_in_place(|| trunkline_working_copy::make_durable(root))?;
         let upper = UpperLayer::open(root)?;
@@ -68,7 +69,7 @@ impl Mount {
             None => {
                 let view = match view {
                     Some(view) => view,
-                    None => source.client.view(seq).await?,
+                    None => source.client.view(Revision::new(seq, draft)).await?,
                 };
                 save_base(&upper, &source, view, base_id).await?
             }
@@ -91,7 +92,8 @@ impl Mount {
         let (notifier, unmounter) = (session.notifier(), session.unmount_callable().into());
         std::thread::Builder::new().name("mount".to_owned()).spawn(move || session.run())?;
         tokio::spawn(check_token_periodically(Arc::downgrade(&server)));
-        let mount = Mount { server, replay, notifier, unmounter, moving: Default::default() };
+        let mount =
+            Mount { server, replay, notifier, unmounter, draft, moving: Default::default() };
         block_in_place(|| mount.bypasses().restore())?;
         Ok(mount)
     }
@@ -126,6 +128,11 @@ impl Mount {
     /// The trunk number of the base.
     pub fn base(&self) -> Seq {
         self.view().seq()
+    }
+
+    /// The draft's version that lies over the base.
+    pub fn draft(&self) -> Option<VersionNumber> {
+        self.draft
     }
 
     /// The paths outside of which the mount equals its base.

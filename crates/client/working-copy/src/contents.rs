@@ -1,5 +1,6 @@
 //! File contents by their entry: from local commits and merges, or else from the trunk.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
@@ -143,6 +144,26 @@ impl<'a> ContentStore<'a> {
         };
         let (entry, named) = pack_content_from(bytes, mode, write)?;
         write(named).map(|()| entry)
+    }
+
+    /// Durably stores these contents locally, so that they outlast the draft that they come from.
+    pub(crate) fn copy_from_cluster(
+        &self,
+        disk: &Disk,
+        files: impl Iterator<Item = FileEntry>,
+    ) -> Result<()> {
+        let as_plain = files.map(|file| FileEntry { mode: Mode::File, ..file });
+        let wanted = HashSet::<FileEntry>::from_iter(as_plain.filter(|file| !self.is_local(file)));
+        let (sync_method, wanted) =
+            (disk.sync_method_for_commit(wanted.len()), Vec::from_iter(wanted));
+        self.prepare(disk)?;
+        self.prefetch(wanted.iter().copied())?;
+        parallel::map(&self.stage_all(disk, &wanted)?, 4, |copy| {
+            let stored =
+                File::open(copy).and_then(|it| self.store(disk, it, Mode::File, sync_method));
+            stored.and_then(|_| fs::remove_file(copy)).at(copy)
+        })?;
+        self.sync(disk, sync_method)
     }
 
     pub(crate) fn sync(&self, disk: &Disk, sync_method: SyncMethod) -> Result<()> {

@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
-use trunkline_model::{InvalidChanges, InvalidPath, RepoPath, Seq};
+use trunkline_model::{DraftVersion, InvalidChanges, InvalidPath, RepoPath, Seq, VersionNumber};
 use trunkline_protocol::NewChangeset;
 
 use crate::limits::{NEW_FILE_BYTES_MAX, RULES_BYTES_MAX};
@@ -112,6 +112,15 @@ pub enum Error {
     /// No file differs from the tip.
     #[error("nothing has changed")]
     NothingChanged,
+    /// The working copy shows a draft's version, which is not part of its base or of its stack.
+    #[error("this working copy shows the draft version {0}, and is only for reading and testing")]
+    ShowsDraft(VersionNumber),
+    /// Saving would replace a version that this working copy has never held.
+    #[error("{} has saved {} of this draft from another working copy", .0.actor.name, .0.number)]
+    SavedElsewhere(Box<DraftVersion>),
+    /// Taking a draft would lose changes or local commits.
+    #[error("this working copy holds work that has neither landed nor been saved as a draft")]
+    UnsavedWork,
     /// The stack is empty.
     #[error("there is no local commit")]
     NoCommit,

@@ -4,9 +4,12 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use trunkline_model::{
-    Change, ChangeId, ChangesetId, FileChange, FileEntry, Object, RepoPath, Selection, Seq,
+    Change, ChangeId, ChangesetId, FileChange, FileEntry, Object, RepoPath, Revision, Selection,
+    Seq, VersionNumber,
 };
-use trunkline_protocol::{Freshness, LandRequest, Manifest, PackedObject, PathRevision};
+use trunkline_protocol::{
+    Draft, Freshness, LandRequest, Manifest, PackedObject, PathRevision, SaveRequest,
+};
 
 use crate::error::Result;
 use crate::files::{FileEdit, FileList};
@@ -30,7 +33,17 @@ pub trait WorkingCopyHost: Sync {
     fn head(&self, base: Seq, freshness: Freshness) -> Result<Seq>;
 
     /// The selected files that differ between two numbers, as they are at `at`, in path order.
-    fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Manifest>;
+    fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Manifest> {
+        self.manifest_between(at.into(), since.into(), selection)
+    }
+
+    /// Like [`Self::manifest`], for revisions that may include a draft.
+    fn manifest_between(
+        &self,
+        at: Revision,
+        since: Revision,
+        selection: &Selection,
+    ) -> Result<Manifest>;
 
     /// For a mount: every file that differs between `since` and `at`, as it is at `at`, in path order.
     /// It may also list files that were changed and then changed back.
@@ -61,6 +74,18 @@ pub trait WorkingCopyHost: Sync {
 
     /// Lands a stack, and gives the number of its last changeset.
     fn land(&self, request: LandRequest) -> Result<Seq>;
+
+    /// Like [`Self::stage`], for a stack that is saved as drafts.
+    fn stage_drafts(
+        &self,
+        objects: &mut dyn Iterator<Item = Result<Object>>,
+    ) -> Result<Vec<PackedObject>>;
+
+    /// Saves a stack as drafts, and gives the newest version of each.
+    fn save_drafts(&self, request: SaveRequest) -> Result<Vec<VersionNumber>>;
+
+    /// The draft with this change id, if there is one, as a quorum confirms it.
+    fn draft(&self, id: &ChangeId) -> Result<Option<Draft>>;
 
     /// The number that a change landed as, confirmed by a quorum.
     fn find_change(&self, id: &ChangeId) -> Result<Option<Seq>>;
@@ -98,16 +123,17 @@ pub trait WorkingCopyHost: Sync {
     fn progress(&self, label: &'static str, total: usize);
 }
 
-/// The selected files that differ between two numbers, in path order.
+/// The selected files that differ between two revisions, in path order.
 pub fn edits_between(
     host: &dyn WorkingCopyHost,
-    old: Seq,
-    new: Seq,
+    old: impl Into<Revision>,
+    new: impl Into<Revision>,
     selection: &Selection,
 ) -> Result<Vec<FileEdit>> {
-    let forward = host.manifest(new, old, selection)?.items;
+    let (old, new) = (old.into(), new.into());
+    let forward = host.manifest_between(new, old, selection)?.items;
     if forward.is_empty() {
         return Ok(Vec::new());
     }
-    Ok(FileList::of_manifest(host.manifest(old, new, selection)?.items).edits_by(forward))
+    Ok(FileList::of_manifest(host.manifest_between(old, new, selection)?.items).edits_by(forward))
 }

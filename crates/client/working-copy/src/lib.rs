@@ -13,7 +13,7 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `working_copy` | The commands: commit, land, pull, resolve and release |
+//! | `working_copy` | The commands: commit, land, save and take drafts, pull, resolve and release |
 //! | `rebase` | Replays commits on a new base |
 //! | `scan`, `merge`, `renames`, `patch` | Compare the working files with a tree, and files with each other |
 //! | `ignores`, `hash_cache` | Which files a scan looks at, and which it need not read again |
@@ -52,9 +52,11 @@ pub use mount_table::{Mounted, mounts_within};
 pub use patch::{patch, rename_patch};
 pub use rebase::short_id;
 pub use renames::{recorded_renames, renames_in_commit, stored_renames};
-pub use state::{LandStatus, Layout, Origin, Unsynced, create, make_durable, origin};
+pub use state::{
+    LandConditions, LandStatus, Layout, Origin, Unsynced, create, make_durable, origin,
+};
 pub use working_copy::{
-    ConflictKind, LandOutcome, LineSource, LocalHistory, LocalRevision, MarkerPolicy,
-    PowerCutRecovery, PullOutcome, WorkingCopy, WorkingCopyStatus, find_root, has_unlanded_work,
-    mark_unsynced, mark_untrusted, reattach,
+    ConflictKind, DraftStatus, LandOutcome, LineSource, LocalHistory, LocalRevision, MarkerPolicy,
+    PowerCutRecovery, PullOutcome, SaveOptions, SaveOutcome, WorkingCopy, WorkingCopyStatus,
+    find_root, has_unlanded_work, mark_unsynced, mark_untrusted, reattach,
 };

@@ -19,6 +19,7 @@ pub mod codec;
 mod content;
 mod cost;
 mod draft;
+mod draft_overlay;
 mod git_rules;
 mod id;
 mod object;
@@ -40,6 +41,7 @@ pub use draft::{
     Actor, CheckReport, CheckResult, Comment, DraftChange, DraftEvent, DraftEventKind, DraftState,
     DraftVersion, EventNumber, RetryId, Review, Vote,
 };
+pub use draft_overlay::DraftOverlay;
 pub use git_rules::{GIT_COMMIT_ID_BYTES, is_git_commit_id};
 pub use id::{
     ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, Seq, TreeId, TrunkId,
@@ -50,7 +52,7 @@ pub use object::{
 };
 pub use patch::{ChangedLines, FilePatch};
 pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath};
-pub use revision::{InvalidRevision, Revision, VersionNumber};
+pub use revision::{InvalidRevision, Revision, RevisionName, VersionNumber};
 pub use selection::Selection;
 pub use tree::{
     DerivedTree, MissingNodes, TreeEntry, TreeFetcher, TreeItem, TreeNode, TreeShard, TreeSource,

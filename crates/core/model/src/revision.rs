@@ -22,6 +22,9 @@ pub enum InvalidRevision {
     /// A revision was expected.
     #[error("{0:?} is not a revision; write a trunk number, a version such as `d7`, or `41+d7`")]
     Revision(String),
+    /// A revision was expected, in which `head` may stand for the trunk number.
+    #[error("{0:?} is not a revision; write one such as `41`, `head`, `d7`, `41+d7` or `head+d7`")]
+    Name(String),
 }
 
 impl fmt::Display for VersionNumber {
@@ -70,6 +73,11 @@ pub enum Revision {
 impl Revision {
     /// The tree before the first land, which has no files.
     pub const EMPTY: Revision = Revision::Trunk(Seq::ZERO);
+
+    /// A trunk number, with or without a version of a draft over it.
+    pub fn new(seq: Seq, version: Option<VersionNumber>) -> Self {
+        version.map_or(Revision::Trunk(seq), |version| Revision::Over(seq, version))
+    }
 
     /// The newest land that this revision is known to include. A draft's name does not tell its base.
     pub fn trunk_seq(self) -> Seq {
@@ -125,6 +133,47 @@ impl Serialize for Revision {
     }
 }
 
+/// A revision as a user may write it. Unlike a [`Revision`], it can name another tree after each land.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RevisionName {
+    /// `41`, `d7` or `41+d7`.
+    Fixed(Revision),
+    /// `head` or `head+d7`.
+    Head(Option<VersionNumber>),
+}
+
+impl Default for RevisionName {
+    fn default() -> Self {
+        RevisionName::Head(None)
+    }
+}
+
+impl RevisionName {
+    /// The revision that this name stands for now. `head` is awaited only if it is needed.
+    pub async fn resolve<E>(
+        self,
+        head: impl Future<Output = Result<Seq, E>>,
+    ) -> Result<Revision, E> {
+        match self {
+            RevisionName::Fixed(revision) => Ok(revision),
+            RevisionName::Head(version) => Ok(Revision::new(head.await?, version)),
+        }
+    }
+}
+
+impl FromStr for RevisionName {
+    type Err = InvalidRevision;
+
+    fn from_str(text: &str) -> Result<Self, InvalidRevision> {
+        let name = match text.strip_prefix("head+") {
+            Some(version) => version.parse().map(|version| RevisionName::Head(Some(version))),
+            None if text == "head" => Ok(RevisionName::Head(None)),
+            None => text.parse().map(RevisionName::Fixed),
+        };
+        name.map_err(|_| InvalidRevision::Name(text.into()))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -136,6 +185,11 @@ mod tests {
         }
         for text in ["", "d", "+d7", "41+", "41+7", "d7+41", "d+7", "41+d+7", "D7", "-1", " 1"] {
             assert!(text.parse::<Revision>().is_err(), "{text}");
+            assert!(text.parse::<RevisionName>().is_err(), "{text}");
+        }
+        assert_eq!("head+d7".parse(), Ok(RevisionName::Head(Some(VersionNumber(7)))));
+        for text in ["head+", "head+7", "headd7", "HEAD", "d7+head"] {
+            assert!(text.parse::<RevisionName>().is_err(), "{text}");
         }
     }
 }

@@ -362,4 +362,7 @@ pub struct DraftEvents {
     /// The number to ask for next.
     #[n(1)]
     pub next: EventNumber,
+    /// The week by which versions expire. It is set only in the answer to a request without a start.
+    #[n(2)]
+    pub week: Option<u64>,
 }

@@ -12,10 +12,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::Budget;
 use trunkline_model::Seq;
 use trunkline_protocol::wire::{
-    Call, ChangesCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftUploadCall,
-    DraftVersionCall, FeedCall, FindChangeCall, Frame, HeadCall, MissingBlobsCall,
-    MissingDraftBlobsCall, ObjectsCall, RevisionsCall, StatusCall, UploadCall, ViewCall, Wire,
-    encode_objects,
+    Call, ChangesCall, DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall,
+    DraftOverlayCall, DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall, Frame, HeadCall,
+    MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall, StatusCall, UploadCall,
+    ViewCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
     AdminRequest, BlameRequest, DraftQuery, DraftUpdate, LandRequest, LogRequest, ManifestRequest,
@@ -44,6 +44,13 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         })
         .raw(RoutePolicy::READ, |repo, request: ManifestRequest| async move {
             Ok(repo.manifest(request).await?.into())
+        })
+        .call(RoutePolicy::READ, |repo, DraftBaseCall(number)| async move {
+            Ok(repo.draft_overlay(number).await?.base)
+        })
+        .raw(RoutePolicy::READ, |repo, DraftOverlayCall(number)| async move {
+            let overlay = repo.draft_overlay(number).await?;
+            Ok(repo.context().compute(move || Ok(overlay.encode())).await?.into())
         })
         .raw(RoutePolicy::READ, objects)
         .raw(RoutePolicy::WATCH, feed)

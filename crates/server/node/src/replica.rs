@@ -19,8 +19,9 @@ use trunkline_consensus::{
 };
 use trunkline_derived::{Derived, derived_folder};
 use trunkline_http::{Server, wait_for_previous_process};
-use trunkline_model::Changeset;
-use trunkline_replica::{Limits, Replica, ReplicaComponents, State, Threads, state_folder};
+use trunkline_replica::{
+    HistoryItem, Limits, Replica, ReplicaComponents, State, Threads, state_folder,
+};
 use trunkline_state::ENTRY_BYTES;
 use trunkline_store::BlobStore;
 
@@ -110,7 +111,7 @@ pub enum ReplicaError {
 /// The blob store must answer. It records each replica, so that none bootstraps a trunk twice.
 pub async fn create_replica(
     config: &ReplicaConfig,
-    history: impl IntoIterator<Item = io::Result<Changeset>>,
+    history: impl IntoIterator<Item = io::Result<HistoryItem>>,
 ) -> Result<(), ReplicaError> {
     let trunk = SigningKey::load(&config.signing_key)?.trunk().to_string();
     let in_folder = |cause| ReplicaError::DataFolder(config.data_dir.clone(), cause);

@@ -8,7 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Change, ChangeId, Chunk, ObjectId, Page, RepoPath, Revision, Seq, TreeId, TreeNode, TreeSource,
+    Change, ChangeId, Chunk, DraftOverlay, ObjectId, Page, RepoPath, Seq, TreeId, TreeNode,
+    TreeSource, VersionNumber,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, FeedEvent, Freshness, LandRequest, LogRequest, NodeRole,
@@ -17,7 +18,7 @@ use trunkline_protocol::{
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
 
 use crate::RegionalCache;
-use crate::limits::UPSTREAM_TIMEOUT;
+use crate::limits::{FETCHES_PER_VIEW, UPSTREAM_TIMEOUT};
 use crate::objects::Purpose;
 use crate::replicas::Replicas;
 
@@ -57,11 +58,17 @@ impl ReadService for RegionalCache {
         self.trunk.head(min, freshness).await
     }
 
-    async fn view(&self, context: &RequestContext, at: Revision) -> Result<HeldView> {
-        let Revision::Trunk(at) = at else {
-            return Err(trunkline_protocol::Error::unsupported("this node reads only the trunk"));
-        };
+    async fn view(&self, context: &RequestContext, at: Seq) -> Result<HeldView> {
         self.trunk.view(|| self.replicas.client_for(context.caller()), &context.budget, at).await
+    }
+
+    async fn draft_overlay(
+        &self,
+        context: &RequestContext,
+        number: VersionNumber,
+    ) -> Result<DraftOverlay> {
+        let _fetch = context.budget.fetches(FETCHES_PER_VIEW).await;
+        self.replicas.client_for(context.caller())?.draft_overlay(number).await
     }
 
     async fn trees(
@@ -85,7 +92,7 @@ impl ReadService for RegionalCache {
             false => (ObjectRequester::Client, context.budget.clone()),
         };
         let purpose = match requester {
-            ObjectRequester::Client => Purpose::Client,
+            ObjectRequester::Client | ObjectRequester::Verifier => Purpose::Client,
             ObjectRequester::Peer => Purpose::Peer,
             ObjectRequester::LocalOnly => Purpose::MemoryOnly,
             ObjectRequester::OwnerOffering => {

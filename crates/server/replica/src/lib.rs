@@ -28,3 +28,4 @@ pub use feature_level::software;
 pub use service::{Replica, ReplicaComponents};
 pub use state::{State, state_folder};
 pub use threads::Threads;
+pub use trunkline_state::HistoryItem;

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::{Budget, Permit};
 use trunkline_model::{
     Content, FileChange, FileEntry, Listing, MissingNodes, Name, ObjectId, Page, PathEntry,
-    RepoPath, Revision, Selection, TreeFetcher, TreeId, TreeNode, TreeSource, UnpackedObject,
+    RepoPath, Revision, Selection, TreeFetcher, TreeId, TreeNode, TreeSource, UnpackedObject, View,
     resolve,
 };
 use trunkline_protocol::wire::Wire;
@@ -59,7 +59,7 @@ impl PageMemory<'_> {
 }
 
 /// A service's tree nodes, with those that one request has fetched held so that none is evicted.
-struct RequestTrees {
+pub(crate) struct RequestTrees {
     repo: Repo,
     fetched: HashMap<TreeId, Arc<TreeNode>>,
     memory: Option<Permit>,
@@ -101,7 +101,7 @@ impl Repo {
 
     /// Like `model::resolve`, with each attempt on one of the caller's threads, for a walk that may
     /// visit a great many files.
-    async fn resolve_on_thread<T: Send + 'static>(
+    pub(crate) async fn resolve_on_thread<T: Send + 'static>(
         &self,
         walk: impl Fn(&RequestTrees) -> Result<T, MissingNodes> + Send + 'static,
     ) -> Result<T> {
@@ -169,6 +169,18 @@ impl Repo {
             selection.split(part_count).map(|part| self.walk(&query, part, part_count, hold));
         let (_memory, pages): (Vec<_>, Vec<_>) = try_join_all(parts).await?.into_iter().unzip();
         self.context().compute(move || Ok(encode(Page::joined(pages)))).await
+    }
+
+    /// One page of a view's selected files.
+    pub(crate) async fn files_page(
+        &self,
+        view: Arc<View>,
+        selection: Selection,
+        after: RepoPath,
+    ) -> Result<Page<FileChange, RepoPath>> {
+        let new = HeldView { view, memory: None };
+        let query = Arc::new(ManifestQuery { new, old: HeldView::default(), after });
+        self.walk(&query, selection, 1, |page, _memory| Ok(page)).await
     }
 
     /// Builds one of the `part_count` parts of a page.

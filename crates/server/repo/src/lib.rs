@@ -11,6 +11,7 @@
 mod blame;
 mod context;
 mod diff;
+mod draft_views;
 mod files;
 mod history;
 mod repo;

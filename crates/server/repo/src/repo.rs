@@ -14,6 +14,7 @@ use trunkline_protocol::{
 };
 
 use crate::blame::BlameCache;
+use crate::draft_views::DraftViews;
 use crate::{HeldView, ReadService, RequestContext};
 
 /// How often an idle stream checks that its token is still valid.
@@ -30,13 +31,19 @@ const CHANGES_PAGE_BYTES_MAX: usize = 2 << 20;
 pub struct RepoFactory {
     service: Arc<dyn ReadService>,
     pub(crate) blames: BlameCache,
+    pub(crate) drafts: DraftViews,
     shutdown: CancellationToken,
 }
 
 impl RepoFactory {
     /// Streams that are read through this factory's repos end at `shutdown`.
     pub fn new(service: Arc<dyn ReadService>, shutdown: CancellationToken) -> Arc<Self> {
-        Arc::new(RepoFactory { service, blames: BlameCache::default(), shutdown })
+        Arc::new(RepoFactory {
+            service,
+            blames: BlameCache::default(),
+            drafts: DraftViews::default(),
+            shutdown,
+        })
     }
 
     /// The repository as the caller in `context` may read it.
@@ -72,9 +79,13 @@ impl Repo {
         self.service().head(&self.context, min, freshness).await
     }
 
-    /// See [`ReadService::view`].
+    /// The tree at a revision.
     pub async fn view(&self, at: impl Into<Revision>) -> Result<HeldView> {
-        self.service().view(&self.context, at.into()).await
+        match at.into() {
+            Revision::Trunk(seq) => self.service().view(&self.context, seq).await,
+            Revision::Draft(version) => self.draft_view(None, version).await,
+            Revision::Over(seq, version) => self.draft_view(Some(seq), version).await,
+        }
     }
 
     /// See [`ReadService::objects`]. The stream ends early if the token stops being valid.

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use trunkline_admission::Permit;
 use trunkline_model::{
-    Change, ChangeId, Chunk, DraftChange, DraftVersion, EventNumber, ObjectId, Page, RepoPath,
-    Revision, Seq, TreeId, TreeNode, TreeSource, VersionNumber, View,
+    Change, ChangeId, Chunk, DraftChange, DraftOverlay, DraftVersion, EventNumber, ObjectId, Page,
+    RepoPath, Seq, TreeId, TreeNode, TreeSource, VersionNumber, View,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, FeedEvent,
@@ -60,8 +60,15 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
     /// A head that is at least `min`.
     async fn head(&self, context: &RequestContext, min: Seq, freshness: Freshness) -> Result<Seq>;
 
-    /// The tree at a revision.
-    async fn view(&self, context: &RequestContext, at: Revision) -> Result<HeldView>;
+    /// The tree at a trunk number.
+    async fn view(&self, context: &RequestContext, at: Seq) -> Result<HeldView>;
+
+    /// What a draft's version and its parents do to a tree. Fails if the version has expired.
+    async fn draft_overlay(
+        &self,
+        context: &RequestContext,
+        number: VersionNumber,
+    ) -> Result<DraftOverlay>;
 
     /// Loads tree nodes that [`TreeSource::node`] did not have in memory.
     async fn trees(

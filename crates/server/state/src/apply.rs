@@ -110,6 +110,7 @@ fn execute(
             check_feature_level(level)?;
             state.info.feature_level = state.info.feature_level.max(level);
         }
+        Command::RestoreDraftEvent(entry) => drafts::restore(state, *entry)?,
         Command::Tick(number) => weeks::tick(&mut state.info, number),
         Command::BlobsStored(blobs) => uploads::add_lasting_receipts(state, &blobs)?,
         Command::RecordToken(record) => tokens::record(state, &record)?,

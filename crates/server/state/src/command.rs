@@ -188,6 +188,9 @@ pub enum Command {
     /// duplicate is harmless, because the blob store still holds them.
     #[n(21)]
     BlobsStored(#[n(0)] Vec<Chunk>),
+    /// Repeats an event of a draft from a backup. It is applied directly, and never enters the log.
+    #[n(22)]
+    RestoreDraftEvent(#[n(0)] Box<crate::DraftHistoryEntry>),
     /// Adds a token to the list, and removes a few tokens that had expired when it was created. The
     /// list grants nothing. A duplicate writes the same row again.
     #[n(30)]
@@ -388,7 +391,9 @@ impl Command {
             | Command::Revoke { .. }
             | Command::RaiseFeatureLevel(_)
             | Command::Noop => 1,
-            Command::Tick(_) | Command::BlobsStored(_) => STAGING_FEATURE_LEVEL,
+            Command::Tick(_) | Command::BlobsStored(_) | Command::RestoreDraftEvent(_) => {
+                STAGING_FEATURE_LEVEL
+            }
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
         }
     }

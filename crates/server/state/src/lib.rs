@@ -44,6 +44,7 @@ mod path_key;
 mod policies;
 mod proposal;
 mod reply;
+mod restore;
 mod rule;
 mod staging;
 mod tables;
@@ -73,11 +74,12 @@ pub use path_key::{PathKey, PathWalk};
 pub use policies::{PolicyEdit, policies_in_force};
 pub use proposal::{InvalidProposal, LandEntries, Proposal};
 pub use reply::{Misfit, Outcome, PathConflict, Refusal, Reply, decode_reply, encode_reply};
+pub use restore::{DraftHistoryEntry, HistoryItem};
 pub use staging::{StagedLand, staged_lands};
 pub use tables::{KeyRange, Rows, Table, Tables, Writes};
 pub use tokens::{TokenRecord, revocations, token_records};
 pub use uploads::{Upload, UploadReceipt, UploadStatus, uploaded_object};
-pub use weeks::Week;
+pub use weeks::{Week, oldest_live_week};
 
 /// Reads an object that came in the log, with a land or ahead of one. If an accepted land names the
 /// object and this gives `None`, the blob store has it.

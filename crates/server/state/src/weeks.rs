@@ -23,7 +23,7 @@ impl StateInfo {
 
     /// Whether the contents of a version that was saved in this week may have been deleted.
     pub fn has_expired(&self, saved_in: Week) -> bool {
-        saved_in < self.week().saturating_sub(VERSION_LIFETIME_WEEKS)
+        saved_in < oldest_live_week(self.week())
     }
 
     /// Every earlier week is closed, and its contents may be deleted.
@@ -35,6 +35,11 @@ impl StateInfo {
     pub fn open_weeks(&self) -> impl Iterator<Item = Week> + use<> {
         (self.first_open_week()..=self.week()).rev()
     }
+}
+
+/// In the week `now`, every version that was saved before the returned week has expired.
+pub fn oldest_live_week(now: Week) -> Week {
+    now.saturating_sub(VERSION_LIFETIME_WEEKS)
 }
 
 /// Only the next tick counts, so a duplicate changes nothing.

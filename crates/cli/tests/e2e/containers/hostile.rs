@@ -51,7 +51,13 @@ fn connect(machine: &Machine, user: User, token: &str) -> Connection {
 }
 
 fn begin(method: Method) -> BeginCheckout {
-    BeginCheckout { at: Some(Seq(1)), selection: Selection::everything(), method, resources: None }
+    BeginCheckout {
+        at: Some(Seq(1)),
+        selection: Selection::everything(),
+        method,
+        resources: None,
+        draft: None,
+    }
 }
 
 fn code<T>(outcome: Result<T, Failure>) -> Option<ErrorCode> {
@@ -81,7 +87,13 @@ fn is_mounted(root: &Path) -> bool {
 
 fn a_cached_file(machine: &Machine) -> FileEntry {
     let mut connection = connect(machine, User::ALICE, &machine.token);
-    let call = GetManifest { at: Seq(1), since: Seq::ZERO, selection: Selection::everything() };
+    let call = GetManifest {
+        at_draft: None,
+        since_draft: None,
+        at: Seq(1),
+        since: Seq::ZERO,
+        selection: Selection::everything(),
+    };
     let file = connection.call(&call, &[]).unwrap().decode().unwrap().items[5].file.unwrap();
     connection.call(&ReadFiles { files: vec![file] }, &[]).unwrap();
     file

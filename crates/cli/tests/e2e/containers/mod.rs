@@ -135,3 +135,27 @@ fn a_shared_daemon_refuses_mounts_and_stopping_and_ignores_a_jobs_cluster() {
     let second = machine.cluster.run("daemon run --shared run/socket --cache-dir cache-2");
     assert!(second.code() == 1 && second.to_string().contains("in use"), "{second}");
 }
+
+#[test]
+fn a_job_checks_out_a_draft_through_the_shared_node_cache() {
+    let Some(machine) = Machine::start() else { return };
+    let save =
+        "trunkline checkout work new; cd work; echo draft > new; trunkline draft save -m Draft";
+    machine.cluster.shell(save).ok();
+    let script = r#"for at in d1 head+d1; do
+            trunkline checkout src --at $at --json | grep -o '"method":"[a-z]*"\|"revision":"[^"]*"' | sort
+            cat src/new; trunkline release src
+        done
+        trunkline check d1 test --at 1+d1 --pass | head -1"#;
+    assert_snapshot!(machine.start_job(User::ALICE, script).finish(), @r#"
+    "method":"overlay"
+    "revision":"1+d1"
+    draft
+    Released src.
+    "method":"overlay"
+    "revision":"1+d1"
+    draft
+    Released src.
+    Recorded that test passed at 1+d1.
+    "#);
+}

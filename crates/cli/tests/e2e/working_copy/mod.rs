@@ -1,5 +1,6 @@
 //! Working in checkouts and mounts.
 
+mod drafts;
 mod git_habits;
 mod habits;
 mod history;

@@ -126,6 +126,7 @@ impl Machine {
         let files = self.list(tree);
         self.roots.lock().push(root.to_owned());
         let origin = Origin {
+            draft: None,
             trunk: TRUNK,
             base: Seq(1),
             selection: Selection::everything(),

@@ -11,14 +11,16 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use trunkline_checkout::{
     DormantCheckout, Durability, Error, Ids, Listing, Method, Supplier, Target,
 };
-use trunkline_model::{FileChange, RepoPath, Selection, Seq};
+use trunkline_model::{
+    FileChange, RepoPath, Revision, RevisionName, Selection, Seq, VersionNumber,
+};
 use trunkline_protocol::ErrorCode;
 use trunkline_working_copy::{Layout, Origin, Unsynced};
 
 use super::{Connection, DaemonClient, real_path};
 use crate::calls::{
     AttachOverlay, BeginCheckout, Call, CheckoutListing, ContentsPiece, DetachOverlay, FetchLayers,
-    GetCluster, SendContents, StopMount, SyncFiles,
+    GetCluster, GetDraftBase, SendContents, StopMount, SyncFiles,
 };
 use crate::limits::DESCRIPTORS_IN_CALL_MAX;
 use crate::{Failure, Resources, Result};
@@ -26,15 +28,15 @@ use crate::{Failure, Resources, Result};
 /// A finished checkout.
 #[derive(Debug)]
 pub struct CheckedOut {
-    /// The number that it shows.
-    pub seq: Seq,
+    /// The trunk number that it shows, and any draft over that number.
+    pub revision: Revision,
     /// How many files it holds.
     pub files: u64,
     /// What crossed the wire for it, the manifest included.
     pub fetched_bytes: u64,
     /// How the files got there.
     pub method: Method,
-    /// The selected paths at which that number has nothing.
+    /// The selected paths at which that revision has nothing.
     pub absent: Vec<RepoPath>,
 }
 
@@ -44,7 +46,7 @@ impl DaemonClient {
     pub fn check_out(
         &mut self,
         folder: &Path,
-        at: Option<Seq>,
+        at: RevisionName,
         selection: &Selection,
         mut method: Method,
     ) -> Result<CheckedOut> {
@@ -58,9 +60,10 @@ impl DaemonClient {
             _ if is_on_fuse => method = Method::Plain,
             _ => {}
         }
+        let (at, draft) = self.split_revision(at)?;
         self.retrying(|this| {
             let connection = this.connection()?;
-            let call = begin(at, selection, method);
+            let call = begin(at, draft, selection, method);
             connection.send(&call, &[])?;
             // Declared before the target, so that a signal takes effect once the target is undone.
             let signals;
@@ -68,13 +71,27 @@ impl DaemonClient {
             signals = DeferredSignals::new()?;
             let mut session = Session::new(connection, Some(signals.pending.as_fd()), is_on_fuse);
             let (origin, files, is_overlay) = session.listing(call)?;
-            let (seq, absent) = (origin.base, absent(selection, &files));
+            let (revision, absent) = (origin.revision(), absent(selection, &files));
             let method = target.fill(&origin, &files, method, is_overlay, &mut session)?;
             let fetched_bytes = session.fetched_bytes;
-            Ok(CheckedOut { seq, files: files.len() as u64, fetched_bytes, method, absent })
+            Ok(CheckedOut { revision, files: files.len() as u64, fetched_bytes, method, absent })
         })
         // A call that failed early may have left its reply unread.
         .inspect_err(|_| self.connection = None)
+    }
+
+    /// The trunk number of a revision, or `None` for the head, and the draft's version over it.
+    pub fn split_revision(
+        &mut self,
+        name: RevisionName,
+    ) -> Result<(Option<Seq>, Option<VersionNumber>)> {
+        Ok(match name {
+            RevisionName::Head(draft) => (None, draft),
+            RevisionName::Fixed(Revision::Draft(draft)) => {
+                (Some(self.call(&GetDraftBase { draft })?.seq), Some(draft))
+            }
+            RevisionName::Fixed(revision) => (Some(revision.trunk_seq()), revision.version()),
+        })
     }
 
     /// Mounts a dormant overlay checkout again, with all its local work. It accepts any other working
@@ -102,8 +119,10 @@ impl DaemonClient {
             if trunkline_auth::claimed_trunk(token)? != saved.trunk {
                 return refuse("another trunk");
             }
-            let (connection, call) =
-                (this.connection()?, begin(Some(saved.base), &saved.selection, Method::Overlay));
+            let (connection, call) = (
+                this.connection()?,
+                begin(Some(saved.base), saved.draft, &saved.selection, Method::Overlay),
+            );
             connection.send(&call, &[])?;
             let mut session = Session::new(connection, None, false);
             if session.listing(call)?.0.base_id != saved.base_id {
@@ -139,8 +158,19 @@ impl DaemonClient {
     }
 }
 
-fn begin(at: Option<Seq>, selection: &Selection, method: Method) -> BeginCheckout {
-    BeginCheckout { at, selection: selection.clone(), method, resources: Some(Resources::own()) }
+fn begin(
+    at: Option<Seq>,
+    draft: Option<VersionNumber>,
+    selection: &Selection,
+    method: Method,
+) -> BeginCheckout {
+    BeginCheckout {
+        at,
+        selection: selection.clone(),
+        method,
+        resources: Some(Resources::own()),
+        draft,
+    }
 }
 
 fn absent(selection: &Selection, files: &Listing) -> Vec<RepoPath> {
@@ -213,8 +243,14 @@ impl<'a> Session<'a> {
             self.receive::<BeginCheckout>()?;
         self.fetched_bytes = fetched_bytes;
         let (manifest, selection) = (manifest.decode()?, call.selection);
-        let origin =
-            Origin { trunk, base, selection, layout: Layout::Checkout, base_id: manifest.at_id };
+        let origin = Origin {
+            trunk,
+            base,
+            selection,
+            layout: Layout::Checkout,
+            base_id: manifest.at_id,
+            draft: call.draft,
+        };
         let present = |change: FileChange| Some((change.path, change.file?));
         Ok((origin, manifest.items.into_iter().filter_map(present).collect(), is_overlay))
     }

@@ -39,7 +39,7 @@ enum Layers {
 
 impl Request<'_> {
     pub async fn begin_checkout(&mut self, call: BeginCheckout) -> Result<CheckoutListing> {
-        let (BeginCheckout { at, selection, method, .. }, remote) = (call, self.remote()?);
+        let (BeginCheckout { at, selection, method, draft, .. }, remote) = (call, self.remote()?);
         *self.checkout = None;
         // This runs beside the manifest, so that a cold machine's first fetch finds its connections
         // open. Its few bytes are not counted, since they would arrive in time only by chance.
@@ -51,7 +51,8 @@ impl Request<'_> {
             // Ask the quorum: the highest number that the shared client has seen may be from before a restore.
             None => remote.client.quorum_head().await?,
         };
-        let everything = GetManifest { at: base, since: Seq::ZERO, selection };
+        let everything =
+            GetManifest { at_draft: draft, ..GetManifest::of_trunk(base, Seq::ZERO, selection) };
         let (manifest, items) = self.list(&remote, everything).await?;
         let present = |change: FileChange| Some((change.path, change.file?));
         let files: Listing = items.into_iter().filter_map(present).collect();

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use trunkline_checkout::Target;
-use trunkline_model::{Selection, Seq, View};
+use trunkline_model::{Revision, Selection, Seq, VersionNumber, View};
 use trunkline_mount::{Error, KeyedMutex, Mount, TreeCache, TrunkSource};
 use trunkline_protocol::Freshness;
 use trunkline_working_copy::Error::{Released, UnlandedWork};
@@ -168,7 +168,7 @@ impl Mounts {
 
     /// Mounts the working copy that is at `root`, or a new one, and returns its base.
     async fn mount(&self, remote: &Remote, call: StartMount) -> Result<Seq> {
-        let StartMount { root, at, may_create, .. } = call;
+        let StartMount { root, at, may_create, draft, .. } = call;
         let (client, contents) = (remote.client.clone(), remote.contents.clone());
         let source = TrunkSource { client, contents, trees: self.trees.clone() };
         let _folder_lock = self.lock_folder(&root).await;
@@ -188,22 +188,30 @@ impl Mounts {
                 {
                     self.start(&root, source, None).await?
                 } else if may_create {
-                    return self.create(source, &root, at).await;
+                    return self.create(source, &root, at, draft).await;
                 } else {
                     return Err(trunkline_checkout::Error::NotAWorkingCopy(root).into());
                 }
             }
         };
-        match at {
-            Some(at) if at != mount.base() => Err(Failure::local(
-                format!("{} is a mount of trunk {} already", root.display(), mount.base()),
+        let shown = Revision::new(mount.base(), mount.draft());
+        let is_asked_for = at.is_some() || draft.is_some();
+        if is_asked_for && Revision::new(at.unwrap_or(mount.base()), draft) != shown {
+            return Err(Failure::local(
+                format!("{} is a mount of trunk {shown} already", root.display()),
                 "leave out --at to use it, or name a new folder",
-            )),
-            _ => Ok(mount.base()),
+            ));
         }
+        Ok(mount.base())
     }
 
-    async fn create(&self, source: TrunkSource, root: &Path, at: Option<Seq>) -> Result<Seq> {
+    async fn create(
+        &self,
+        source: TrunkSource,
+        root: &Path,
+        at: Option<Seq>,
+        draft: Option<VersionNumber>,
+    ) -> Result<Seq> {
         let existed = root.exists();
         let target = block_in_place(|| Target::claim(root))?;
         let base = match at {
@@ -211,8 +219,9 @@ impl Mounts {
             None => source.client.head(Freshness::Confirmed).await?,
         };
         let (trunk, selection) = (source.client.trunk(), Selection::everything());
-        let view = source.client.view(base).await?;
-        let origin = Origin { trunk, base, selection, layout: Layout::Mount, base_id: view.id() };
+        let view = source.client.view(Revision::new(base, draft)).await?;
+        let origin =
+            Origin { trunk, base, selection, layout: Layout::Mount, base_id: view.id(), draft };
         block_in_place(|| target.fill_with_state_only(origin))?;
         if let Err(failure) = self.start(root, source, Some(view)).await {
             block_in_place(|| trunkline_checkout::release(root, true, |_| Ok(())))?;

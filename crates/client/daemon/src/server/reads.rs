@@ -8,7 +8,8 @@ use futures::future::try_join_all;
 use tokio::time::timeout;
 use trunkline_client::Client;
 use trunkline_model::{
-    BLOB_BYTES_MAX, ChangesetId, FileChange, FileEntry, RepoPath, Selection, Seq, net_changes,
+    BLOB_BYTES_MAX, ChangesetId, FileChange, FileEntry, RepoPath, Revision, Selection, Seq,
+    net_changes,
 };
 use trunkline_protocol::wire::Wire;
 use trunkline_protocol::{Error, FeedEvent, Manifest, ManifestRequest, Stream};
@@ -16,8 +17,8 @@ use trunkline_protocol::{Error, FeedEvent, Manifest, ManifestRequest, Stream};
 use super::cluster::Remote;
 use super::session::Request;
 use crate::calls::{
-    Done, FileBytes, FilesBytes, GetHead, GetManifest, GetTouchedSince, Head, ManifestPages,
-    Prefetch, ReadFiles, ReadRange,
+    Done, FileBytes, FilesBytes, GetDraftBase, GetHead, GetManifest, GetTouchedSince, Head,
+    ManifestPages, Prefetch, ReadFiles, ReadRange,
 };
 use crate::limits::shared::{FILES_FETCHED_AT_ONCE, LISTED_FILE_BYTES, READ_BYTES_MAX};
 use crate::limits::{REPLAYED_CHANGES_MAX, REPLAYED_LAND_TIMEOUT, REPLAYED_LANDS_MAX};
@@ -31,6 +32,10 @@ impl Request<'_> {
         Ok(Head { seq: self.remote()?.client.head_above(base, freshness).await? })
     }
 
+    pub async fn get_draft_base(&mut self, GetDraftBase { draft }: GetDraftBase) -> Result<Head> {
+        Ok(Head { seq: self.remote()?.client.draft_base(draft).await? })
+    }
+
     pub async fn get_manifest(&mut self, call: GetManifest) -> Result<ManifestPages> {
         let remote = self.remote()?;
         Ok(self.list(&remote, call).await?.0)
@@ -42,7 +47,7 @@ impl Request<'_> {
             Some(manifest) => ManifestPages { pages: vec![Wire::encode(&manifest)] },
             None => {
                 let selection = Selection::everything();
-                self.list(&remote, GetManifest { at, since, selection }).await?.0
+                self.list(&remote, GetManifest::of_trunk(at, since, selection)).await?.0
             }
         })
     }
@@ -84,10 +89,11 @@ impl Request<'_> {
     pub async fn list(
         &mut self,
         remote: &Remote,
-        GetManifest { at, since, selection }: GetManifest,
+        GetManifest { at, since, selection, at_draft, since_draft }: GetManifest,
     ) -> Result<(ManifestPages, Vec<FileChange>)> {
         let (mut pages, mut items, mut first_ids) = (Vec::new(), Vec::new(), None);
-        let (at, since, mut next) = (at.into(), since.into(), Some(RepoPath::root()));
+        let (at, since) = (Revision::new(at, at_draft), Revision::new(since, since_draft));
+        let mut next = Some(RepoPath::root());
         let _listing = self.daemon.quotas.listings.take(self.peer, 1).await?;
         while let Some(after) = next {
             let (asked, selection) = (Instant::now(), selection.clone());

@@ -195,6 +195,7 @@ impl Request<'_> {
             Prefetch => prefetch,
             ReadRange => read_range,
             ReadFiles => read_files,
+            GetDraftBase => get_draft_base,
             StartMount => start_mount,
             StopMount => stop_mount,
             MoveMount => move_mount,

@@ -237,6 +237,7 @@ mod tests {
     fn whole_tree() -> Origin {
         let (trunk, selection) = (TrunkId([1; 16]), Selection::everything());
         Origin {
+            draft: None,
             trunk,
             base: Seq(5),
             selection,

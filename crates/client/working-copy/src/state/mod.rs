@@ -17,8 +17,8 @@ use std::path::{Path, PathBuf};
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Change, ChangeId, ChangesetId, ContentId, FileChange, FileEntry, RepoPath, Selection, Seq,
-    TrunkId, codec, net_changes,
+    Change, ChangeId, Changes, ChangesetId, ContentId, FileChange, FileEntry, RepoPath, Revision,
+    Selection, Seq, TrunkId, VersionNumber, codec, net_changes,
 };
 use trunkline_protocol::NewChangeset;
 
@@ -64,6 +64,43 @@ pub(crate) struct State {
     /// Set while a pull is stopped at the newest commit of `stack`.
     #[n(10)]
     pub(crate) rebase: Option<Rebase>,
+    /// The commits of the stack that have been sent as drafts. It is `None` rather than empty.
+    #[n(11)]
+    pub(crate) drafts: Option<BTreeMap<ChangeId, SavedDraft>>,
+    /// Set only while a land with conditions is unanswered, so that it is sent again with them.
+    #[n(12)]
+    pub(crate) land_conditions: Option<LandConditions>,
+}
+
+/// What the working copy knows of the draft that has a commit's change id.
+#[derive(Debug, Clone, Default, Encode, Decode)]
+pub(crate) struct SavedDraft {
+    /// The version that this working copy last saved or took.
+    #[n(0)]
+    pub(crate) saved: Option<SavedVersion>,
+    /// The files of a later save that has not been answered.
+    #[n(1)]
+    pub(crate) unanswered: Option<Changes>,
+}
+
+#[derive(Debug, Clone, Encode, Decode)]
+pub(crate) struct SavedVersion {
+    #[n(0)]
+    pub(crate) number: VersionNumber,
+    /// The commit as it was then, or as later pulls have replayed it without conflict.
+    #[n(1)]
+    pub(crate) commit: NewChangeset,
+}
+
+/// What a land asks of the trunk, beside its commits.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
+pub struct LandConditions {
+    /// Files and folders that no land after the base may have touched.
+    #[n(0)]
+    pub unchanged: Vec<RepoPath>,
+    /// An administrator's reason for landing whatever the policy says.
+    #[n(1)]
+    pub override_reason: Option<String>,
 }
 
 /// What a working copy is a copy of.
@@ -84,6 +121,10 @@ pub struct Origin {
     /// The land that had the number `base`. After a loss of data, another land may have that number.
     #[n(4)]
     pub base_id: ChangesetId,
+    /// A draft's version that lies over `base`. Such a working copy is for reading and testing: it
+    /// has no commits, and its base never moves.
+    #[n(5)]
+    pub draft: Option<VersionNumber>,
 }
 
 /// How the base's files reach the working copy's folder.
@@ -186,6 +227,8 @@ pub(crate) struct BeforePull {
     /// What was found in the way of the trunk's files, and where it was moved.
     #[n(4)]
     pub(crate) moved_aside: Vec<Rename>,
+    #[n(5)]
+    pub(crate) drafts: Option<BTreeMap<ChangeId, SavedDraft>>,
 }
 
 /// A rebase that is under way. The `rebase` module explains its two trees.
@@ -315,6 +358,8 @@ impl State {
             newly_ignored: BTreeSet::new(),
             before_pull: None,
             rebase: None,
+            drafts: None,
+            land_conditions: None,
         }
     }
 
@@ -353,6 +398,10 @@ impl State {
         let commits = self.stack.iter().chain(self.waiting_commits());
         let ids = BTreeSet::from_iter(commits.clone().map(|commit| &commit.change_id));
         assert_eq!(ids.len(), commits.count(), "each commit has its own change id");
+        assert!(
+            self.origin.draft.is_none() || ids.is_empty(),
+            "no commit builds on a draft's files"
+        );
         if self.is_landing() {
             assert!(self.commits_to_land().next().is_some(), "a land has a commit to land");
             assert!(self.before_pull.is_none(), "a land starts only after a pull has finished");
@@ -376,6 +425,10 @@ impl State {
     pub(crate) fn forget_finished_pull(&mut self) {
         if self.plan.is_none() && self.conflicts.is_empty() && self.rebase.is_none() {
             self.before_pull = None;
+            if let Some(drafts) = &mut self.drafts {
+                drafts.retain(|id, _| self.stack.iter().any(|commit| commit.change_id == *id));
+            }
+            self.drafts.take_if(|drafts| drafts.is_empty());
         }
     }
 
@@ -441,6 +494,11 @@ impl Origin {
         codec::decode(bytes).ok().or_else(|| version_6::read_origin(bytes))
     }
 
+    /// The tree that the working files are compared with.
+    pub fn revision(&self) -> Revision {
+        Revision::new(self.base, self.draft)
+    }
+
     /// Fails unless `id`, which the trunk has just given for the base's number, is the base's id.
     pub(crate) fn check_base(&self, id: ChangesetId) -> Result<()> {
         let lost = || trunkline_protocol::Error::lost_base(self.base).into();
@@ -453,7 +511,7 @@ impl Origin {
         host: &dyn WorkingCopyHost,
         paths: &Selection,
     ) -> Result<Vec<FileChange>> {
-        let manifest = host.manifest(self.base, Seq::ZERO, paths)?;
+        let manifest = host.manifest_between(self.revision(), Revision::EMPTY, paths)?;
         self.check_base(manifest.at_id).map(|()| manifest.items)
     }
 

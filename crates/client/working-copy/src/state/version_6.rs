@@ -101,6 +101,7 @@ impl<'b> Reader<'b> {
 
     fn origin(&mut self) -> Option<Origin> {
         Some(Origin {
+            draft: None,
             trunk: TrunkId(self.id()?),
             base: Seq(self.take()?),
             selection: self.list(Self::path)?.into(),

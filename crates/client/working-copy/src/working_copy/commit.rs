@@ -34,6 +34,7 @@ impl WorkingCopy<'_> {
     /// The resolution of a conflict in a local commit goes into that commit. If there is nothing
     /// besides, no commit is added.
     pub fn commit(&mut self, message: &str, selection: &Selection) -> Result<&NewChangeset> {
+        self.refuse_if_showing_draft()?;
         self.settle_land()?;
         let resolved = self.finish_resolving()?;
         if !self.commit_edits(message, self.committable_edits(selection)?)? && !resolved {
@@ -117,14 +118,13 @@ impl WorkingCopy<'_> {
             return Ok(false);
         }
         self.prune_force_tracked(&edits);
-        let change_id = ChangeId::new(format!("{:032x}", rand::random::<u128>()));
         let added = edits.iter().filter(|edit| edit.old.is_none()).map(|edit| edit.path.clone());
         let added: HashSet<_> = added.collect();
         let changes = self.changes_of(edits)?;
         let is_added = |it: &&Change| it.copied_from.is_none() && added.contains(&it.path);
         self.just_added = changes.iter().filter(is_added).map(|it| it.path.clone()).collect();
         self.state.stack.push(NewChangeset {
-            change_id: change_id.expect("32 bytes are within the limit"),
+            change_id: new_change_id(),
             message: message.to_owned(),
             authorship: None,
             changes,
@@ -226,7 +226,7 @@ impl WorkingCopy<'_> {
         }
     }
 
-    fn changes_of(&self, edits: Vec<FileEdit>) -> Result<Changes> {
+    pub(super) fn changes_of(&self, edits: Vec<FileEdit>) -> Result<Changes> {
         let mut sources = renames::find(&edits, &self.contents, &|_, it| self.contents.read(it));
         let change = |edit: FileEdit| Change {
             copied_from: sources.remove(&edit.path),
@@ -256,6 +256,7 @@ impl WorkingCopy<'_> {
     /// Adds a local commit that undoes the land `seq`, merged with whatever has changed since. If
     /// that does not merge, the files are left with their markers and nothing is committed.
     pub fn back_out(&mut self, seq: Seq, message: &str) -> Result<&NewChangeset> {
+        self.refuse_if_showing_draft()?;
         self.settle_land()?;
         self.finish_resolving()?;
         let base = self.state.origin.base;
@@ -296,6 +297,11 @@ impl WorkingCopy<'_> {
         })
         .collect()
     }
+}
+
+pub(super) fn new_change_id() -> ChangeId {
+    ChangeId::new(format!("{:032x}", rand::random::<u128>()))
+        .expect("32 bytes are within the limit")
 }
 
 /// Fails if very large new files that are not selected by name come with other changes.

@@ -7,13 +7,13 @@
 
 use std::collections::HashSet;
 
-use trunkline_model::{ObjectId, RepoPath, Selection, Seq};
+use trunkline_model::{Object, ObjectId, RepoPath, Selection, Seq};
 use trunkline_protocol::{ErrorCode, Freshness, LandRequest, PackedObject};
 
 use super::WorkingCopy;
 use crate::error::{Error, Result};
 use crate::parallel;
-use crate::state::LandStatus;
+use crate::state::{LandConditions, LandStatus};
 
 /// The outcome of a land that the trunk accepted.
 #[derive(Debug)]
@@ -30,6 +30,16 @@ pub struct LandOutcome {
 impl WorkingCopy<'_> {
     /// Lands the stack, after committing all edits if there is a message.
     pub fn land(&mut self, message: Option<&str>) -> Result<LandOutcome> {
+        self.land_with(message, LandConditions::default())
+    }
+
+    /// Like [`Self::land`]. A land that an earlier command left unanswered keeps its own conditions.
+    pub fn land_with(
+        &mut self,
+        message: Option<&str>,
+        conditions: LandConditions,
+    ) -> Result<LandOutcome> {
+        self.refuse_if_showing_draft()?;
         let unsettled_count = self.state.commits_to_land().count();
         let settled = self.settle_land()?;
         self.finish_resolving()?;
@@ -61,20 +71,22 @@ impl WorkingCopy<'_> {
         // An unanswered land freezes the stack. If the trunk cannot be reached at all, it is better
         // to find out before that, so that local work can go on.
         self.host.head(self.state.origin.base, Freshness::Known)?;
-        let seq = self.upload_and_send()?;
+        let seq = self.upload_and_send(&conditions)?;
         let base_move = self.move_base(seq).map(|pulled| pulled.unresolved);
         Ok(LandOutcome { seq, commit_count, base_move })
     }
 
     /// An upload leaves out the contents that the replicas hold from an earlier upload, and those can
     /// expire before the land arrives. The land is then invalid, and a second upload sends them.
-    fn upload_and_send(&mut self) -> Result<Seq> {
+    fn upload_and_send(&mut self, conditions: &LandConditions) -> Result<Seq> {
         let mut is_first_attempt = true;
         loop {
             let ids = self.local_objects()?;
             let inline_objects = self.stage(&ids)?;
             let may_retry = is_first_attempt && inline_objects.len() < ids.len();
             self.state.land_status = LandStatus::Unanswered;
+            self.state.land_conditions =
+                Some(conditions.clone()).filter(|it| *it != LandConditions::default());
             self.save()?;
             match self.send(inline_objects) {
                 Err(Error::Trunk(refusal))
@@ -112,12 +124,15 @@ impl WorkingCopy<'_> {
     fn send(&mut self, objects: Vec<PackedObject>) -> Result<Seq> {
         let (base, base_id) = (self.state.origin.base, Some(self.state.origin.base_id));
         let stack = self.state.commits_to_land().cloned().collect();
+        let LandConditions { unchanged, override_reason } =
+            self.state.land_conditions.clone().unwrap_or_default();
         let verdict = match self.host.land(LandRequest {
             base,
             base_id,
             stack,
             objects,
-            ..Default::default()
+            unchanged,
+            override_reason,
         }) {
             Ok(seq) => Ok(seq),
             Err(Error::Trunk(refusal)) if !refusal.is_retryable() => self.confirm(refusal)?,
@@ -125,6 +140,7 @@ impl WorkingCopy<'_> {
         };
         self.state.land_status =
             verdict.as_ref().map_or(LandStatus::Idle, |seq| LandStatus::Acknowledged(*seq));
+        self.state.land_conditions = None;
         self.save()?;
         Ok(verdict?)
     }
@@ -149,7 +165,7 @@ impl WorkingCopy<'_> {
     }
 
     /// The objects of the stack's contents that have not landed.
-    fn local_objects(&self) -> Result<Vec<ObjectId>> {
+    pub(super) fn local_objects(&self) -> Result<Vec<ObjectId>> {
         let changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
         let (mut files, mut seen) =
             (Vec::from_iter(changes.filter_map(|it| it.file)), HashSet::new());
@@ -160,10 +176,19 @@ impl WorkingCopy<'_> {
     /// Uploads objects while the rest are being read, or gives them back if they are to be sent with
     /// the land.
     fn stage(&self, ids: &[ObjectId]) -> Result<Vec<PackedObject>> {
+        self.with_objects(ids, |objects| self.host.stage(objects))
+    }
+
+    /// Reads local objects on several threads while `upload` takes them.
+    pub(super) fn with_objects<T>(
+        &self,
+        ids: &[ObjectId],
+        upload: impl FnOnce(&mut dyn Iterator<Item = Result<Object>>) -> T,
+    ) -> T {
         let read = |id: &ObjectId| {
             self.host.progress("Uploading", ids.len());
             self.contents.object(*id)
         };
-        parallel::stream(ids, read, |objects| self.host.stage(objects))
+        parallel::stream(ids, read, upload)
     }
 }

@@ -4,6 +4,7 @@
 
 mod commit;
 mod conflicts;
+mod drafts;
 mod history;
 mod land;
 mod plan;
@@ -32,6 +33,7 @@ use crate::scan::{Differences, compare};
 use crate::state::{LandStatus, Layout, Origin, State, hide_from_git};
 
 pub use self::conflicts::{ConflictKind, MarkerPolicy};
+pub use self::drafts::{DraftStatus, SaveOptions, SaveOutcome};
 pub use self::history::{LineSource, LocalHistory, LocalRevision};
 pub use self::land::LandOutcome;
 pub use self::power_cut::{PowerCutRecovery, mark_unsynced, mark_untrusted};

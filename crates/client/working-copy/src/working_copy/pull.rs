@@ -9,6 +9,7 @@ use trunkline_model::{Change, FileChange, FileEntry, RepoPath, Selection, Seq, n
 use trunkline_protocol::{Freshness, Manifest, NewChangeset};
 
 use super::WorkingCopy;
+use super::drafts::LandedDrafts;
 use super::plan::FoundFiles;
 use crate::disk::folders_above;
 use crate::error::{Error, Result, UnfinishedPull};
@@ -27,6 +28,8 @@ pub struct PullOutcome {
     pub seq: Seq,
     /// How many of the working copy's files the trunk had changed.
     pub file_count: usize,
+    /// How many local commits the pull has dropped, because they have landed as drafts.
+    pub landed_draft_count: usize,
     /// Files that did not merge.
     pub unresolved: Vec<RepoPath>,
 }
@@ -65,6 +68,7 @@ impl WorkingCopy<'_> {
 
     /// Like [`Self::pull`], to any number up to the head. The number may be older than the base.
     pub fn pull_to(&mut self, seq: Option<Seq>) -> Result<PullOutcome> {
+        self.refuse_if_showing_draft()?;
         self.settle_land()?;
         self.finish_resolving()?;
         let head = self.host.head(self.state.origin.base, Freshness::Confirmed)?;
@@ -73,7 +77,8 @@ impl WorkingCopy<'_> {
             return Err(Error::BeyondHead { seq, head });
         }
         if seq != self.state.origin.base {
-            self.move_base(seq)
+            let landed = self.find_landed_drafts(seq)?;
+            self.move_base_past(seq, landed)
         } else {
             self.state.origin.confirm_base(self.host)?;
             Ok(PullOutcome { seq, ..PullOutcome::default() })
@@ -112,7 +117,7 @@ impl WorkingCopy<'_> {
         let before = self.state.before_pull.clone().ok_or(Error::NoUnfinishedPull)?;
         let (from, selection) = (self.state.origin.clone(), &before.origin.selection);
         let Manifest { at_id, items: mut changes, .. } =
-            self.host.manifest(before.origin.base, from.base, selection)?;
+            self.host.manifest_between(before.origin.revision(), from.revision(), selection)?;
         before.origin.check_base(at_id)?;
         if let Some(base) = self.listed_base()? {
             // The pull may have widened the checkout.
@@ -166,6 +171,7 @@ impl WorkingCopy<'_> {
         }
         (self.state.stack, self.state.force_tracked) = (before.stack, before.force_tracked);
         (self.state.before_pull, self.state.rebase) = (None, None);
+        self.state.drafts = before.drafts;
         self.state.conflicts.clear();
         let label = "before the pull".to_owned();
         let plan = Plan { move_back: before.moved_aside, ..Plan::new(steps, label) };
@@ -173,11 +179,16 @@ impl WorkingCopy<'_> {
     }
 
     pub(super) fn move_base(&mut self, to: Seq) -> Result<PullOutcome> {
+        self.move_base_past(to, None)
+    }
+
+    fn move_base_past(&mut self, to: Seq, landed: Option<LandedDrafts>) -> Result<PullOutcome> {
         let from = self.state.origin.clone();
         let manifest = match from.layout {
             Layout::Checkout => self.selected_changes(to)?,
             Layout::Mount => {
-                if let LandStatus::Acknowledged(_) = self.state.land_status {
+                if landed.is_some() || matches!(self.state.land_status, LandStatus::Acknowledged(_))
+                {
                     // Where the user has undone a commit, the mount equals its base and may count
                     // as untouched. Unless those paths are pinned, the mount would show the landed
                     // files there.
@@ -192,20 +203,26 @@ impl WorkingCopy<'_> {
         from.check_base(manifest.since_id)?;
         (self.state.origin.base, self.state.origin.base_id) = (to, manifest.at_id);
         let file_count = manifest.items.len();
-        self.change_base(from, manifest.items)?;
+        let landed_draft_count = landed.as_ref().map_or(0, |it| it.count);
+        self.change_base(from, manifest.items, landed)?;
         if self.state.rebase.is_none() && !self.state.newly_ignored.is_empty() {
             // Of the files that were at risk, only those that the new rules hide stay on the list.
             self.state.newly_ignored = self.newly_ignored()?.into_iter().collect();
             self.save()?;
         }
-        Ok(PullOutcome { seq: to, file_count, unresolved: self.unresolved()? })
+        Ok(PullOutcome { seq: to, file_count, landed_draft_count, unresolved: self.unresolved()? })
     }
 
     /// Applies `changes` to the base, and rebases the local work. The caller has already changed the
     /// origin in memory, which was `from`.
-    pub(super) fn change_base(&mut self, from: Origin, mut changes: Vec<FileChange>) -> Result<()> {
+    fn change_base(
+        &mut self,
+        from: Origin,
+        mut changes: Vec<FileChange>,
+        landed: Option<LandedDrafts>,
+    ) -> Result<()> {
         assert!(self.state.before_pull.is_none(), "an unfinished pull is continued first");
-        let (replay, local) = self.replay_onto(from.base, &changes)?;
+        let (replay, local) = self.replay_onto(from.base, &changes, landed)?;
         self.state.land_status = match self.state.land_status {
             // A land cannot be taken back, so the move past it cannot be aborted.
             LandStatus::Acknowledged(seq) => {
@@ -219,6 +236,7 @@ impl WorkingCopy<'_> {
                     force_tracked: self.state.force_tracked.clone(),
                     uncommitted: local.uncommitted.iter().map(FileEdit::outcome).collect(),
                     moved_aside: Vec::new(),
+                    drafts: self.state.drafts.clone(),
                 });
                 LandStatus::Idle
             }
@@ -228,6 +246,9 @@ impl WorkingCopy<'_> {
             self.add_to_selection(&local.discovered.iter().map(|edit| edit.path.clone()).collect());
             changes.extend(local.discovered.iter().map(FileEdit::outcome));
         }
+        self.follow_replay_of_saved_commits(
+            &replay.stack[..replay.stack.len() - usize::from(replay.is_stopped)],
+        );
         let plan = self.record_replay(replay)?;
         self.switch_base(from, changes, plan, &local.found)?;
         // A conflict that no file can show, as in a submodule link, leaves nothing to wait for.
@@ -243,17 +264,31 @@ impl WorkingCopy<'_> {
         &self,
         old_base: Seq,
         changes: &[FileChange],
+        landed: Option<LandedDrafts>,
     ) -> Result<(Replay, LocalFindings)> {
+        let unsaved_id = landed.as_ref().and_then(|it| it.unsaved_id.clone());
         let committed = self.state.stack_changes();
         let mut committed_paths = BTreeSet::from_iter(committed.iter().map(|it| it.path.clone()));
+        committed_paths.extend(landed.iter().flat_map(|it| &it.changes).map(|it| it.path.clone()));
         let near = self.near_local_work(changes, committed_paths.iter().cloned().collect())?;
         let paths = near.iter().map(|it| &it.path).chain(&committed_paths).cloned().collect();
-        let old_files = self.base_at(&paths)?;
+        let mut old_files = self.base_at(&paths)?;
         let (mut incoming, mut waiting) = (old_files.edits_by(near), self.state.stack.clone());
         if let LandStatus::Acknowledged(_) = self.state.land_status {
-            incoming = past_landed_stack(incoming, committed, &old_files)?;
+            incoming = past_landed_changes(incoming, &committed, &old_files);
+            // They differ only if the land has just been lost, which `settle_land` finds out in the
+            // next command.
+            if incoming.iter().any(|it| committed_paths.contains(&it.path) && it.old != it.new) {
+                let message = "the trunk no longer has what was landed; run the command again";
+                return Err(trunkline_protocol::Error::unavailable(message).into());
+            }
             waiting.clear();
             committed_paths.clear();
+        } else if let Some(LandedDrafts { changes, remaining, .. }) = landed {
+            incoming = past_landed_changes(incoming, &changes, &old_files);
+            (old_files, waiting) = (old_files.with(changes), remaining);
+            let changes = waiting.iter().flat_map(|commit| commit.changes.iter());
+            committed_paths = changes.map(|change| change.path.clone()).collect();
         }
         let mut rebase = Rebase::new(old_base, &incoming, waiting, &old_files);
         let mut files = rebase.original_tree(rebase.waiting.len());
@@ -264,6 +299,10 @@ impl WorkingCopy<'_> {
         let mut discovered = replayer.find_trunk_renames(&mut rebase, &committed_paths)?;
         let mut stack = Vec::new();
         let unmerged = replayer.replay_commits(&mut rebase, &mut stack)?;
+        if unmerged.is_empty() {
+            // What a landed commit had gained may be on the trunk too, as after a rebase.
+            stack.retain(|it| !it.changes.is_empty() || Some(&it.change_id) != unsaved_id.as_ref());
+        }
 
         // Where the trunk agrees with a commit no step is due, but the user may have edited the file.
         let changed = incoming.iter().filter(|edit| edit.old != edit.new);
@@ -474,7 +513,7 @@ impl WorkingCopy<'_> {
             files.map(|(path, _)| FileChange { path: path.clone(), file: None }).collect();
         let from = self.state.origin.clone();
         self.reselect(kept.into());
-        self.change_base(from, outgoing)
+        self.change_base(from, outgoing, None)
     }
 
     /// Adds the committed paths that lie outside the selection to it. The trunk may have a file at
@@ -505,7 +544,7 @@ impl WorkingCopy<'_> {
         let from = self.state.origin.clone();
         let incoming = from.fetch_base(self.host, &new)?;
         self.add_to_selection(&new);
-        self.change_base(from, incoming)
+        self.change_base(from, incoming, None)
     }
 
     pub(super) fn add_to_selection(&mut self, paths: &Selection) {
@@ -568,21 +607,16 @@ fn steps_to(files: &Tree, rebase: &Rebase, unmerged: &[Unmerged]) -> Vec<FileEdi
     wanted.into_iter().map(step).collect()
 }
 
-/// The working files were written against the stack that has landed, so they must move from its tip.
-fn past_landed_stack(
+/// The working files were written on top of the changes that have landed, so they must move from there.
+fn past_landed_changes(
     incoming: Vec<FileEdit>,
-    landed: Vec<FileChange>,
+    landed: &[FileChange],
     old_files: &FileList,
-) -> Result<Vec<FileEdit>> {
+) -> Vec<FileEdit> {
     let mut steps = BTreeMap::from_iter(incoming.into_iter().map(|edit| (edit.path.clone(), edit)));
     for FileChange { path, file } in landed {
-        let new = steps.get(&path).map_or_else(|| old_files.get(&path), |edit| edit.new);
-        // They differ only if the land has just been lost, which `settle_land` finds out in the next command.
-        if new != file {
-            let message = "the trunk no longer has what was landed; run the command again";
-            return Err(trunkline_protocol::Error::unavailable(message).into());
-        }
-        steps.insert(path.clone(), FileEdit { path, old: file, new });
+        let new = steps.get(path).map_or_else(|| old_files.get(path), |edit| edit.new);
+        steps.insert(path.clone(), FileEdit { path: path.clone(), old: *file, new });
     }
-    Ok(steps.into_values().collect())
+    steps.into_values().collect()
 }

@@ -35,8 +35,14 @@ impl Sandbox {
         files.iter().for_each(|(path, text)| sandbox.write(path, text));
         let (base, history) = (Seq(1), sandbox.trunk.history());
         let (trunk, selection) = (TrunkId([1; 16]), Selection::everything());
-        let origin =
-            Origin { trunk, base, selection, layout: Layout::Checkout, base_id: history.id(base) };
+        let origin = Origin {
+            trunk,
+            base,
+            selection,
+            layout: Layout::Checkout,
+            base_id: history.id(base),
+            draft: None,
+        };
         create(sandbox.root(), origin, &history.tree(base)).unwrap();
         drop(history);
         sandbox

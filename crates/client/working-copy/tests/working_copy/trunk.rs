@@ -6,10 +6,11 @@ use std::sync::{Mutex, MutexGuard};
 use bytes::Bytes;
 use trunkline_model::{
     Change, ChangeId, Changes, ChangesetId, ContentId, FileChange, FileEntry, Header, Mode, Object,
-    RepoPath, Selection, Seq, Timestamp, pack_content,
+    RepoPath, Revision, Selection, Seq, Timestamp, VersionNumber, pack_content,
 };
 use trunkline_protocol::{
-    Error, Freshness, LandRequest, Manifest, NewChangeset, PackedObject, PathRevision, Summary,
+    Draft, Error, Freshness, LandRequest, Manifest, NewChangeset, PackedObject, PathRevision,
+    SaveRequest, Summary,
 };
 use trunkline_working_copy::{ChangedPaths, Result, WorkingCopyHost};
 
@@ -130,7 +131,28 @@ impl WorkingCopyHost for MemoryTrunk {
         Ok(self.call()?.head())
     }
 
-    fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Manifest> {
+    fn stage_drafts(
+        &self,
+        _: &mut dyn Iterator<Item = Result<Object>>,
+    ) -> Result<Vec<PackedObject>> {
+        unreachable!("drafts are tested against real clusters")
+    }
+
+    fn save_drafts(&self, _: SaveRequest) -> Result<Vec<VersionNumber>> {
+        unreachable!("drafts are tested against real clusters")
+    }
+
+    fn draft(&self, _: &ChangeId) -> Result<Option<Draft>> {
+        Ok(None)
+    }
+
+    fn manifest_between(
+        &self,
+        at: Revision,
+        since: Revision,
+        selection: &Selection,
+    ) -> Result<Manifest> {
+        let (at, since) = (at.trunk_seq(), since.trunk_seq());
         let history = self.call()?;
         let (new, old) = (history.tree(at), history.tree(since));
         let paths = BTreeSet::from_iter(new.keys().chain(old.keys())).into_iter();

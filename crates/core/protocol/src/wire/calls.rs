@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Change, ChangeId, Chunk, DraftChange, DraftVersion, EventNumber, ObjectId, Page, RepoPath,
-    Revision, Seq, VersionNumber, View, codec,
+    Change, ChangeId, Chunk, DraftChange, DraftOverlay, DraftVersion, EventNumber, ObjectId, Page,
+    RepoPath, Revision, Seq, VersionNumber, View, codec,
 };
 
 use super::reader::{NoFields, Reader, put_objects};
@@ -71,6 +71,14 @@ pub struct DraftVersionCall(#[n(0)] pub VersionNumber);
 /// Asks for the changes of one version whose paths sort after this path.
 #[derive(Debug, Encode, Decode)]
 pub struct DraftChangesCall(#[n(0)] pub VersionNumber, #[n(1)] pub RepoPath);
+
+/// Asks what a version and its parents do to a tree.
+#[derive(Debug, Encode, Decode)]
+pub struct DraftOverlayCall(#[n(0)] pub VersionNumber);
+
+/// Asks for the trunk number on which a version was written. A regional cache answers this itself.
+#[derive(Debug, Encode, Decode)]
+pub struct DraftBaseCall(#[n(0)] pub VersionNumber);
 
 /// Asks for the next events of drafts from this number on, or else for the next event's number.
 #[derive(Debug, Encode, Decode)]
@@ -140,9 +148,11 @@ calls! {
     "blame": BlameRequest => Blame;
     "changes": ChangesCall => Page<Change, RepoPath>;
     "draft": DraftCall => Draft;
+    "draft-base": DraftBaseCall => Seq;
     "draft-changes": DraftChangesCall => Page<DraftChange, RepoPath>;
     "draft-events": DraftEventsCall => DraftEvents;
     "draft-list": DraftQuery => DraftPage;
+    "draft-overlay": DraftOverlayCall => DraftOverlay;
     "draft-save": SaveRequest => Vec<VersionNumber>, up to 256 << 20;
     "draft-submit": SubmitRequest => Submitted;
     "draft-update": DraftUpdate => Draft, up to 256 << 10;
@@ -192,6 +202,7 @@ macro_rules! as_message {
 }
 
 as_message! {
+    DraftBaseCall, DraftOverlayCall, DraftOverlay,
     DraftCall, DraftChangesCall, DraftEventsCall, DraftQuery, DraftUpdate, DraftVersionCall,
     SubmitRequest, Draft, DraftEvents, DraftPage, DraftVersion, Page<DraftChange, RepoPath>, Submitted,
     AdminRequest, BlameRequest, ChangesCall, FeedCall, FindChangeCall, FindGitCommitCall,

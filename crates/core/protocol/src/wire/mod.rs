@@ -15,9 +15,10 @@ mod reader;
 
 use bytes::Bytes;
 pub use calls::{
-    ChangesCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftUploadCall, DraftVersionCall,
-    FeedCall, FindChangeCall, FindGitCommitCall, HeadCall, MissingBlobsCall, MissingDraftBlobsCall,
-    OBJECT_IDS_MAX, ObjectsCall, RevisionsCall, StatusCall, UploadCall, ViewCall,
+    ChangesCall, DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftOverlayCall,
+    DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall, FindGitCommitCall, HeadCall,
+    MissingBlobsCall, MissingDraftBlobsCall, OBJECT_IDS_MAX, ObjectsCall, RevisionsCall,
+    StatusCall, UploadCall, ViewCall,
 };
 pub use frame::{Frame, FrameReader, encode_objects};
 

@@ -290,7 +290,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         message("DraftCall", DraftCall(id())),
         message("DraftChangesCall", DraftChangesCall(number, path())),
         message("DraftChangesReply", Page { items: changes, next: Some(path()) }),
-        message("DraftEvents", DraftEvents { events: events.into(), next: 2 }),
+        message("DraftEvents", DraftEvents { events: events.into(), next: 2, week: None }),
         message("DraftEventsCall", DraftEventsCall(Some(1))),
         message("DraftPage", DraftPage { drafts: vec![summary], next: Some(number) }),
         message("DraftQuery", query),

@@ -153,7 +153,13 @@ pub(super) async fn show(
     Extension(repo): Extension<Repo>,
     uri: Uri,
 ) -> ApiResult<Json<Draft>> {
-    Ok(Json(app.service.draft(repo.context(), draft_id(&uri)?).await?))
+    let draft = app.service.draft(repo.context(), draft_id(&uri)?).await?;
+    if draft.state == DraftState::Expired {
+        let message =
+            format!("the draft {:?} has expired; save it again to reopen it", draft.id.as_str());
+        return Err(Error::new(trunkline_protocol::ErrorCode::Expired, message).into());
+    }
+    Ok(Json(draft))
 }
 
 async fn update(
@@ -420,7 +426,7 @@ pub(super) async fn watch_drafts(
         (None, None) => app.service.draft_events(repo.context(), None).await?.next,
     };
     let batches = stream::try_unfold((app, repo.clone(), from), |(app, repo, from)| async move {
-        let DraftEvents { events, next } =
+        let DraftEvents { events, next, .. } =
             app.service.draft_events(repo.context(), Some(from)).await?;
         Ok::<_, Error>(Some((stream::iter(events).map(Ok), (app, repo, next))))
     });

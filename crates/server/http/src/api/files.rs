@@ -1,4 +1,4 @@
-//! Files and folders at a number.
+//! Files and folders at a revision.
 
 use axum::Extension;
 use axum::Json;
@@ -16,23 +16,33 @@ use utoipa::{IntoParams, ToSchema};
 use super::{Kind, text_or_base64, url};
 use crate::api_error::ApiResult;
 
+/// Tells the caller which trunk number `head` stood for.
+const REVISION_HEADER: &str = "trunkline-revision";
 const PAGE_ENTRIES: usize = 1000;
 
 /// Read a file
 ///
 /// A symlink's bytes are its target.
-#[utoipa::path(get, path = "/v1/file/{seq}/{path}",
-    params(("seq" = u64, Path, example = 1), ("path" = String, Path, example = "a/b.rs")),
+#[utoipa::path(get, path = "/v1/file/{revision}/{path}",
+    params(("revision" = String, Path, example = "1", description = "A trunk number, `head`, `d7`, `41+d7` or `head+d7`"), ("path" = String, Path, example = "a/b.rs")),
     responses((status = 200, description = "The bytes", content_type = "application/octet-stream")))]
 pub(super) async fn file(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
-    let (seq, written) = url::seq_and_path(&uri)?;
+    let (revision, written) = url::revision_and_path(&repo, &uri).await?;
     let path = RepoPath::file_or_folder(&written)?;
-    let file = match repo.find(seq, &path).await? {
+    let file = match repo.find(revision, &path).await? {
         Some(PathEntry::File(file)) if !written.ends_with(b"/") => file,
-        _ => return Err(Error::not_found(format!("there is no file {path:?} at {seq}")).into()),
+        _ => {
+            return Err(Error::not_found(format!("there is no file {path:?} at {revision}")).into());
+        }
     };
     let body = Body::from_stream(repo.read_file(file).await?);
-    Ok(([(CONTENT_TYPE, "application/octet-stream")], [(CONTENT_LENGTH, file.size)], body)
+    let revision = [(REVISION_HEADER, revision.to_string())];
+    Ok((
+        revision,
+        [(CONTENT_TYPE, "application/octet-stream")],
+        [(CONTENT_LENGTH, file.size)],
+        body,
+    )
         .into_response())
 }
 
@@ -69,17 +79,17 @@ struct Entry {
 /// List a folder
 ///
 /// The root's path is empty.
-#[utoipa::path(get, path = "/v1/tree/{seq}/{path}",
-    params(("seq" = u64, Path, example = 1), ("path" = String, Path, example = "a"), TreeQuery),
+#[utoipa::path(get, path = "/v1/tree/{revision}/{path}",
+    params(("revision" = String, Path, example = "1", description = "A trunk number, `head`, `d7`, `41+d7` or `head+d7`"), ("path" = String, Path, example = "a"), TreeQuery),
     responses((status = 200, description = "A page of entries", body = Listing)))]
-pub(super) async fn tree(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult<Json<Listing>> {
-    let (seq, path) = url::seq_and_path(&uri)?;
+pub(super) async fn tree(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
+    let (revision, path) = url::revision_and_path(&repo, &uri).await?;
     let path = RepoPath::file_or_folder(path)?;
     let after = url::query::<TreeQuery>(&uri)?.after.filter(|cursor| !cursor.is_empty());
     let after = after.map(read_cursor).transpose()?;
-    let page = repo.list(seq, &path, after, PAGE_ENTRIES).await?;
+    let page = repo.list(revision, &path, after, PAGE_ENTRIES).await?;
     let page =
-        page.ok_or_else(|| Error::not_found(format!("there is no folder {path:?} at {seq}")))?;
+        page.ok_or_else(|| Error::not_found(format!("there is no folder {path:?} at {revision}")))?;
     let entries = page.items.into_iter().map(|(name, found)| {
         let (name, name_base64) = text_or_base64(name.as_bytes());
         let (mode, size) = match found {
@@ -89,7 +99,8 @@ pub(super) async fn tree(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
         Entry { name, name_base64, mode, size }
     });
     let next = page.next.map(|last| BASE64_URL_SAFE_NO_PAD.encode(last.as_bytes()));
-    Ok(Json(Listing { entries: entries.collect(), next }))
+    let listing = Json(Listing { entries: entries.collect(), next });
+    Ok(([(REVISION_HEADER, revision.to_string())], listing).into_response())
 }
 
 /// A cursor is a name in URL-safe base64, so that any name fits in JSON and needs no escaping.

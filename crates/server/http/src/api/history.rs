@@ -10,7 +10,7 @@ use http::Uri;
 use http::header::CONTENT_TYPE;
 use serde::{Deserialize, Serialize};
 use trunkline_admission::{Budget, Permit, Refusal};
-use trunkline_model::{Change, ChangeId, Extensions, Page, RepoPath, Seq};
+use trunkline_model::{Change, ChangeId, Extensions, Page, RepoPath, Revision, Seq};
 use trunkline_protocol::{Error, Freshness, LogRequest, Summary};
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
@@ -151,7 +151,9 @@ impl From<&Change> for ChangedPath {
 #[utoipa::path(get, path = "/v1/changeset/{seq}", params(("seq" = u64, Path, example = 1)),
     responses((status = 200, description = "The change and all its paths", body = Changeset)))]
 pub(super) async fn changeset(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
-    let (seq, _) = url::seq_and_path(&uri)?;
+    let (Revision::Trunk(seq), _) = url::revision_and_path(&repo, &uri).await? else {
+        return Err(Error::invalid("a draft has not landed; ask `/v1/draft/{id}` for it").into());
+    };
     if seq == Seq::ZERO {
         return Err(Error::not_found("trunk 0 is the empty tree, and has no changeset").into());
     }

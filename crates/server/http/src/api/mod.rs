@@ -29,11 +29,11 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
     drafts::routes(app)
         .route("/v1/land", app.protect(land, post(land::land).with_state(app.clone())))
         .route("/v1/head", app.protect(RoutePolicy::READ.prompt(), get(history::head)))
-        .route("/v1/file/{seq}/", file.clone())
-        .route("/v1/file/{seq}/{*path}", file)
-        .route("/v1/tree/{seq}", tree.clone())
-        .route("/v1/tree/{seq}/", tree.clone())
-        .route("/v1/tree/{seq}/{*path}", tree)
+        .route("/v1/file/{revision}/", file.clone())
+        .route("/v1/file/{revision}/{*path}", file)
+        .route("/v1/tree/{revision}", tree.clone())
+        .route("/v1/tree/{revision}/", tree.clone())
+        .route("/v1/tree/{revision}/{*path}", tree)
         .route("/v1/changeset/{seq}", app.protect(RoutePolicy::READ, get(history::changeset)))
         .route(
             "/v1/change/{*change_id}",

@@ -3,8 +3,9 @@
 use http::Uri;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
-use trunkline_model::Seq;
-use trunkline_protocol::{Error, Result};
+use trunkline_model::{Revision, RevisionName, Seq};
+use trunkline_protocol::{Error, Freshness, Result};
+use trunkline_repo::Repo;
 
 pub(super) fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T> {
     serde_urlencoded::from_str(uri.query().unwrap_or_default())
@@ -21,12 +22,15 @@ pub(super) fn first_element(uri: &Uri) -> Vec<u8> {
     percent_decode_str(encoded_rest(uri).split('/').next().unwrap_or_default()).collect()
 }
 
-/// The two parts of `/v1/ROUTE/{seq}/{path}`, the second decoded.
-pub(super) fn seq_and_path(uri: &Uri) -> Result<(Seq, Vec<u8>)> {
+/// The two parts of `/v1/ROUTE/{revision}/{path}`, decoded.
+///
+/// `head` is confirmed by a quorum, so that it covers every land that the caller has seen.
+pub(super) async fn revision_and_path(repo: &Repo, uri: &Uri) -> Result<(Revision, Vec<u8>)> {
     let rest = encoded_rest(uri);
-    let (seq, path) = rest.split_once('/').unwrap_or((rest, ""));
-    let seq = seq.parse().map_err(|_| Error::invalid(format!("{seq:?} is not a trunk number")))?;
-    Ok((seq, percent_decode_str(path).collect()))
+    let (name, path) = rest.split_once('/').unwrap_or((rest, ""));
+    let name: RevisionName = percent_decode_str(name).decode_utf8_lossy().parse()?;
+    let revision = name.resolve(repo.head(Seq::ZERO, Freshness::Confirmed)).await?;
+    Ok((revision, percent_decode_str(path).collect()))
 }
 
 fn encoded_rest(uri: &Uri) -> &str {

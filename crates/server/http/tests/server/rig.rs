@@ -244,7 +244,11 @@ impl ReadService for Node {
             .boxed()
     }
 
-    async fn view(&self, _: &RequestContext, _: Revision) -> Result<HeldView> {
+    async fn draft_overlay(&self, _: &RequestContext, _: VersionNumber) -> Result<DraftOverlay> {
+        unscripted()
+    }
+
+    async fn view(&self, _: &RequestContext, _: Seq) -> Result<HeldView> {
         let Some(DerivedTree { root, .. }) = self.script.lock().tree else { return unscripted() };
         let view = View::new(HEAD, ChangesetId::ROOT, Checkpoint { seq: HEAD, root }, []);
         Ok(HeldView { view: Arc::new(view), memory: None })

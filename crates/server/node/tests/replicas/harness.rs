@@ -68,7 +68,12 @@ impl Cluster {
                 limits: Limits::default(),
                 admission: Default::default(),
             };
-            trunkline_node::create_replica(&config, history.iter().cloned().map(Ok)).await.unwrap();
+            trunkline_node::create_replica(
+                &config,
+                history.iter().cloned().map(trunkline_replica::HistoryItem::Land).map(Ok),
+            )
+            .await
+            .unwrap();
             configs.push(config);
         }
         let client = Client::new(trunkline_client::Config {

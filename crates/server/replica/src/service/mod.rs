@@ -31,7 +31,8 @@ use trunkline_auth::SigningKey;
 use trunkline_consensus::{self as consensus, Consensus, Role};
 use trunkline_derived::Derived;
 use trunkline_model::{
-    Change, ChangeId, Chunk, ObjectId, Page, RepoPath, Revision, Seq, TreeId, TreeNode, TreeSource,
+    Change, ChangeId, Chunk, DraftOverlay, ObjectId, Page, RepoPath, Seq, TreeId, TreeNode,
+    TreeSource, VersionNumber,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Error, FeatureLevels, FeedEvent, Freshness, LandRequest, LogRequest,
@@ -292,11 +293,16 @@ impl ReadService for Replica {
         self.reach(min).await
     }
 
-    async fn view(&self, context: &RequestContext, at: Revision) -> Result<HeldView> {
-        let Revision::Trunk(at) = at else {
-            return Err(trunkline_protocol::Error::unsupported("this node reads only the trunk"));
-        };
+    async fn view(&self, context: &RequestContext, at: Seq) -> Result<HeldView> {
         views::view(self, &context.budget, at).await
+    }
+
+    async fn draft_overlay(
+        &self,
+        context: &RequestContext,
+        number: VersionNumber,
+    ) -> Result<DraftOverlay> {
+        views::draft_overlay(self, &context.budget, number).await
     }
 
     async fn trees(

@@ -45,6 +45,7 @@ struct Search {
     replica: Replica,
     context: RequestContext,
     is_local_only: bool,
+    includes_staged: bool,
     /// The memory reserved for the batch that was returned last.
     batch_memory: Option<Permit>,
     /// The ids still to look for on this replica.
@@ -69,6 +70,7 @@ pub(super) fn objects(
         replica,
         context,
         is_local_only: requester == ObjectRequester::LocalOnly,
+        includes_staged: requester != ObjectRequester::Verifier,
         batch_memory: None,
         unseen: ids.into(),
         not_here: Vec::new(),
@@ -149,7 +151,9 @@ impl Search {
         let count = permit.amount().div_ceil(FETCHES_PER_OBJECT);
         let ids = self.not_here.split_off(self.not_here.len() - count);
         let mut answers = self.replica.store.get_all(ids).concat().await;
-        self.add_staged(&mut answers).await;
+        if self.includes_staged {
+            self.add_staged(&mut answers).await;
+        }
         // A regional cache has already charged its own caller for missing objects. Do not charge
         // the cache again for those of all its callers.
         if !self.context.caller().grant.is_regional_cache() {

@@ -4,7 +4,9 @@ use std::io::{self, ErrorKind};
 
 use trunkline_consensus::Machine;
 use trunkline_model::{Changeset, Extensions};
-use trunkline_state::{Command, DRAFTS_FEATURE_LEVEL, EntryHeader, Proposal};
+use trunkline_state::{
+    Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem, Proposal, TICKS_PER_WEEK,
+};
 
 use super::State;
 
@@ -12,37 +14,56 @@ impl State {
     /// Lands each changeset by the ordinary rule, so the state is the one that a log would give.
     pub async fn restore(
         &self,
-        history: impl IntoIterator<Item = io::Result<Changeset>>,
+        history: impl IntoIterator<Item = io::Result<HistoryItem>>,
     ) -> io::Result<()> {
         if self.meta().await?.is_some() || self.info().head.0 > 0 {
             let advice = "it already holds a trunk; create the new cluster in an empty folder";
             return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
         }
-        for changeset in history {
-            let (Changeset { parent, header, changes }, before) = (changeset?, self.info());
-            let seq = before.head.next();
-            let refused = |why: &str| io::Error::other(format!("changeset {seq} is wrong: {why}"));
-            if parent != before.head_id {
-                return Err(refused("it does not follow the one before"));
+        for item in history {
+            match item? {
+                HistoryItem::Land(changeset) => self.restore_land(changeset)?,
+                HistoryItem::Week(week) => {
+                    self.restore_command(Command::RaiseFeatureLevel(DRAFTS_FEATURE_LEVEL))?;
+                    let mut ticks = 1..=week.saturating_mul(TICKS_PER_WEEK);
+                    ticks.try_for_each(|tick| self.restore_command(Command::Tick(tick)))?;
+                }
+                HistoryItem::Draft(entry) => {
+                    self.restore_command(Command::RestoreDraftEvent(entry))?
+                }
             }
-            if before.feature_level < DRAFTS_FEATURE_LEVEL
-                && header.extensions.get(Extensions::POLICY_EDITS).is_some()
-            {
-                self.apply_batch(
-                    &[Command::RaiseFeatureLevel(DRAFTS_FEATURE_LEVEL).encode()],
-                    None,
-                )?;
-            }
-            // The changeset met the policies when it first landed.
-            let entry = Proposal::restore_entry(before.head, header, &changes);
-            let entry = EntryHeader::judged_by(&entry, before.policy_version)?;
-            drop(changes);
-            if let Some(Err(refusal)) = self.apply_batch(&[entry], None)?.pop() {
-                return Err(refused(&refusal.to_string()));
-            }
-            if self.info().head != seq {
-                return Err(refused("its change id is used twice"));
-            }
+        }
+        Ok(())
+    }
+
+    fn restore_command(&self, command: Command) -> io::Result<()> {
+        match self.apply_batch(&[command.encode()], None)?.pop() {
+            Some(Err(refusal)) => Err(io::Error::other(refusal)),
+            _ => Ok(()),
+        }
+    }
+
+    fn restore_land(&self, changeset: Changeset) -> io::Result<()> {
+        let (Changeset { parent, header, changes }, before) = (changeset, self.info());
+        let seq = before.head.next();
+        let refused = |why: &str| io::Error::other(format!("changeset {seq} is wrong: {why}"));
+        if parent != before.head_id {
+            return Err(refused("it does not follow the one before"));
+        }
+        if before.feature_level < DRAFTS_FEATURE_LEVEL
+            && header.extensions.get(Extensions::POLICY_EDITS).is_some()
+        {
+            self.apply_batch(&[Command::RaiseFeatureLevel(DRAFTS_FEATURE_LEVEL).encode()], None)?;
+        }
+        // The changeset met the policies when it first landed.
+        let entry = Proposal::restore_entry(before.head, header, &changes);
+        let entry = EntryHeader::judged_by(&entry, before.policy_version)?;
+        drop(changes);
+        if let Some(Err(refusal)) = self.apply_batch(&[entry], None)?.pop() {
+            return Err(refused(&refusal.to_string()));
+        }
+        if self.info().head != seq {
+            return Err(refused("its change id is used twice"));
         }
         Ok(())
     }

@@ -8,15 +8,16 @@ use trunkline_model::{
 };
 
 use super::rows::{
-    IndexRow, VersionRow, event_key, page_key, receipt_key, record_key, state_key, version_key,
-    waiting_key,
+    IndexRow, VersionRow, event_key, page_key, read_draft_event, receipt_key, record_key,
+    state_key, version_key, waiting_key,
 };
 use super::{DraftCommand, DraftOperation, DraftReceipt, DraftRecord, NewVersion};
 use crate::limits::{DRAFT_BYTES_MAX, DRAFT_NAMES_MAX};
 use crate::tables::damaged;
 use crate::transaction::Transaction;
 use crate::{
-    LandRecord, Outcome, PreparedLand, Refusal, Reply, StateInfo, Table, Tables, history, tokens,
+    DraftHistoryEntry, LandRecord, Outcome, PreparedLand, Refusal, Reply, StateInfo, Table, Tables,
+    history, tokens,
 };
 
 pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::Result<Reply> {
@@ -40,6 +41,68 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     let receipt = edit.finish();
     state.put(Table::History, &receipt_key, &receipt);
     Ok(Ok(Outcome::Drafted(receipt)))
+}
+
+/// Repeats an event from a backup whose lands have been restored.
+///
+/// A waiting submit is not restored, because a restored cluster accepts none of the old tokens.
+pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> io::Result<()> {
+    let DraftHistoryEntry { event, version: new_version, changes } = entry;
+    let wrong = || {
+        io::Error::other(format!(
+            "the event {} of the drafts does not fit those before it",
+            event.number
+        ))
+    };
+    let DraftEvent { draft, version, actor, time, kind, .. } = event.clone();
+    let existing = DraftRecord::read(state, &draft)?;
+    if existing.is_none() && new_version.is_none()
+        || new_version.as_ref().is_some_and(|it| it.change_count != changes.len() as u64)
+    {
+        return Err(wrong());
+    }
+    let record = existing.unwrap_or_else(|| new_record(draft));
+    if let (DraftEventKind::Landed { .. }, None) = (&kind, &new_version) {
+        mark_landed(state, record)?;
+    } else {
+        let mut edit = Edit::begin(state, record, actor, time);
+        match (kind, new_version) {
+            (DraftEventKind::Saved | DraftEventKind::Rebased, Some(new)) => {
+                edit.save(NewVersion::new(None, new, &changes, Vec::new()));
+            }
+            (
+                DraftEventKind::Saved | DraftEventKind::Rebased | DraftEventKind::Landed { .. },
+                _,
+            )
+            | (_, Some(_)) => {
+                return Err(wrong());
+            }
+            (DraftEventKind::Voted { vote }, _) => edit.perform(DraftOperation::Review {
+                version,
+                vote: Some(vote),
+                comments: Vec::new(),
+                resolutions: Vec::new(),
+                is_owner: true,
+            }),
+            (DraftEventKind::Checked(result), _) => {
+                edit.perform(DraftOperation::Check { version, result, is_required: true });
+            }
+            (DraftEventKind::Run { run, .. }, _) => edit.request_checks(vec![run]),
+            (DraftEventKind::Abandoned, _) => edit.perform(DraftOperation::Abandon),
+            (
+                kind @ (DraftEventKind::Commented(_)
+                | DraftEventKind::Resolved { .. }
+                | DraftEventKind::SubmitWaiting
+                | DraftEventKind::SubmitCancelled { .. }),
+                _,
+            ) => edit.emit(version, kind),
+        }
+        edit.finish();
+    }
+    // Comments and versions are known by their numbers, so each must get the number that it had.
+    let is_same = state.info.last_draft_event() == event.number
+        && read_draft_event(state, event.number)? == event;
+    if is_same { Ok(()) } else { Err(wrong()) }
 }
 
 fn new_record(id: ChangeId) -> DraftRecord {

@@ -11,7 +11,7 @@ mod apply;
 mod command;
 mod rows;
 
-pub(crate) use apply::{apply, drafts_of_land, mark_landed};
+pub(crate) use apply::{apply, drafts_of_land, mark_landed, restore};
 pub use command::{DraftCommand, DraftOperation, NewVersion};
 pub use rows::{
     DRAFT_KEY_PREFIX, DraftReceipt, DraftRecord, DraftTotals, WaitingSubmit, drafts_in_state,

@@ -15,7 +15,7 @@ use trunkline_repo::RequestContext;
 use trunkline_state::{DraftRecord, StateInfo, drafts_in_state, read_draft_event, version_changes};
 
 use super::stack::{CHANGE_MEMORY_BYTES, LoadedVersion, Stack};
-use super::{expired, read_existing_version, read_record, state_of};
+use super::{read_existing_version, read_record, state_of};
 use crate::service::{READ_WAIT_MAX, Replica, disk_error};
 use crate::state::LiveState;
 
@@ -45,9 +45,7 @@ pub(super) async fn draft(
         let versions = versions.collect::<Result<Vec<_>>>()?;
         let newest = versions.last().expect("a draft has a version");
         let (state, mut needs) = (state_of(&record, newest, &info), Vec::new());
-        if state == DraftState::Expired {
-            return Err(expired(&id));
-        } else if state == DraftState::Open {
+        if state == DraftState::Open {
             let top = LoadedVersion::of(live, &budget, record.clone(), newest.clone())?;
             let stack = Stack::load(live, &budget, &info, top)?;
             needs = stack.other_needs();
@@ -244,6 +242,7 @@ pub(super) async fn events(
         return Ok(DraftEvents {
             events: Vec::new(),
             next: replica.state.info().last_draft_event() + 1,
+            week: Some(replica.state.info().week()),
         });
     };
     let Ok(info) =
@@ -252,7 +251,7 @@ pub(super) async fn events(
     else {
         // A replica that is cut off must fail, so that its follower moves to another.
         replica.confirm().await?;
-        return Ok(DraftEvents { events: Vec::new(), next: from });
+        return Ok(DraftEvents { events: Vec::new(), next: from, week: None });
     };
     let read = move |_: &Replica, live: &LiveState| {
         let (mut events, mut bytes) = (Vec::new(), 0);
@@ -264,7 +263,7 @@ pub(super) async fn events(
                 break;
             }
         }
-        Ok(DraftEvents { next: from + events.len() as u64, events })
+        Ok(DraftEvents { next: from + events.len() as u64, events, week: None })
     };
     replica.compute(&context.budget, read).await
 }

@@ -1,0 +1,45 @@
+use clap::ArgGroup;
+use trunkline_model::{CheckResult, Revision};
+use trunkline_protocol::DraftAction;
+
+use crate::context::Context;
+use crate::drafts::{NamedDraft, readiness};
+use crate::error::Result;
+use crate::render::harmless;
+
+/// Report the result of a check on a draft
+///
+/// The result holds for the version that was tested, and for its clean rebases. A policy says which
+/// token may report each check. The command exits with code 0 once the result is recorded, whether
+/// the check passed or failed.
+#[derive(clap::Args)]
+#[command(group(ArgGroup::new("outcome").required(true)))]
+pub struct Args {
+    /// The draft's id, or one of its versions such as `d7`
+    id: String,
+    /// The check's name in the policy
+    name: String,
+    /// The revision that was tested, such as `d7` or `41+d7`. `checkout --json` gives it as `revision`
+    #[arg(long, value_name = "REV")]
+    at: Revision,
+    /// The check passed
+    #[arg(long, group = "outcome")]
+    pass: bool,
+    /// The check failed
+    #[arg(long, group = "outcome")]
+    fail: bool,
+    /// Where a person can read about the run
+    #[arg(long, value_name = "URL")]
+    link: Option<String>,
+}
+
+pub fn run(context: &Context, Args { id, name, at, pass, link, .. }: Args) -> Result {
+    let outcome = format!(
+        "Recorded that {} {} at {at}.",
+        harmless(&name),
+        if pass { "passed" } else { "failed" }
+    );
+    let result = CheckResult { name, at, passed: pass, link };
+    let draft = NamedDraft::find(context, &id)?.update(context, DraftAction::Check(result))?;
+    context.ui.result(&draft, format_args!("{outcome}\n{}", readiness(&draft)))
+}

@@ -1,0 +1,70 @@
+use serde_json::{Value, json};
+use trunkline_protocol::ErrorCode;
+use trunkline_working_copy::{Error, SaveOptions, SaveOutcome};
+
+use crate::context::Context;
+use crate::drafts::version_line;
+use crate::error::{CommandError, Result};
+use crate::render::count;
+use crate::working_copy::CurrentWorkingCopy;
+
+/// Save each local commit as a draft
+///
+/// Saving again after more edits, an amend or a pull makes new versions of the same drafts. If the
+/// newest commit is a draft already, your uncommitted edits are added to it first. A message that
+/// differs from that commit's puts them in a new draft on top instead.
+///
+/// If another working copy has saved one of the drafts since, the command exits with code 3.
+#[derive(clap::Args)]
+pub struct Args {
+    /// First commit all changes with this message; repeat the flag to add a paragraph
+    #[arg(short, long)]
+    message: Vec<String>,
+    /// Save only the commits, and leave uncommitted edits out
+    #[arg(long, conflicts_with = "message")]
+    committed: bool,
+    /// Also replace versions that were saved from other working copies
+    #[arg(long)]
+    force: bool,
+}
+
+pub fn run(context: &Context, args: Args) -> Result {
+    let (ui, current) = (&context.ui, CurrentWorkingCopy::here(context)?);
+    let mut working_copy = current.open_settled()?;
+    let message = (!args.message.is_empty()).then(|| args.message.join("\n\n"));
+    let options = SaveOptions {
+        message: message.as_deref(),
+        is_committed_only: args.committed,
+        is_forced: args.force,
+    };
+    let saved = working_copy.save_drafts(options);
+    current.note_paths("New files in this commit:", working_copy.just_added())?;
+    let SaveOutcome { drafts, amended_count, left_out_count } =
+        saved.map_err(|error| match error {
+            Error::NoCommit => CommandError::failed(error)
+                .hint("`trunkline draft save -m MESSAGE` commits your edits and saves them"),
+            Error::Trunk(error) if error.code == ErrorCode::Landed => CommandError::from(error)
+                .hint("run `trunkline pull`, which keeps what has not landed, and save again"),
+            other => other.into(),
+        })?;
+    if amended_count > 0 {
+        ui.note(format_args!(
+            "Added your edits of {} to the newest commit.",
+            count(amended_count, "file")
+        ));
+    }
+    if left_out_count > 0 {
+        ui.note(format_args!(
+            "warning: your uncommitted edits of {} are in no draft",
+            count(left_out_count, "file")
+        ));
+    }
+    let listed: Value = drafts
+        .iter()
+        .map(|(commit, version)| json!({"id": commit.change_id, "version": version}))
+        .collect();
+    let lines = drafts
+        .iter()
+        .map(|(commit, version)| format!("Saved {}", version_line(*version, &commit.message)));
+    ui.result(&json!({"drafts": listed}), Vec::from_iter(lines).join("\n"))
+}

@@ -1,0 +1,175 @@
+//! The views of drafts. Each is the view of a trunk number with a [`DraftOverlay`] on top.
+//!
+//! A regional cache fetches a version's overlay once, and lays it over its own views of the trunk.
+//! So many jobs that test one version on different heads cost the replicas one request.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tokio::time::{Instant, timeout};
+use trunkline_model::{ChangesetId, DraftOverlay, RepoPath, Seq, VersionNumber, View};
+use trunkline_protocol::{Error, ErrorCode, Result};
+
+use crate::files::RequestTrees;
+use crate::{HeldView, Repo};
+
+/// Overlays and views each get this much memory.
+const CACHE_BYTES: u64 = 128 << 20;
+/// An overlay never changes, but its version can expire. So an overlay that is in use is asked for
+/// again after this time. A large overlay gets more time for each of its paths.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+const RECHECK_INTERVAL_PER_PATH: Duration = Duration::from_millis(1);
+/// One reader in each interval waits up to this long, and then uses the cached overlay.
+const RECHECK_TIMEOUT: Duration = Duration::from_millis(300);
+/// A reader that waits behind the failed fetches of others is told to try again after this time.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub(crate) struct DraftViews {
+    overlays: Cache<VersionNumber, Arc<CachedOverlay>, MemoryWeight>,
+    /// By the overlay's serial and the id of the trunk's land. After a loss of data, a version's
+    /// number or a trunk number may name something else, but these cannot.
+    views: Cache<(u64, ChangesetId), Arc<View>, MemoryWeight>,
+    next_serial: AtomicU64,
+}
+
+struct CachedOverlay {
+    overlay: Arc<DraftOverlay>,
+    serial: u64,
+    checked_at: Mutex<Instant>,
+}
+
+#[derive(Clone)]
+struct MemoryWeight;
+
+impl<K> Weighter<K, Arc<CachedOverlay>> for MemoryWeight {
+    fn weight(&self, _: &K, cached: &Arc<CachedOverlay>) -> u64 {
+        cached.overlay.memory_bytes() as u64
+    }
+}
+
+impl<K> Weighter<K, Arc<View>> for MemoryWeight {
+    fn weight(&self, _: &K, view: &Arc<View>) -> u64 {
+        view.memory_bytes() as u64
+    }
+}
+
+impl Default for DraftViews {
+    fn default() -> Self {
+        // The cache has a shard for every few dozen items, and keeps nothing larger than a shard.
+        const ITEMS: usize = 64;
+        DraftViews {
+            overlays: Cache::with_weighter(ITEMS, CACHE_BYTES, MemoryWeight),
+            views: Cache::with_weighter(ITEMS, CACHE_BYTES, MemoryWeight),
+            next_serial: AtomicU64::new(0),
+        }
+    }
+}
+
+impl CachedOverlay {
+    /// Returns true to one caller in each interval.
+    fn claim_recheck(&self) -> bool {
+        let interval =
+            RECHECK_INTERVAL + RECHECK_INTERVAL_PER_PATH * self.overlay.path_count() as u32;
+        let mut checked_at = self.checked_at.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_due = checked_at.elapsed() >= interval;
+        if is_due {
+            *checked_at = Instant::now();
+        }
+        is_due
+    }
+}
+
+impl Repo {
+    /// What a draft's version and its parents do to a tree. Fails if the version has expired.
+    pub async fn draft_overlay(&self, number: VersionNumber) -> Result<Arc<DraftOverlay>> {
+        Ok(self.cached_overlay(number).await?.overlay.clone())
+    }
+
+    async fn cached_overlay(&self, number: VersionNumber) -> Result<Arc<CachedOverlay>> {
+        let DraftViews { overlays, next_serial, .. } = &self.node.drafts;
+        let fetch = || self.service().draft_overlay(self.context(), number);
+        if let Some(cached) = overlays.get(&number) {
+            if !cached.claim_recheck() {
+                return Ok(cached);
+            }
+            match timeout(RECHECK_TIMEOUT, fetch()).await {
+                Ok(Ok(overlay)) if overlay != *cached.overlay => {}
+                Ok(Err(error)) if !error.is_retryable() => {}
+                _ => return Ok(cached),
+            }
+            overlays.remove(&number);
+        }
+        let first_fetch = async {
+            let (overlay, serial) =
+                (fetch().await?.into(), next_serial.fetch_add(1, Ordering::Relaxed));
+            Ok(Arc::new(CachedOverlay { overlay, serial, checked_at: Instant::now().into() }))
+        };
+        let cached =
+            timeout(FETCH_TIMEOUT, overlays.get_or_insert_async(&number, first_fetch)).await;
+        cached.map_err(|_| {
+            Error::unavailable(format!("{number} did not arrive in time; try again"))
+        })?
+    }
+
+    /// The view of a version over a trunk number, or else over its own base.
+    pub(crate) async fn draft_view(
+        &self,
+        over: Option<Seq>,
+        number: VersionNumber,
+    ) -> Result<HeldView> {
+        let cached = self.cached_overlay(number).await?;
+        let overlay = cached.overlay.clone();
+        let trunk = self.service().view(self.context(), over.unwrap_or(overlay.base)).await?;
+        let (key, mut memory) = ((cached.serial, trunk.id()), None);
+        let build = async {
+            let bytes = trunk.memory_bytes() + overlay.memory_bytes();
+            // Other callers may be waiting for this view, so this caller must not wait for memory.
+            memory = Some(self.context().budget.try_reserve(bytes)?);
+            if trunk.seq() != overlay.base {
+                self.refuse_conflicts(&trunk, &overlay, number).await?;
+            }
+            let trunk = trunk.view.clone();
+            self.context().compute(move || Ok(Arc::new(overlay.lay_over(&trunk)))).await
+        };
+        let view = self.node.drafts.views.get_or_insert_async(&key, build).await?;
+        Ok(HeldView { view, memory })
+    }
+
+    async fn refuse_conflicts(
+        &self,
+        trunk: &HeldView,
+        overlay: &Arc<DraftOverlay>,
+        number: VersionNumber,
+    ) -> Result<()> {
+        let (mut files, mut next, mut memory) = (Vec::new(), Some(RepoPath::root()), Vec::new());
+        while let Some(after) = next {
+            let page = self.files_page(trunk.view.clone(), overlay.selection(), after).await?;
+            // The trunk may have a large folder where the draft has a file.
+            let path_bytes: usize = page.items.iter().map(|it| it.path.as_bytes().len()).sum();
+            memory.push(self.context().budget.try_reserve(size_of_val(&*page.items) + path_bytes)?);
+            files.extend(page.items);
+            next = page.next;
+        }
+        let (view, overlay) = (trunk.view.clone(), overlay.clone());
+        let find_conflicts = move |trees: &RequestTrees| {
+            let mut files_above = Vec::new();
+            for folder in overlay.folders() {
+                files_above.extend(view.file(trees, &folder)?.map(|_| folder));
+            }
+            Ok(overlay.conflicts(&files, files_above))
+        };
+        let paths = self.resolve_on_thread(find_conflicts).await?;
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let message = format!(
+            "{number} cannot be laid over trunk {}, which has other files at the same paths; read \
+             {number} on its own base, or rebase the draft",
+            trunk.seq()
+        );
+        Err(Error { paths, ..Error::new(ErrorCode::Conflict, message) })
+    }
+}

@@ -1,0 +1,34 @@
+//! What a backup holds, in the form in which a new cluster's first replicas take it.
+//!
+//! A backup keeps the lands and the events of drafts, which only ever grow. Replaying them gives all
+//! other rows, so a backup does not depend on how the state is laid out.
+
+use minicbor::{Decode, Encode};
+use trunkline_model::{Changeset, DraftChange, DraftEvent, DraftVersion};
+
+use crate::Week;
+
+/// One step of a restore. All lands come first, then the week, and then the events of drafts.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum HistoryItem {
+    /// The next land.
+    Land(Changeset),
+    /// The week in which the backup was last updated. The new cluster continues from there.
+    Week(Week),
+    /// The next event of any draft.
+    Draft(Box<DraftHistoryEntry>),
+}
+
+/// An event of a draft, with everything that is needed to repeat it.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct DraftHistoryEntry {
+    /// The event.
+    #[n(0)]
+    pub event: DraftEvent,
+    /// The version that the event has made, if it has made one.
+    #[n(1)]
+    pub version: Option<DraftVersion>,
+    /// The file list of that version.
+    #[n(2)]
+    pub changes: Vec<DraftChange>,
+}
