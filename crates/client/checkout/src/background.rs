@@ -10,7 +10,10 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::Semaphore;
 
-const IDLE_POLL_PERIOD: Duration = Duration::from_millis(10);
+/// Most threads that make a machine look busy run for only a moment, and a preloader that sleeps for
+/// 10 ms is overtaken by its job. So the first pause is short, and each further pause is twice as long.
+const PAUSE_MIN: Duration = Duration::from_micros(250);
+const PAUSE_MAX: Duration = Duration::from_millis(8);
 
 /// Bounds the number of tasks, since each has a thread.
 static TASKS: Semaphore = Semaphore::const_new(64);
@@ -35,8 +38,10 @@ pub(crate) fn spawn(work: impl FnOnce() + Send + 'static) {
 pub(crate) fn wait_for_idle_core(deadline: Instant) {
     static CORES: LazyLock<usize> =
         LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let mut pause = PAUSE_MIN;
     while Instant::now() < deadline && runnable_threads().is_some_and(|count| count > *CORES) {
-        std::thread::sleep(IDLE_POLL_PERIOD);
+        std::thread::sleep(pause);
+        pause = PAUSE_MAX.min(2 * pause);
     }
 }
 

@@ -197,7 +197,7 @@ impl Drop for Overlays {
 /// disk. So keep this until the job has closed its own.
 pub struct DetachedOverlay {
     overlays: Arc<Overlays>,
-    pins: Option<PinnedFiles>,
+    pins: Option<Arc<PinnedFiles>>,
     root: Option<OwnedFd>,
 }
 

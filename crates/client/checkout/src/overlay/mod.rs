@@ -41,7 +41,7 @@ pub struct LowerLayers {
 /// What an attached overlay keeps in the node cache.
 pub(crate) struct Lease {
     /// Ends when the job releases its checkout. Until then its files are outside the capacity.
-    pub pins: Option<PinnedFiles>,
+    pub pins: Option<Arc<PinnedFiles>>,
     /// Must live until the kernel has freed the overlay, which may be long after the release.
     pub memory_files: Vec<Arc<MemoryFile>>,
 }
@@ -107,11 +107,13 @@ impl LowerLayers {
     pub(crate) fn into_lease(self) -> Lease {
         let LowerLayers { image, files, mut pinned, memory_files, .. } = self;
         let spare = pinned.split_off_sparsely_used();
+        let pins = Arc::new(pinned);
+        let weak_pins = Arc::downgrade(&pins);
         // Preloading only saves time, so a daemon with too many tasks leaves it out.
         let _ = background::try_spawn(move || {
             drop(spare);
-            preload::preload(&image, &files);
+            preload::preload(&image, &files, || weak_pins.strong_count() == 0);
         });
-        Lease { pins: Some(pinned), memory_files }
+        Lease { pins: Some(pins), memory_files }
     }
 }

@@ -13,17 +13,22 @@ use trunkline_node_cache::SMALL_OBJECT_BYTES_MAX;
 
 use crate::background::wait_for_idle_core;
 
-/// By then a job has either caught up, or is not reading everything.
-const TIME_MAX: Duration = Duration::from_secs(1);
+/// By then a job has either caught up, or is not reading everything. Preloading 60,000 files takes
+/// up to 2 s on a virtual machine.
+const TIME_MAX: Duration = Duration::from_secs(3);
 /// This many files take about a millisecond. The machine's load is checked between batches.
 const FILES_IN_BATCH: usize = 128;
 
-/// Runs until it is done or its time is up, and pauses while no core is idle.
-pub(super) fn preload(image: &OwnedFd, files: &[(RepoPath, FileEntry)]) {
+/// Runs until it is done, its time is up or the checkout is released. It pauses while no core is idle.
+pub(super) fn preload(
+    image: &OwnedFd,
+    files: &[(RepoPath, FileEntry)],
+    is_released: impl Fn() -> bool,
+) {
     let deadline = Instant::now() + TIME_MAX;
     for batch in files.chunks(FILES_IN_BATCH) {
         wait_for_idle_core(deadline);
-        if Instant::now() >= deadline {
+        if is_released() || Instant::now() >= deadline {
             return;
         }
         for siblings in batch.chunk_by(|left, right| folder_of(&left.0) == folder_of(&right.0)) {
