@@ -6,8 +6,8 @@
 //!
 //! - `trunk` follows the feed, for the head, the revoked tokens and the most recent lands.
 //! - `repository` brings a repository up to a head when a request needs it. `lands` finds the lands
-//!   that touched its folder, and `derive` turns them into Git objects. The request that needs this
-//!   work pays for it, so a repository that nobody uses costs nothing.
+//!   that touched its folder, and `derive` turns them into Git objects. A repository that nobody
+//!   uses costs nothing.
 //! - `store` keeps the commits, the trees and the ids of the blobs. It holds no file contents, and
 //!   all of it can be deleted.
 //! - `fetch` makes a pack for each request. `push` turns commits into a land with the pusher's token.
@@ -39,10 +39,10 @@ use tokio_util::sync::CancellationToken;
 use trunkline_admission::Budget;
 use trunkline_client::Client;
 use trunkline_model::TrunkId;
-use trunkline_protocol::Result;
+use trunkline_protocol::{Caller, Result};
 use trunkline_repo::RequestContext;
 
-use crate::limits::{REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR};
+use crate::limits::{CALLER_CLIENTS_MAX, REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR};
 use crate::repository::{Repository, RepositoryName};
 use crate::store::Store;
 use crate::trunk::TrunkFollower;
@@ -53,6 +53,9 @@ pub struct GitGateway {
     fetch_limits: FetchLimits,
     /// Has the gateway's own token.
     client: Client,
+    client_config: trunkline_client::Config,
+    /// Each caller has its own connections to the caches, so no caller can fill those of another.
+    caller_clients: Cache<String, Client>,
     store: Arc<Store>,
     trunk: TrunkFollower,
     repositories: Cache<RepositoryName, Arc<Repository>>,
@@ -89,10 +92,11 @@ impl GitGateway {
     ) -> anyhow::Result<(Arc<Self>, JoinSet<()>)> {
         let token = fs::read_to_string(&config.token_file)
             .with_context(|| format!("cannot read `token_file` {}", config.token_file.display()))?;
-        let client = Client::new(trunkline_client::Config {
+        let client_config = trunkline_client::Config {
             ca_file: config.server.tls.as_ref().map(|tls| tls.ca.clone()),
             ..trunkline_client::Config::new(&config.upstream.join(","), &token)
-        })?;
+        };
+        let client = Client::new(client_config.clone())?;
         anyhow::ensure!(
             client.trunk() == trunk,
             "`token_file` and `public_key_file` are of different trunks; take both from one cluster"
@@ -106,6 +110,8 @@ impl GitGateway {
             fetch_limits: config.fetch,
             trunk: TrunkFollower::new(store.clone()),
             client,
+            client_config,
+            caller_clients: Cache::new(CALLER_CLIENTS_MAX),
             store,
             repositories: Cache::new(REPOSITORIES_OPEN_MAX),
             trunk_is_used: Notify::new(),
@@ -120,8 +126,14 @@ impl GitGateway {
         Ok((gateway, tasks))
     }
 
+    /// A client that shows the caller's token.
+    fn client_for(&self, caller: &Caller) -> Result<Client> {
+        let connect = || Client::new(self.client_config.clone());
+        self.caller_clients.get_or_insert_with(caller.account(), connect)?.with_token(&caller.token)
+    }
+
     fn payer(&self, context: &RequestContext) -> Result<Payer> {
-        let client = self.client.with_token(&context.caller().token)?;
+        let client = self.client_for(context.caller())?;
         Ok(Payer {
             client: client.with_deadline(UPSTREAM_RETRY_FOR),
             budget: context.budget.clone(),

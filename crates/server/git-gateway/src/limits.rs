@@ -8,6 +8,10 @@ pub(crate) const QUEUE_WAIT_MS_MIN: u64 = 30_000;
 pub(crate) const UPSTREAM_RETRY_FOR: Duration = Duration::from_secs(15);
 /// Calls of Trunkline's own API are only passed on, and their callers retry by themselves.
 pub(crate) const RELAY_RETRY_FOR: Duration = Duration::from_secs(3);
+/// A stream that is passed on can buffer this much in its connection to a cache.
+pub(crate) const RELAYED_STREAM_BYTES: usize = 8 << 20;
+/// How many callers keep their connections to the caches between requests.
+pub(crate) const CALLER_CLIENTS_MAX: usize = 1024;
 /// The pause before background work tries again after an error.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// The time from a request to the start of its response.
@@ -21,8 +25,12 @@ pub(crate) const FEED_WAIT: Duration = Duration::from_secs(15);
 pub(crate) const RECENT_LANDS_BYTES: usize = 32 << 20;
 /// An open repository takes little memory. Opening one again costs two round trips.
 pub(crate) const REPOSITORIES_OPEN_MAX: usize = 16_384;
-/// The trunk's repository is derived in the background no more often than this, in larger batches.
-pub(crate) const BACKGROUND_INTERVAL: Duration = Duration::from_millis(100);
+/// The trunk's repository is derived no more often than this, so that a surge comes in batches.
+pub(crate) const BACKGROUND_INTERVAL: Duration = Duration::from_millis(10);
+/// How often the lag of that work is reported, and the pause after it has failed.
+pub(crate) const BACKGROUND_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A request waits this long for another request that derives its folder and makes no progress.
+pub(crate) const TURN_WAIT: Duration = Duration::from_secs(3);
 /// How often the gateway checks that its database's files still exist.
 pub(crate) const FOLDER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A repository is usually few lands behind, so the first page of its history is short.

@@ -15,7 +15,10 @@ use trunkline_protocol::{Error, Result};
 
 use crate::derive::{hash_contents, patch_tree};
 use crate::lands::{Land, lands_between};
-use crate::limits::{BACKGROUND_INTERVAL, DERIVE_BATCH_BYTES, DERIVE_BATCH_LANDS, DERIVE_WAIT};
+use crate::limits::{
+    BACKGROUND_CHECK_INTERVAL, BACKGROUND_INTERVAL, DERIVE_BATCH_BYTES, DERIVE_BATCH_LANDS,
+    DERIVE_WAIT, TURN_WAIT,
+};
 use crate::store::{Batch, CommitRecord, RepositoryKey, Store};
 use crate::{GitGateway, Payer};
 
@@ -69,7 +72,7 @@ pub(crate) struct Repository {
     progress: watch::Sender<Progress>,
     /// Held by the request that is deriving, so that other requests wait and do not repeat its work.
     turn: tokio::sync::Mutex<()>,
-    /// Held while lands are applied. That work goes on if its request is dropped and loses its turn.
+    /// Held while a land is applied, since a request without the turn may apply the same land.
     applying: parking_lot::Mutex<()>,
 }
 
@@ -80,26 +83,28 @@ impl GitGateway {
         payer: &Payer,
         name: &RepositoryName,
     ) -> Result<Arc<Repository>> {
-        let open = async {
-            let (store, key) = (self.store.clone(), name.key());
-            let mut progress = Progress::default();
-            if let Some(tip) = payer.compute(move || store.tip(key)).await? {
-                self.trunk.check_landed(&payer.client, &tip).await?;
-                progress = Progress { through: tip.seq, tree: Some(tip.tree), tip: Some(tip) };
-            }
-            if *name == RepositoryName::Trunk {
-                self.trunk_is_used.notify_one();
-            }
-            Ok(Arc::new(Repository {
-                name: name.clone(),
-                key,
-                store: self.store.clone(),
-                progress: watch::Sender::new(progress),
-                turn: Default::default(),
-                applying: Default::default(),
-            }))
+        if let Some(repository) = self.repositories.get(name) {
+            return Ok(repository);
+        }
+        // Concurrent requests each do this, so that none waits for a caller whose share is used up.
+        let (store, key) = (self.store.clone(), name.key());
+        let mut progress = Progress::default();
+        if let Some(tip) = payer.compute(move || store.tip(key)).await? {
+            self.trunk.check_landed(&payer.client, &tip).await?;
+            progress = Progress { through: tip.seq, tree: Some(tip.tree), tip: Some(tip) };
+        }
+        if *name == RepositoryName::Trunk {
+            self.trunk_is_used.notify_one();
+        }
+        let repository = Repository {
+            name: name.clone(),
+            key,
+            store: self.store.clone(),
+            progress: watch::Sender::new(progress),
+            turn: Default::default(),
+            applying: Default::default(),
         };
-        self.repositories.get_or_insert_async(name, open).await
+        self.repositories.get_or_insert_with(name, || Ok(Arc::new(repository)))
     }
 
     /// The repository with every land that was acknowledged before this call.
@@ -113,7 +118,14 @@ impl GitGateway {
     ) -> Result<Arc<Repository>> {
         let head = self.trunk.confirmed_head(&payer.client).await?;
         let repository = self.open(payer, name).await?;
-        timeout(DERIVE_WAIT, self.catch_up(payer, &repository, head)).await.map_err(|_| {
+        let catch_up = async {
+            match name {
+                RepositoryName::Trunk => repository.reach(head).await,
+                RepositoryName::Folder(_) => self.catch_up(payer, &repository, head).await?,
+            }
+            Result::<()>::Ok(())
+        };
+        timeout(DERIVE_WAIT, catch_up).await.map_err(|_| {
             Error::unavailable(format!(
                 "the gateway is preparing this repository, and has reached land {} of {head}; \
                  try again, and it will go on from there",
@@ -124,11 +136,12 @@ impl GitGateway {
     }
 
     async fn catch_up(&self, payer: &Payer, repository: &Arc<Repository>, head: Seq) -> Result<()> {
-        let mut progress = repository.progress.subscribe();
         let _turn = tokio::select! {
             biased;
-            _ = async { progress.wait_for(|it| it.through >= head).await.map(drop) } => return Ok(()),
-            turn = repository.turn.lock() => turn,
+            () = repository.reach(head) => return Ok(()),
+            turn = repository.turn.lock() => Some(turn),
+            // The request that has the turn may be waiting for its own caller's share of this node.
+            () = repository.stall() => None,
         };
         // Lands that have arrived meanwhile are taken along, which serves the requests that wait.
         let (after, head) = (repository.through(), head.max(self.trunk.head()));
@@ -156,7 +169,7 @@ impl GitGateway {
     }
 
     /// Keeps the whole trunk's repository near the head, once it has been used. Every land belongs
-    /// in it, so a day's lands would otherwise be left to the first request of the next day.
+    /// in it, so this work is too much to leave to requests, and no request takes part in it.
     pub(crate) async fn keep_trunk_current(self: Arc<Self>) {
         self.trunk_is_used.notified().await;
         let payer = Payer { client: self.client.clone(), budget: Budget::unlimited() };
@@ -173,7 +186,7 @@ impl GitGateway {
                     let through = repository.map_or(Seq::ZERO, |it| it.through());
                     let lag = self.trunk.head().0.saturating_sub(through.0);
                     gauge!("trunkline_git_trunk_lag").set(lag as f64);
-                    sleep(10 * BACKGROUND_INTERVAL).await;
+                    sleep(BACKGROUND_CHECK_INTERVAL).await;
                 }
             };
             let outcome = tokio::select! { biased; never = report_lag => never, it = step => it };
@@ -181,7 +194,7 @@ impl GitGateway {
                 if last_code.replace(error.code) != Some(error.code) {
                     tracing::warn!(%error, "cannot derive the trunk's repository; retrying");
                 }
-                sleep(10 * BACKGROUND_INTERVAL).await;
+                sleep(BACKGROUND_CHECK_INTERVAL).await;
             }
             sleep(BACKGROUND_INTERVAL).await;
         }
@@ -191,6 +204,17 @@ impl GitGateway {
 impl Repository {
     fn through(&self) -> Seq {
         self.progress.borrow().through
+    }
+
+    /// Waits until every land up to this number has been considered.
+    async fn reach(&self, seq: Seq) {
+        let _ = self.progress.subscribe().wait_for(|progress| progress.through >= seq).await;
+    }
+
+    /// Waits until the repository has made no progress for a while.
+    async fn stall(&self) {
+        let mut progress = self.progress.subscribe();
+        while timeout(TURN_WAIT, progress.changed()).await.is_ok() {}
     }
 
     /// The newest commit, unless the repository is empty.

@@ -20,11 +20,11 @@ use trunkline_repo::{
 };
 
 use crate::GitGateway;
-use crate::limits::RELAY_RETRY_FOR;
+use crate::limits::{RELAY_RETRY_FOR, RELAYED_STREAM_BYTES};
 
 impl GitGateway {
     fn relay(&self, context: &RequestContext) -> Result<Client> {
-        self.client.relaying(RELAY_RETRY_FOR).with_token(&context.caller().token)
+        Ok(self.client_for(context.caller())?.relaying(RELAY_RETRY_FOR))
     }
 
     fn relay_stream<T: Send + 'static>(
@@ -32,7 +32,11 @@ impl GitGateway {
         context: &RequestContext,
         open: impl FnOnce(Client) -> Stream<T>,
     ) -> Stream<T> {
-        stream::once(future::ready(self.relay(context).map(open))).try_flatten().boxed()
+        let charge = |client| {
+            context.budget.keep(context.budget.try_reserve(RELAYED_STREAM_BYTES)?);
+            Ok(open(client))
+        };
+        stream::once(future::ready(self.relay(context).and_then(charge))).try_flatten().boxed()
     }
 }
 

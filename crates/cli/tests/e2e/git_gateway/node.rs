@@ -1,5 +1,9 @@
 //! The gateway as a node: tokens, TLS, its folder, and adding it to a cluster.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
 use rustix::process::Signal;
 
 use super::{expect_refusal, for_git, small_cluster};
@@ -120,4 +124,37 @@ fn a_gateway_is_added_to_a_cluster_that_has_none_and_removed_again() {
     assert_eq!(cluster.run("cluster status --json").json()["nodes"][2]["role"], "git");
     cluster.run("cluster remove-git-gateway git-1 --dir cluster").ok();
     assert_eq!(cluster.run("cluster status --json").json()["nodes"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn watches_that_nobody_reads_take_bounded_memory_and_hold_up_no_other_token() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let request = format!(
+        "GET /v1/watch?from=1 HTTP/1.1\r\nHost: git\r\nAuthorization: Bearer {}\r\n\r\n",
+        cluster.new_token("--name greedy --role read")
+    );
+    for _ in 0..20 {
+        cluster.land(&"x".repeat(1_000_000), &[]);
+    }
+    // The gateway passes each watch to the cache. The events that nobody reads pile up in the
+    // gateway's connection to that cache.
+    let stall = |_| {
+        let mut socket = TcpStream::connect(&cluster.node("git-1").url["http://".len()..]).unwrap();
+        socket.write_all(request.as_bytes()).unwrap();
+        // Watches that start together would exceed the token's memory at the cache, and end.
+        socket.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
+        let _ = socket.read_exact(&mut [0; 4096]);
+        socket
+    };
+    let _stalled = Vec::from_iter((0..150).map(stall));
+    let mut before = 0;
+    wait_until("the watches have filled their buffers", || {
+        std::thread::sleep(Duration::from_millis(500));
+        let peak = cluster.metric("git-1", "process_peak_resident_bytes");
+        std::mem::replace(&mut before, peak) == peak
+    });
+    cluster.land("New", &[("app/a", "new")]);
+    assert_eq!(cluster.in_app("git pull -q; cat a").ok(), "new");
+    assert!(before < 512 << 20, "the gateway took {before} bytes");
 }
