@@ -4,7 +4,7 @@
 
 `import git` drives Git's own plumbing commands, and lands the first-parent history in stacks. The trunk is
 the only record of progress, so an import can be resumed from any machine. An import refuses to continue if
-other lands have come in between.
+other lands have come in between. Each land also carries its Git commit, so that the commit [keeps its id](098-git-commit-ids.md).
 
 ## Background
 

@@ -119,6 +119,15 @@ section "What holds today", and leave the rest.
 | 56 | [Renames, copies and invalid files in a Git import](056-renames-and-copies-in-an-import.md) |
 | 96 | [Drafts in a backup](096-drafts-in-a-backup.md) |
 
+## Git
+
+| | Decision |
+|---|---|
+| 97 | [Deriving Git repositories on demand, in a node of their own](097-deriving-git-repositories-on-demand.md) |
+| 98 | [Git commit ids as a function of the log](098-git-commit-ids.md) |
+| 99 | [A Git push as a land](099-a-git-push-as-a-land.md) |
+| 100 | [Choosing the objects of a Git fetch](100-the-objects-of-a-git-fetch.md) |
+
 ## Structure
 
 | | Decision |

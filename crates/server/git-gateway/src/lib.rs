@@ -28,7 +28,7 @@ mod store;
 mod trunk;
 
 use std::fs;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 pub use config::{Config, FetchLimits};
@@ -38,7 +38,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use trunkline_admission::Budget;
 use trunkline_client::Client;
-use trunkline_model::TrunkId;
+use trunkline_model::{RepoPath, TrunkId};
 use trunkline_protocol::{Caller, Result};
 use trunkline_repo::RequestContext;
 
@@ -58,7 +58,8 @@ pub struct GitGateway {
     caller_clients: Cache<String, Client>,
     store: Arc<Store>,
     trunk: TrunkFollower,
-    repositories: Cache<RepositoryName, Arc<Repository>>,
+    folders: Cache<RepoPath, Arc<Repository>>,
+    trunk_repository: OnceLock<Arc<Repository>>,
     /// Notified when the whole trunk's repository is asked for. It is kept current from then on.
     trunk_is_used: Notify,
 }
@@ -113,7 +114,8 @@ impl GitGateway {
             client_config,
             caller_clients: Cache::new(CALLER_CLIENTS_MAX),
             store,
-            repositories: Cache::new(REPOSITORIES_OPEN_MAX),
+            folders: Cache::new(REPOSITORIES_OPEN_MAX),
+            trunk_repository: OnceLock::new(),
             trunk_is_used: Notify::new(),
         });
         if config.warm || matches!(gateway.store.tip(RepositoryName::Trunk.key()), Ok(Some(_))) {

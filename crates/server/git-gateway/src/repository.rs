@@ -83,7 +83,11 @@ impl GitGateway {
         payer: &Payer,
         name: &RepositoryName,
     ) -> Result<Arc<Repository>> {
-        if let Some(repository) = self.repositories.get(name) {
+        let open = match name {
+            RepositoryName::Trunk => self.trunk_repository.get().cloned(),
+            RepositoryName::Folder(folder) => self.folders.get(folder),
+        };
+        if let Some(repository) = open {
             return Ok(repository);
         }
         // Concurrent requests each do this, so that none waits for a caller whose share is used up.
@@ -93,9 +97,6 @@ impl GitGateway {
             self.trunk.check_landed(&payer.client, &tip).await?;
             progress = Progress { through: tip.seq, tree: Some(tip.tree), tip: Some(tip) };
         }
-        if *name == RepositoryName::Trunk {
-            self.trunk_is_used.notify_one();
-        }
         let repository = Repository {
             name: name.clone(),
             key,
@@ -104,7 +105,11 @@ impl GitGateway {
             turn: Default::default(),
             applying: Default::default(),
         };
-        self.repositories.get_or_insert_with(name, || Ok(Arc::new(repository)))
+        if let RepositoryName::Folder(folder) = name {
+            return self.folders.get_or_insert_with(folder, || Ok(Arc::new(repository)));
+        }
+        self.trunk_is_used.notify_one();
+        Ok(self.trunk_repository.get_or_init(|| Arc::new(repository)).clone())
     }
 
     /// The repository with every land that was acknowledged before this call.
@@ -182,8 +187,7 @@ impl GitGateway {
             };
             let report_lag = async {
                 loop {
-                    let repository = self.repositories.peek(&RepositoryName::Trunk);
-                    let through = repository.map_or(Seq::ZERO, |it| it.through());
+                    let through = self.trunk_repository.get().map_or(Seq::ZERO, |it| it.through());
                     let lag = self.trunk.head().0.saturating_sub(through.0);
                     gauge!("trunkline_git_trunk_lag").set(lag as f64);
                     sleep(BACKGROUND_CHECK_INTERVAL).await;

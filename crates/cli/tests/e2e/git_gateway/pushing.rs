@@ -22,7 +22,7 @@ fn a_stale_push_is_rebased_and_a_pull_drops_the_local_commits() {
         (cluster.cat("app/moved"), cluster.cat("app/b")),
         ("one\n".into(), "theirs\n".into())
     );
-    assert!(cluster.run("show 4").ok().contains("app/moved (from app/a)"));
+    assert!(cluster.run("log app/moved").ok().contains("Write a"));
     let original = cluster.in_app("git rev-parse HEAD").ok();
     let pulled = cluster.in_app("git pull -q --rebase; git fsck --strict --no-dangling; git log --format='%an: %s' @{u}; git status -sb");
     assert_eq!(

@@ -55,6 +55,8 @@ fn a_push_for_review_saves_drafts_that_keep_their_ids_and_land_once_approved() {
     );
     assert_eq!((first.len(), cluster.head_seq()), (3, 2));
     assert_eq!(push_for_review(&cluster, "true"), first);
+    let as_branch = cluster.in_app("git push origin HEAD:refs/heads/review/x 2>&1").ok();
+    assert!(as_branch.contains(&first[2].0), "{as_branch}");
 
     let amended = push_for_review(&cluster, "echo 4 > b; git commit -qa --amend --no-edit");
     assert_eq!((&amended[..2], &amended[2].0), (&first[..2], &first[2].0));

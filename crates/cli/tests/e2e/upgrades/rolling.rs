@@ -193,3 +193,19 @@ fn a_new_command_uses_an_old_daemon_and_an_old_working_copy_with_local_commits()
     new.shell(&cluster, "trunkline release job; trunkline release work");
     assert_eq!(daemon(), old_daemon);
 }
+
+#[test]
+fn a_git_gateway_is_added_to_an_old_cluster() {
+    let Some(old) = Version::oldest() else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1");
+    cluster.land("First", &[("app/a", "one\n")]);
+    let script = format!(
+        "export no_proxy='*' GIT_{{AUTHOR,COMMITTER}}_{{NAME,EMAIL}}=ada
+         trunkline cluster add-git-gateway added --port {} --dir cluster >&2
+         git clone -q $(trunkline git-url app); cd app
+         echo two > a; git commit -qam Second; git push -q; git pull -q --rebase
+         git status -sb; trunkline cat app/a",
+        cluster.port(9)
+    );
+    assert_eq!(Version::newest().shell(&cluster, &script), "## main...origin/main\ntwo\n");
+}
