@@ -82,6 +82,22 @@ fn the_standby_takes_over_from_a_killed_owner_without_asking_the_origin() {
 }
 
 #[test]
+fn after_a_restart_the_standby_loads_what_its_owner_reads_from_the_disk() {
+    let cluster = cold("--replicas 1 --caches 2");
+    cluster.expect_checkout("before", 1, 0..FILES);
+    let contents = r#"trunkline_cache_upstream_objects_total{kind="content"}"#;
+    wait_until("every file is on both caches", || cluster.total("cache", contents) >= 2 * FILES);
+    cluster.names("cache").iter().for_each(|cache| cluster.stop(cache, Signal::TERM));
+    cluster.restart();
+
+    cluster.expect_checkout("after", 1, 0..FILES);
+    wait_until("every file is in the memory of both caches", || {
+        let from_disk = cluster.total("cache", "trunkline_cache_disk_hits_total");
+        from_disk + cluster.total("cache", contents) >= 2 * FILES
+    });
+}
+
+#[test]
 fn an_owner_that_returns_empty_fills_from_its_standby() {
     let cluster = cold("--replicas 1 --caches 2");
     cluster.stop("cache-1", Signal::KILL);

@@ -99,20 +99,32 @@ impl ObjectCache {
             let (objects, usable, context) = (self.clone(), usable.clone(), context.clone());
             let mut part = claim.split_off(ids.iter().copied());
             tokio::spawn(async move {
-                objects.fetch_from_disk(&mut part).await;
+                let mut loaded = objects.fetch_from_disk(&mut part).await;
+                // While memory has room, an object is on the disk because of a restart. Its standby
+                // may have restarted too, and would be slow to take over from its own disk.
+                loaded.retain(|id| {
+                    context.purpose.has_waiting_caller()
+                        && objects.peers.owner(*id, &usable).is_none()
+                        && !objects.local.was_evicted_to_disk(*id)
+                });
                 objects.fetch_from_network(part, context, &usable);
+                objects.offer_to_standbys(loaded).await;
             });
         }
         self.fetch_from_network(claim, context, usable);
     }
 
-    async fn fetch_from_disk(&self, claim: &mut Claim) {
+    /// Returns the ids that were found.
+    async fn fetch_from_disk(&self, claim: &mut Claim) -> Vec<ObjectId> {
+        let mut found = Vec::new();
         let objects = self.local.load_from_disk(claim.keys());
         let mut batches = pin!(objects.ready_chunks(FETCH_BATCH_OBJECTS));
         while let Some(objects) = batches.next().await {
             counter!("trunkline_cache_disk_hits_total").increment(objects.len() as u64);
+            found.extend(objects.iter().map(Object::id));
             claim.deliver(objects.into_iter().map(|object| (object.id(), object)));
         }
+        found
     }
 
     /// Starts a task for each batch of keys that have the same owner.
