@@ -54,3 +54,15 @@ A hit on a compressed project must also be unpacked and written again, which is 
 
 Lands keep level 3, because a writer and its jobs wait for a large land, and because the replicas compress the lands that arrive as JSON. So the gain fades as lands replace the imported files.
 The benchmark starts from a fresh import of generated files, and thus shows the most that this change can give.
+
+## Results
+
+| | Level 3 | Level 7 |
+|---|---|---|
+| Bytes for the same checkouts of 4,000 files that are not cached, each | 12.6 MB | 11.0 MB |
+| Bytes for a job of `crowded`, in [runs with different seeds](../reports/fleet/688bbbc/README.md) | 12.2 MB | 11.2 MB |
+| The p99 of `crowded` with capped links, one run each | 5.26 s | 4.06 s |
+| Importing 200,000 files from a machine with 4 cores, including the making of the repository | 44 s | 51 s |
+
+The capped run still misses its target of 2.5 s. With the checker mended, the jobs of `crowded` at level 3 fetched 1.07 times the bytes that their machines had never read.
+That figure is a little low, because the checker counts a file for each job that starts before another job has finished with it.

@@ -49,6 +49,7 @@ section "What holds today", and leave the rest.
 | 83 | [What the slowest jobs of the standard burst wait for](083-what-the-slowest-jobs-wait-for.md) |
 | 84 | [Fewer bytes for a crowded region](084-fewer-bytes-for-a-crowded-region.md) |
 | 85 | [A silent cache on a congested link](085-a-silent-cache-on-a-congested-link.md) |
+| 86 | [A crowded far region, and the loss of one of its caches](086-a-crowded-far-region.md) |
 | 95 | [Reading drafts, and drafts in a working copy](095-reading-drafts.md) |
 
 ## The job's machine

@@ -42,6 +42,7 @@ story is in that decision.
 | A job that understated a file's size could make the node cache store more than the job's quota | Sizes were compared only after writing | The object's header or chunk list is checked first | `a_file_that_is_larger_than_its_caller_claims_takes_no_space` |
 | The decoded paths of a request for a manifest were not charged | That request did not state its decoded size | The paths are counted before they are decoded | None |
 | On a congested link, one silent cache could send a third of a region's reads to the origin | Probes ignored the link's queue, so a second, live cache counted as down | [More patience](085-a-silent-cache-on-a-congested-link.md) after a slow handshake, and with a second silent peer | `jobs_on_a_congested_link_outlast_a_silent_cache_and_spare_the_origin` |
+| After a region's caches had restarted, a standby took over slowly from a killed cache | An owner never offered its standby what it read from its own disk | [It offers those objects too](086-a-crowded-far-region.md) | `after_a_restart_the_standby_loads_what_its_owner_reads_from_the_disk` |
 | Reports said that jobs fetched up to 1.8 times the bytes that their machines had never read | The checker counted files from earlier runs as 0 bytes | [The audit measures those files](084-fewer-bytes-for-a-crowded-region.md) | `files_from_earlier_runs_count_among_the_bytes_that_a_machine_lacked` |
 
 ## Found by testing commit 914f062 from outside
