@@ -8,6 +8,7 @@ This decision supersedes the journal's earlier pages on fair shares without queu
   been sent. The crate `admission` holds the mechanism, and [the limits page](../docs/reference/limits.md) lists the settings.
 - Lands, uploads, reads, history queries, watches and requests without a token each have their own pools of requests, memory,
   threads and upstream fetches. Every pool follows one rule: a caller may take more only if, afterwards, the free amount is at least what that caller holds.
+- A caller's memory also has [one bound over all pools](087-one-memory-bound-for-a-caller.md).
 - An admitted request waits up to 2 s in a fair queue. A caller that already has its maximum of open requests is refused at once.
 - A node decides from its own pools. No signal about load passes between nodes.
 - Work that no caller waits for has the lowest priority. While a node refuses lands, or its lands wait over 100 ms, a cache stops prefetching and

@@ -8,9 +8,9 @@ This page extends [admission control](059-admission-control.md). [The report](..
 - The request that builds or fetches a view pays for it while it holds it.
 - Batches of a feed, pages of a log, blames and conflicts are limited or charged by their bytes.
 - Tokens that an admin token with paths has created share that token's allowance.
-- A regional cache buffers at most 256 MiB of fetched objects for all its callers together, beyond one batch each.
+- A regional cache buffers at most 128 MiB of fetched objects for all its callers together, beyond one batch each.
 - The allocator has 16 arenas and returns freed memory after 1 s. What that costs in speed is not settled.
-- **One attack still misses the limit of 1,024 MiB.** `long-messages` grows a cache by 1,074 MiB.
+- `long-messages` missed the limit of 1,024 MiB until [a caller's memory got one bound over all pools](087-one-memory-bound-for-a-caller.md).
 
 ## The problem
 

@@ -85,6 +85,7 @@ section "What holds today", and leave the rest.
 | 58 | [Bounding what a land costs a replica](058-bounding-what-a-land-costs.md) |
 | 59 | [Admission control: charging every request to its caller](059-admission-control.md) |
 | 71 | [A second round of attacks: charging for what a read returns](071-a-second-round-of-attacks.md) |
+| 87 | [One bound on a caller's memory, and why floods of watches starved other clients](087-one-memory-bound-for-a-caller.md) |
 
 ## Failures
 
@@ -109,6 +110,7 @@ section "What holds today", and leave the rest.
 | 57 | [Rebasing a stack commit by commit](057-rebasing-a-stack.md) |
 | 62 | [Telling file watchers about a pull in a mount](062-inotify-events-in-a-mount.md) |
 | 63 | [The format of a working copy's state, and working copies after a restore](063-working-copy-format.md) |
+| 88 | [A Git user's habits: moving a working copy backwards, and history that starts from it](088-moving-a-working-copy-backwards.md) |
 
 ## Administration
 
@@ -119,6 +121,7 @@ section "What holds today", and leave the rest.
 | 13 | [Bootstrapping a cluster, and how `up` finds its processes](013-bootstrapping-a-cluster.md) |
 | 56 | [Renames, copies and invalid files in a Git import](056-renames-and-copies-in-an-import.md) |
 | 96 | [Drafts in a backup](096-drafts-in-a-backup.md) |
+| 89 | [Importing into a folder, and the list of tokens](089-importing-into-a-folder-and-listing-tokens.md) |
 
 ## Git
 

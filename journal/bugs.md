@@ -4,6 +4,19 @@ This is the one list of the bugs that tests, reviews and users have found, with 
 what fixed it. The newest come first. A bug that forced a design decision has one line here, and its
 story is in that decision.
 
+## Found while bounding a caller's memory
+
+[The decision](087-one-memory-bound-for-a-caller.md) has the figures.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| One token grew a node by over 1 GiB | Its shares of the pools added up to 2 GiB. Feeds of old lands and the encoding of JSON were not charged | One bound over all pools, fewer feeds, and a charge before encoding | `long-messages`, `all-pools`, `a_callers_pools_share_one_bound…` |
+| Stalled readers of objects grew a cache by almost 1 GiB | A reader kept each object beside its frame, and could take 32 MiB out of the counted backlog | Objects are handed over 1 MiB at a time, and freed as they are framed | `unread-objects` |
+| On a busy machine, a flood of watches made other lands fail | Every worker waited for a mutex that yields, or for a connection's lock | A mutex that sleeps, and a busy caller's streams in their connection's task | `fairness::a_flood_of_watches…` |
+| Silent connections displaced a client in its handshake | The oldest connection was closed, whatever it had sent | Silent connections go first | `idle-connections`, `silent_connections_make_room…` |
+| A client whose upload quota was used up retried for 60 s | The refusal was `overloaded` | It is `too_large` | `what_a_token_stores_ahead_of_a_verdict…` |
+| A request could hold any number of tree nodes | They were not charged | It pays for those that the cache has dropped | `tree_nodes_that_only_a_request_holds…` |
+
 ## Found by a second round of attacks
 
 [The report](../reports/attacks-second-round.md) has the figures, and [the decision](071-a-second-round-of-attacks.md) explains the fixes. Each test is a case of `trunkline-faults attacks`.
@@ -12,7 +25,7 @@ story is in that decision.
 |---|---|---|---|
 | Manifests with long paths exhausted a node's memory | A page was limited by its number of files, and was not charged while it was built | A page is charged as it grows, and ends early | `long-manifests` |
 | So did reads at many old numbers | Views were not charged | The request that builds a view pays for it | `old-views` |
-| So did watches and logs of long messages | Batches and pages were limited by count | They are limited by bytes. **The attack still misses its limit** | `long-messages` |
+| So did watches and logs of long messages | Batches and pages were limited by count | They are limited by bytes, and a caller's memory has one bound | `long-messages` |
 | So did blames of lands with long messages | A blame's lands were not charged | They are charged | `long-blames` |
 | So did one land with huge messages | The copies of a land were not charged | They are charged, and the body is allocated once | `huge-messages` |
 | So did millions of tiny objects | Lists of objects were not charged | Each object costs 512 bytes | `tiny-objects` |
