@@ -17,6 +17,7 @@ mod git;
 mod git_gateway;
 mod house_rules;
 mod http_api;
+mod http_history;
 mod large_lands;
 mod links_and_disks;
 mod local_cluster;

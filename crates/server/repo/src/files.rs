@@ -31,6 +31,17 @@ const PARTS_MAX: usize = 4;
 /// How many chunks of a large file are fetched ahead of the client.
 const CHUNKS_AHEAD: usize = 4;
 
+/// A file that differs between two revisions.
+#[derive(Debug, Clone)]
+pub struct FileDifference {
+    /// The file's path.
+    pub path: RepoPath,
+    /// `None` if the file was added.
+    pub old: Option<FileEntry>,
+    /// `None` if the file was deleted.
+    pub new: Option<FileEntry>,
+}
+
 /// What all parts of a manifest share.
 struct ManifestQuery {
     new: HeldView,
@@ -143,15 +154,41 @@ impl Repo {
         self.resolve_on_thread(move |trees| view.list(trees, &folder, after.as_ref(), limit)).await
     }
 
+    /// Up to `limit` files at or beneath `path` that differ between an old and a new revision, and whose
+    /// paths sort after `after`.
+    pub async fn differences(
+        &self,
+        [old, new]: [Revision; 2],
+        path: RepoPath,
+        after: RepoPath,
+        limit: usize,
+    ) -> Result<Page<FileDifference, RepoPath>> {
+        let (old, new) = futures::try_join!(self.view_unless_empty(old), self.view(new))?;
+        let selection = Selection::from(vec![path]);
+        let compare = move |trees: &RequestTrees| {
+            let mut page = new.changes_since(trees, &old, &selection, &after, limit)?;
+            if page.items.len() > limit {
+                page.items.truncate(limit);
+                page.next = page.items.last().map(|last| last.path.clone());
+            }
+            let difference = |FileChange { path, file }| {
+                Ok(FileDifference { old: old.file(trees, &path)?, path, new: file })
+            };
+            let items = page.items.into_iter().map(difference).collect::<Result<_, _>>()?;
+            Ok(Page { items, next: page.next })
+        };
+        self.resolve_on_thread(compare).await
+    }
+
+    /// The empty tree needs no view from the service, which may have to fetch so old a view.
+    async fn view_unless_empty(&self, at: Revision) -> Result<HeldView> {
+        if at == Revision::EMPTY { Ok(HeldView::default()) } else { self.view(at).await }
+    }
+
     /// One page of a manifest, encoded.
     pub async fn manifest(&self, request: ManifestRequest) -> Result<Bytes> {
         let ManifestRequest { at, since, selection, after } = request;
-        let old = async {
-            match since {
-                Revision::EMPTY => Ok(HeldView::default()),
-                since => self.view(since).await,
-            }
-        };
+        let old = self.view_unless_empty(since);
         let (new, old) = futures::try_join!(self.view(at), old)?;
         let (at_id, since_id) = (new.id(), old.id());
         let encode = move |Page { items, next }| Manifest { at_id, since_id, items, next }.encode();

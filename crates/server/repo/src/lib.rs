@@ -19,5 +19,6 @@ mod service;
 
 pub use context::RequestContext;
 pub use diff::{DIFF_BYTES_PER_TEXT_BYTE, Hunk, diff_lines};
+pub use files::FileDifference;
 pub use repo::{Repo, RepoFactory};
 pub use service::{AdminService, DraftService, HeldView, ReadService, Service, WriteService};

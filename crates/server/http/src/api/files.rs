@@ -4,11 +4,10 @@ use axum::Extension;
 use axum::Json;
 use axum::body::Body;
 use axum::response::IntoResponse;
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use http::Uri;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use serde::{Deserialize, Serialize};
-use trunkline_model::{Name, PathEntry, RepoPath};
+use trunkline_model::{Name, PathEntry, RepoPath, Revision};
 use trunkline_protocol::{Error, Result};
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
@@ -17,7 +16,7 @@ use super::{Kind, text_or_base64, url};
 use crate::api_error::ApiResult;
 
 /// Tells the caller which trunk number `head` stood for.
-const REVISION_HEADER: &str = "trunkline-revision";
+pub(super) const REVISION_HEADER: &str = "trunkline-revision";
 const PAGE_ENTRIES: usize = 1000;
 
 /// Read a file
@@ -50,6 +49,8 @@ pub(super) async fn file(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct TreeQuery {
+    /// With `true`, every file beneath the folder is listed, named by its path from there.
+    recursive: Option<bool>,
     /// The `next` of the page before.
     after: Option<String>,
 }
@@ -85,26 +86,54 @@ struct Entry {
 pub(super) async fn tree(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
     let (revision, path) = url::revision_and_path(&repo, &uri).await?;
     let path = RepoPath::file_or_folder(path)?;
-    let after = url::query::<TreeQuery>(&uri)?.after.filter(|cursor| !cursor.is_empty());
-    let after = after.map(read_cursor).transpose()?;
-    let page = repo.list(revision, &path, after, PAGE_ENTRIES).await?;
+    let TreeQuery { recursive, after } = url::query(&uri)?;
+    let page = match recursive {
+        Some(true) => list_files(&repo, revision, &path, after).await?,
+        _ => list_entries(&repo, revision, &path, after).await?,
+    };
     let page =
         page.ok_or_else(|| Error::not_found(format!("there is no folder {path:?} at {revision}")))?;
-    let entries = page.items.into_iter().map(|(name, found)| {
-        let (name, name_base64) = text_or_base64(name.as_bytes());
-        let (mode, size) = match found {
-            PathEntry::File(file) => (file.mode.into(), file.size),
-            PathEntry::Folder => (Kind::Dir, 0),
-        };
-        Entry { name, name_base64, mode, size }
-    });
-    let next = page.next.map(|last| BASE64_URL_SAFE_NO_PAD.encode(last.as_bytes()));
-    let listing = Json(Listing { entries: entries.collect(), next });
-    Ok(([(REVISION_HEADER, revision.to_string())], listing).into_response())
+    Ok(([(REVISION_HEADER, revision.to_string())], Json(page)).into_response())
 }
 
-/// A cursor is a name in URL-safe base64, so that any name fits in JSON and needs no escaping.
-fn read_cursor(cursor: String) -> Result<Name> {
-    let name = BASE64_URL_SAFE_NO_PAD.decode(cursor).ok().and_then(|bytes| Name::new(bytes).ok());
-    name.ok_or_else(|| Error::invalid("`after` must be the `next` of an earlier page"))
+async fn list_entries(
+    repo: &Repo,
+    revision: Revision,
+    folder: &RepoPath,
+    after: Option<String>,
+) -> Result<Option<Listing>> {
+    let after = url::read_cursor(after, |bytes| Name::new(bytes).ok())?;
+    Ok(repo.list(revision, folder, after, PAGE_ENTRIES).await?.map(|page| Listing {
+        entries: page.items.iter().map(|(name, found)| entry(name.as_bytes(), *found)).collect(),
+        next: page.next.map(|last| url::cursor(last.as_bytes())),
+    }))
+}
+
+async fn list_files(
+    repo: &Repo,
+    revision: Revision,
+    folder: &RepoPath,
+    after: Option<String>,
+) -> Result<Option<Listing>> {
+    let after = url::read_cursor(after, |bytes| RepoPath::new(bytes).ok())?.unwrap_or_default();
+    if repo.find(revision, folder).await? != Some(PathEntry::Folder) {
+        return Ok(None);
+    }
+    let page = repo.differences([Revision::EMPTY, revision], folder.clone(), after, PAGE_ENTRIES);
+    let (page, name_start) =
+        (page.await?, folder.as_bytes().len() + usize::from(!folder.is_root()));
+    let files = page.items.iter().filter_map(|file| {
+        Some(entry(file.path.as_bytes().get(name_start..)?, PathEntry::File(file.new?)))
+    });
+    let next = page.next.map(|last| url::cursor(last.as_bytes()));
+    Ok(Some(Listing { entries: files.collect(), next }))
+}
+
+fn entry(name: &[u8], found: PathEntry) -> Entry {
+    let (name, name_base64) = text_or_base64(name);
+    let (mode, size) = match found {
+        PathEntry::File(file) => (file.mode.into(), file.size),
+        PathEntry::Folder => (Kind::Dir, 0),
+    };
+    Entry { name, name_base64, mode, size }
 }

@@ -15,7 +15,7 @@ use trunkline_protocol::{Error, Freshness, LogRequest, Summary};
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Kind, Number, text_or_base64, to_json, url};
+use super::{JSON_MEMORY_PER_BYTE, Kind, Number, text_or_base64, to_json, url};
 use crate::api_error::ApiResult;
 
 #[derive(Deserialize, IntoParams)]
@@ -90,11 +90,9 @@ impl Landed<'_> {
     ) -> Result<Option<Permit>, Refusal> {
         // A shorter message fits in what every open request is charged.
         const UNCHARGED_BYTES_MAX: usize = 512;
-        // A control character takes six bytes, the buffer doubles as it grows, and an event is a copy.
-        const BYTES_PER_BYTE: usize = 16;
         let bytes = summary.header.variable_bytes();
         (bytes > UNCHARGED_BYTES_MAX)
-            .then(|| budget.try_reserve(BYTES_PER_BYTE * bytes))
+            .then(|| budget.try_reserve(JSON_MEMORY_PER_BYTE * bytes))
             .transpose()
     }
 }

@@ -1,9 +1,11 @@
 //! The public API. Each route's handler, types and OpenAPI description share a file.
 
+mod diff;
 mod drafts;
 mod files;
 mod history;
 mod land;
+mod log;
 mod node;
 mod openapi;
 mod url;
@@ -22,11 +24,26 @@ use utoipa::ToSchema;
 use crate::app::App;
 use crate::route_policy::RoutePolicy;
 
+/// The most memory that a byte of text takes while it is encoded as JSON. A control character becomes
+/// six bytes, the buffer doubles as it grows, and an event is a further copy.
+const JSON_MEMORY_PER_BYTE: usize = 16;
+
 pub(crate) fn routes(app: &Arc<App>) -> Router {
     let land = RoutePolicy { body_bytes_max: land::BODY_BYTES_MAX, ..RoutePolicy::LAND.prompt() };
     let file = app.protect(RoutePolicy::READ, get(files::file));
     let tree = app.protect(RoutePolicy::READ, get(files::tree));
+    let log = app.protect(RoutePolicy::HISTORY, get(log::log));
+    let diff = app.protect(RoutePolicy::HISTORY, get(diff::diff));
+    let blame = app.protect(RoutePolicy::HISTORY, get(log::blame));
     drafts::routes(app)
+        .route("/v1/log/{revision}", log.clone())
+        .route("/v1/log/{revision}/", log.clone())
+        .route("/v1/log/{revision}/{*path}", log)
+        .route("/v1/diff/{from}/{to}", diff.clone())
+        .route("/v1/diff/{from}/{to}/", diff.clone())
+        .route("/v1/diff/{from}/{to}/{*path}", diff)
+        .route("/v1/blame/{revision}/", blame.clone())
+        .route("/v1/blame/{revision}/{*path}", blame)
         .route("/v1/land", app.protect(land, post(land::land).with_state(app.clone())))
         .route("/v1/head", app.protect(RoutePolicy::READ.prompt(), get(history::head)))
         .route("/v1/file/{revision}/", file.clone())

@@ -1,5 +1,7 @@
 //! Reading URLs. axum's extractors refuse paths that are not UTF-8, and not in our error's form.
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use futures::FutureExt;
 use http::Uri;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
@@ -26,11 +28,41 @@ pub(super) fn first_element(uri: &Uri) -> Vec<u8> {
 ///
 /// `head` is confirmed by a quorum, so that it covers every land that the caller has seen.
 pub(super) async fn revision_and_path(repo: &Repo, uri: &Uri) -> Result<(Revision, Vec<u8>)> {
-    let rest = encoded_rest(uri);
-    let (name, path) = rest.split_once('/').unwrap_or((rest, ""));
-    let name: RevisionName = percent_decode_str(name).decode_utf8_lossy().parse()?;
+    let (name, path) = split_revision(encoded_rest(uri))?;
     let revision = name.resolve(repo.head(Seq::ZERO, Freshness::Confirmed)).await?;
     Ok((revision, percent_decode_str(path).collect()))
+}
+
+/// The three parts of `/v1/ROUTE/{from}/{to}/{path}`, decoded. `head` means the same number in both.
+pub(super) async fn two_revisions_and_path(
+    repo: &Repo,
+    uri: &Uri,
+) -> Result<([Revision; 2], Vec<u8>)> {
+    let (from, rest) = split_revision(encoded_rest(uri))?;
+    let (to, path) = split_revision(rest)?;
+    let head = repo.head(Seq::ZERO, Freshness::Confirmed).shared();
+    let revisions = [from.resolve(head.clone()).await?, to.resolve(head).await?];
+    Ok((revisions, percent_decode_str(path).collect()))
+}
+
+fn split_revision(encoded: &str) -> Result<(RevisionName, &str)> {
+    let (name, rest) = encoded.split_once('/').unwrap_or((encoded, ""));
+    Ok((percent_decode_str(name).decode_utf8_lossy().parse()?, rest))
+}
+
+/// A cursor is in URL-safe base64, so that any name fits in JSON and needs no escaping.
+pub(super) fn cursor(bytes: &[u8]) -> String {
+    BASE64_URL_SAFE_NO_PAD.encode(bytes)
+}
+
+/// Decodes the parameter `after`. An empty one means the first page.
+pub(super) fn read_cursor<T>(
+    after: Option<String>,
+    parse: impl FnOnce(&[u8]) -> Option<T>,
+) -> Result<Option<T>> {
+    let Some(after) = after.filter(|after| !after.is_empty()) else { return Ok(None) };
+    let cursor = BASE64_URL_SAFE_NO_PAD.decode(after).ok().and_then(|bytes| parse(&bytes));
+    cursor.map(Some).ok_or_else(|| Error::invalid("`after` must be the `next` of an earlier page"))
 }
 
 fn encoded_rest(uri: &Uri) -> &str {
