@@ -3,7 +3,7 @@
 ## What holds today
 
 Every page shows a bounded amount. Syntax highlighting runs in a child process with limits on time and memory.
-The session cookie holds the token in encrypted form, and is accepted only for reading pages.
+The session cookie holds the token in encrypted form, and by itself can only read pages. [Decision 101](101-reviewing-in-the-web-view.md) added a second secret for writing.
 
 ## The problem
 

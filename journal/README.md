@@ -41,6 +41,7 @@ section "What holds today", and leave the rest.
 | 18 | [One owner for each object in a region](018-regional-cache-ownership.md) |
 | 19 | [Computing blame on demand](019-blame-on-demand.md) |
 | 22 | [Keeping the web view from harming a node](022-web-view.md) |
+| 101 | [Reviewing drafts in the web view](101-reviewing-in-the-web-view.md) |
 | 25 | [How often trees are derived](025-checkpoint-spacing.md) |
 | 41 | [Deriving the newest tree first](041-deriving-the-head-first.md) |
 | 48 | [What a job costs the regional caches, and hot objects](048-what-a-job-costs-the-regional-caches.md) |

@@ -12,6 +12,7 @@ use crate::file::{KeyError, read};
 /// Encrypts and authenticates tokens. The API does not accept an encrypted token.
 pub struct TokenCipher {
     key: LessSafeKey,
+    signing_key: hmac::Key,
     id: String,
 }
 
@@ -22,7 +23,13 @@ impl TokenCipher {
         let derived = |purpose: &str| hmac::sign(&secret, purpose.as_bytes());
         let key = UnboundKey::new(&CHACHA20_POLY1305, derived("trunkline seal key v1").as_ref());
         let key = LessSafeKey::new(key.expect("SHA-256 gives the 32 bytes of a key"));
-        Ok(TokenCipher { key, id: hex::encode(&derived("trunkline seal id v1").as_ref()[..4]) })
+        let signing_key =
+            hmac::Key::new(hmac::HMAC_SHA256, derived("trunkline sign key v1").as_ref());
+        Ok(TokenCipher {
+            key,
+            signing_key,
+            id: hex::encode(&derived("trunkline seal id v1").as_ref()[..4]),
+        })
     }
 
     /// Identifies the key without revealing it.
@@ -40,6 +47,18 @@ impl TokenCipher {
             .seal_in_place_append_tag(unique_nonce, Aad::empty(), &mut sealed)
             .expect("a token is short");
         BASE64.encode([&nonce[..], &sealed].concat())
+    }
+
+    /// A signature of `text` that only this node can make, as URL-safe text.
+    pub fn sign(&self, text: &str) -> String {
+        BASE64.encode(hmac::sign(&self.signing_key, text.as_bytes()))
+    }
+
+    /// Whether `signature` came from [`Self::sign`] for this text.
+    pub fn is_signed(&self, text: &str, signature: &str) -> bool {
+        let is_right =
+            |tag: Vec<u8>| hmac::verify(&self.signing_key, text.as_bytes(), &tag).is_ok();
+        BASE64.decode(signature).is_ok_and(is_right)
     }
 
     /// The token, if it was encrypted with this key. The token still has to be verified.

@@ -45,6 +45,8 @@ const WORK_BYTES_PER_S_MIN: usize = 128 << 10;
 const HEADER_OVERHEAD_BYTES: usize = 128;
 /// A smaller response is covered by the limit on open requests. So a verdict is never refused.
 const UNCHARGED_RESPONSE_BYTES_MAX: u64 = 1024;
+/// Enough for the longest comment, with every byte percent-encoded.
+const FORM_BYTES_MAX: usize = 256 << 10;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(3);
 const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -89,6 +91,12 @@ impl AuthLayer {
     /// Like [`Self::protect`], for a route that needs another role or other limits.
     pub fn protect_with(&self, policy: RoutePolicy, handler: MethodRouter) -> MethodRouter {
         self.0.protect(policy, handler)
+    }
+
+    /// Like [`Self::protect`], for a form that changes a draft. It lets in only tokens that may land.
+    pub fn protect_review(&self, handler: MethodRouter) -> MethodRouter {
+        self.0
+            .protect(RoutePolicy { body_bytes_max: FORM_BYTES_MAX, ..RoutePolicy::DRAFT }, handler)
     }
 }
 

@@ -7,7 +7,9 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use trunkline_admission::Permit;
-use trunkline_model::{Change, ChangeId, ObjectId, Page, RepoPath, Revision, Seq};
+use trunkline_model::{
+    Change, ChangeId, DraftChange, ObjectId, Page, RepoPath, Revision, Seq, VersionNumber,
+};
 use trunkline_protocol::{
     Error, FeedEvent, Freshness, LogRequest, ObjectRequester, PackedObject, RequestId, Result,
     Status, Stream, Summary,
@@ -15,7 +17,7 @@ use trunkline_protocol::{
 
 use crate::blame::BlameCache;
 use crate::draft_views::DraftViews;
-use crate::{HeldView, ReadService, RequestContext};
+use crate::{DraftService, HeldView, ReadService, RequestContext, Service};
 
 /// How often an idle stream checks that its token is still valid.
 const TOKEN_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,7 +31,7 @@ const CHANGES_PAGE_BYTES_MAX: usize = 2 << 20;
 
 /// Holds what all readers of a node share, and opens a [`Repo`] for each request.
 pub struct RepoFactory {
-    service: Arc<dyn ReadService>,
+    service: Arc<dyn Service>,
     pub(crate) blames: BlameCache,
     pub(crate) drafts: DraftViews,
     shutdown: CancellationToken,
@@ -37,7 +39,7 @@ pub struct RepoFactory {
 
 impl RepoFactory {
     /// Streams that are read through this factory's repos end at `shutdown`.
-    pub fn new(service: Arc<dyn ReadService>, shutdown: CancellationToken) -> Arc<Self> {
+    pub fn new(service: Arc<dyn Service>, shutdown: CancellationToken) -> Arc<Self> {
         Arc::new(RepoFactory {
             service,
             blames: BlameCache::default(),
@@ -67,6 +69,21 @@ impl Repo {
 
     pub(crate) fn service(&self) -> &dyn ReadService {
         &*self.node.service
+    }
+
+    /// The drafts and their reviews. Pass [`Self::context`] to each call.
+    pub fn drafts(&self) -> &dyn DraftService {
+        &*self.node.service
+    }
+
+    /// See [`DraftService::draft_changes`].
+    pub async fn draft_changes(
+        &self,
+        version: VersionNumber,
+        after: RepoPath,
+    ) -> Result<Page<DraftChange, RepoPath>> {
+        let _page = self.context.budget.reserve(CHANGES_PAGE_BYTES_MAX).await?;
+        self.drafts().draft_changes(&self.context, version, after).await
     }
 
     /// See [`ReadService::status`].

@@ -8,7 +8,8 @@ use trunkline_protocol::Result;
 use trunkline_repo::{DIFF_BYTES_PER_TEXT_BYTE, Repo};
 
 use crate::highlight::Passage;
-use crate::link::query_number;
+use crate::layout::other_fields;
+use crate::link::{query_number, with_query};
 use crate::text;
 
 /// No more of a file than this is read for a page.
@@ -38,18 +39,37 @@ pub(crate) fn lines_skipped(uri: &Uri) -> usize {
     query_number(uri, "from").map_or(0, |first| first.clamp(1, u32::MAX.into()) as usize - 1)
 }
 
-pub(crate) fn line_pager(skipped: usize, has_more: bool) -> Markup {
+pub(crate) fn line_pager(uri: &Uri, has_more: bool) -> Markup {
+    let skipped = lines_skipped(uri);
+    let after = |lines: usize| with_query(uri.path(), uri, &[("from", &(lines + 1).to_string())]);
     html! {
         @if skipped > 0 || has_more {
             .pager {
-                form { input name="from" placeholder="Start at line…" aria-label="Start at line" inputmode="numeric"; }
-                @if skipped > 0 {
-                    a.button href={ "?from=" (skipped.saturating_sub(PAGE_LINES) + 1) } { "Previous" }
+                form {
+                    (other_fields(uri, "from"))
+                    input name="from" placeholder="Start at line…" aria-label="Start at line" inputmode="numeric";
                 }
-                @if has_more { a.button rel="next" href={ "?from=" (skipped + PAGE_LINES + 1) } { "Next" } }
+                @if skipped > 0 { a.button href=(after(skipped.saturating_sub(PAGE_LINES))) { "Previous" } }
+                @if has_more { a.button rel="next" href=(after(skipped + PAGE_LINES)) { "Next" } }
             }
         }
     }
+}
+
+pub(crate) const SVG: &str = "image/svg+xml";
+
+/// The media type of a file whose name says that a browser can show it as an image.
+pub(crate) fn image_type(path: &RepoPath) -> Option<&'static str> {
+    Some(match text::extension(path).as_str() {
+        "png" => "image/png",
+        "jpg" | "jpeg" => "image/jpeg",
+        "gif" => "image/gif",
+        "webp" => "image/webp",
+        "avif" => "image/avif",
+        "ico" => "image/x-icon",
+        "svg" => SVG,
+        _ => return None,
+    })
 }
 
 pub(crate) fn mode_name(mode: Mode) -> &'static str {

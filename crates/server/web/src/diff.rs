@@ -1,4 +1,6 @@
-//! The lines in which two texts differ, with a few around them.
+//! The lines in which two texts differ, with a few around them, and the words in which lines differ.
+
+use std::ops::Range;
 
 use trunkline_admission::Budget;
 use trunkline_protocol::Result;
@@ -6,7 +8,19 @@ use trunkline_repo::{Hunk, diff_lines};
 
 use crate::text;
 
-const CONTEXT_LINES: usize = 3;
+/// A line with more marks than this was rewritten, and marking it would only add noise.
+const MARKS_MAX: usize = 8;
+
+/// Which part of a diff to show.
+#[derive(Clone, Copy)]
+pub(crate) struct Window {
+    /// How many lines of the diff come before this part.
+    pub(crate) skipped: usize,
+    /// The most lines to show.
+    pub(crate) limit: usize,
+    /// How many unchanged lines to show around a change.
+    pub(crate) context: usize,
+}
 
 /// A line's number in the old text and in the new. It has both if it did not change.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -20,6 +34,75 @@ pub(crate) struct Numbers {
 pub(crate) struct Stretch {
     pub(crate) numbers: Vec<Numbers>,
     pub(crate) lines: Vec<String>,
+    /// For each line, the ranges in which it differs from the line that stands beside it.
+    pub(crate) marks: Vec<Vec<Range<usize>>>,
+}
+
+impl Stretch {
+    /// The indexes of the old and the new line in each row of a side-by-side diff.
+    pub(crate) fn side_by_side(&self) -> Vec<[Option<usize>; 2]> {
+        let (mut rows, mut start) = (Vec::new(), 0);
+        let is_changed = |it: &Numbers| it.old.is_none() || it.new.is_none();
+        for run in self.numbers.chunk_by(|a, b| is_changed(a) && is_changed(b)) {
+            let indexes = |has_side: fn(&Numbers) -> bool| {
+                Vec::from_iter((start..).zip(run).filter(|it| has_side(it.1)).map(|it| it.0))
+            };
+            let sides = [indexes(|it| it.old.is_some()), indexes(|it| it.new.is_some())];
+            let row = |row| sides.each_ref().map(|side| side.get(row).copied());
+            rows.extend((0..sides[0].len().max(sides[1].len())).map(row));
+            start += run.len();
+        }
+        rows
+    }
+
+    fn mark_words(&mut self, budget: &Budget) -> Result<()> {
+        self.marks = vec![Vec::new(); self.lines.len()];
+        for row in self.side_by_side() {
+            if let [Some(old), Some(new)] = row
+                && old != new
+            {
+                [self.marks[old], self.marks[new]] =
+                    differing_words([&self.lines[old], &self.lines[new]], budget)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The ranges in which two lines differ. There are none if the lines have little in common.
+fn differing_words(lines: [&str; 2], budget: &Budget) -> Result<[Vec<Range<usize>>; 2]> {
+    let words = lines.map(words);
+    // Shown lines hold no newline, so the diff of lines can compare words.
+    let [old, new] = [0, 1].map(|side| {
+        String::from_iter(words[side].iter().flat_map(|word| [&lines[side][word.clone()], "\n"]))
+    });
+    let mut marks = [Vec::<Range<usize>>::new(), Vec::new()];
+    for hunk in diff_lines(old.as_bytes(), new.as_bytes(), budget)? {
+        for (side, run) in [hunk.before, hunk.after].into_iter().enumerate() {
+            let run = &words[side][run.start as usize..run.end as usize];
+            let (Some(first), Some(last)) = (run.first(), run.last()) else { continue };
+            // Two marks with one space or sign between them read better as one.
+            let earlier = marks[side].pop_if(|mark| mark.end + 1 >= first.start);
+            marks[side].push(earlier.map_or(first.start, |mark| mark.start)..last.end);
+        }
+    }
+    let is_rewritten = |side: usize| {
+        3 * marks[side].iter().map(Range::len).sum::<usize>() > 2 * lines[side].trim().len()
+    };
+    let is_noise =
+        marks.iter().any(|it| it.len() > MARKS_MAX) || is_rewritten(0) && is_rewritten(1);
+    Ok(if is_noise { Default::default() } else { marks })
+}
+
+/// Splits a line into runs of letters and digits, and single other characters.
+fn words(line: &str) -> Vec<Range<usize>> {
+    let (mut words, mut is_in_word) = (Vec::<Range<usize>>::new(), false);
+    for (start, letter) in line.char_indices() {
+        let was_in_word = std::mem::replace(&mut is_in_word, letter.is_alphanumeric());
+        let earlier = words.pop_if(|_| was_in_word && is_in_word);
+        words.push(earlier.map_or(start, |word| word.start)..start + letter.len_utf8());
+    }
+    words
 }
 
 /// A part of a diff.
@@ -32,12 +115,10 @@ pub(crate) struct Excerpt {
     pub(crate) removed: u32,
 }
 
-/// Up to `limit` lines of the diff, after the first `skipped`.
 pub(crate) fn excerpt(
     old: &[u8],
     new: &[u8],
-    skipped: usize,
-    limit: usize,
+    Window { skipped, limit, context }: Window,
     budget: &Budget,
 ) -> Result<Excerpt> {
     let hunks = diff_lines(old, new, budget)?;
@@ -48,7 +129,7 @@ pub(crate) fn excerpt(
     };
     let (mut old_line, mut new_line) = (line_reader(old), line_reader(new));
     let old_count = old.split_inclusive(|byte| *byte == b'\n').count();
-    let mut rows = rows(hunks, old_count).skip(skipped);
+    let mut rows = rows(hunks, old_count, context).skip(skipped);
     for (follows_gap, numbers) in rows.by_ref().take(limit) {
         if follows_gap || excerpt.stretches.is_empty() {
             excerpt.stretches.push(Stretch::default());
@@ -69,6 +150,7 @@ pub(crate) fn excerpt(
         stretch.lines.push(line);
     }
     excerpt.has_more = rows.next().is_some();
+    excerpt.stretches.iter_mut().try_for_each(|stretch| stretch.mark_words(budget))?;
     Ok(excerpt)
 }
 
@@ -79,14 +161,18 @@ fn line_reader<'a>(text: &'a [u8]) -> impl FnMut(usize) -> &'a [u8] {
 }
 
 /// Each line to show, and whether lines were left out before it.
-fn rows(hunks: Vec<Hunk>, old_count: usize) -> impl Iterator<Item = (bool, Numbers)> {
+fn rows(
+    hunks: Vec<Hunk>,
+    old_count: usize,
+    context: usize,
+) -> impl Iterator<Item = (bool, Numbers)> {
     let (mut hunks, mut shown_to) = (hunks.into_iter().peekable(), 0);
     let rows_of_next_hunk = move || {
         let hunk = hunks.next()?;
         let [old, new] = [hunk.before, hunk.after].map(|it| it.start as usize..it.end as usize);
-        let start = old.start.saturating_sub(CONTEXT_LINES).max(shown_to);
+        let start = old.start.saturating_sub(context).max(shown_to);
         let next_start = hunks.peek().map_or(old_count, |next| next.before.start as usize);
-        let (follows_gap, end) = (start > shown_to, next_start.min(old.end + CONTEXT_LINES));
+        let (follows_gap, end) = (start > shown_to, next_start.min(old.end + context));
         shown_to = end;
         let same = |(old, new): (usize, usize)| Numbers { old: Some(old + 1), new: Some(new + 1) };
         let rows = ((start..old.start).zip(new.start - (old.start - start)..).map(same))
@@ -102,6 +188,24 @@ fn rows(hunks: Vec<Hunk>, old_count: usize) -> impl Iterator<Item = (bool, Numbe
 mod tests {
     use super::*;
 
+    const WINDOW: Window = Window { skipped: 0, limit: 100, context: 3 };
+
+    #[test]
+    fn changed_lines_stand_side_by_side_with_their_changed_words_marked() {
+        let old = "same\nlet größe = area(1);\nentirely other\ngone\nsame\n";
+        let new = "same\nlet größe = volume(1, 2);\nnothing in common\nsame\n";
+        let found = excerpt(old.as_bytes(), new.as_bytes(), WINDOW, &Budget::unlimited()).unwrap();
+        let stretch = &found.stretches[0];
+        let marked = |index: usize| {
+            let marks = stretch.marks[index].iter().map(|it| &stretch.lines[index][it.clone()]);
+            Vec::from_iter(marks).join("|")
+        };
+        let rows = stretch.side_by_side().into_iter().map(|row| row.map(|side| side.map(marked)));
+        let rows = rows.map(|row| row.map(|side| side.unwrap_or("none".to_owned())));
+        let expected = [["", ""], ["area", "volume|, 2"], ["", ""], ["", "none"], ["", ""]];
+        assert_eq!(Vec::from_iter(rows), expected);
+    }
+
     #[test]
     fn every_row_is_the_line_that_its_numbers_name() {
         let text = |lines: &[u32]| String::from_iter(lines.iter().map(|line| format!("{line}\n")));
@@ -111,7 +215,7 @@ mod tests {
             let all = Vec::from_iter(0..12);
             for (old, new) in [(&all, &some), (&some, &all)] {
                 let found =
-                    excerpt(text(old).as_bytes(), text(new).as_bytes(), 0, 100, &budget).unwrap();
+                    excerpt(text(old).as_bytes(), text(new).as_bytes(), WINDOW, &budget).unwrap();
                 let rows = found.stretches.iter().flat_map(|it| it.numbers.iter().zip(&it.lines));
                 for (numbers, line) in rows.clone() {
                     for (number, lines) in [(numbers.old, old), (numbers.new, new)] {

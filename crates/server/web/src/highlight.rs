@@ -6,6 +6,7 @@
 //! colours, a line at a time. Whatever it has not answered is shown plain.
 
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -81,22 +82,32 @@ impl Colours {
         Colours { answer, used: 0 }
     }
 
-    pub(crate) fn paint(&mut self, line: &str) -> Markup {
+    /// Colours the next line. `marks` are sorted ranges of it that a diff points out.
+    pub(crate) fn paint(&mut self, line: &str, marks: &[Range<usize>]) -> Markup {
         let mut answers =
             serde_json::Deserializer::from_slice(&self.answer[self.used..]).into_iter();
         let spans: Spans = answers.next().and_then(Result::ok).unwrap_or_default();
         self.used += answers.byte_offset();
-        let mut rest = line;
-        let pieces = Vec::from_iter(spans.into_iter().map_while(|(length, class)| {
-            let piece;
-            (piece, rest) = rest.split_at_checked(length)?;
-            Some((piece, class.and_then(|class| CLASSES.get(class))))
-        }));
-        html! {
-            @for (piece, class) in pieces {
-                @if let Some((_, class)) = class { span class=(class) { (piece) } } @else { (piece) }
+        let (mut pieces, mut start) = (Vec::new(), 0);
+        for (length, class) in spans.into_iter().chain([(line.len(), None)]) {
+            let end = line.floor_char_boundary(length.saturating_add(start));
+            // A span is cut wherever a mark begins or ends.
+            let edges = marks.iter().flat_map(|mark| [mark.start, mark.end]);
+            for edge in edges.filter(|edge| *edge < end).chain([end]) {
+                if edge > start {
+                    let is_marked = marks.iter().any(|mark| mark.contains(&start));
+                    let class = class.and_then(|class| CLASSES.get(class)).map(|(_, class)| class);
+                    pieces.push((&line[start..edge], class, is_marked));
+                    start = edge;
+                }
             }
-            (rest)
+        }
+        html! {
+            @for (piece, class, is_marked) in pieces {
+                @if is_marked { mark class=[class] { (piece) } }
+                @else if let Some(class) = class { span class=(class) { (piece) } }
+                @else { (piece) }
+            }
         }
     }
 }

@@ -3,15 +3,15 @@
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::{Html, IntoResponse, Response};
-use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
+use http::{HeaderValue, Uri};
 use maud::{DOCTYPE, Markup, html};
 use trunkline_http::ApiResult;
 use trunkline_model::Seq;
 use trunkline_protocol::{Error, ErrorCode};
 use trunkline_repo::Repo;
 
-use crate::link::{Place, link};
+use crate::link::{Place, changed_query, encode, link, query, review_link, with_query};
 use crate::text;
 
 /// For answers that do not set their own. The server adds `nosniff` to every answer.
@@ -30,6 +30,7 @@ const HEADERS: [(&str, &str); 5] = [
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Section {
     Timeline,
+    Drafts,
     Files,
     Cluster,
 }
@@ -57,6 +58,7 @@ fn document(title: &str, bar: Markup, content: Markup) -> Markup {
 pub(crate) fn page(repo: &Repo, section: Section, title: &str, content: Markup) -> ApiResult {
     let sections = [
         (Section::Timeline, "/", "Timeline"),
+        (Section::Drafts, "/drafts", "Drafts"),
         (Section::Files, "/tree/head", "Files"),
         (Section::Cluster, "/cluster", "Cluster"),
     ];
@@ -78,21 +80,25 @@ pub(crate) fn fragment(markup: Markup) -> ApiResult {
     Ok(Html(markup.into_string()).into_response())
 }
 
-/// The path, its pages (`current` among them), and a way to another number.
+/// The path, its pages (`current` among them), and a way to another revision.
 pub(crate) fn place_bar(place: &Place, current: &str, is_file: bool) -> Markup {
-    let tabs = [("tree", if is_file { "File" } else { "Folder" }), ("log", "History")];
-    let tabs = tabs.into_iter().chain(is_file.then_some(("blame", "Blame")));
+    let mut tabs = vec![("tree", if is_file { "File" } else { "Folder" })];
+    if place.at.version().is_none() {
+        tabs.push(("log", "History"));
+        tabs.extend(is_file.then_some(("blame", "Blame")));
+    }
     html! {
         .bar {
             (place.breadcrumbs())
             form.at action="/go" {
                 input type="hidden" name="to" value=(place.when(Seq::ZERO).link(current));
-                label { "at " input name="at" value=(place.at) inputmode="numeric" required; }
+                label { "at " input name="at" value=(place.at) required; }
             }
             nav.tabs {
                 @for (page, name) in tabs {
                     a href=(place.link(page)) aria-current=[(page == current).then_some("page")] { (name) }
                 }
+                @if let Some(version) = place.at.version() { a href=(review_link(version)) { "Review" } }
                 @if is_file { a href=(place.link("raw")) { "Download" } }
             }
         }
@@ -100,19 +106,29 @@ pub(crate) fn place_bar(place: &Place, current: &str, is_file: bool) -> Markup {
 }
 
 /// For a list that is too long for one page: a way to any part of it, and to the next.
-pub(crate) fn pager(place: &Place, page: &str, after: &[u8], next: Option<&[u8]>) -> Markup {
-    let first = place.link(page);
+pub(crate) fn pager(address: &str, uri: &Uri, next: Option<&[u8]>) -> Markup {
+    let is_first = query(uri, "after").is_empty();
     html! {
-        @if next.is_some() || !after.is_empty() {
+        @if next.is_some() || !is_first {
             .pager {
-                form action=(first) {
+                form action=(address) {
+                    (other_fields(uri, "after"))
                     input name="after" placeholder="Skip to names after…" aria-label="Skip to names after";
                 }
-                @if !after.is_empty() { a.button href=(first) { "First" } }
+                @if !is_first { a.button href=(with_query(address, uri, &[("after", "")])) { "First" } }
                 @if let Some(next) = next {
-                    a.button rel="next" href={ (first) "?after=" (crate::link::encode(next)) } { "Next" }
+                    a.button rel="next" href=(with_query(address, uri, &[("after", &encode(next))])) { "Next" }
                 }
             }
+        }
+    }
+}
+
+/// Makes a form that sets one value of the query keep the others.
+pub(crate) fn other_fields(uri: &Uri, own_name: &str) -> Markup {
+    html! {
+        @for (name, value) in changed_query(uri, &[(own_name, "")]) {
+            input type="hidden" name=(name) value=(String::from_utf8_lossy(&value));
         }
     }
 }
@@ -152,7 +168,7 @@ fn error_page(error: &Error) -> Markup {
         .notice {
             h1 { (title) }
             @if error.code == ErrorCode::Unauthenticated {
-                p { "Open the link that " code { "trunkline up" } " prints, or paste any token. Here it can only read." }
+                p { "Open the link that " code { "trunkline up" } " prints, or paste a token. To review drafts, use a token that may land." }
                 // The field has no name, so without the script the token goes nowhere.
                 form #sign-in {
                     input type="password" autocomplete="off" placeholder="tl1.…" aria-label="Token" required autofocus;

@@ -1,20 +1,24 @@
 //! The web view: pages rendered on the node, with one stylesheet and one small script.
 //!
-//! - `pages` has a file for each page. Their addresses (`link`) name trunk numbers, so what a link
-//!   shows never changes.
+//! - `pages` has a file for each page. Their addresses (`link`) name trunk numbers and versions of
+//!   drafts, so the files that a link shows never change.
+//! - Lands and drafts share their diffs: `edits` reads and compares files, and `diff_view` shows them.
 //! - Every page needs a token. A browser holds its token encrypted in a cookie, which
-//!   only these routes open (`session`).
-//! - Repository content is never trusted. It enters a page only through `maud`, which escapes it,
-//!   under a policy that runs no script but ours (`layout`). Grammars meet it in a process of their
+//!   only these routes open. To write, it needs a second secret as well (`session`).
+//! - Repository content is never trusted. It enters a page only through `maud`, which escapes it, or `markdown`,
+//!   and under a policy that runs no script but ours (`layout`). Grammars meet it in a process of their
 //!   own (`highlight`).
 //! - A page shows a bounded part of anything, and is charged as a history query, so that browsing
 //!   cannot take a node from its main job.
 
 mod code;
 mod diff;
+mod diff_view;
+mod edits;
 mod highlight;
 mod layout;
 mod link;
+mod markdown;
 mod pages;
 mod plot;
 mod session;
@@ -34,7 +38,7 @@ use trunkline_admission::Workload;
 use trunkline_auth::{KeyError, ListenConfig, TokenCipher};
 use trunkline_http::AuthLayer;
 
-use crate::pages::{change, cluster, file, history, tree};
+use crate::pages::{change, cluster, drafts, file, history, review, tree};
 use crate::session::Sessions;
 use crate::survey::Survey;
 
@@ -77,11 +81,16 @@ fn router(auth: &AuthLayer, web: Arc<Web>) -> Router {
         .route("/tree/{*place}", page(get(tree::tree)))
         .route("/blame/{*place}", page(get(file::blame)))
         .route("/raw/{*place}", read(get(file::raw)))
+        .route("/image/{*place}", read(get(file::image)))
+        .route("/drafts", page(get(drafts::drafts)))
+        .route("/draft/{*id}", read(get(drafts::newest)))
+        .route("/review/{*place}", page(get(review::review)))
+        .route("/act/{version}", auth.protect_review(post(review::actions::act)))
         .route("/cluster", page(get(cluster::page)))
         .route("/live/cluster", page(get(cluster::live)))
         .route("/live/timeline", page(get(history::live)))
         .route("/go", read(get(tree::go)))
-        .route("/sign-in", read(post(session::sign_in)))
+        .route(session::SIGN_IN, read(post(session::sign_in)))
         .route("/sign-out", post(session::sign_out).with_state(web.clone()))
         .route("/web.css", asset("text/css", include_str!("../assets/web.css")))
         .route("/web.js", asset("text/javascript", include_str!("../assets/web.js")))

@@ -1,4 +1,4 @@
-//! Addresses: `/PAGE/NUMBER/PATH`, where a path is any bytes.
+//! Addresses: `/PAGE/REVISION/PATH`, where a path is any bytes.
 
 use axum::extract::FromRequestParts;
 use axum::response::{IntoResponse, Redirect, Response};
@@ -7,7 +7,7 @@ use http::request::Parts;
 use maud::{Markup, html};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use trunkline_http::ApiError;
-use trunkline_model::{RepoPath, Seq};
+use trunkline_model::{RepoPath, Revision, Seq, VersionNumber};
 use trunkline_protocol::{Error, Freshness, Result};
 use trunkline_repo::Repo;
 
@@ -15,21 +15,29 @@ use crate::text;
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
 
-/// A path at a number that has landed.
+/// A path at a trunk number or in a version of a draft.
 #[derive(Clone)]
 pub(crate) struct Place {
-    pub(crate) at: Seq,
+    pub(crate) at: Revision,
     pub(crate) path: RepoPath,
 }
 
 impl Place {
-    pub(crate) fn root(at: Seq) -> Self {
-        Place { at, path: RepoPath::root() }
+    pub(crate) fn root(at: impl Into<Revision>) -> Self {
+        Place { at: at.into(), path: RepoPath::root() }
     }
 
     /// The same path at another number.
     pub(crate) fn when(&self, at: Seq) -> Self {
-        Place { at, path: self.path.clone() }
+        Place { at: at.into(), path: self.path.clone() }
+    }
+
+    /// The trunk number, for a page that shows history.
+    pub(crate) fn seq(&self) -> Result<Seq> {
+        match self.at {
+            Revision::Trunk(seq) => Ok(seq),
+            _ => Err(Error::invalid("a draft has no history of its own; use a trunk number")),
+        }
     }
 
     pub(crate) fn link(&self, page: &str) -> String {
@@ -65,11 +73,12 @@ impl Place {
         let path = RepoPath::file_or_folder(Vec::from_iter(percent_decode_str(path)))?;
         let head = repo.head(Seq::ZERO, Freshness::Known).await?;
         if number == "head" {
-            return Ok(Err(Redirect::temporary(&Place { at: head, path }.link(page))));
+            return Ok(Err(Redirect::temporary(&Place { at: head.into(), path }.link(page))));
         }
-        let at: Seq = number.parse().map_err(|_| Error::invalid("that is not a trunk number"))?;
-        if at > head && at > repo.head(head, Freshness::Confirmed).await? {
-            return Err(Error::not_found(format!("nothing has landed as {at} yet")));
+        let at: Revision = number.parse().map_err(|cause| Error::invalid(format!("{cause}")))?;
+        let seq = at.trunk_seq();
+        if seq > head && seq > repo.head(head, Freshness::Confirmed).await? {
+            return Err(Error::not_found(format!("nothing has landed as {seq} yet")));
         }
         Ok(Ok(Place { at, path }))
     }
@@ -80,7 +89,7 @@ impl<S: Sync> FromRequestParts<S> for Place {
     type Rejection = Response;
 
     async fn from_request_parts(head: &mut Parts, _: &S) -> Result<Self, Response> {
-        let repo = head.extensions.get().expect("pages are behind the gate");
+        let repo = head.extensions.get().expect("admission has opened the repository");
         let found = Place::of(repo, &head.uri).await;
         found
             .map_err(|error| ApiError::from(error).into_response())?
@@ -88,8 +97,32 @@ impl<S: Sync> FromRequestParts<S> for Place {
     }
 }
 
-pub(crate) fn link(page: &str, at: Seq, path: &[u8]) -> String {
-    format!("/{page}/{at}{}{}", if path.is_empty() { "" } else { "/" }, encode(path))
+pub(crate) fn link(page: &str, at: impl Into<Revision>, path: &[u8]) -> String {
+    format!("/{page}/{}{}{}", at.into(), if path.is_empty() { "" } else { "/" }, encode(path))
+}
+
+pub(crate) fn review_link(version: VersionNumber) -> String {
+    format!("/review/{version}")
+}
+
+/// The parts of a query that pages know. A link keeps them when it changes one of them.
+const QUERY_NAMES: [&str; 9] =
+    ["state", "author", "reviewer", "path", "against", "view", "lines", "after", "from"];
+
+/// The query of `uri` with some values replaced. An empty value removes its name.
+pub(crate) fn changed_query(uri: &Uri, changes: &[(&str, &str)]) -> Vec<(&'static str, Vec<u8>)> {
+    let value = |name| match changes.iter().find(|(changed, _)| *changed == name) {
+        Some((_, value)) => Vec::from_iter(percent_decode_str(value)),
+        None => query(uri, name),
+    };
+    QUERY_NAMES.into_iter().map(|name| (name, value(name))).filter(|it| !it.1.is_empty()).collect()
+}
+
+/// `address` with the query of `uri`, in which some values are replaced by percent-encoded ones.
+pub(crate) fn with_query(address: &str, uri: &Uri, changes: &[(&str, &str)]) -> String {
+    let pairs = changed_query(uri, changes).into_iter();
+    let pairs = Vec::from_iter(pairs.map(|(name, value)| format!("{name}={}", encode(&value))));
+    if pairs.is_empty() { address.to_owned() } else { format!("{address}?{}", pairs.join("&")) }
 }
 
 pub(crate) fn encode(bytes: &[u8]) -> String {
@@ -101,6 +134,10 @@ pub(crate) fn query(uri: &Uri, name: &str) -> Vec<u8> {
     let mut pairs = uri.query().unwrap_or_default().split('&');
     let value = pairs.find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='));
     percent_decode_str(&value.unwrap_or_default().replace('+', " ")).collect()
+}
+
+pub(crate) fn query_text(uri: &Uri, name: &str) -> Option<String> {
+    String::from_utf8(query(uri, name)).ok().filter(|text| !text.is_empty())
 }
 
 pub(crate) fn query_number(uri: &Uri, name: &str) -> Option<u64> {

@@ -1,8 +1,13 @@
 //! Signing in, and the cookie.
 //!
 //! A browser sends a host's cookies to all its ports, so the cookie must not be the token. It is the
-//! token encrypted by this node, which opens it for `GET`s of pages and for nothing else. The server then
-//! checks the token as it does any other, so expiry and revocation apply.
+//! token encrypted by this node, and by itself it can only read pages. The server checks the token
+//! inside as it does any other, so expiry and revocation apply.
+//!
+//! A request that writes must also carry the session's *write key* in a header. Signing in gives that
+//! key to the script, which keeps it in storage that only pages of this host and port can read.
+//! Another site can neither read the key nor set the header, so it cannot forge a vote. Whoever has
+//! only the cookie cannot vote either.
 
 use axum::Extension;
 use axum::extract::{Request, State};
@@ -17,9 +22,18 @@ use trunkline_repo::Repo;
 
 use crate::Site;
 
+pub(crate) const SIGN_IN: &str = "/sign-in";
 const COOKIE_LIFETIME_S: u64 = 30 * 24 * 3600;
 /// Browsers drop a longer one without a word.
 const COOKIE_BYTES_MAX: usize = 4000;
+
+const WRITE_KEY_HEADER: &str = "trunkline-write-key";
+
+#[derive(Clone, Copy, PartialEq)]
+enum Access {
+    Read,
+    Write,
+}
 
 pub(crate) struct Sessions {
     cipher: TokenCipher,
@@ -39,12 +53,15 @@ impl Sessions {
         format!("{name}={value}; Path=/; Max-Age={lifetime_s}; HttpOnly; SameSite=Lax{secure}")
     }
 
-    fn authorization(&self, headers: &HeaderMap) -> Option<HeaderValue> {
+    fn authorization(&self, headers: &HeaderMap, access: Access) -> Option<HeaderValue> {
         let lines =
             headers.get_all(COOKIE).iter().filter_map(|line| str::from_utf8(line.as_bytes()).ok());
         let mut cookies = lines.flat_map(|line| line.split(';'));
+        let write_key = headers.get(WRITE_KEY_HEADER).and_then(|key| key.to_str().ok());
         let token = cookies.find_map(|cookie| {
-            self.cipher.decrypt(cookie.trim().strip_prefix(&self.cookie_name)?.strip_prefix('=')?)
+            let value = cookie.trim().strip_prefix(&self.cookie_name)?.strip_prefix('=')?;
+            let is_allowed = access == Access::Read || self.cipher.is_signed(value, write_key?);
+            self.cipher.decrypt(value).filter(|_| is_allowed)
         })?;
         format!("Bearer {token}").try_into().ok()
     }
@@ -52,22 +69,26 @@ impl Sessions {
 
 /// Shows the server the token in the cookie.
 pub(crate) async fn show_token(State(web): Site, mut request: Request, next: Next) -> Response {
-    if request.method() == Method::GET
-        && let Some(authorization) = web.sessions.authorization(request.headers())
+    let access = if request.method() == Method::GET { Access::Read } else { Access::Write };
+    // Otherwise a session could renew itself for ever.
+    if request.uri().path() != SIGN_IN
+        && let Some(authorization) = web.sessions.authorization(request.headers(), access)
     {
         request.headers_mut().entry(AUTHORIZATION).or_insert(authorization);
     }
     next.run(request).await
 }
 
-/// The token comes in `Authorization`, which another site cannot make a browser send.
+/// The token comes in `Authorization`, which another site cannot make a browser send. The
+/// answer is the write key.
 pub(crate) async fn sign_in(State(web): Site, Extension(repo): Extension<Repo>) -> ApiResult {
     let encrypted = web.sessions.cipher.encrypt(&repo.context().caller().token);
     if encrypted.len() > COOKIE_BYTES_MAX {
         let message = "the token is too long for a browser to keep; use one with fewer paths";
         return Err(Error::too_large(message).into());
     }
-    Ok([(SET_COOKIE, web.sessions.cookie(&encrypted, COOKIE_LIFETIME_S))].into_response())
+    let cookie = web.sessions.cookie(&encrypted, COOKIE_LIFETIME_S);
+    Ok(([(SET_COOKIE, cookie)], web.sessions.cipher.sign(&encrypted)).into_response())
 }
 
 pub(crate) async fn sign_out(State(web): Site) -> impl IntoResponse {

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
-use trunkline_model::Timestamp;
+use trunkline_model::{RepoPath, Timestamp};
 
 const LINE_BYTES_MAX: usize = 1000;
 /// The last second of the year 9999.
@@ -48,6 +48,12 @@ pub(crate) fn lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> + Clone {
 /// The first line of a message, or of a name.
 pub(crate) fn subject(message: &str) -> String {
     line(lines(message.as_bytes()).next().unwrap_or_default())
+}
+
+/// What follows the last dot of a path, in lower case.
+pub(crate) fn extension(path: &RepoPath) -> String {
+    let path = name(path.as_bytes());
+    path.rsplit_once('.').map_or("", |(_, extension)| extension).to_ascii_lowercase()
 }
 
 pub(crate) fn is_binary(bytes: &[u8]) -> bool {

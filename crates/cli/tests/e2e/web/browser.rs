@@ -1,7 +1,9 @@
 //! Headless Chromium, driven through ChromeDriver's WebDriver protocol.
 
+use std::path::Path;
 use std::process::Stdio;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, Running, needs, wait_until};
@@ -117,12 +119,34 @@ impl<'a> Browser<'a> {
         self.post(&(self.element(selector) + "/click"), json!({}));
     }
 
+    /// Signs in with another token, and waits until the page is shown again for `name`.
+    pub fn sign_in(&self, token: &str, name: &str) {
+        self.eval(&format!("location.hash = 'token={token}'"));
+        self.wait_for(".who", name);
+        wait_until("the page has loaded", || self.eval("document.readyState") == "complete");
+    }
+
+    /// Saves a picture of the page in the folder that `TRUNKLINE_SCREENSHOTS` names, if it is set.
+    pub fn screenshot(&self, name: &str) {
+        let Some(folder) = std::env::var_os("TRUNKLINE_SCREENSHOTS") else { return };
+        let params = json!({"captureBeyondViewport": true});
+        let command = json!({"cmd": "Page.captureScreenshot", "params": params});
+        let picture = self.post("/goog/cdp/execute", command);
+        let picture = BASE64_STANDARD.decode(picture["data"].as_str().unwrap()).unwrap();
+        std::fs::write(Path::new(&folder).join(format!("{name}.png")), picture).unwrap();
+    }
+
     /// Fills a field, and presses Enter.
     #[track_caller]
     pub fn enter(&self, selector: &str, text: &str) {
+        self.type_into(selector, &format!("{text}\u{e007}"));
+    }
+
+    #[track_caller]
+    pub fn type_into(&self, selector: &str, text: &str) {
         let field = self.element(selector);
         self.post(&format!("{field}/clear"), json!({}));
-        self.post(&format!("{field}/value"), json!({"text": format!("{text}\u{e007}")}));
+        self.post(&format!("{field}/value"), json!({"text": text}));
     }
 
     /// `light` or `dark`, as the system's setting.

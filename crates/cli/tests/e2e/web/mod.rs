@@ -2,6 +2,7 @@
 
 mod browser;
 mod in_browser;
+mod review;
 
 use serde_json::json;
 use trunkline_client::{Client, Config};
@@ -28,7 +29,16 @@ fn the_cookie_reads_pages_and_can_do_nothing_else() {
         };
 
         let forged = format!("{}={token}", cookie.split_once('=').unwrap().0);
-        let pages = ["/", "/log/1", "/change/1", "/tree/1/a", "/blame/1/a", "/raw/1/a", "/cluster"];
+        let pages = [
+            "/",
+            "/log/1",
+            "/change/1",
+            "/tree/1/a",
+            "/blame/1/a",
+            "/raw/1/a",
+            "/cluster",
+            "/drafts",
+        ];
         for page in pages.into_iter().chain(["/live/cluster", "/live/timeline"]) {
             assert_eq!(ask(page, cookie, &[]).status, 200, "{page}");
             for wrong in ["a=b", &forged, &cookie[..cookie.len() - 4]] {

@@ -10,7 +10,7 @@ use http::Uri;
 use http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use maud::{Markup, html};
 use trunkline_http::ApiResult;
-use trunkline_model::FileEntry;
+use trunkline_model::{FileEntry, Mode};
 use trunkline_protocol::{Blame, BlameRequest, Error, Result};
 use trunkline_repo::Repo;
 
@@ -18,8 +18,8 @@ use super::files_at;
 use crate::code::{self, PAGE_LINES, TEXT_BYTES_MAX, line_pager, mode_tag};
 use crate::highlight::{Colours, question};
 use crate::layout::{self, Section, place_bar};
-use crate::link::{Place, link};
-use crate::{Site, Web, text};
+use crate::link::{Place, link, query};
+use crate::{Site, Web, markdown, text};
 
 pub(crate) async fn blame(
     State(web): Site,
@@ -28,17 +28,27 @@ pub(crate) async fn blame(
     uri: Uri,
 ) -> ApiResult {
     let file = file_at(&repo, &place).await?;
-    let blame = repo.blame(BlameRequest { at: place.at, path: place.path.clone() }).await?;
+    let blame = repo.blame(BlameRequest { at: place.seq()?, path: place.path.clone() }).await?;
     show(&web, repo, place, file, Some(blame), &uri).await
 }
 
 /// Always a download, of no type that a browser would run or show.
 pub(crate) async fn raw(place: Place, Extension(repo): Extension<Repo>) -> ApiResult {
-    let file = file_at(&repo, &place).await?;
+    download(&repo, &place, "application/octet-stream").await
+}
+
+/// For `img` elements, in which a browser runs no script. Opened by itself, an image is a download too.
+pub(crate) async fn image(place: Place, Extension(repo): Extension<Repo>) -> ApiResult {
+    let not_image = || Error::not_found(format!("{:?} is not named like an image", place.path));
+    download(&repo, &place, code::image_type(&place.path).ok_or_else(not_image)?).await
+}
+
+async fn download(repo: &Repo, place: &Place, media_type: &str) -> ApiResult {
+    let file = file_at(repo, place).await?;
     let headers = [
-        (CONTENT_TYPE, "application/octet-stream"),
+        (CONTENT_TYPE, media_type),
         (CONTENT_DISPOSITION, "attachment"),
-        (CONTENT_SECURITY_POLICY, "default-src 'none'; sandbox"),
+        (CONTENT_SECURITY_POLICY, "default-src 'none'; style-src 'unsafe-inline'; sandbox"),
     ];
     let body = Body::from_stream(repo.read_file(file).await?);
     Ok((headers, [(CONTENT_LENGTH, file.size)], body).into_response())
@@ -59,7 +69,17 @@ pub(super) async fn show(
 ) -> ApiResult {
     let (bytes, skipped) = (code::read_start(&repo, file).await?, code::lines_skipped(uri));
     let (is_binary, path) = (text::is_binary(&bytes), place.path.clone());
-    let budget = repo.context().budget.clone();
+    let (budget, uri) = (repo.context().budget.clone(), uri.clone());
+    let is_plain_file = blame.is_none() && file.mode == Mode::File;
+    let is_image = is_plain_file && code::image_type(&path).is_some();
+    let is_document = is_plain_file && !is_binary && markdown::fits(&path, file);
+    if is_document && query(&uri, "view") != b"source" {
+        let render = move || {
+            let content = html! { (place_bar(&place, "tree", true)) (document(&place, &bytes)) };
+            layout::page(&repo, Section::Files, &place.title(), content)
+        };
+        return budget.compute(render).await?;
+    }
     let cut = move || {
         let all = text::lines(if is_binary { b"" } else { &bytes });
         let lines = all.clone().skip(skipped).take(PAGE_LINES).map(text::line);
@@ -70,7 +90,7 @@ pub(super) async fn show(
     let mut colours =
         if is_binary { Colours::default() } else { Colours::of(&web.highlighters, question).await };
     let render = move || {
-        let pager = line_pager(skipped, skipped + PAGE_LINES < line_count);
+        let pager = line_pager(&uri, skipped + PAGE_LINES < line_count);
         let content = html! {
             (place_bar(&place, if blame.is_some() { "blame" } else { "tree" }, true))
             section.card {
@@ -83,15 +103,17 @@ pub(super) async fn show(
                     } @else {
                         span { (text::count(line_count as u64, "line")) }
                     }
+                    @if is_document { a.counts href=(place.link("tree")) { "Preview" } }
                 }
-                @if is_binary { p.empty { "This is a binary file." } }
+                @if is_image { .images { figure { img src=(place.link("image")) alt="The file as an image"; } } }
+                @else if is_binary { p.empty { "This is a binary file." } }
                 .code { table {
                     @for (index, line) in (skipped..).zip(&passage.lines) {
                         @let writer = blame.as_ref().map(|blame| writer(blame, index, skipped));
                         tr id={ "L" (index + 1) } .run[matches!(writer, Some(Some(_)))] {
                             @if let Some(writer) = writer { td.writer { (writer.unwrap_or_default()) } }
                             th { a href={ "#L" (index + 1) } { (index + 1) } }
-                            td.line { (colours.paint(line)) }
+                            td.line { (colours.paint(line, &[])) }
                         }
                     }
                 } }
@@ -101,6 +123,19 @@ pub(super) async fn show(
         layout::page(&repo, Section::Files, &place.title(), content)
     };
     budget.compute(render).await?
+}
+
+/// A Markdown file as it is meant to be read. This blocks.
+pub(super) fn document(place: &Place, source: &[u8]) -> Markup {
+    html! {
+        section.card.document {
+            .caption {
+                span { (text::name(place.path.elements().next_back().unwrap_or_default())) }
+                a.counts href={ (place.link("tree")) "?view=source" } { "Source" }
+            }
+            (markdown::document(source, place))
+        }
+    }
 }
 
 /// The land that wrote a line, unless it also wrote the one above it on this page.

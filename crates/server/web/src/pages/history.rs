@@ -50,6 +50,7 @@ async fn newest(repo: &Repo, head: Seq, seen: Seq) -> Result<Markup> {
 }
 
 pub(crate) async fn log(place: Place, Extension(repo): Extension<Repo>) -> ApiResult {
+    let seq = place.seq()?;
     let revisions = repo.path_history(request(&place)).await?;
     // Before a rename, the history goes on under the old name.
     let source = revisions.last().and_then(|it| Some((it.summary.seq, it.source.clone()?)));
@@ -58,7 +59,7 @@ pub(crate) async fn log(place: Place, Extension(repo): Extension<Repo>) -> ApiRe
     let content = html! {
         (place_bar(&place, "log", is_file))
         @if lands.is_empty() { p.empty { "No land up to " (place.at) " touched this." } }
-        (list(&place, &lands, place.at))
+        (list(&place, &lands, seq))
         @if let Some((seq, path)) = source {
             .pager {
                 a.button rel="next" href=(link("log", Seq(seq.0 - 1), path.as_bytes())) {
@@ -74,7 +75,7 @@ pub(crate) async fn log(place: Place, Extension(repo): Extension<Repo>) -> ApiRe
 }
 
 fn request(place: &Place) -> LogRequest {
-    LogRequest { from: place.at, path: place.path.clone(), limit: PAGE_LANDS }
+    LogRequest { from: place.at.trunk_seq(), path: place.path.clone(), limit: PAGE_LANDS }
 }
 
 /// A node may give fewer lands than it was asked for, so only an empty answer is the end.

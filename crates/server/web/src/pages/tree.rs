@@ -4,17 +4,17 @@ use axum::Extension;
 use axum::extract::State;
 use axum::response::{IntoResponse, Redirect};
 use http::Uri;
-use maud::html;
+use maud::{Markup, html};
 use trunkline_http::ApiResult;
-use trunkline_model::{Name, PathEntry};
-use trunkline_protocol::Error;
+use trunkline_model::{Mode, Name, PathEntry, RepoPath, Revision};
+use trunkline_protocol::{Error, Result};
 use trunkline_repo::Repo;
 
 use super::{file, files_at};
-use crate::code::mode_tag;
+use crate::code::{self, mode_tag};
 use crate::layout::{self, Section, pager, place_bar};
-use crate::link::{Place, encode, query, query_number};
-use crate::{Site, text};
+use crate::link::{Place, encode, query, query_text};
+use crate::{Site, markdown, text};
 
 const PAGE_ENTRIES: usize = 500;
 
@@ -38,7 +38,7 @@ pub(crate) async fn tree(
     let (folder, next) = (place.link("tree"), page.next.as_ref().map(Name::as_bytes));
     let content = html! {
         (place_bar(&place, "tree", false))
-        (pager(&place, "tree", &cursor, next))
+        (pager(&folder, &uri, next))
         ul.entries.card {
             @for (name, found) in &page.items {
                 li.folder[*found == PathEntry::Folder] {
@@ -51,14 +51,29 @@ pub(crate) async fn tree(
             }
             @if page.items.is_empty() { li.faint { "Nothing here." } }
         }
+        @if cursor.is_empty() { (readme(&repo, &place).await?) }
     };
     layout::page(&repo, Section::Files, &place.title(), content)
 }
 
-/// Where the form that changes the number leads. `to` is one of our pages, at 0.
+async fn readme(repo: &Repo, folder: &Place) -> Result<Markup> {
+    let separator: &[u8] = if folder.path.is_root() { b"" } else { b"/" };
+    let Ok(path) = RepoPath::new([folder.path.as_bytes(), separator, b"README.md"].concat()) else {
+        return Ok(html! {});
+    };
+    let found = files_at(repo, folder.at, &[&path]).await?[0];
+    let Some(found) = found.filter(|it| it.mode == Mode::File && markdown::fits(&path, *it)) else {
+        return Ok(html! {});
+    };
+    let (place, source) = (Place { at: folder.at, path }, code::read_start(repo, found).await?);
+    repo.context().compute(move || Ok(file::document(&place, &source))).await
+}
+
+/// Where the form that changes the revision leads. `to` is one of our pages, at 0.
 pub(crate) async fn go(uri: Uri) -> ApiResult {
     let to = String::from_utf8_lossy(&query(&uri, "to")).into_owned();
-    let at = query_number(&uri, "at").map_or("head".to_owned(), |at| at.to_string());
+    let at = query_text(&uri, "at").and_then(|at| at.trim().parse::<Revision>().ok());
+    let at = at.map_or("head".to_owned(), |at| at.to_string());
     let is_ours = ["/tree/0", "/log/0", "/blame/0"].iter().any(|page| to.starts_with(page));
     if !is_ours || !to.bytes().all(|byte| byte.is_ascii_graphic()) {
         return Err(Error::invalid("that is not the address of a page").into());

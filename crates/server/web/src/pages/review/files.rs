@@ -1,0 +1,118 @@
+//! Chooses the files that a review page compares.
+
+use std::collections::BTreeMap;
+
+use trunkline_model::{DraftChange, DraftVersion, Page, RepoPath, Revision};
+use trunkline_protocol::{Error, Result};
+use trunkline_repo::Repo;
+
+use super::Review;
+use crate::edits::{self, Edit, PAGE_FILES};
+
+const BASE_DIFFERS: &str = "The file beneath this change is not the same in the two versions, so \
+                            this is the whole change of the newer version.";
+const DROPPED: &str = "The newer version no longer changes this file.";
+
+/// A page of edits from after `after`, or only the edit of `path` if that is not the root.
+pub(super) async fn page(
+    repo: &Repo,
+    Review { version, against, .. }: &Review,
+    path: &RepoPath,
+    after: RepoPath,
+) -> Result<Page<Edit, RepoPath>> {
+    let mut pairs = BTreeMap::<RepoPath, [Option<DraftChange>; 2]>::new();
+    let mut next = None;
+    for (side, version) in [against.as_ref(), Some(version)].into_iter().enumerate() {
+        let Some(version) = version else { continue };
+        let page = changes(repo, version, path, after.clone()).await?;
+        next = [next, page.next].into_iter().flatten().min();
+        for change in page.items {
+            let path = change.change.path.clone();
+            pairs.entry(path).or_default()[side] = Some(change);
+        }
+    }
+    // Beyond the end of the shorter list, it is not known whether both versions touch a path.
+    pairs.retain(|path, _| next.as_ref().is_none_or(|end| path <= end));
+    if !path.is_root() && pairs.is_empty() {
+        return Err(Error::not_found(format!("{} does not change {path:?}", version.number)));
+    }
+    let mut items = match against {
+        Some(older) => {
+            Vec::from_iter(pairs.into_values().filter_map(|it| between(it, older, version)))
+        }
+        None => {
+            if pairs.len() > PAGE_FILES {
+                next = pairs.keys().nth(PAGE_FILES - 1).cloned();
+            }
+            let changes = pairs.into_values().filter_map(|[_, new]| new).take(PAGE_FILES);
+            let changes = changes.map(|it| (it.change, it.before)).collect();
+            edits::of_changes(repo, changes, [beneath(version), own(version)]).await?
+        }
+    };
+    if items.len() > PAGE_FILES {
+        items.truncate(PAGE_FILES);
+        next = items.last().map(|last| last.path.clone());
+    }
+    Ok(Page { items, next })
+}
+
+async fn changes(
+    repo: &Repo,
+    version: &DraftVersion,
+    path: &RepoPath,
+    mut after: RepoPath,
+) -> Result<Page<DraftChange, RepoPath>> {
+    loop {
+        let mut page = repo.draft_changes(version.number, after).await?;
+        if path.is_root() {
+            return Ok(page);
+        }
+        match page.next.take().filter(|end| end < path) {
+            Some(end) => after = end,
+            None => {
+                page.items.retain(|it| it.change.path == *path);
+                return Ok(page);
+            }
+        }
+    }
+}
+
+/// What someone who has reviewed `older` must see of one path. `None` if that review still covers it.
+fn between(
+    changes: [Option<DraftChange>; 2],
+    older: &DraftVersion,
+    newer: &DraftVersion,
+) -> Option<Edit> {
+    let whole = |new: &DraftChange| [(new.before, beneath(newer)), (new.change.file, own(newer))];
+    let (path, sides, warning) = match &changes {
+        [None, None] => return None,
+        [None, Some(new)] => (&new.change.path, whole(new), None),
+        [Some(old), None] => {
+            let sides = [(old.change.file, own(older)), (old.before, beneath(older))];
+            (&old.change.path, sides, Some(DROPPED))
+        }
+        [Some(old), Some(new)] => {
+            let is_same = (old.before, old.change.file) == (new.before, new.change.file);
+            if is_same || new.unchanged_since.is_some_and(|since| since <= older.number) {
+                return None;
+            }
+            // Comparing only the two results would hide that the newer one undoes other people's lands.
+            if old.before != new.before {
+                (&new.change.path, whole(new), Some(BASE_DIFFERS))
+            } else {
+                let sides = [(old.change.file, own(older)), (new.change.file, own(newer))];
+                (&new.change.path, sides, None)
+            }
+        }
+    };
+    Some(Edit { warning, ..Edit::new(path.clone(), sides) })
+}
+
+pub(super) fn own(version: &DraftVersion) -> Revision {
+    Revision::Draft(version.number)
+}
+
+/// The revision that a version changes.
+pub(super) fn beneath(version: &DraftVersion) -> Revision {
+    version.parent.map_or(version.base.into(), Revision::Draft)
+}

@@ -1,0 +1,203 @@
+//! The review of one version of a draft.
+//!
+//! The address names a version, so a vote is always a vote on the files that the page showed.
+//! `files` chooses what is compared, `status` shows what the draft needs, `conversation` shows
+//! comments and events, and `actions` carries out what the page's forms ask for.
+
+pub(crate) mod actions;
+mod conversation;
+mod files;
+mod status;
+
+use axum::Extension;
+use axum::extract::State;
+use http::Uri;
+use maud::{Markup, html};
+use percent_encoding::percent_decode_str;
+use trunkline_http::ApiResult;
+use trunkline_model::{Actor, DraftState, DraftVersion, RepoPath, Revision, VersionNumber};
+use trunkline_protocol::{Draft, Error, ErrorCode, Result, Role};
+use trunkline_repo::Repo;
+
+use self::conversation::Conversation;
+use crate::diff_view::DiffView;
+use crate::layout::{self, Section, pager};
+use crate::link::{Place, link, query, query_text, review_link};
+use crate::{Site, edits, markdown, text};
+
+/// How many of the drafts beneath a version are listed.
+const STACK_SHOWN_MAX: usize = 16;
+
+/// What all parts of the page show.
+struct Review {
+    draft: Draft,
+    version: DraftVersion,
+    /// The older version that `version` is compared to. Without one it is compared to its base.
+    against: Option<DraftVersion>,
+    /// Whether the reader's token may comment and vote.
+    may_write: bool,
+}
+
+impl Review {
+    fn is_newest(&self) -> bool {
+        self.version.number == self.draft.newest().number
+    }
+
+    fn is_open(&self) -> bool {
+        self.draft.state == DraftState::Open
+    }
+
+    fn root(&self) -> Place {
+        Place::root(Revision::Draft(self.version.number))
+    }
+}
+
+pub(crate) async fn review(
+    State(web): Site,
+    Extension(repo): Extension<Repo>,
+    uri: Uri,
+) -> ApiResult {
+    let mut parts = uri.path().splitn(4, '/').skip(2);
+    let number = parse_version(parts.next().unwrap_or_default())?;
+    let path = percent_decode_str(parts.next().unwrap_or_default());
+    let path = RepoPath::file_or_folder(Vec::from_iter(path))?;
+    let version = repo.drafts().draft_version(repo.context(), number).await?;
+    let draft = repo.drafts().draft(repo.context(), version.draft.clone()).await?;
+    let against = query_text(&uri, "against").map(|it| parse_version(&it)).transpose()?;
+    let older = |wanted| {
+        let found = draft.versions.iter().find(|it| it.number == wanted && wanted < number);
+        let missing =
+            || Error::not_found(format!("{wanted} is not an older version of this draft"));
+        found.cloned().ok_or_else(missing)
+    };
+    let against = against.map(older).transpose()?;
+    let may_write = repo.context().caller().grant.role >= Role::Land;
+    let budget = repo.context().budget.clone();
+    budget.keep(budget.reserve(conversation::memory_bytes(&draft)).await?);
+    let review = Review { draft, version, against, may_write };
+
+    let stack = versions_beneath(&repo, &review.version).await?;
+    let (is_one_file, after) = (!path.is_root(), query(&uri, "after"));
+    let compare = async {
+        let page = files::page(&repo, &review, &path, RepoPath::file_or_folder(&after)?).await?;
+        let window = edits::window(&uri, is_one_file);
+        Ok::<_, Error>((edits::compare(&web, &repo, page.items, window).await?, page.next))
+    };
+    // The review outlives the contents of a version, which are deleted some weeks after its save.
+    let compared = match compare.await {
+        Err(error) if error.code == ErrorCode::Expired => Err(error.message),
+        other => Ok(other?),
+    };
+    let render = move || {
+        let mut conversation = Conversation::new(&review);
+        let files = match compared {
+            Err(reason) => html! { p.card.empty { (reason) } },
+            Ok(((edits, colours), next)) => {
+                let address = review_link(number);
+                let pager = pager(&address, &uri, next.as_ref().map(RepoPath::as_bytes));
+                let mut view = DiffView { uri: &uri, address, is_one_file, colours };
+                html! {
+                    (view.summary(&edits, !is_one_file && after.is_empty() && next.is_none()))
+                    (view.cards(&edits, &mut conversation))
+                    (pager)
+                }
+            }
+        };
+        let content = html! {
+            .review data-act={ "/act/" (number) } {
+                (heading(&review, &stack))
+                (status::card(&review))
+                (versions(&review))
+                (files)
+                (conversation.rest())
+            }
+        };
+        let title = format!("{number}: {}", text::subject(&review.version.message));
+        layout::page(&repo, Section::Drafts, &title, content)
+    };
+    budget.compute(render).await?
+}
+
+fn parse_version(text: &str) -> Result<VersionNumber> {
+    text.parse().map_err(|cause| Error::invalid(format!("{cause}")))
+}
+
+async fn versions_beneath(repo: &Repo, version: &DraftVersion) -> Result<Vec<DraftVersion>> {
+    let mut stack = Vec::<DraftVersion>::new();
+    while let Some(parent) = stack.last().unwrap_or(version).parent
+        && stack.len() < STACK_SHOWN_MAX
+    {
+        stack.push(repo.drafts().draft_version(repo.context(), parent).await?);
+    }
+    Ok(stack)
+}
+
+fn heading(review: &Review, stack: &[DraftVersion]) -> Markup {
+    let Review { draft, version, .. } = review;
+    let (day, time) = text::day_and_time(version.time);
+    let description = version.message.split_once('\n').map_or("", |(_, rest)| rest.trim());
+    html! {
+        .bar {
+            h1 { span.seq { (version.number) } (text::subject(&version.message)) }
+            nav.tabs {
+                a href="#conversation" { "Conversation" }
+                a href=(link("tree", Revision::Draft(version.number), b"")) { "Browse" }
+            }
+        }
+        p.facts {
+            span class={ "badge capital " (draft.state) } { (draft.state) }
+            b { (text::subject(&draft.authors.join(", "))) }
+            span { (day) " " (time) " UTC" }
+            span { "written on " (layout::number(version.base)) }
+            span { (text::count(version.change_count, "path")) }
+            code title="The draft's id" { (text::name(draft.id.as_str().as_bytes())) }
+        }
+        @if !description.is_empty() { .description { (markdown::remark(description, &review.root())) } }
+        @if !stack.is_empty() {
+            ul.stack.card {
+                li.faint { "This draft lands together with the drafts beneath it:" }
+                @for below in stack {
+                    li { a href=(review_link(below.number)) { span.seq { (below.number) } " " (text::subject(&below.message)) } }
+                }
+                @if stack.last().is_some_and(|last| last.parent.is_some()) { li.faint { "…" } }
+            }
+        }
+    }
+}
+
+/// Links to each version, and to the differences from each older one.
+fn versions(review: &Review) -> Markup {
+    let (shown, against) = (review.version.number, review.against.as_ref().map(|it| it.number));
+    let numbers = review.draft.versions.iter().map(|version| version.number);
+    let current = |is_current: bool| is_current.then_some("page");
+    html! {
+        @if review.draft.versions.len() > 1 {
+            .versions {
+                span.faint { "Show" }
+                nav.tabs #shown {
+                    @for number in numbers.clone() {
+                        a href=(review_link(number)) aria-current=[current(number == shown)] { (number) }
+                    }
+                }
+                span.faint { "compared to" }
+                nav.tabs #against {
+                    a href=(review_link(shown)) aria-current=[current(against.is_none())] { "its base" }
+                    @for number in numbers.filter(|number| *number < shown) {
+                        a href={ (review_link(shown)) "?against=" (number) } aria-current=[current(against == Some(number))] { (number) }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn actor(actor: &Actor) -> Markup {
+    html! {
+        b { (text::subject(&actor.name)) }
+        @if let Some(person) = &actor.acts_for { " (for " (text::subject(person)) ")" }
+    }
+}
+
+fn version_link(number: VersionNumber) -> Markup {
+    html! { a.seq href=(review_link(number)) { (number) } }
+}

@@ -1,0 +1,85 @@
+//! Shows whether a draft can land: its votes, its checks, what it still needs, and the buttons.
+
+use maud::{Markup, html};
+use trunkline_model::{CheckReport, DraftState, Vote};
+use trunkline_protocol::NeedKind;
+
+use super::{Review, actor, version_link};
+use crate::markdown::is_web_address;
+use crate::{layout, text};
+
+pub(super) fn card(review: &Review) -> Markup {
+    let (draft, newest) = (&review.draft, review.draft.newest());
+    let on_older =
+        |version| html! { @if version != newest.number { " on " (version_link(version)) } };
+    html! {
+        section.card.status {
+            .caption { b.verdict { (verdict(review)) } }
+            ul {
+                @for vote in draft.reviews.iter().filter(|it| it.vote != Vote::Withdraw) {
+                    @let is_approval = vote.vote == Vote::Approve;
+                    li.vote.good[is_approval].bad[!is_approval] {
+                        (actor(&vote.actor)) (if is_approval { " approved" } else { " blocks this draft" })
+                        (on_older(vote.version))
+                    }
+                }
+                @for CheckReport { actor: reporter, result, version } in &draft.checks {
+                    @let holds = newest.inherits_checks_of(*version);
+                    li.check.good[holds && result.passed].bad[holds && !result.passed] {
+                        "The check " b { (text::subject(&result.name)) }
+                        (if result.passed { " passed" } else { " failed" }) " at " (result.at)
+                        ", reported by " (actor(reporter))
+                        @if !holds { ". It does not count for " (newest.number) }
+                        @if let Some(link) = result.link.as_ref().filter(|it| is_web_address(it)) {
+                            a.details href=(link) rel="noreferrer" { "Details" }
+                        }
+                    }
+                }
+                @for need in &draft.needs {
+                    li.need { (text::subject(&need.message)) }
+                }
+            }
+            @if review.is_open() && review.is_newest() { (buttons(review)) }
+        }
+    }
+}
+
+fn verdict(review: &Review) -> Markup {
+    let draft = &review.draft;
+    html! {
+        @if !review.is_newest() {
+            "This is an old version. The newest is " (version_link(draft.newest().number)) ". "
+        }
+        @match (draft.state, draft.seq, &draft.waiting) {
+            (_, Some(seq), _) => { "Landed as " (layout::number(seq)) "." },
+            (DraftState::Abandoned, ..) => "This draft was abandoned. Saving it again reopens it.",
+            (DraftState::Expired, ..) => "This draft has expired. Saving it again reopens it.",
+            (_, _, Some(waiting)) => { (actor(waiting)) " has submitted this draft. It lands as soon as it needs nothing more." },
+            _ => (if draft.needs.is_empty() { "Ready to land." } else { "Not ready to land." }),
+        }
+    }
+}
+
+fn buttons(review: &Review) -> Markup {
+    let draft = &review.draft;
+    let needs_rebase = draft.needs.iter().any(|need| need.kind == NeedKind::Rebase);
+    html! {
+        @if review.may_write {
+            form.write.buttons data-key="status" {
+                @if draft.waiting.is_some() {
+                    button name="action" value="cancel" { "Cancel the submit" }
+                } @else if draft.needs.is_empty() {
+                    button.primary name="action" value="submit" { "Submit" }
+                } @else {
+                    button name="action" value="wait" { "Submit when ready" }
+                }
+                button.primary[needs_rebase] name="action" value="rebase" { "Rebase" }
+                a.button href="#your-review" { "Review" }
+                button.removed name="action" value="abandon" data-confirm="Abandon this draft?" { "Abandon" }
+                output {}
+            }
+        } @else {
+            p.note { "Your token can only read. To review, sign in with a token that may land." }
+        }
+    }
+}
