@@ -66,7 +66,7 @@ No function of the client library, HTTP/2 or TLS took more than 1.4 ms.
 | Let a server's TLS layer take 256 KiB at a time instead of 64 KiB, for fewer and fuller packets | On two machines, a checkout of 11 MB took 104 and 102 ms, against 102 and 104 ms. The machines received as many packets as before | Dropped. It would also hold more memory for each stalled reader |
 | Denser compression | The same checkout took 102 and 104 ms, against 104 and 110 ms | Kept, for [a crowded region](084-fewer-bytes-for-a-crowded-region.md) |
 | Better eviction, or fetching popular projects ahead | [Simulated](084-fewer-bytes-for-a-crowded-region.md#a-better-node-cache). Even knowing each project's true popularity, eviction saves 15% of the bytes. Scattered jobs gain nothing | Not built |
-| Follow the feed, and fetch new versions of cached files ahead | Jobs that found nearly all their files cached fetched 0.4 MB on average, half of it the manifest | Not built |
+| Follow the feed, and fetch new versions of cached files ahead | Jobs that found nearly all their files cached fetched 0.4 MB on average, including the manifest | Not built |
 | Keep connections warm, or start the node cache ahead | It saves at most 25 ms, for one of the slowest 33 jobs | Not built |
 
 **A wrong guess:** the tunnel's packets averaged 35 KB where 60 KB would fit, and we blamed the size of the TLS layer's writes. Larger writes changed nothing.

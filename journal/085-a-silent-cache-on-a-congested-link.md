@@ -14,7 +14,7 @@ A round trip therefore takes up to 200 ms. The test pauses one cache while the j
 No job failed, and no file was wrong.
 
 The count is a third of the files, which is the share that one of three caches does not hold. A node counts as down if it is silent for 120 ms and then misses a probe of 250 ms plus three round trips.
-That rule used the shortest round trip ever measured, and zero before the first connection was open. Opening a connection over the congested link takes 600 ms.
+That rule used the shortest round trip ever measured, and zero before the first connection was open. Opening a connection over the congested link takes up to 600 ms.
 We concluded that the jobs took a live cache for dead and went to the third cache, which then made the same mistake and asked the origin.
 
 ## The options
