@@ -88,30 +88,6 @@ impl Consensus {
         }
     }
 
-    /// Sends bytes to every member, and returns once a majority has made them durable.
-    pub async fn attach(&self, bytes: Bytes) -> Result<(), Error> {
-        let members = self.members();
-        let (done, mut outcomes) = mpsc::channel(members.len().max(1));
-        for MemberStatus { member, .. } in members.iter().cloned() {
-            let (node, done, request) =
-                (self.node.clone(), done.clone(), Request::Attach(bytes.clone()));
-            self.node.spawn(async move {
-                let outcome = match member.name == node.config.me.name {
-                    true => node.answer(request).await,
-                    false => node.peers.call(&member.address, Lane::Attachments, &request).await,
-                };
-                done.send(outcome.is_ok()).await.ok();
-            });
-        }
-        drop(done);
-        let mut copies = 0;
-        while 2 * copies <= members.len() {
-            let too_few = || Error::unavailable("no majority took the upload");
-            copies += usize::from(outcomes.recv().await.ok_or_else(too_few)?);
-        }
-        Ok(())
-    }
-
     /// Returns once the local machine has applied every command that was answered, anywhere,
     /// before this call. A quorum confirms the leader each time; no lease is trusted.
     pub async fn read_barrier(&self) -> Result<(), Error> {

@@ -47,11 +47,6 @@ pub trait Machine: Send + Sync + 'static {
         command.len()
     }
 
-    /// Keeps bytes durably that a later command will refer to.
-    async fn attach(&self, _bytes: Bytes) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
     /// Makes every finished `apply` durable. The log is cut only behind this.
     async fn sync(&self) -> io::Result<()>;
 

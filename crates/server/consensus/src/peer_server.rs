@@ -113,10 +113,6 @@ impl Node {
         match request {
             Request::Raft { to, request } => self.session()?.answer(to, request).await,
             Request::Leader(request) => self.lead(request).await,
-            Request::Attach(bytes) => {
-                self.machine.attach(bytes).await.map_err(Error::unavailable)?;
-                Ok(Response::Done)
-            }
             Request::Report => guard::report(self).map(Response::Report),
             Request::Software => Ok(Response::Software {
                 name: self.config.me.name.clone(),

@@ -121,8 +121,7 @@ pub fn uploaded_object(tables: &dyn Tables, id: ObjectId) -> io::Result<Option<I
 }
 
 pub(crate) fn hold(state: &mut Transaction<'_>, objects: Vec<UploadedObject>) -> UploadNumber {
-    let size = |it: &[u8]| AttachedAt::decode(it).map_or(it.len() as u64, |at| at.length.into());
-    let bytes = objects.iter().map(|object| size(&object.packed)).sum();
+    let bytes = objects.iter().map(|object| object.packed.len() as u64).sum();
     let totals = &mut state.info.uploads;
     totals.last += 1;
     totals.unstored_bytes += bytes;
@@ -242,35 +241,4 @@ pub(crate) fn expire(state: &mut Transaction<'_>, through: UploadNumber) -> io::
         object_count += upload.object_count;
     }
     Ok(())
-}
-
-/// An experiment: where an uploaded object is, if its bytes went beside the log.
-#[derive(Clone, Copy)]
-pub struct AttachedAt {
-    /// The name of the attachment.
-    pub attachment: [u8; 32],
-    /// Where the object starts in the attachment.
-    pub offset: u32,
-    /// The object's packed size.
-    pub length: u32,
-}
-
-impl AttachedAt {
-    /// No packed object begins with this byte.
-    const TAG: u8 = 0xfe;
-
-    /// What the log carries instead of the object.
-    pub fn receipt(&self, object: &trunkline_model::Object) -> UploadedObject {
-        let (offset, length) = (self.offset.to_le_bytes(), self.length.to_le_bytes());
-        let packed = [&[Self::TAG][..], &self.attachment, &offset, &length].concat().into();
-        UploadedObject { packed, ..object.into() }
-    }
-
-    /// `None` if these bytes are a packed object.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (attachment, rest) = bytes.strip_prefix(&[Self::TAG])?.split_first_chunk()?;
-        let (offset, length) = (*rest.first_chunk()?, *rest.last_chunk()?);
-        let (offset, length) = (u32::from_le_bytes(offset), u32::from_le_bytes(length));
-        Some(AttachedAt { attachment: *attachment, offset, length })
-    }
 }

@@ -34,8 +34,6 @@ pub(crate) enum Lane {
     Log,
     /// Commands, to the leader.
     Proposals,
-    /// Attachments, to every member.
-    Attachments,
 }
 
 type Outcome = Result<Response, Error>;

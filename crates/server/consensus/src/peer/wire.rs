@@ -98,9 +98,6 @@ pub(crate) enum Request {
     /// Which version the replica runs. It answers whatever state its disk is in.
     #[n(5)]
     Software,
-    /// Bytes to keep durably beside the log.
-    #[n(6)]
-    Attach(#[cbor(n(0), with = "codec::foreign")] Bytes),
 }
 
 #[derive(Encode, Decode)]

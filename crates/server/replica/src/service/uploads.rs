@@ -101,34 +101,11 @@ pub(super) async fn replicate(
     if !too_long.is_empty() {
         replica.store.put_all(too_long).await?;
     }
-    if crate::state::attachments::ATTACHMENTS.is_some() {
-        return attach(replica, objects).await;
-    }
     let entries = stream::iter(entries(objects, replica.entry_bytes));
     let numbers = entries.map(|entry| propose(replica, entry)).buffer_unordered(ENTRIES_AT_ONCE);
     let numbers = numbers.try_collect().await?;
     counter!("trunkline_uploaded_bytes_total").increment(bytes as u64);
     Ok(numbers)
-}
-
-/// Sends the bytes beside the log, and only their receipts through it.
-async fn attach(replica: &Replica, objects: Vec<Object>) -> Result<Vec<UploadNumber>> {
-    let ids = Vec::from_iter(objects.iter().flat_map(|object| object.id().0));
-    let attachment: [u8; 32] = blake3::hash(&ids).into();
-    let (mut bytes, mut receipts) = (attachment.to_vec(), Vec::new());
-    bytes.reserve(objects.iter().map(|object| object.packed().len()).sum());
-    for object in &objects {
-        let (offset, length) = (bytes.len() as u32, object.packed().len() as u32);
-        receipts.push(trunkline_state::AttachedAt { attachment, offset, length }.receipt(object));
-        bytes.extend_from_slice(object.packed());
-    }
-    let permit = replica.upload_entries.acquire().await.expect("the semaphore is never closed");
-    replica.log.attach(bytes.into()).await.map_err(super::log_error)?;
-    drop(permit);
-    match replica.propose(Command::Upload(receipts).encode()).await? {
-        Outcome::Uploaded(number) => Ok(vec![number]),
-        other => Err(unexpected(other)),
-    }
 }
 
 async fn wait_for_room(replica: &Replica) -> Result<()> {

@@ -177,12 +177,6 @@ impl LiveState {
 
     /// Checks a content that was read from this state, and fails the state if it is damaged.
     pub(crate) fn verified(&self, read: Option<InlineObject>) -> io::Result<Option<Object>> {
-        let mut read = read;
-        if let (Some(object), Some(attachments)) = (&mut read, &*super::attachments::ATTACHMENTS)
-            && let Some(place) = trunkline_state::AttachedAt::decode(&object.packed)
-        {
-            object.packed = attachments.read(place)?;
-        }
         let verified = read.map(|object| Object::verify(object.id, object.packed));
         verified.transpose().map_err(|cause| self.fail(damaged(cause)))
     }

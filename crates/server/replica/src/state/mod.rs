@@ -3,7 +3,6 @@
 //! The folder holds numbered databases, and one of them is current. Installing a peer's snapshot
 //! fills the next number and then makes that number current, so a crash leaves one or the other.
 
-pub(crate) mod attachments;
 mod convert;
 mod flush_marker;
 mod limits;
@@ -339,11 +338,6 @@ impl Machine for State {
         let is_good = |it: TokenId| !self.progress().revocations.voids(&it.name, it.serial);
         (!TokenId::decode(asker).is_ok_and(is_good))
             .then(|| "the token has been revoked; ask for a new one".into())
-    }
-
-    async fn attach(&self, bytes: Bytes) -> io::Result<()> {
-        let attachments = attachments::ATTACHMENTS.as_ref().ok_or(ErrorKind::Unsupported)?;
-        self.threads().run(async move { attachments.append(&bytes) }).await
     }
 
     async fn sync(&self) -> io::Result<()> {
