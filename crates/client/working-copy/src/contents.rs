@@ -4,11 +4,13 @@ use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::PathBuf;
 
 use bytes::Bytes;
+use rustix::fs::{AtFlags, CWD, OFlags, linkat};
 use trunkline_model::{
     BLOB_BYTES_MAX, Content, FileEntry, Mode, Object, ObjectId, RepoPath, Seq, UnpackedObject,
     pack_content_from,
@@ -133,6 +135,9 @@ impl<'a> ContentStore<'a> {
         sync_method: SyncMethod,
     ) -> io::Result<FileEntry> {
         let write = |object: Object| {
+            if sync_method == SyncMethod::AllAtOnce && self.link_new(&object).is_ok() {
+                return Ok(());
+            }
             // An object that exists is written again, because a power cut may have left it empty.
             let temporary = disk.temporary();
             let mut file = File::create_new(&temporary)?;
@@ -164,6 +169,16 @@ impl<'a> ContentStore<'a> {
             stored.and_then(|_| fs::remove_file(copy)).at(copy)
         })?;
         self.sync(disk, sync_method)
+    }
+
+    /// Stores an object without a rename, for which all threads would wait on one lock. This fails if the
+    /// object exists, or if the file system has no nameless files. Syncing the folder may not make it durable.
+    fn link_new(&self, object: &Object) -> io::Result<()> {
+        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+        let mut file = File::from(rustix::fs::open(self.folder(), flags, 0o666.into())?);
+        file.write_all(object.packed())?;
+        let nameless = format!("/proc/self/fd/{}", file.as_raw_fd());
+        Ok(linkat(CWD, nameless, CWD, self.path(object.id()), AtFlags::SYMLINK_FOLLOW)?)
     }
 
     pub(crate) fn sync(&self, disk: &Disk, sync_method: SyncMethod) -> Result<()> {
