@@ -40,6 +40,7 @@ These are the MiB by which the worst node grew, in release builds on a busy mach
 | The total, and fetched objects handed over 1 MiB at a time | 998 | 977 | 1,124 |
 | JSON charged before it is encoded, 16 feeds of old lands instead of 64, and a download window of 64 MiB instead of 1 GiB | 833 | 1,007 | 956 |
 | Objects freed as they are framed, and a backlog of 128 MiB instead of 256 MiB | 853 | 687 | 827 |
+| The same, in a second run | 744 | 905 | 893 |
 
 We sampled the cache's resident memory beside its charged memory once a second. In `long-messages` it held 832 MiB with 408 MiB charged. Each feed of old lands can fill an HTTP/2 window of
 8 MiB that nobody was charged for. A message of 1 MiB also takes up to 16 MiB while it is encoded, on each of 32 threads. We fixed both at once, and did not measure them apart.

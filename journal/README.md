@@ -121,8 +121,8 @@ section "What holds today", and leave the rest.
 | 12 | [What a backup holds](012-backup-format.md) |
 | 13 | [Bootstrapping a cluster, and how `up` finds its processes](013-bootstrapping-a-cluster.md) |
 | 56 | [Renames, copies and invalid files in a Git import](056-renames-and-copies-in-an-import.md) |
-| 96 | [Drafts in a backup](096-drafts-in-a-backup.md) |
 | 89 | [Importing into a folder, and the list of tokens](089-importing-into-a-folder-and-listing-tokens.md) |
+| 96 | [Drafts in a backup](096-drafts-in-a-backup.md) |
 
 ## Git
 

@@ -26,10 +26,11 @@ const BYTES_PER_RANGE: usize = 128;
 #[serde(deny_unknown_fields)]
 struct LogQuery {
     /// List only the lands after this number.
-    since: Option<u64>,
+    #[param(minimum = 0)]
+    since: Option<i64>,
     /// The most lands on one page. The default is 100, and more than 1,000 are never given.
     #[param(minimum = 1)]
-    limit: Option<u32>,
+    limit: Option<u16>,
     /// The `next` of the page before.
     after: Option<String>,
 }
@@ -53,10 +54,10 @@ struct Log<'a> {
 pub(super) async fn log(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
     let (at, path) = trunk_number_and_path(&repo, &uri).await?;
     let LogQuery { since, limit, after } = url::query(&uri)?;
-    let (since, limit) = (Seq(since.unwrap_or(0)), limit.unwrap_or(PAGE_LANDS).min(PAGE_LANDS_MAX));
-    if limit == 0 {
-        return Err(Error::invalid("`limit` must be at least 1").into());
-    }
+    let limit = limit.map_or(PAGE_LANDS, u32::from).min(PAGE_LANDS_MAX);
+    let (Ok(since), 1..) = (u64::try_from(since.unwrap_or(0)).map(Seq), limit) else {
+        return Err(Error::invalid("`since` must be a trunk number, and `limit` at least 1").into());
+    };
     // A cursor holds the number from which the history goes on, and the path's name at that number.
     let cursor = url::read_cursor(after, |bytes| {
         let (seq, path) = bytes.split_first_chunk()?;
