@@ -6,7 +6,7 @@ This replaces uploads to the blob store, and the large inline lands of [decision
 
 - A client uploads contents in batches of 2 MiB while it is still packing the rest. A land that fits in one batch sends its contents inline.
 - Before each batch, the client asks which of its contents the replicas already have, and leaves those out.
-- A replica verifies a batch and puts it into the Raft log, in entries of 512 KiB. Each replica has at most eight such entries under way, so small lands pass
+- A replica verifies a batch and puts it into the Raft log, in entries of 512 KiB. Each replica has at most four such entries under way, so small lands pass
   between them. An upload is durable on a quorum, and no land waits for the blob store.
 - The state keeps a *receipt* for each uploaded object, with its size. Any replica checks a land against the receipts, and reads no chunk again.
 - An upload is *held* until an accepted land names it. Only then does the leader copy it to the blob store. Other uploads expire after 3 to 6 hours. A land that names part of an upload stores only that part.
@@ -15,6 +15,7 @@ This replaces uploads to the blob store, and the large inline lands of [decision
 - Uploads and the contents of small lands have separate queues and separate limits. Both queues keep equally many puts under way.
 - The state writes contents straight into its table files, and not through its journal.
 - A replica reads a long land's index rows before the verdict, because every other land waits during a verdict.
+- [Decision 75](075-uploads-beside-the-log.md) measured the alternative, and found that the limit below was new memory and not the disk. [Decision 77](077-small-lands-beside-an-upload.md) paces the batches.
 
 ## The problem
 

@@ -71,6 +71,8 @@ In the runs of `sweep` and `asset`, the bytes that crossed between regions were 
 
 ## What is still open
 
+Decisions [75](075-uploads-beside-the-log.md#what-failed) and [77](077-small-lands-beside-an-upload.md#lands-that-become-readable-late) return to the first two points.
+
 - The checkout of `asset` moves 320 MB at 140 to 190 MB/s. One CI machine takes 100 to 150 MB/s from each cache in other runs too, so we suspect the CI machine. We did not profile it.
 - While `asset` uploads, other lands become readable later: the p99 is 340 to 600 ms, against 66 to 155 ms before uploads were prefetched. A follower that lags behind the upload would explain it, since the
   cache waits up to 200 ms for each follower. We did not confirm that. Fetching small lands from the leader is the next thing to try.

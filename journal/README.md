@@ -21,6 +21,10 @@ section "What holds today", and leave the rest.
 | 51 | [Where a land's time goes between machines](051-land-latency-between-machines.md) |
 | 55 | [Checking what a writer sends](055-checking-what-a-writer-sends.md) |
 | 68 | [Sending a large land's contents through the log, as a pipeline](068-uploads-through-the-log.md) |
+| 75 | [Uploads beside the log, against uploads through it](075-uploads-beside-the-log.md) |
+| 76 | [New TCP connections between regions are slow](076-cold-connections.md) |
+| 77 | [The three queues in which small lands wait behind a large one](077-small-lands-beside-an-upload.md) |
+| 78 | [Landing 30,000 files from a working copy](078-large-lands-from-a-working-copy.md) |
 
 ## The log
 

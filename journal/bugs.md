@@ -413,3 +413,10 @@ covers both cases.
   `--force`.
 - A replica whose data folder is deleted while it runs goes on with its open files. From then on it has in effect an
   empty disk, and nothing reports that.
+
+## Found while measuring large lands
+
+### A land failed if an earlier upload expired just before it
+
+**How it was found.** We found it by reading the code. A client does not send a content that the replicas hold from an earlier upload, and that upload could expire before the land arrived.
+`land` then failed as `invalid`. It now uploads once more. The test is `a_land_whose_upload_has_expired_uploads_once_more`, which uses a trunk in memory.
