@@ -6,7 +6,8 @@
   back to back in segments. `TRUNKLINE_CACHE_MEMORY_BYTES` limits that memory, and what does not fit lies in segments on the disk.
 - An overlay checkout has one EROFS image, which holds only names and inodes. A small file's inode points into a segment. A large file's inode redirects to
   the tmpfs, which overlayfs uses as a *data-only layer*. All jobs thus read the same pages. This needs Linux 6.16.
-- Jobs share no images. A thread preloads each new image, and a released overlay is unmounted, only while a core is idle (or after at most 1 s).
+- Jobs share no images. A thread [preloads](080-the-preloaders-pauses.md) each new image while a core is idle. A released overlay is unmounted once a core is idle, or after at most 1 s.
+- The times of large jobs below are lower than a new machine gives. [Decision 79](079-pages-that-the-host-took-back.md) explains why, and measures the tree in a tmpfs again.
 
 **All the targets were missed.** A job of 60,000 files costs 7 to 17% less CPU time, where the target was 50%. The slowest of three overlapping jobs takes about a fifth less time.
 The standard burst's jobs are no faster. The bottleneck is the kernel's work for each file, which [the floor](#the-floor) describes.

@@ -70,6 +70,8 @@ section "What holds today", and leave the rest.
 | 47 | [Six tries at lowering a job's CPU cost](047-six-tries-at-a-jobs-cost.md) |
 | 65 | [One node cache for all users and containers of a machine](065-shared-node-cache.md) |
 | 67 | [One copy of each file's pages, and one image for each job](067-one-copy-of-each-file.md) |
+| 79 | [Pages that the host took back, and what else a large job costs](079-pages-that-the-host-took-back.md) |
+| 80 | [The preloader's pauses, and six other tries at the standard burst](080-the-preloaders-pauses.md) |
 
 ## The blob store
 

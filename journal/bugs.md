@@ -4,6 +4,12 @@ This is the one list of the bugs that tests, reviews and users have found, with 
 what fixed it. The newest come first. A bug that forced a design decision has one line here, and its
 story is in that decision.
 
+## Found while profiling a job
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Jobs read their files more slowly than at 914f062 | A thread that ran for a moment stopped the preloader for 10 ms, and the job overtook it | [Shorter pauses](080-the-preloaders-pauses.md) | None, since tests do not assert speed. [A benchmark](../reports/fleet/eeb7eae/README.md) shows it |
+
 ## Found while bounding a caller's memory
 
 [The decision](087-one-memory-bound-for-a-caller.md) has the figures.
