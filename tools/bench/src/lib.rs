@@ -16,6 +16,7 @@
 pub mod check;
 pub mod cluster;
 pub mod content;
+pub mod drafts;
 pub mod folder;
 pub mod generate;
 mod git;

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-use crate::commands::{damage, generate, merge, monitor, read, replay, run, slice, warm};
+use crate::commands::{damage, drafts, generate, merge, monitor, read, replay, run, slice, warm};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -21,6 +21,7 @@ enum Command {
     Generate(generate::Args),
     Replay(replay::Args),
     Warm(warm::Args),
+    Drafts(drafts::Args),
     Slice(slice::Args),
     Monitor(monitor::Args),
     Merge(merge::Args),
@@ -35,6 +36,7 @@ fn main() -> ExitCode {
         Command::Generate(args) => args.run(),
         Command::Replay(args) => block_on(args.run()),
         Command::Warm(args) => block_on(args.run()),
+        Command::Drafts(args) => block_on(args.run()),
         Command::Slice(args) => block_on(args.run()),
         Command::Monitor(args) => block_on(args.run()),
         Command::Merge(args) => args.run(),

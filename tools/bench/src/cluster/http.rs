@@ -158,9 +158,20 @@ impl Line<'_> {
     /// Sends one request: a POST if it has a body. Any error is worth a retry, which will go to the
     /// next node unless this one is only overloaded.
     pub async fn attempt(&mut self, path: &str, body: Option<Bytes>) -> Result<Reply> {
+        let method = if body.is_some() { Method::POST } else { Method::GET };
+        self.attempt_with(method, path, body).await
+    }
+
+    /// Like [`Self::attempt`], with this method.
+    pub async fn attempt_with(
+        &mut self,
+        method: Method,
+        path: &str,
+        body: Option<Bytes>,
+    ) -> Result<Reply> {
         let node = self.node();
         let exchange = async {
-            let (connection, response) = self.send(node, path, body).await?;
+            let (connection, response) = self.send(node, method, path, body).await?;
             let status = response.status();
             let reply = Reply { status, body: response.into_body().collect().await?.to_bytes() };
             self.connection = Some((node, connection));
@@ -177,7 +188,8 @@ impl Line<'_> {
     /// Opens a stream. The next one goes to the next node, since this one will have failed by then.
     pub async fn stream(&mut self, path: &str) -> Result<Incoming> {
         let node = self.node();
-        let sent = tokio::time::timeout(ATTEMPT_TIMEOUT, self.send(node, path, None)).await;
+        let sent =
+            tokio::time::timeout(ATTEMPT_TIMEOUT, self.send(node, Method::GET, path, None)).await;
         self.leave(node);
         let (_, response) = sent??;
         ensure!(response.status().is_success(), "GET {path}: {}", response.status());
@@ -200,6 +212,7 @@ impl Line<'_> {
     async fn send(
         &mut self,
         node: usize,
+        method: Method,
         path: &str,
         body: Option<Bytes>,
     ) -> Result<(Connection, Response<Incoming>)> {
@@ -209,9 +222,10 @@ impl Line<'_> {
             Some((_, connection)) if !connection.is_closed() => connection,
             _ => endpoint.connect().await?,
         };
-        let mut request = Request::builder().uri(path).header(header::HOST, &endpoint.host);
+        let mut request =
+            Request::builder().method(method).uri(path).header(header::HOST, &endpoint.host);
         if body.is_some() {
-            request = request.method(Method::POST).header(header::CONTENT_TYPE, "application/json");
+            request = request.header(header::CONTENT_TYPE, "application/json");
         }
         let request = request.header(header::AUTHORIZATION, authorization);
         connection.ready().await?;

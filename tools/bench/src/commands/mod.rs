@@ -1,6 +1,7 @@
 //! One file for each command, and the flags that several share.
 
 pub mod damage;
+pub mod drafts;
 pub mod generate;
 pub mod merge;
 pub mod monitor;

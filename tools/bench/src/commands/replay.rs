@@ -35,7 +35,7 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         let cluster = self.cluster.cluster()?;
         let report =
-            replay_and_check(cluster, &self.repo, &self.trace, self.warm_up_ms, self.limits);
+            replay_and_check(cluster, &self.repo, &self.trace, self.warm_up_ms, self.limits, || ());
         self.report.publish(report.await?)
     }
 }
@@ -46,11 +46,13 @@ pub async fn replay_and_check(
     trace_file: &Path,
     warm_up_ms: u64,
     limits: Limits,
+    when_replayed: impl FnOnce(),
 ) -> Result<Report> {
     let (trace, manifest) = (Arc::new(Trace::read(trace_file)?), Manifest::beside(trace_file)?);
     let plan = Plan::whole(Start::commits_in(repo)?, warm_up_ms, limits.or_from(manifest.as_ref()));
     progress(format!("replaying for {} s", trace.end_ms().div_ceil(1_000)));
     let record = replay(cluster, Arc::clone(&trace), plan).await?;
+    when_replayed();
     progress("checking");
     Report::new(&trace, &[record], &[], Start::from_git(repo)?, manifest)
 }

@@ -2,7 +2,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
+use futures::future::OptionFuture;
 use trunkline_bench::cluster::{Cluster, LocalCluster, LocalOptions, Trunkline};
+use trunkline_bench::drafts::{ReviewLoad, Reviews};
 use trunkline_bench::generate::Manifest;
 use trunkline_bench::replay::{Limits, warm_regions};
 use trunkline_bench::report::{Import, Report};
@@ -25,6 +27,8 @@ pub struct Args {
     cluster: LocalOptions,
     #[command(flatten)]
     limits: Limits,
+    #[command(flatten)]
+    reviews: ReviewLoad,
     #[command(flatten)]
     report: ReportFlags,
 }
@@ -62,9 +66,24 @@ impl Args {
             prepared = self.prepare(local, &repo, manifest) => prepared?,
             _ = tokio::signal::ctrl_c() => return Err(anyhow!("interrupted")),
         };
+        if self.reviews.policies {
+            Reviews::open(cluster.clone()).await?.land_policies().await?;
+        }
+        let (is_over, ended) = tokio::sync::oneshot::channel::<()>();
+        let saver = match self.reviews.drafts_per_s {
+            0 => None,
+            per_s => {
+                let (reviews, dir) = (Reviews::open(cluster.clone()).await?, dir.join("drafts"));
+                Some(tokio::spawn(async move { reviews.save_until(per_s, &dir, ended).await }))
+            }
+        };
+        let (warm_up_ms, limits) = (manifest.warm_up_ms, self.limits.clone());
         let report =
-            replay_and_check(cluster, &repo, &trace, manifest.warm_up_ms, self.limits.clone());
-        let mut report = report.await?;
+            replay_and_check(cluster, &repo, &trace, warm_up_ms, limits, || drop(is_over)).await;
+        let drafts = OptionFuture::from(saver).await.transpose()?.transpose();
+        let mut report = report?;
+        report.drafts = drafts?;
+        report.failed += report.drafts.map_or(0, |drafts| drafts.failed);
         report.import = Some(import);
         Ok(report)
     }

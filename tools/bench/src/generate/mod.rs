@@ -12,6 +12,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::distributions::file_size;
 pub use self::layout::{File, Layout};
 pub use self::repo::write_repo;
 pub use self::workloads::{Name, Options, Workload};

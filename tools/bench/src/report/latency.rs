@@ -29,11 +29,16 @@ impl fmt::Display for Millis {
     }
 }
 
+/// The distribution of some times.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Latency {
+    /// How many times there are.
     pub count: usize,
+    /// The median.
     pub p50_ms: Millis,
+    /// The 99th percentile.
     pub p99_ms: Millis,
+    /// The longest.
     pub worst_ms: Millis,
 }
 

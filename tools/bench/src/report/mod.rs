@@ -14,8 +14,10 @@ use serde::Serialize;
 
 use self::bursts::{Bursts, Rate};
 use self::costs::{Role, Store, Traffic};
+pub use self::latency::Latency;
 use self::timings::{Jobs, Lands, Second, Timings};
 use crate::check::{self, Run, Start, Wrong};
+use crate::drafts::DraftTimings;
 use crate::generate::{BurstKind, Manifest};
 use crate::load::Load;
 use crate::record::{Host, Record};
@@ -50,6 +52,9 @@ pub struct Report {
     pub workload: Option<Manifest>,
     /// The import, if it was part of the run.
     pub import: Option<Import>,
+    /// The drafts that were saved beside the run, if any were.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub drafts: Option<DraftTimings>,
     machines: Vec<Machines>,
     /// Lands of earlier runs on the same cluster, which the checker took on trust.
     inherited_lands: u64,
@@ -129,6 +134,7 @@ impl Report {
             commit: None,
             workload,
             import: None,
+            drafts: None,
             machines: hosts.into_iter().map(machines).collect(),
             inherited_lands: run.audit.start - run.audit.imported,
             traffic: Traffic::new(records, &findings.demand),

@@ -38,6 +38,7 @@ impl Display for Report {
         }
         self.costs(out)?;
         self.timings(out)?;
+        self.drafts.iter().try_for_each(|drafts| writeln!(out, "{drafts}"))?;
         for (name, burst) in [("beside", &self.beside), ("burst", &self.burst)] {
             burst.as_ref().map_or(Ok(()), |burst| bursts(out, name, burst))?;
         }
