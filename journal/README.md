@@ -25,6 +25,9 @@ section "What holds today", and leave the rest.
 | 76 | [New TCP connections between regions are slow](076-cold-connections.md) |
 | 77 | [The three queues in which small lands wait behind a large one](077-small-lands-beside-an-upload.md) |
 | 78 | [Landing 30,000 files from a working copy](078-large-lands-from-a-working-copy.md) |
+| 90 | [Judging a land by the policy, atomically with the land](090-judging-lands-by-policy.md) |
+| 91 | [What an approval binds, and who counts as an author](091-what-an-approval-binds.md) |
+| 92 | [Draft records in the log, their feed, and submits that wait](092-draft-records-and-waiting-submits.md) |
 
 ## The log
 

@@ -4,6 +4,13 @@ This is the one list of the bugs that tests, reviews and users have found, with 
 what fixed it. The newest come first. A bug that forced a design decision has one line here, and its
 story is in that decision.
 
+## Found while building drafts
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| An author could drop a hunk from an approved draft | A clean rebase onto an amended parent kept the approval | [The approval lapses for that file](091-what-an-approval-binds.md) | `a_parent_cannot_be_used_to_drop_a_hunk_from_an_approved_draft` |
+| One token's flood of lands would have stopped all reviews on a node | Every draft was refused while any lands queued | Up to 16 requests of other callers still get in | `drafts_give_way_to_queueing_lands_but_one_flood_does_not_stop_all_reviews` |
+
 ## Found while profiling a job
 
 | Symptom | Cause | Fix | Test |

@@ -10,6 +10,7 @@
 //!
 //! ```text
 //! cargo run --profile simulation -p trunkline-simulation -- --seeds 20000 --threads 10
+//! cargo run --profile simulation -p trunkline-simulation -- --reviews --seeds 400
 //! RUST_LOG=trunkline=info cargo run -p trunkline-simulation -- --first 1234 --seeds 1
 //! ```
 //!
