@@ -55,10 +55,28 @@ It does not bind the imported commits after it, or no repository that used polic
 
 ## Measurements
 
-MEASUREMENTS
+All runs were on one machine of 32 cores that other work kept at a load average of 60 to 120, at commit 7d8ac9a or shortly before it. [The reports](../reports/drafts/README.md) have the commands.
+
+**Judging alone.** With 2,000 policies, judging a direct land of 5 files took 1.0 to 1.6 µs, and one of 30,000 files took 3.9 to 8.9 ms (three runs of the example `judge_speed`).
+A change of policy copies the index of policies on the applying thread, which took 0.13 to 0.21 ms.
+
+**Lands at 1,000 per second.** The three replicas together used 2.10, 2.35 and 2.19 ms of CPU for each land without policies. With a policy in every project they used 2.27, 2.12 and 2.07 ms. The runs alternated, and the difference is within their spread.
+We did not compare a trunk without policies with the commit before this work.
+
+**A small burst beside 200 saves per second.** Each pair ran at the same time on two clusters, so that both met the same noise. A run had 20,000 files, 2,242 lands and 200 jobs in bursts, and its data was in memory.
+
+| Pair | Lands without and with, p50 | p99 | Jobs without and with, p50 | p99 | Save, p99 | Save until read, slowest of 42 |
+|---|---|---|---|---|---|---|
+| 1 | 4.9 and 4.6 ms | 23 and 21 ms | 47 and 47 ms | 81 and 75 ms | 37 ms | 167 ms |
+| 2 | 5.3 and 5.1 ms | 67 and 102 ms | 47 and 47 ms | 250 and 318 ms | 169 ms | 589 ms |
+| 3 | 21 and 25 ms | 85 and 148 ms | 136 and 141 ms | 303 and 332 ms | 194 ms | 477 ms |
+
+The target was a p99 within a tenth. **The lands met it in one pair of three, and the jobs in two.** The machine was least busy during the first pair. These runs cannot tell the cost of drafts from the wait for a core,
+so the target is not shown until it is measured on separate machines. A save of five files on average cost the three replicas 2.2 to 4.5 ms of CPU together, and a profile showed no function of ours above 1%.
 
 ## Tests
 
 - The simulation has a second workload in which submits race edits of the policy, saves, votes and rebases. Its model of a policy shares no code with the server.
   It found no violation in 424 seeds, with 12,953 submits answered and 16,137 faults ([report](../reports/simulation-reviews.txt)). When a planted bug makes every judgement count as current, the model reports a broken policy.
+  When we took out the comparison of a draft's revision by hand, 30 of 40 seeds failed.
 - `a_file_named_policy_from_before_the_upgrade_binds_only_once_it_lands_again` upgrades the oldest supported commit under load.

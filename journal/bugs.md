@@ -9,6 +9,7 @@ story is in that decision.
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | An author could drop a hunk from an approved draft | A clean rebase onto an amended parent kept the approval | [The approval lapses for that file](091-what-an-approval-binds.md) | `a_parent_cannot_be_used_to_drop_a_hunk_from_an_approved_draft` |
+| A different request with a used retry id was answered 200 and did nothing. Schemathesis found it | The receipt was looked up by the id alone | The receipt's key also covers the request | `comments_form_threads_that_can_be_resolved` |
 | One token's flood of lands would have stopped all reviews on a node | Every draft was refused while any lands queued | Up to 16 requests of other callers still get in | `drafts_give_way_to_queueing_lands_but_one_flood_does_not_stop_all_reviews` |
 
 ## Found while profiling a job

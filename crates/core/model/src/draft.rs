@@ -338,8 +338,8 @@ pub enum DraftEventKind {
     Abandoned,
 }
 
-/// Makes a request about a draft safe to repeat: one caller's requests with the same id take effect
-/// once on that draft. It is a hash, so that any text can serve as an id.
+/// Makes a request about a draft safe to repeat: one caller's equal requests with the same id take
+/// effect once. It is a hash, so that any text can serve as an id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct RetryId(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);

@@ -21,17 +21,25 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let root = "direct = ['@bots']\nmax_file_bytes = 1_000_000\n[groups]\nbots = ['bot']";
     policies.set(&RepoPath::root(), Some(root), false);
     for number in 0..PROJECTS {
-        policies.set(&project(number).parse()?, Some("owners = ['ada']\n[check.test]\nby = 'ci'"), false);
+        policies.set(
+            &project(number).parse()?,
+            Some("owners = ['ada']\n[check.test]\nby = 'ci'"),
+            false,
+        );
     }
     let (id, bot) = (ChangeId::new("id")?, Actor { name: "bot".into(), acts_for: None });
     for file_count in [5, 30_000] {
-        let path = |file: usize| RepoPath::new(format!("{}/src/{}/{file}", project(file * 7 % PROJECTS), file % 3));
+        let path = |file: usize| {
+            RepoPath::new(format!("{}/src/{}/{file}", project(file * 7 % PROJECTS), file % 3))
+        };
         let mut paths = (0..file_count).map(path).collect::<Result<Vec<_>, _>>()?;
         paths.sort();
         let files = Vec::from_iter(paths.into_iter().map(|path| TouchedFile::new(path, Some(1))));
         let judge = |_| {
             let start = Instant::now();
-            let needs = black_box(&policies).govern(&files, Exemptions::default()).needs(&id, Evidence::Direct(&bot));
+            let needs = black_box(&policies)
+                .govern(&files, Exemptions::default())
+                .needs(&id, Evidence::Direct(&bot));
             assert!(needs.is_empty());
             start.elapsed()
         };

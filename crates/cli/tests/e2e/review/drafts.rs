@@ -108,7 +108,7 @@ fn a_save_must_fit_its_base_and_replace_the_newest_version() {
         || ada.save_with("x", &[("a", "2")], json!({"replaces": "d1", "retry_id": "r"})).ok();
     assert_eq!([second(), second()], [json!({"version": "d2"}), json!({"version": "d2"})]);
     ada.save_with("x", &[("a", "3")], json!({"replaces": "d1"})).refused(409, "stale");
-    assert_eq!(ada.save("x", &[("a", "3")]), "d3");
+    assert_eq!(ada.save_with("x", &[("a", "3")], json!({"retry_id": "r"})).ok()["version"], "d3");
     assert_eq!(second()["version"], "d2", "a late retry does not undo a later save");
     ada.act("x", "submit", json!({"version": "d2"})).refused(409, "stale");
     bob.submit("x").refused(403, "forbidden");
@@ -134,6 +134,8 @@ fn comments_form_threads_that_can_be_resolved() {
         .refused(400, "invalid");
     review(&ada, json!({"comments": [{"text": "No path", "line": 1}]})).refused(400, "invalid");
     let reply = json!({"message": "Thanks", "comments": [{"text": "Because", "thread": thread}], "resolve": [thread]});
+    let voted = review(&bob, json!({"vote": "block", "retry_id": "r"})).ok();
+    assert_eq!(voted["reviews"][0]["vote"], "block", "another request may reuse a retry id");
     let draft = review(&ada, reply).ok();
     let shown = draft["threads"].as_array().unwrap().iter().map(|thread| {
         let comments = thread["comments"].as_array().unwrap().iter();

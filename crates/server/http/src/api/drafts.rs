@@ -13,7 +13,7 @@ use http::{HeaderMap, StatusCode, Uri};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
-    ChangeId, CheckResult, Comment, DraftState, RepoPath, RetryId, Seq, VersionNumber, Vote,
+    ChangeId, CheckResult, Comment, DraftState, RepoPath, RetryId, Seq, VersionNumber, Vote, codec,
 };
 use trunkline_protocol::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, NewReview, Result,
@@ -93,7 +93,7 @@ struct Save {
     parent: Option<String>,
     /// The save is `stale` unless this is the draft's newest version.
     replaces: Option<String>,
-    /// Any text. Requests of one token with the same text take effect once on one draft.
+    /// Any text. If the same request is sent again with the same text, it takes effect once.
     retry_id: Option<String>,
 }
 
@@ -192,7 +192,7 @@ struct ReviewBody {
     /// The ids of threads to open again.
     #[serde(default)]
     reopen: Vec<u64>,
-    /// Any text. Requests of one token with the same text take effect once on one draft.
+    /// Any text. If the same request is sent again with the same text, it takes effect once.
     retry_id: Option<String>,
 }
 
@@ -250,7 +250,7 @@ struct CheckBody {
     passed: bool,
     /// An http or https URL at which a person can read about the run.
     link: Option<String>,
-    /// Any text. Requests of one token with the same text take effect once on one draft.
+    /// Any text. If the same request is sent again with the same text, it takes effect once.
     retry_id: Option<String>,
 }
 
@@ -274,7 +274,7 @@ pub(super) async fn check(
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Retry {
-    /// Any text. Requests of one token with the same text take effect once on one draft.
+    /// Any text. If the same request is sent again with the same text, it takes effect once.
     retry_id: Option<String>,
 }
 
@@ -428,7 +428,15 @@ pub(super) async fn watch_drafts(
     let batches = stream::try_unfold((app, repo.clone(), from), |(app, repo, from)| async move {
         let DraftEvents { events, next, .. } =
             app.service.draft_events(repo.context(), Some(from)).await?;
-        Ok::<_, Error>(Some((stream::iter(events).map(Ok), (app, repo, next))))
+        // A reader that stalls holds the batch, and one of its events as JSON, which may be six times as long.
+        let sizes = events.iter().map(codec::encoded_len);
+        let bytes = sizes.clone().sum::<usize>() + 6 * sizes.max().unwrap_or(0);
+        let memory = repo.context().budget.try_reserve(bytes)?;
+        let events = stream::iter(events).map(move |event| {
+            let _charged = &memory;
+            Ok(event)
+        });
+        Ok::<_, Error>(Some((events, (app, repo, next))))
     });
     let events = batches
         .try_flatten()

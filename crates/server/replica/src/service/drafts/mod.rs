@@ -59,6 +59,8 @@ impl DraftService for Replica {
     async fn update_draft(&self, context: &RequestContext, update: DraftUpdate) -> Result<Draft> {
         self.begin_draft_write(context).await?;
         let DraftUpdate { id, retry_id, action } = update;
+        // A caller who reuses a retry id for another request must not be told that it took effect.
+        let retry_id = retry_id.step(codec::encode(&action));
         if find_receipt(self, context, &id, retry_id).await?.is_none() {
             match action {
                 DraftAction::Review(new) => review::review(self, context, &id, retry_id, new).await,

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use trunkline_admission::Budget;
 use trunkline_model::{
     Change, ChangeId, DraftChange, DraftState, DraftVersion, FileEntry, LandCost, RetryId, Seq,
-    VersionNumber,
+    VersionNumber, codec,
 };
 use trunkline_policy::Exemptions;
 use trunkline_protocol::{Error, ErrorCode, NewChangeset, Result, SaveRequest};
@@ -59,6 +59,11 @@ pub(super) async fn save(
     let own_context = context.clone();
     let prepare = move |replica: &Replica, live: &LiveState| {
         validate(replica, &own_context, &stack)?;
+        // A caller who reuses a retry id for other changes must not be told that they were saved.
+        let retry_id =
+            stack.iter().fold(retry_id.step(codec::encode(&(base, parent))), |id, it| {
+                id.step(codec::encode(&(&it.change_id, &it.message, it.changes.digest())))
+            });
         let head = replica.state.info().head;
         match base_id.filter(|_| base > Seq::ZERO) {
             Some(id) if base > head || live.record(base).map_err(disk_error)?.id != id => {
@@ -81,9 +86,9 @@ pub(super) async fn save(
                 check_replaces(&newest, *replaced)?;
             }
         }
-        Ok((stack, beneath, replaced))
+        Ok((stack, beneath, replaced, retry_id))
     };
-    let (stack, beneath, replaced) = replica.compute(budget, prepare).await?;
+    let (stack, beneath, replaced, retry_id) = replica.compute(budget, prepare).await?;
 
     let mut tree = views::view(replica, budget, base).await?;
     let (mut befores, mut below) = (Vec::new(), &beneath.changes[..]);
