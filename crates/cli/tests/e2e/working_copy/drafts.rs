@@ -570,7 +570,7 @@ fn every_read_takes_a_draft_and_names_the_paths_that_keep_it_off_a_number() {
     VERSION  SAVED             AUTHOR  STATUS  SUBJECT
     d3       <date>  admin   ready   First
     $ trunkline cat a --at d99
-    Error: there is no version d99 of any draft
+    Error: there is no version d99
     [exit 1]
     $ trunkline log --at d1
     error: invalid value 'd1' for '--at <N>': only the trunk has a history; write a trunk number or `head`

@@ -287,10 +287,14 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
             AdminRequest::CreateToken { grant, lifetime_s: 7 },
         ),
         message("Draft", draft),
+        message("DraftBaseCall", DraftBaseCall(number)),
         message("DraftCall", DraftCall(id())),
         message("DraftChangesCall", DraftChangesCall(number, path())),
+        message("DraftOverlay", DraftOverlay::new(base, changes.clone())),
+        message("DraftOverlayCall", DraftOverlayCall(number)),
         message("DraftChangesReply", Page { items: changes, next: Some(path()) }),
         message("DraftEvents", DraftEvents { events: events.into(), next: 2, week: None }),
+        message("DraftEvents with a week", DraftEvents { events: vec![], next: 2, week: Some(3) }),
         message("DraftEventsCall", DraftEventsCall(Some(1))),
         message("DraftPage", DraftPage { drafts: vec![summary], next: Some(number) }),
         message("DraftQuery", query),
@@ -305,6 +309,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
             "LandRequest with conditions",
             LandRequest { unchanged: vec![path()], override_reason: reason(), ..land.clone() },
         ),
+        message("ObjectsCall to verify", ObjectsCall(Vec::new(), ObjectRequester::Verifier)),
         message("SaveReply", vec![number]),
         message("SaveRequest", save),
         message(
@@ -319,6 +324,8 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         ),
         message("Submitted::Landed", Submitted::Landed { seq: base }),
         message("Submitted::Waiting", Submitted::Waiting { needs: needs() }),
+        message("ViewCall of a draft", ViewCall(Revision::Draft(number))),
+        message("ViewCall of a draft over a number", ViewCall(Revision::Over(base, number))),
     ]
 }
 

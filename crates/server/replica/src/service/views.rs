@@ -10,13 +10,13 @@ use trunkline_admission::Budget;
 use trunkline_database::damaged;
 use trunkline_derived::{DerivedData, DerivedTree, Gap};
 use trunkline_model::{
-    ChangesetId, Checkpoint, DraftOverlay, DraftVersion, RepoPath, Seq, TreeId, TreeNode,
-    VersionNumber, View,
+    ChangesetId, Checkpoint, DraftOverlay, RepoPath, Seq, TreeId, TreeNode, VersionNumber, View,
 };
 use trunkline_protocol::{Error, ErrorCode, Result};
 use trunkline_repo::HeldView;
-use trunkline_state::{read_version, version_changes, version_landed_as};
+use trunkline_state::{version_changes, version_landed_as};
 
+use super::drafts::ancestry;
 use super::{READ_WAIT_MAX, Replica, disk_error};
 use crate::state::LiveState;
 
@@ -108,21 +108,21 @@ pub(super) async fn draft_overlay(
     number: VersionNumber,
 ) -> Result<DraftOverlay> {
     replica.check_ready()?;
-    let read =
-        || replica.compute(budget, move |_, live| read_stack(live, number).map_err(disk_error));
-    let mut stack = read().await?;
-    if stack.is_empty() {
-        // The version may have been saved through another replica a moment ago.
-        replica.confirm().await?;
-        stack = read().await?;
-    }
-    let missing = || Error::not_found(format!("there is no version {number} of any draft"));
-    let base = stack.first().ok_or_else(missing)?.base;
+    let read = || replica.compute(budget, move |_, live| ancestry(live, Some(number)));
+    let stack = match read().await {
+        Err(error) if error.code == ErrorCode::NotFound => {
+            // The version may have been saved through another replica a moment ago.
+            replica.confirm().await?;
+            read().await?
+        }
+        found => found?,
+    };
+    let base = stack.last().expect("a stack includes its top").base;
     let change_count: u64 = stack.iter().map(|version| version.change_count).sum();
     budget.keep(budget.try_reserve(2 * change_count as usize * BYTES_PER_WEIGHT)?);
     let combine = move |replica: &Replica, live: &LiveState| {
         let mut changes = Vec::new();
-        for version in stack.iter().rev() {
+        for version in &stack {
             // The contents of a version that has landed are stored for good.
             if replica.state.info().has_expired(version.week)
                 && version_landed_as(live, version).map_err(disk_error)?.is_none()
@@ -143,16 +143,6 @@ pub(super) async fn draft_overlay(
         Ok(DraftOverlay::new(base, changes))
     };
     replica.compute(budget, combine).await
-}
-
-/// A version followed by its parents. The result is empty if there is no such version.
-fn read_stack(live: &LiveState, number: VersionNumber) -> io::Result<Vec<DraftVersion>> {
-    let mut stack = Vec::from_iter(read_version(live, number)?);
-    while let Some(parent) = stack.last().and_then(|version| version.parent) {
-        stack
-            .push(read_version(live, parent)?.ok_or_else(|| damaged(format!("{parent} is lost")))?);
-    }
-    Ok(stack)
 }
 
 /// Reads tree nodes. The ids come from one of this replica's views, so this replica has derived

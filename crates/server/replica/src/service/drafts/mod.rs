@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use metrics::counter;
+pub(super) use stack::ancestry;
 use tokio::time::timeout;
 use trunkline_model::{
     ChangeId, DraftChange, DraftState, DraftVersion, EventNumber, Page, RepoPath, RetryId,

@@ -80,7 +80,7 @@ pub(super) fn read_changes(
 }
 
 /// A version and its parents, oldest first.
-pub(super) fn ancestry(live: &LiveState, top: Option<VersionNumber>) -> Result<Vec<DraftVersion>> {
+pub(crate) fn ancestry(live: &LiveState, top: Option<VersionNumber>) -> Result<Vec<DraftVersion>> {
     let (mut versions, mut next) = (Vec::new(), top);
     while let Some(number) = next {
         let version = read_existing_version(live, number)?;
