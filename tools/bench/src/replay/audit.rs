@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use serde::Deserialize;
 use super::now_us;
 use crate::check::Measured;
 use crate::cluster::{Cluster, Pool, escape};
-use crate::record::{Audit, CatchUp, Inherited, Logged, listing_digest};
+use crate::record::{Audit, CatchUp, Inherited, Logged, Record, listing_digest};
 use crate::trace::Mode;
 
 const REQUESTS_AT_ONCE: usize = 32;
@@ -51,7 +52,14 @@ pub async fn wait_for_store(cluster: Arc<Cluster>, timeout: Duration) -> Option<
     }
 }
 
-pub async fn read(cluster: &Cluster, imported: u64, start: u64) -> Result<Audit> {
+/// Reads the run's changesets, and the files that earlier runs changed. The file `cache` carries
+/// those files from one audit to the next, so that a series of runs does not read them every time.
+pub async fn read(
+    cluster: &Cluster,
+    imported: u64,
+    start: u64,
+    cache: Option<&Path>,
+) -> Result<Audit> {
     let (mut read_at_us, mut head) = (0, u64::MAX);
     // Lands that their writers gave up on may still be on their way.
     for _ in 0..100 {
@@ -67,8 +75,21 @@ pub async fn read(cluster: &Cluster, imported: u64, start: u64) -> Result<Audit>
         let listing = listing_digest(changes.iter().map(|it| (it.path.as_str(), it.written())));
         Logged { seq, change_id, listing }
     });
-    let (log, inherited) = (log.try_collect().await?, inherited(&pool, imported, start).await?);
-    Ok(Audit { imported, start, head, read_at_us, inherited, log })
+    let log = log.try_collect().await?;
+
+    let earlier = cache.and_then(|file| Record::read(file).ok()?.audit);
+    let earlier = earlier.filter(|it| it.imported == imported && it.start <= start);
+    let (known_until, known) =
+        earlier.map_or((imported, Vec::new()), |it| (it.start, it.inherited));
+    let files = known.into_iter().chain(inherited(&pool, known_until, start).await?);
+    let newest: BTreeMap<_, _> = files.map(|file| (file.path.clone(), file)).collect();
+    let inherited = newest.into_values().collect();
+
+    let audit = Audit { imported, start, head, read_at_us, inherited, log };
+    if let Some(file) = cache {
+        Record { audit: Some(audit.clone()), ..Record::default() }.write(file)?;
+    }
+    Ok(audit)
 }
 
 /// In order. A number that the cluster does not have is left out, for the checker to find.
@@ -82,9 +103,9 @@ fn changesets(pool: &Pool, seqs: RangeInclusive<u64>) -> impl Stream<Item = Resu
 }
 
 /// Takes the cluster's word for what earlier runs changed, so that one import serves many runs.
-async fn inherited(pool: &Pool, imported: u64, start: u64) -> Result<Vec<Inherited>> {
+async fn inherited(pool: &Pool, after: u64, start: u64) -> Result<Vec<Inherited>> {
     let mut last = BTreeMap::new();
-    let earlier = changesets(pool, imported + 1..=start).try_for_each(|changeset| {
+    let earlier = changesets(pool, after + 1..=start).try_for_each(|changeset| {
         last.extend(changeset.changes.into_iter().map(|change| (change.path.clone(), change)));
         std::future::ready(Ok(()))
     });

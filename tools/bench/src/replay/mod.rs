@@ -147,7 +147,8 @@ impl Player {
             record.catch_up = catch_up.await?;
         }
         if let Some(imported) = plan.audit_from {
-            record.audit = Some(audit::read(cluster, imported, *start).await?);
+            let cache = plan.limits.audit_cache.as_deref();
+            record.audit = Some(audit::read(cluster, imported, *start, cache).await?);
         }
         Ok(record)
     }

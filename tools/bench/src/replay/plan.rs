@@ -72,6 +72,10 @@ pub struct Limits {
     /// How long to wait after the run for the blob store to catch up
     #[arg(long, default_value_t = 60)]
     pub store_timeout_s: u64,
+    /// Remember here what earlier runs changed, so that the next audit reads only newer changes.
+    /// Delete the file when you import again
+    #[arg(long, env = "TRUNKLINE_BENCH_AUDIT_CACHE", value_name = "FILE")]
+    pub audit_cache: Option<PathBuf>,
 }
 
 impl Limits {

@@ -161,11 +161,19 @@ fn slices_merge_into_one_run_and_a_second_run_needs_no_new_import() {
     assert!(!gave_up, "a job must hear that another slice's land was refused");
     assert!(!bench(dir, merge).contains("failed=0"), "a lost record's jobs must count as failed");
 
-    bench(dir, "generate smoke --seed 3 --repo-seed 2 --trace-only --out second");
-    let replay = "replay --repo first/repo.git --trace second/trace.jsonl --report second.json";
-    bench(dir, &format!("{replay} {cluster}"));
-    let second = assert_all_played_and_right(&dir.join("second.json"));
-    assert!(second["inherited_lands"].as_u64().unwrap() > 30);
+    // The third run learns of the first run's files only from the audit cache.
+    for (name, seed) in [("second", 3), ("third", 5)] {
+        bench(
+            dir,
+            &format!("generate smoke --seed {seed} --repo-seed 2 --trace-only --out {name}"),
+        );
+        let replay = format!("replay --repo first/repo.git --trace {name}/trace.jsonl");
+        bench(dir, &format!("{replay} --report later.json --audit-cache audit-cache {cluster}"));
+        let later = assert_all_played_and_right(&dir.join("later.json"));
+        assert!(later["inherited_lands"].as_u64().unwrap() > 30);
+        let cached = Record::read(&dir.join("audit-cache")).unwrap().audit.unwrap();
+        assert_eq!(later["inherited_lands"], cached.start - cached.imported);
+    }
 
     // The checker must object to real answers too, when the model starts from other files.
     bench(dir, "generate smoke --seed 4 --out other");
