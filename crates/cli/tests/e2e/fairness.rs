@@ -1,11 +1,15 @@
 //! Readers that take nothing, or ask for far too much, hold up no others.
 
+use std::io::Write;
+use std::net::TcpStream;
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Empty};
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustix::process::Signal;
 use trunkline_client::{Client, Config};
 use trunkline_model::{ChangeId, Changes, Seq};
 use trunkline_protocol::{LandRequest, NewChangeset};
@@ -165,4 +169,38 @@ fn a_flood_of_watches_stays_in_its_share_and_starves_nobody() {
         (1..=30).for_each(|seq| assert_eq!(other.next_line(), format!("data: {{\"seq\":{seq}")));
     });
     assert!(let_in <= 32_769 && peak_mib < 1024, "{let_in} watches, {peak_mib} MiB");
+}
+
+#[test]
+fn a_token_that_floods_a_cache_with_lands_does_not_stop_prefetching_for_others() {
+    let cluster = Cluster::with("--replicas 1 --caches 1");
+    cluster.stop("cache-1", Signal::TERM);
+    let settings = cluster.read("cluster/cache-1/node.toml");
+    cluster.write("cluster/cache-1/node.toml", settings + "\n[admission]\nland_requests = 1\n");
+    cluster.restart();
+    let greedy = cluster.run("token create --name greedy --role land").ok();
+    let address = cluster.node("cache-1").url.replace("http://", "");
+    // The body never comes, so the first such land fills the token's share and the others are refused.
+    let begin_land = || {
+        let mut socket = TcpStream::connect(&address).unwrap();
+        let head = "POST /v1/land HTTP/1.1\r\nhost: cache\r\ncontent-length: 9\r\nauthorization";
+        write!(socket, "{head}: Bearer {}\r\n\r\n", greedy.trim()).unwrap();
+        socket
+    };
+    let _held = begin_land();
+    std::thread::scope(|scope| {
+        let (_keep_flooding, stopped) = std::sync::mpsc::channel::<()>();
+        scope.spawn(move || {
+            while stopped.recv_timeout(Duration::from_millis(20)) == Err(RecvTimeoutError::Timeout)
+            {
+                drop(begin_land());
+            }
+        });
+        let total = |metric| cluster.total("cache", metric);
+        wait_until("the flood is refused", || total("trunkline_admission_refused_total") > 0);
+        cluster.land_numbered(0..100);
+        wait_until("the land is prefetched", || {
+            total("trunkline_cache_upstream_objects_total") >= 100
+        });
+    });
 }
