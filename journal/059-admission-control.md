@@ -11,12 +11,12 @@ This decision supersedes the journal's earlier pages on fair shares without queu
 - A caller's memory also has [one bound over all pools](087-one-memory-bound-for-a-caller.md).
 - An admitted request waits up to 2 s in a fair queue. A caller that already has its maximum of open requests is refused at once.
 - A node decides from its own pools. No signal about load passes between nodes.
-- Work that no caller waits for has the lowest priority. While a node refuses lands, or its lands wait over 100 ms, a cache stops prefetching and
-  deriving trees, and the leader stops copying to the blob store until the backlog reaches an eighth of its limit.
+- Work that no caller waits for has the lowest priority. While a node refuses lands, or its lands wait over 100 ms, a cache stops prefetching that caller's lands and
+  stops deriving trees, and the leader stops copying to the blob store until the backlog reaches an eighth of its limit.
 - The cluster withstands all ten attacks of `trunkline-faults attacks` ([report](../reports/attacks.txt)).
-- **The overload target is missed.** When offered ten times its best land rate, the cluster should keep 80% of that rate. It passed one of five runs
-  with the default settings. See [the price of removing the flood signal](#the-price-of-removing-the-flood-signal).
-- **The land rate is over a tenth below that of 914f062.** See [the comparison](#the-land-rate-against-914f062).
+- **The overload target is missed.** When offered ten times its best land rate, the cluster should keep 80% of that rate. [A later decision](073-a-short-queue-of-lands.md)
+  shortened the queue of lands, and has the current figures.
+- The land rate against 914f062 is now the subject of [a later decision](072-batching-proposals-and-fewer-wake-ups.md).
 
 ## The problem
 
@@ -99,7 +99,7 @@ that one token which floods a cache with lands also stops that cache's prefetchi
 | 2,048, 1,400, 1 s | 2,941 | 2,178 (74%) | 2,591 (88%) | 6.23 s |
 
 The last three rows are from a later commit on another machine. We kept the defaults. Three shorter runs with the defaults
-[all missed](../reports/against-914f062.md#the-best-rate-and-overload). Queueing has also raised the slowest answer from under 2 s to about 5 s, which is its limit.
+[all missed](../reports/against-914f062.md#the-best-rate-and-overload-at-739f368). Queueing has also raised the slowest answer from under 2 s to about 5 s, which is its limit.
 
 Three options remain untried:
 

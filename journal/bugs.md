@@ -31,6 +31,12 @@ story is in that decision.
 | A client whose upload quota was used up retried for 60 s | The refusal was `overloaded` | It is `too_large` | `what_a_token_stores_ahead_of_a_verdict…` |
 | A request could hold any number of tree nodes | They were not charged | It pays for those that the cache has dropped | `tree_nodes_that_only_a_request_holds…` |
 
+## Found while measuring overload
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| One token's flood of lands stopped a cache's prefetching for everyone | Background work yielded for the whole node | [Prefetching yields only for that token](073-a-short-queue-of-lands.md) | `a_token_that_floods_a_cache_with_lands_does_not_stop_prefetching_for_others` |
+
 ## Found by a second round of attacks
 
 [The report](../reports/attacks-second-round.md) has the figures, and [the decision](071-a-second-round-of-attacks.md) explains the fixes. Each test is a case of `trunkline-faults attacks`.
