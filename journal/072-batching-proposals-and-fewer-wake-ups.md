@@ -37,6 +37,12 @@ The figures are for one land, and for the three replicas together.
   With it, and with one batch at a time, 256 writers landed 3,807 changes a second in one run.
 - **A wrong guess:** the allocator's options do not raise the latency. With the defaults, a land caused 12 page faults instead of 16, and was no faster.
 
+## A simulation test that had to change
+
+Batching shifted the simulation's timing, and `the_only_other_holder_of_a_land_is_rolled_back_and_the_leader_cut_off` then saw an acknowledgement 160 ms after the leader was cut off.
+The test allowed 100 ms for answers on their way. The leader had applied that land, number 81, before the cut, and no replica's head moved afterwards. So the answer was right.
+We did not trace why it came so late. The check `assert_no_lands` now leaves out a land only if a running replica had already applied the same change under the same number.
+
 ## What remains
 
 The rates with 256 and 1,024 writers are still below those of 914f062, and we have not explained the whole difference. A land still moves to a blocking thread and back

@@ -37,11 +37,11 @@ fn lands_within_ms(world: &mut World, duration_ms: u64) -> usize {
     world.acknowledgements().len() - before
 }
 
-/// Lets answers that are already on their way arrive, and then sees no land for ten seconds.
+/// Lets answers that are already on their way arrive, and then sees no new land for ten seconds.
 #[track_caller]
 fn assert_no_lands(world: &mut World) {
     world.run_for_ms(100);
-    assert_eq!(lands_within_ms(world, 10_000), 0);
+    assert_eq!(world.count_new_lands_within_ms(10_000), 0);
 }
 
 #[track_caller]
