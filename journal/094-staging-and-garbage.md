@@ -50,4 +50,6 @@ no unlanded content may have a permanent key, every landed file must read back, 
 | A folder | 16 | 260 | 311 | 131 | 82 | 167 | 50 | 21 |
 | Garage | 29 | 249 | 260 | 117 | 61 | 123 | 84 | 70 |
 
+When we stopped saves from copying old contents forward, the run on a folder failed with "d131 has lost its content".
+
 `clocks` moves the date three months ahead, and checks that the week stays the same and a draft stays readable.

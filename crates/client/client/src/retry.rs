@@ -196,6 +196,7 @@ impl Client {
                         best_error.map_or("another node is unresponsive".into(), |it| it.message);
                     return Err(Error::unavailable(format!("{error}; also, {other}")));
                 }
+                None if error.made_progress == Some(true) => return Err(error),
                 None => return Err(best_error.unwrap_or(error)),
             }
         }

@@ -30,6 +30,9 @@ pub struct ErrorBody {
     /// Of `policy`: what the change needs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub needs: Option<Vec<Need>>,
+    /// Of `unavailable`: the request did a part of its work, and continues when it is sent again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub made_progress: Option<bool>,
 }
 
 impl From<&Error> for ErrorBody {
@@ -49,6 +52,7 @@ impl From<&Error> for ErrorBody {
             touched_by: touched_by.map(|seq| seq.0).collect(),
             seq: error.seq.map(|seq| seq.0),
             needs: error.needs.as_ref().map(|needs| needs.0.clone()),
+            made_progress: error.made_progress,
         }
     }
 }
@@ -58,7 +62,7 @@ impl From<ErrorBody> for Error {
         let text = body.paths.into_iter().flatten().map(String::into_bytes);
         let binary = body.paths_base64.iter().filter_map(|path| BASE64_STANDARD.decode(path).ok());
         Error {
-            made_progress: None,
+            made_progress: body.made_progress,
             code: body.error.as_received(body.retryable),
             message: body.message,
             paths: text.chain(binary).filter_map(|path| RepoPath::new(path).ok()).collect(),

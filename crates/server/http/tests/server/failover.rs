@@ -180,3 +180,11 @@ async fn a_large_land_only_names_its_contents_and_damage_is_never_read() {
     let read: Vec<_> = client.read_file(chunked).take(4).collect().await;
     assert!(read[..3].iter().all(Result::is_ok) && read[3].is_err());
 }
+
+#[tokio::test]
+async fn a_request_that_makes_progress_is_repeated_past_its_deadline() {
+    let nodes = start::<1>().await;
+    nodes[0].fail(Fault::ContinueUntil(5), 0);
+    client(&nodes).with_deadline(Duration::ZERO).land(empty_land()).await.unwrap();
+    assert_eq!(nodes[0].script.lock().lands.len(), 5);
+}

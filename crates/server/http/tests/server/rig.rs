@@ -41,6 +41,8 @@ pub enum Fault {
     #[default]
     None,
     Refuse(ErrorCode),
+    /// It reports progress, and finishes when it has been asked to land this many times.
+    ContinueUntil(usize),
     /// It answers everything else, but not this.
     Hang,
     /// Nothing passes its link any more, and no connection closes.
@@ -164,9 +166,17 @@ impl Node {
 
     fn strike(&self) -> impl Future<Output = Result<()>> + use<> {
         let (fault, silence) = (self.script.lock().fault, self.silence.clone());
+        let land_count = self.script.lock().lands.len();
         async move {
             match fault {
                 Fault::None => return Ok(()),
+                Fault::ContinueUntil(count) if land_count >= count => return Ok(()),
+                Fault::ContinueUntil(_) => {
+                    return Err(Error {
+                        made_progress: Some(true),
+                        ..Error::unavailable("on cue")
+                    });
+                }
                 Fault::Refuse(code) => return Err(Error::new(code, "on cue")),
                 Fault::Hang => {}
                 Fault::FallSilent => silence.cancel(),
