@@ -39,6 +39,26 @@ and runs the rule dry before each slice of 2 s, so it stops once it is sure to b
 1. One named object got its whole upload stored, with up to 512 KiB of other contents. Now a replica sends the named objects through the log again as an upload of their own, and the land relies on that one.
 2. From 2 GiB of held uploads on, the leader stored the oldest under their permanent keys, whether or not a land ever came. Now it stages them, and their land finds them there.
 
+## Why large lands do not go through staging
+
+One path for all uploads would be simpler. But a land would then wait for the blob store, and would need it to be up. On separate machines, the land of `asset` took 40.2 s
+when it waited for Garage, and 2.8 s [through the log](068-uploads-through-the-log.md#measurements). Staging is worse than that old path, since each object is written twice.
+
+We also sent the same shapes both ways with the command line: as a `land`, and as a `draft save` and a `submit`. Three replicas, two caches and the three Garage nodes shared one machine
+that was badly overloaded by other work. **Each cell is one run,** so trust only the large ratios.
+
+| Blob store | Change | `land` | `draft save` | `submit` |
+|---|---|---|---|---|
+| A folder | One file of 256 MiB | 6.8 s | 2.3 s | 6.1 s |
+| | 3,000 files of 3 KB | 1.7 s | 0.8 s | 0.8 s |
+| Garage | One file of 256 MiB | 6.7 s | 7.2 s | 9.6 s |
+| | 3,000 files of 3 KB | 1.9 s | 21.9 s | 2.0 s |
+
+On a folder, staging costs little. On Garage, each object is a request of its own, and many small files take twelve times as long. So lands stay in the log, and a draft of many files is slow to save on Garage.
+
+**This measurement found a bug.** A long copy answers every 2 s with "made progress", which restarts the client's deadline. The JSON form of an error dropped that flag, so the submit of 256 MiB gave up after 3 s.
+No test had a copy that took so long. The table was measured after the fix. A draft of 1,100 MiB, which skips the log, was then saved in 4.3 s and submitted in 8.0 s on a folder.
+
 ## Tests
 
 `garbage` in `crates/cli/tests/e2e` runs a real cluster with weeks of a few seconds, on a folder, and `garage` runs the same on Garage. Writers save, land, submit and read, and they reuse contents of every age

@@ -21,6 +21,22 @@ The two rules differ in one case. If the trunk changed a file and changed it bac
 
 A cached overlay would outlive its contents, and a read would then fail with a missing object instead of `expired`. So a node asks again about an overlay that is older than 2 s.
 
+## No prefetching
+
+A regional cache prefetches every land. We did not build that for drafts, since most versions are read in one region or in none, and the target of 1 s is met without it on one machine.
+
+We saved a draft of three files of 3 KB over HTTP, checked out a folder of 100 files at `head+` its version with a warm node cache, and compared the three files. The time runs from the start of the save to the end of the comparison.
+Each row has 200 samples, from a release build with three replicas and two caches, on a machine that was busy with other work.
+
+| Blob store | Other saves per second | Median | p99 | p99 of the save alone |
+|---|---|---|---|---|
+| A folder | 0 | 69 ms | 118 ms | 36 ms |
+| A folder | 202 | 86 ms | 208 ms | 39 ms |
+| Garage | 0 | 174 ms | 236 ms | 76 ms |
+| Garage | 201 | 132 ms | 266 ms | 114 ms |
+
+These runs had no delay between regions. A far region adds its round trips to the origin for the save, the head, the overlay and the contents. We did not measure that, nor large drafts.
+
 ## Old daemons
 
 A node cache's daemon can outlive an upgrade of the command. An old daemon would skip an unknown field for the version, and check out the trunk without the draft. The job would pass on the wrong files.

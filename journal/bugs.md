@@ -159,6 +159,7 @@ The log and the land rule held under that test. The working copy, the import and
 |---|---|---|
 | An interrupted put destroyed an object that Garage had already stored, so acknowledged contents were lost. | The first run on separate machines | [10](010-interrupted-puts-in-garage.md) |
 | Unused uploads reached the blob store for good, beside a used object or when the replicas overflowed. | Reading | [94](094-staging-and-garbage.md) |
+| The submit of a large draft gave up after 3 s, although the server was still making progress. | Measuring it | [94](094-staging-and-garbage.md) |
 | Garage on SQLite lost acknowledged objects when all its nodes lost power at once. | Reading Garage's source | [50](050-write-behind-to-garage.md) |
 | The log was cut ahead of the state's last fsync. A dead sender held the snapshot slot for 40 s. A wiped replica never found a leader outside its seed list. Removing the leader succeeded but reported a refusal. A replica served trees of a history that had been given up. | The simulation | [9](009-deterministic-simulation.md) |
 | A replica whose data folder was deleted kept acknowledging writes. A damaged log of several files stopped a replica at every start. | Reading, and the fault suite | [8](008-rollback-guard.md) |
