@@ -5,6 +5,7 @@
 - The address of a review names one version of a draft. Every vote and submit from that page names the same version.
 - A request that writes needs the session cookie and a *write key*. The page keeps that key in `localStorage`, and sends it in a header.
 - The difference between two versions leaves out what an approval of the older version still covers. If the file beneath a change differs, it shows the whole change.
+  `draft diff --from` follows the same rule ([decision 106](106-landing-only-what-was-seen.md)).
 - Markdown is rendered without HTML and without images from other sites.
 
 We chose among these options by reasoning and by tests. Nothing here was timed.

@@ -49,6 +49,7 @@ section "What holds today", and leave the rest.
 | 19 | [Computing blame on demand](019-blame-on-demand.md) |
 | 22 | [Keeping the web view from harming a node](022-web-view.md) |
 | 101 | [Reviewing drafts in the web view](101-reviewing-in-the-web-view.md) |
+| 106 | [Landing only what the user has seen](106-landing-only-what-was-seen.md) |
 | 25 | [How often trees are derived](025-checkpoint-spacing.md) |
 | 41 | [Deriving the newest tree first](041-deriving-the-head-first.md) |
 | 48 | [What a job costs the regional caches, and hot objects](048-what-a-job-costs-the-regional-caches.md) |

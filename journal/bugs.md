@@ -4,6 +4,17 @@ This is the one list of the bugs that tests, reviews and users have found, with 
 what fixed it. The newest come first. A bug that forced a design decision has one line here, and its
 story is in that decision.
 
+## Found by using review as a team would
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `trunkline submit` in a working copy landed files that someone else had saved over the draft | The command submitted the draft's newest version | [It refuses versions from other working copies](106-landing-only-what-was-seen.md) | `a_submit_without_a_name_lands_only_versions_that_this_working_copy_has_held` |
+| `draft diff --from` was empty for a version that undid another land | It compared only the two results | It shows the whole change, as the web view does | `the_difference_between_versions_shows_that_a_save_undoes_another_land` |
+| A review page hid a change at the end of a long line, behind one NUL byte, or behind U+2028 | Lines were cut, the file counted as binary, and the character was not escaped | Changed lines are whole or carry a warning, a text stays a text, and the character is escaped | `a_page_shows_or_warns_of_all_that_a_change_tries_to_hide` |
+| A block by someone who owns none of the files looked as if it held | Nothing said that a vote had no effect | The command line and the page say so | `a_need_names_its_draft_in_a_stack_and_a_vote_that_does_not_count_says_so` |
+| A stack listed the same need twice, and an approval seemed to do nothing | A need's message did not name its draft | The message names the version | The same |
+| A landed draft offered comment forms that always failed, a failed rebase named no path, and a narrow list of drafts lost its subjects | These pages had not been looked at | Each was mended | `a_stack_is_reviewed_in_a_narrow_window` |
+
 ## Found while building drafts
 
 | Symptom | Cause | Fix | Test |

@@ -26,8 +26,6 @@ pub struct NamedDraft {
     pub draft: Draft,
     /// Set if the user named one of the draft's versions.
     pub named_version: Option<VersionNumber>,
-    /// Whether the draft was found through a local commit that has changed since it was saved.
-    pub has_unsaved_changes: bool,
 }
 
 impl DraftArg {
@@ -46,9 +44,8 @@ impl DraftArg {
             return NamedDraft::of_version(context, version);
         }
         let commit = working_copy.stack().pop().ok_or_else(usage)?;
-        let status = working_copy.draft_status(commit).ok_or_else(usage)?;
-        let found = NamedDraft::of_id(context, commit.change_id.clone())?;
-        Ok(NamedDraft { has_unsaved_changes: !status.is_saved, ..found })
+        working_copy.draft_status(commit).ok_or_else(usage)?;
+        NamedDraft::of_id(context, commit.change_id.clone())
     }
 }
 
@@ -82,7 +79,7 @@ impl NamedDraft {
 
     fn of_id(context: &Context, id: ChangeId) -> Result<Self> {
         let draft = context.block_on(context.client()?.draft(id))?;
-        Ok(NamedDraft { draft, named_version: None, has_unsaved_changes: false })
+        Ok(NamedDraft { draft, named_version: None })
     }
 
     fn of_version(context: &Context, number: VersionNumber) -> Result<Self> {

@@ -23,11 +23,12 @@ impl At {
 
     /// The number given, or a head that covers every land acknowledged so far.
     pub async fn resolve(&self, client: &Client) -> Result<Seq> {
-        Ok(resolve(self.at, client).await?.trunk_seq())
+        resolve_number(self.at.unwrap_or_default(), client).await
     }
 }
 
-fn trunk_number(text: &str) -> Result<RevisionName, &'static str> {
+/// Parses a trunk number or `head`.
+pub fn trunk_number(text: &str) -> Result<RevisionName, &'static str> {
     match text.parse() {
         Ok(name @ (RevisionName::Head(None) | RevisionName::Fixed(Revision::Trunk(_)))) => Ok(name),
         _ => Err("only the trunk has a history; write a trunk number or `head`"),
@@ -46,6 +47,11 @@ pub struct AtRevision {
 /// The revision that a name stands for. `head` covers every land acknowledged so far.
 pub async fn resolve(name: Option<RevisionName>, client: &Client) -> Result<Revision> {
     Ok(name.unwrap_or_default().resolve(client.head(Freshness::Confirmed)).await?)
+}
+
+/// The trunk number that a name from [`trunk_number`] stands for.
+pub async fn resolve_number(name: RevisionName, client: &Client) -> Result<Seq> {
+    Ok(resolve(Some(name), client).await?.trunk_seq())
 }
 
 /// Parses a file or folder, from the root of the repository. It need not be UTF-8.

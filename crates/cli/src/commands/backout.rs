@@ -1,8 +1,9 @@
-use trunkline_model::{RepoPath, Seq};
+use trunkline_model::{RepoPath, RevisionName};
 use trunkline_protocol::LogRequest;
 
 use crate::context::Context;
 use crate::error::Result;
+use crate::flags::{resolve_number, trunk_number};
 use crate::working_copy::{CurrentWorkingCopy, commit_json, commit_line};
 
 /// Undo a landed change with a new local commit, like `git revert`
@@ -11,15 +12,16 @@ use crate::working_copy::{CurrentWorkingCopy, commit_json, commit_line};
 /// markers and commit. A checkout is widened to hold every file of the undone change.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The trunk number of the change to undo
-    #[arg(value_name = "N")]
-    seq: Seq,
+    /// The trunk number of the change to undo, or `head`
+    #[arg(value_name = "N", value_parser = trunk_number)]
+    land: RevisionName,
     /// The commit message [default: "Back out N: " and the first line of the change's message]
     #[arg(short, long)]
     message: Option<String>,
 }
 
-pub fn run(context: &Context, Args { seq, message }: Args) -> Result {
+pub fn run(context: &Context, Args { land, message }: Args) -> Result {
+    let seq = context.block_on(resolve_number(land, &context.client()?))?;
     let current = CurrentWorkingCopy::here(context)?;
     let mut working_copy = current.open_settled()?;
     let request =

@@ -1,9 +1,10 @@
 use serde_json::json;
-use trunkline_model::Seq;
+use trunkline_model::RevisionName;
 use trunkline_working_copy::PullOutcome;
 
 use crate::context::Context;
 use crate::error::Result;
+use crate::flags::trunk_number;
 use crate::render::count;
 use crate::working_copy::{CurrentWorkingCopy, conflicts};
 
@@ -22,8 +23,8 @@ use crate::working_copy::{CurrentWorkingCopy, conflicts};
 #[derive(clap::Args)]
 pub struct Args {
     /// Move to this trunk number, forwards or backwards [default: the head]
-    #[arg(long, value_name = "N", conflicts_with_all = ["resume", "abort"])]
-    to: Option<Seq>,
+    #[arg(long, value_name = "N", value_parser = trunk_number, conflicts_with_all = ["resume", "abort"])]
+    to: Option<RevisionName>,
     /// Put the resolved files into their commit, and replay the remaining commits
     #[arg(long = "continue")]
     resume: bool,
@@ -44,7 +45,10 @@ pub fn run(context: &Context, args: Args) -> Result {
     let outcome = match args {
         Args { abort: true, .. } => working_copy.abort_pull().map(|()| None),
         Args { resume: true, .. } => working_copy.continue_pull().map(|()| None),
-        _ => working_copy.pull_to(args.to).map(Some),
+        Args { to: Some(RevisionName::Fixed(to)), .. } => {
+            working_copy.pull_to(Some(to.trunk_seq())).map(Some)
+        }
+        _ => working_copy.pull().map(Some),
     };
     current.note_followed(&working_copy);
     current.note_displaced(working_copy.just_displaced());

@@ -4,7 +4,8 @@ use trunkline_protocol::{DraftAction, NewReview};
 
 use crate::context::Context;
 use crate::drafts::{NamedDraft, readiness};
-use crate::error::Result;
+use crate::error::{CommandError, Result};
+use crate::working_copy::path_text;
 
 /// Vote or comment on a draft
 ///
@@ -20,7 +21,7 @@ pub struct Args {
     /// Accept the version's files
     #[arg(long, groups = ["vote", "action"])]
     approve: bool,
-    /// Keep the draft from landing
+    /// Keep the draft from landing; this holds only if a policy names you as an owner
     #[arg(long, groups = ["vote", "action"])]
     block: bool,
     /// Take back your approval or your block
@@ -58,6 +59,13 @@ pub fn run(context: &Context, args: Args) -> Result {
         _ => (None, "Commented on"),
     };
     let (path, line) = args.line.unzip();
+    if let Some(path) = &path {
+        let changes = context.block_on(context.client()?.draft_changes(version))?;
+        if !changes.iter().any(|it| it.change.path == *path) {
+            return Err(CommandError::failed(format!("{version} does not change {}", path_text(path)))
+                .hint(format!("`trunkline draft show {version}` lists its paths, which start at the repository's root")));
+        }
+    }
     let comment = Comment {
         text: args.message.join("\n\n"),
         path,
@@ -74,5 +82,9 @@ pub fn run(context: &Context, args: Args) -> Result {
         reopen: Vec::new(),
     };
     let draft = named.update(context, DraftAction::Review(review))?;
-    context.ui.result(&draft, format_args!("{verb} {version}.\n{}", readiness(&draft)))
+    // Votes are in the order in which they came.
+    let own = draft.reviews.last().filter(|it| (Some(it.vote), it.version) == (vote, version));
+    let caveat = own.and_then(|it| draft.why_ignored(it));
+    let caveat = caveat.map_or(String::new(), |why| format!(", but {why}"));
+    context.ui.result(&draft, format_args!("{verb} {version}{caveat}.\n{}", readiness(&draft)))
 }

@@ -2,7 +2,7 @@ use std::collections::HashSet;
 
 use console::style;
 use serde_json::{Value, json};
-use trunkline_model::{Change, RepoPath, Selection, Seq};
+use trunkline_model::{Change, RepoPath, Revision, RevisionName, Selection, Seq};
 use trunkline_protocol::{Error, Freshness, LogRequest, NewChangeset, Summary};
 use trunkline_working_copy::{
     ContentStore, FileEdit, edits_between, recorded_renames, renames_in_commit,
@@ -11,6 +11,7 @@ use trunkline_working_copy::{
 use super::diff::{Detail, print_stored};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
+use crate::flags::resolve_number;
 use crate::render::{self, harmless, named, summary_json};
 use crate::ui::Ui;
 use crate::working_copy::{CurrentWorkingCopy, NodeHost, commit_json, path_text};
@@ -23,7 +24,7 @@ const GIT_ID_DIGITS: std::ops::RangeInclusive<usize> = 7..=40;
 /// Show the author, message and files of a landed change or a local commit
 #[derive(clap::Args)]
 pub struct Args {
-    /// A trunk number, or the start of a local commit's id or of a Git commit id [default: the newest
+    /// A trunk number, `head`, or the start of a local commit's id or of a Git commit id [default: the newest
     /// local commit, or else the change that the working copy is based on]
     #[arg(value_name = "N")]
     which: Option<String>,
@@ -58,6 +59,19 @@ pub fn run(context: &Context, Args { which, patch }: Args) -> Result {
 
 /// The land with this number or this Git id.
 fn find_land(context: &Context, name: &str) -> Result<Seq> {
+    match name.parse() {
+        Ok(head @ RevisionName::Head(None)) => {
+            return context.block_on(resolve_number(head, &context.client()?));
+        }
+        // A version such as `d123456` is also the start of a Git id.
+        Ok(RevisionName::Fixed(Revision::Draft(version)))
+            if !GIT_ID_DIGITS.contains(&name.len()) =>
+        {
+            return Err(CommandError::usage(format!("{version} is a version of a draft"))
+                .hint(format!("run `trunkline draft show {version}`")));
+        }
+        _ => {}
+    }
     let number = name.parse::<Seq>().ok();
     let may_be_git_id =
         GIT_ID_DIGITS.contains(&name.len()) && name.bytes().all(|it| it.is_ascii_hexdigit());

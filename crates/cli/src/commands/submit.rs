@@ -1,11 +1,13 @@
 use std::time::Duration;
 
-use trunkline_model::{ChangeId, DraftEventKind, Seq};
-use trunkline_protocol::{DraftAction, ErrorCode, SubmitRequest, Submitted};
+use trunkline_model::{ChangeId, DraftEventKind, Selection, Seq, VersionNumber};
+use trunkline_protocol::{DraftAction, ErrorCode, NeedKind, SubmitRequest, Submitted};
 
 use crate::context::Context;
 use crate::drafts::{DraftArg, need_lines};
 use crate::error::{CommandError, Result};
+use crate::render::count;
+use crate::working_copy::CurrentWorkingCopy;
 
 /// A review takes minutes or days, so `--follow` loses nothing by asking this seldom.
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
@@ -14,7 +16,8 @@ const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
 ///
 /// If the draft needs more, the command lists the needs and exits with code 1. If you name a
 /// version and the draft has a newer one, or if the draft conflicts with the trunk, it exits with
-/// code 3. Afterwards, `trunkline pull` removes the landed commits from your stack.
+/// code 3. Without a name it also does so if another working copy has saved one of your drafts.
+/// Afterwards, `trunkline pull` removes the landed commits from your stack.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -41,23 +44,32 @@ pub fn run(context: &Context, args: Args) -> Result {
         let draft = named.update(context, DraftAction::CancelSubmit)?;
         return ui.result(&draft, format_args!("{version} will not land by itself."));
     }
-    if named.has_unsaved_changes && named.draft.seq.is_none() {
-        return Err(CommandError::failed("the newest commit has changed since it was saved")
-            .hint(format!("run `trunkline draft save` first, or land the saved version with `trunkline submit {version}`")));
+    if args.draft.id.is_none() && named.draft.seq.is_none() {
+        require_own_stack(context, version)?;
     }
+    let wait = args.wait || args.follow;
+    let rebase_hint = format!("`trunkline draft rebase {version}` merges it onto the head");
     let request = SubmitRequest {
-        version: named.named_version,
-        wait: args.wait || args.follow,
+        version: Some(version),
+        wait,
         override_reason: args.override_reason,
         ..SubmitRequest::new(id.clone())
     };
     let submitted = context.block_on(context.client()?.submit_draft(request));
     let submitted = submitted.map_err(|error| match error.code {
-        ErrorCode::Policy => CommandError::from(error).hint(format!(
+        ErrorCode::Policy
+            if error
+                .needs
+                .iter()
+                .flat_map(|needs| &needs.0)
+                .any(|need| need.kind == NeedKind::Rebase) =>
+        {
+            CommandError::from(error).hint(rebase_hint)
+        }
+        ErrorCode::Policy if !wait => CommandError::from(error).hint(format!(
             "`trunkline submit {version} --wait` lands it once nothing more is needed"
         )),
-        ErrorCode::Conflict => CommandError::from(error)
-            .hint(format!("`trunkline draft rebase {version}` merges it onto the head")),
+        ErrorCode::Conflict => CommandError::from(error).hint(rebase_hint),
         _ => error.into(),
     })?;
     let seq = match &submitted {
@@ -75,6 +87,26 @@ pub fn run(context: &Context, args: Args) -> Result {
         }
     };
     ui.result(&Submitted::Landed { seq }, format_args!("Landed as {seq}."))
+}
+
+/// A user who names no draft means to land the commits of this working copy, and nothing else.
+fn require_own_stack(context: &Context, version: VersionNumber) -> Result {
+    let current = CurrentWorkingCopy::here(context)?;
+    let mut working_copy = current.open()?;
+    let newest = working_copy.stack().pop().and_then(|commit| working_copy.draft_status(commit));
+    if newest.is_some_and(|status| !status.is_saved) {
+        return Err(CommandError::failed("the newest commit has changed since it was saved")
+            .hint(format!("run `trunkline draft save` first, or land the saved version with `trunkline submit {version}`")));
+    }
+    working_copy.refuse_if_saved_elsewhere()?;
+    let edit_count = working_copy.edits(&Selection::everything())?.len();
+    if edit_count > 0 {
+        context.ui.note(format_args!(
+            "warning: your uncommitted edits of {} are not part of {version}",
+            count(edit_count, "file")
+        ));
+    }
+    Ok(())
 }
 
 /// Waits for the outcome of a waiting submit, through any outage of the cluster.

@@ -1,11 +1,12 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use trunkline_model::Seq;
+use trunkline_model::RevisionName;
 use trunkline_protocol::{FeedEvent, Freshness};
 
 use crate::context::Context;
 use crate::error::Result;
+use crate::flags::{resolve_number, trunk_number};
 use crate::render::{summary_json, summary_line};
 
 /// Print each change as it lands
@@ -15,15 +16,18 @@ use crate::render::{summary_json, summary_line};
 #[derive(clap::Args)]
 pub struct Args {
     /// Start at this number [default: the one after the head]
-    #[arg(long, value_name = "N")]
-    from: Option<Seq>,
+    #[arg(long, value_name = "N", value_parser = trunk_number)]
+    from: Option<RevisionName>,
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
     let client = context.client()?;
     let from = match args.from {
         // The feed retries for ever, so this call reports a cluster that cannot be reached at all.
-        Some(from) => client.status().await.map(|_| from)?,
+        Some(from) => {
+            client.status().await?;
+            resolve_number(from, &client).await?
+        }
         None => client.head(Freshness::Known).await?.next(),
     };
     let mut feed = client.with_deadline(Duration::MAX).feed(from);

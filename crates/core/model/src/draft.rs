@@ -113,6 +113,33 @@ pub struct DraftChange {
     pub unchanged_since: Option<VersionNumber>,
 }
 
+impl DraftChange {
+    /// What is new in this change for someone who has read `older`, the same path's change in the
+    /// version `reviewed`.
+    pub fn since(&self, older: &DraftChange, reviewed: VersionNumber) -> ChangeSinceReview {
+        let is_same = (older.before, older.change.file) == (self.before, self.change.file);
+        if is_same || self.unchanged_since.is_some_and(|since| since <= reviewed) {
+            ChangeSinceReview::Nothing
+        } else if older.before == self.before {
+            ChangeSinceReview::NewResult
+        } else {
+            ChangeSinceReview::NewBase
+        }
+    }
+}
+
+/// How one path's change differs from its change in an older version of the same draft.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ChangeSinceReview {
+    /// The change is the same, or the server has rebased it cleanly.
+    Nothing,
+    /// Both versions change the same file, so comparing their results shows all that is new.
+    NewResult,
+    /// The file beneath the change differs, so the whole change must be read again. Comparing the
+    /// two results would hide that the newer version undoes other people's lands.
+    NewBase,
+}
+
 /// What a reviewer says of a draft.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]

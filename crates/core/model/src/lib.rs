@@ -38,8 +38,8 @@ pub use content::{
 };
 pub use cost::{LandCost, LandTooLarge};
 pub use draft::{
-    Actor, CheckReport, CheckResult, Comment, DraftChange, DraftEvent, DraftEventKind, DraftState,
-    DraftVersion, EventNumber, RetryId, Review, Vote,
+    Actor, ChangeSinceReview, CheckReport, CheckResult, Comment, DraftChange, DraftEvent,
+    DraftEventKind, DraftState, DraftVersion, EventNumber, RetryId, Review, Vote,
 };
 pub use draft_overlay::DraftOverlay;
 pub use git_rules::{GIT_COMMIT_ID_BYTES, is_git_commit_id};

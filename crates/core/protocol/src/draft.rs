@@ -188,6 +188,25 @@ impl Draft {
     pub fn newest(&self) -> &DraftVersion {
         self.versions.last().expect("a draft has a version")
     }
+
+    /// Tells a person why a vote on an open draft has no effect, although it seems that it should.
+    pub fn why_ignored(&self, Review { actor, vote, .. }: &Review) -> Option<&'static str> {
+        let is_this_block = |need: &Need| {
+            need.kind == NeedKind::Unblock
+                && need.id == self.id.as_str()
+                && need.who.contains(&actor.name)
+        };
+        match vote {
+            _ if self.state != DraftState::Open => None,
+            Vote::Approve if actor.names().any(|name| self.authors.contains(name)) => {
+                Some("an author's approval does not count")
+            }
+            Vote::Block if !self.needs.iter().any(is_this_block) => {
+                Some("only an owner's block keeps a draft from landing")
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A comment and the replies to it.

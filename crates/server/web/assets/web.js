@@ -49,16 +49,22 @@ function formWithKey(key) {
   return document.querySelector(`form[data-key="${CSS.escape(key)}"]`);
 }
 
-// Shows the page anew, and keeps what the reader has typed into its other forms.
+function cardOf(path) {
+  return document.querySelector(`[data-path="${CSS.escape(path)}"]`)?.closest(".card");
+}
+
+// Shows the page anew. It keeps what the reader has typed into other forms, and the folded files.
 async function showAgain() {
   const answer = await fetch(location.href, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!answer.ok) throw new Error("the page could not be read");
   const page = await parse(answer);
   const typed = [...document.querySelectorAll("form.write textarea")].filter((field) => field.value);
+  const folded = [...document.querySelectorAll(".card:not([open]) > [data-path]")];
   document.querySelector("main").replaceWith(page.querySelector("main"));
+  for (const { dataset } of folded) cardOf(dataset.path)?.removeAttribute("open");
   for (const { form: old, value } of typed) {
     const { path, line, old_side } = Object.fromEntries(new FormData(old));
-    const card = path && document.querySelector(`[data-path="${CSS.escape(path)}"]`)?.closest(".card");
+    const card = path && cardOf(path);
     const side = old_side === "true" ? "[data-old]" : ":not([data-old])";
     const button = card?.querySelector(`[data-line="${line}"]${side}`);
     const form = button ? openLineComment(button) : formWithKey(old.dataset.key);
@@ -133,6 +139,9 @@ document.getElementById("sign-in")?.addEventListener("submit", (event) => {
 });
 addEventListener("click", ({ target }) => {
   if (target.matches("[data-line]")) openLineComment(target).elements.text.focus();
+});
+addEventListener("keydown", ({ target, key, ctrlKey, metaKey }) => {
+  if (key === "Enter" && (ctrlKey || metaKey)) target.form?.querySelector("[value=comment]")?.click();
 });
 addEventListener("submit", (event) => {
   if (event.target.matches(".who")) localStorage.removeItem(WRITE_KEY);

@@ -10,6 +10,10 @@ use crate::text;
 
 /// A line with more marks than this was rewritten, and marking it would only add noise.
 const MARKS_MAX: usize = 8;
+/// A changed line is shown whole up to this length, because the change may be at its end.
+const CHANGED_LINE_BYTES_MAX: usize = 32 << 10;
+/// How much one page spends on changed lines that would otherwise be cut off.
+pub(crate) const PAGE_LONG_LINE_BYTES: usize = 1 << 20;
 
 /// Which part of a diff to show.
 #[derive(Clone, Copy)]
@@ -20,6 +24,8 @@ pub(crate) struct Window {
     pub(crate) limit: usize,
     /// How many unchanged lines to show around a change.
     pub(crate) context: usize,
+    /// The most bytes to spend on showing long changed lines whole.
+    pub(crate) long_line_bytes: usize,
 }
 
 /// A line's number in the old text and in the new. It has both if it did not change.
@@ -110,6 +116,10 @@ fn words(line: &str) -> Vec<Range<usize>> {
 pub(crate) struct Excerpt {
     pub(crate) stretches: Vec<Stretch>,
     pub(crate) has_more: bool,
+    /// The size of the long changed lines that are shown whole.
+    pub(crate) long_line_bytes: usize,
+    /// Whether the end of a changed line is not shown.
+    pub(crate) cuts_a_change: bool,
     /// In the whole diff.
     pub(crate) added: u32,
     pub(crate) removed: u32,
@@ -118,7 +128,7 @@ pub(crate) struct Excerpt {
 pub(crate) fn excerpt(
     old: &[u8],
     new: &[u8],
-    Window { skipped, limit, context }: Window,
+    Window { skipped, limit, context, long_line_bytes }: Window,
     budget: &Budget,
 ) -> Result<Excerpt> {
     let hunks = diff_lines(old, new, budget)?;
@@ -137,8 +147,18 @@ pub(crate) fn excerpt(
         let bytes = numbers.old.map(&mut old_line).or_else(|| numbers.new.map(&mut new_line));
         let bytes = bytes.expect("a line is in one text at least");
         let mut line = text::line(bytes);
-        // Or else a change of nothing but the line's end would show as two equal lines.
         if numbers.old.is_none() || numbers.new.is_none() {
+            let whole = text::without_end(bytes);
+            if whole.len() > text::LINE_BYTES_MAX {
+                let room = CHANGED_LINE_BYTES_MAX.min(long_line_bytes - excerpt.long_line_bytes);
+                if whole.len() <= room {
+                    excerpt.long_line_bytes += whole.len();
+                    line = text::name(whole);
+                } else {
+                    excerpt.cuts_a_change = true;
+                }
+            }
+            // Or else a change of nothing but the line's end would show as two equal lines.
             line += match bytes {
                 [.., b'\r', b'\n'] => "␍",
                 [.., b'\n'] => "",
@@ -188,7 +208,7 @@ fn rows(
 mod tests {
     use super::*;
 
-    const WINDOW: Window = Window { skipped: 0, limit: 100, context: 3 };
+    const WINDOW: Window = Window { skipped: 0, limit: 100, context: 3, long_line_bytes: 0 };
 
     #[test]
     fn changed_lines_stand_side_by_side_with_their_changed_words_marked() {

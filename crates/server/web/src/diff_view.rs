@@ -93,10 +93,17 @@ impl DiffView<'_> {
         html! {
             @for (index, edit) in edits.iter().enumerate() {
                 @let has_more = matches!(&edit.body, Body::Diff(diff) if diff.has_more);
+                @let cuts_a_change = matches!(&edit.body, Body::Diff(diff) if diff.cuts_a_change);
                 @let own_page = format!("{}/{}", self.address, crate::link::encode(edit.path.as_bytes()));
                 details.card #{ "file-" (index) } open {
                     (self.caption(edit, &own_page))
                     @if let Some(warning) = edit.warning { p.note.warning { (warning) } }
+                    @if cuts_a_change {
+                        p.note.warning {
+                            "A changed line is cut off, because it is too long. To see all of it, run "
+                            code { "trunkline diff --from " (edit.old_at) " --to " (edit.new_at) } "."
+                        }
+                    }
                     @match &edit.body {
                         Body::Note(note) => p.note { (note) },
                         Body::Images => (images(edit)),

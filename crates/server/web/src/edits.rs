@@ -10,7 +10,7 @@ use trunkline_protocol::Result;
 use trunkline_repo::Repo;
 
 use crate::code::{self, PAGE_LINES, TEXT_BYTES_MAX};
-use crate::diff::{self, Excerpt, Window};
+use crate::diff::{self, Excerpt, PAGE_LONG_LINE_BYTES, Window};
 use crate::highlight::{Colours, Passage, question};
 use crate::link::query;
 use crate::{Web, text};
@@ -117,11 +117,17 @@ pub(crate) async fn compare(
 
 /// The part of each diff that an address asks for.
 pub(crate) fn window(uri: &Uri, is_one_file: bool) -> Window {
+    let long_line_bytes = PAGE_LONG_LINE_BYTES;
     if !is_one_file {
-        return Window { skipped: 0, limit: SHARED_LINES_MAX, context: CONTEXT_LINES };
+        return Window {
+            skipped: 0,
+            limit: SHARED_LINES_MAX,
+            context: CONTEXT_LINES,
+            long_line_bytes,
+        };
     }
     let context = if query(uri, "lines") == b"all" { u32::MAX as usize } else { CONTEXT_LINES };
-    Window { skipped: code::lines_skipped(uri), limit: PAGE_LINES, context }
+    Window { skipped: code::lines_skipped(uri), limit: PAGE_LINES, context, long_line_bytes }
 }
 
 async fn read_texts(repo: &Repo, edits: Vec<Edit>) -> Result<Vec<Edit>> {
@@ -176,15 +182,17 @@ async fn read(repo: &Repo, file: Option<FileEntry>) -> Result<Vec<u8>> {
 
 /// Turns texts into diffs, and gives their lines for highlighting. Once the page is full, a diff
 /// has no lines but still has its totals.
-fn diff_texts(edits: &mut [Edit], window: Window, budget: &Budget) -> Result<Vec<Passage>> {
+fn diff_texts(edits: &mut [Edit], mut window: Window, budget: &Budget) -> Result<Vec<Passage>> {
     let (mut passages, mut lines_left) = (Vec::new(), PAGE_LINES);
     for Edit { path, body, .. } in edits {
         let Body::Texts([old, new]) = body else { continue };
-        *body = if text::is_binary(old) || text::is_binary(new) {
+        // One NUL in a comment must not hide what else a change does to a text.
+        *body = if text::is_binary(old) || old.is_empty() && text::is_binary(new) {
             Body::Note("A binary file.")
         } else {
-            let window = Window { limit: window.limit.min(lines_left), ..window };
+            window.limit = window.limit.min(lines_left);
             let excerpt = diff::excerpt(old, new, window, budget)?;
+            window.long_line_bytes -= excerpt.long_line_bytes;
             for stretch in &excerpt.stretches {
                 lines_left -= stretch.lines.len();
                 passages.push(code::passage(path, stretch.lines.clone()));

@@ -27,6 +27,9 @@ const HEADERS: [(&str, &str); 5] = [
     ("cross-origin-opener-policy", "same-origin"),
 ];
 
+/// How many of a conflict's paths an error lists.
+const ERROR_PATHS_MAX: usize = 10;
+
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Section {
     Timeline,
@@ -175,7 +178,11 @@ fn error_page(error: &Error) -> Markup {
                     button { "Sign in" }
                 }
             }
-            p #problem .faint { (error.message) }
+            p #problem .faint {
+                (error.message)
+                @for path in error.paths.iter().take(ERROR_PATHS_MAX) { "\n" (text::name(path.as_bytes())) }
+                @if error.paths.len() > ERROR_PATHS_MAX { "\n…" }
+            }
         }
     };
     document(title, html! {}, content)

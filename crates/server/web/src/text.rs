@@ -5,17 +5,16 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use trunkline_model::{RepoPath, Timestamp};
 
-const LINE_BYTES_MAX: usize = 1000;
+pub(crate) const LINE_BYTES_MAX: usize = 1000;
 /// The last second of the year 9999.
 const TIME_MAX_S: u64 = 253_402_300_799;
 
-/// Spells out bytes that are not UTF-8, control characters, and the marks that reorder text.
+/// Spells out bytes that are not UTF-8, control characters, and letters that deceive the eye.
 pub(crate) fn name(bytes: &[u8]) -> String {
     let mut shown = String::with_capacity(bytes.len());
     for chunk in bytes.utf8_chunks() {
         for letter in chunk.valid().chars() {
-            let reorders = matches!(letter, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-            if reorders || (letter.is_control() && letter != '\t') {
+            if deceives(letter) || (letter.is_control() && letter != '\t') {
                 shown.extend(letter.escape_default());
             } else {
                 shown.push(letter);
@@ -28,10 +27,24 @@ pub(crate) fn name(bytes: &[u8]) -> String {
     shown
 }
 
+/// Whether a letter reorders text, ends a line for some compilers, or is invisible. The joiners and
+/// selectors that emoji and several scripts need are left alone.
+fn deceives(letter: char) -> bool {
+    matches!(
+        letter,
+        '\u{115f}' | '\u{1160}' | '\u{200b}' | '\u{2028}'..='\u{202e}' | '\u{2060}'..='\u{2069}'
+            | '\u{3164}' | '\u{ffa0}' | '\u{e0000}'..='\u{e01ef}'
+    )
+}
+
+pub(crate) fn without_end(line: &[u8]) -> &[u8] {
+    let line = line.strip_suffix(b"\n").unwrap_or(line);
+    line.strip_suffix(b"\r").unwrap_or(line)
+}
+
 /// One line without its end, cut short if it is long.
 pub(crate) fn line(bytes: &[u8]) -> String {
-    let bytes = bytes.strip_suffix(b"\n").unwrap_or(bytes);
-    let bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
+    let bytes = without_end(bytes);
     if bytes.len() <= LINE_BYTES_MAX {
         return name(bytes);
     }

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::json;
-use trunkline_model::{DraftChange, VersionNumber};
+use trunkline_model::{ChangeSinceReview, DraftChange, RepoPath, VersionNumber};
 use trunkline_working_copy::{ContentStore, FileEdit, stored_renames};
 
 use super::readable_changes;
@@ -9,12 +9,13 @@ use crate::commands::diff::{DetailFlags, print_stored};
 use crate::context::Context;
 use crate::drafts::DraftArg;
 use crate::error::{CommandError, Result};
-use crate::working_copy::NodeHost;
+use crate::working_copy::{NodeHost, path_text};
 
 /// Show what a draft changes, or how two of its versions differ
 ///
 /// A comparison of versions leaves out the files that neither version touches, and the files that
-/// only a clean rebase has changed.
+/// only a clean rebase has changed. If an author has saved a file on a different base, the
+/// comparison shows the newer version's whole change of that file.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -33,7 +34,15 @@ pub fn run(context: &Context, args: Args) -> Result {
     let edits = match args.from {
         None => changes.into_iter().map(edit).collect(),
         Some(from) if named.draft.versions.iter().any(|it| it.number == from) => {
-            edits_between(from, readable_changes(context, from)?, version, changes)
+            let (edits, rebased) =
+                edits_between(from, readable_changes(context, from)?, version, changes);
+            for path in rebased {
+                context.ui.note(format_args!(
+                    "warning: {} has another base in {from}, so this is its whole change in {version}",
+                    path_text(&path)
+                ));
+            }
+            edits
         }
         Some(from) => {
             return Err(CommandError::usage(format!(
@@ -59,22 +68,36 @@ fn edit(DraftChange { change, before, .. }: DraftChange) -> FileEdit {
     FileEdit { path: change.path, old: before, new: change.file }
 }
 
+/// Also lists the paths whose whole change is given, because the file beneath the change differs.
 fn edits_between(
     from: VersionNumber,
     old: Vec<DraftChange>,
     to: VersionNumber,
     new: Vec<DraftChange>,
-) -> Vec<FileEdit> {
+) -> (Vec<FileEdit>, Vec<RepoPath>) {
+    let mut old = BTreeMap::from_iter(old.into_iter().map(|it| (it.change.path.clone(), it)));
+    let (mut edits, mut rebased) = (Vec::new(), Vec::new());
+    for change in new {
+        let Some(earlier) = old.remove(&change.change.path) else {
+            edits.push(edit(change));
+            continue;
+        };
+        match if from < to { change.since(&earlier, from) } else { earlier.since(&change, to) } {
+            ChangeSinceReview::Nothing => {}
+            ChangeSinceReview::NewResult => {
+                edits.push(FileEdit { old: earlier.change.file, ..edit(change) });
+            }
+            ChangeSinceReview::NewBase => {
+                rebased.push(earlier.change.path);
+                edits.push(edit(change));
+            }
+        }
+    }
     // A path that only the old version touches goes back to what it held before.
     let undo =
         |it: DraftChange| FileEdit { path: it.change.path, old: it.change.file, new: it.before };
-    let mut edits = BTreeMap::from_iter(old.into_iter().map(undo).map(|it| (it.path.clone(), it)));
-    for change in new {
-        let earlier = edits.remove(&change.change.path);
-        if from > to || change.unchanged_since.is_none_or(|since| since > from) {
-            let edit = FileEdit { old: earlier.map_or(change.before, |it| it.old), ..edit(change) };
-            edits.insert(edit.path.clone(), edit);
-        }
-    }
-    edits.into_values().filter(|edit| edit.old != edit.new).collect()
+    edits.extend(old.into_values().map(undo));
+    edits.retain(|edit| edit.old != edit.new);
+    edits.sort_by(|a, b| a.path.cmp(&b.path));
+    (edits, rebased)
 }

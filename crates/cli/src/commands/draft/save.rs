@@ -59,6 +59,12 @@ pub fn run(context: &Context, args: Args) -> Result {
             count(left_out_count, "file")
         ));
     }
+    if message.is_some_and(|it| drafts.last().is_some_and(|(commit, _)| commit.message != it)) {
+        ui.note(
+            "warning: there were no edits for a new commit, so the message was not used; \
+             `trunkline commit --amend -m MESSAGE` changes the newest commit's message",
+        );
+    }
     let listed: Value = drafts
         .iter()
         .map(|(commit, version)| json!({"id": commit.change_id, "version": version}))

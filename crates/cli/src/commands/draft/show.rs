@@ -31,7 +31,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     describe(ui, &header(draft, version), &version.message, &changes)?;
     let sections = [
         ("Versions:", Vec::from_iter(draft.versions.iter().map(version_line))),
-        ("Votes:", draft.reviews.iter().map(vote_line).collect()),
+        ("Votes:", draft.reviews.iter().map(|review| vote_line(draft, review)).collect()),
         ("Checks:", draft.checks.iter().map(check_line).collect()),
         ("Comments:", draft.threads.iter().flat_map(thread_lines).collect()),
     ];
@@ -67,13 +67,15 @@ fn version_line(version: &DraftVersion) -> String {
     format!("{number}  {}  {verb} on trunk {base} by {}", time(version.time), actor_text(actor))
 }
 
-fn vote_line(Review { actor, vote, version }: &Review) -> String {
+fn vote_line(draft: &Draft, review: &Review) -> String {
+    let Review { actor, vote, version } = review;
+    let caveat = draft.why_ignored(review).map_or(String::new(), |why| format!(", but {why}"));
     let vote = match vote {
         Vote::Approve => style("approved").green(),
         Vote::Block => style("blocked").red(),
         Vote::Withdraw => style("withdrew a vote on"),
     };
-    format!("{} {vote} {version}", actor_text(actor))
+    format!("{} {vote} {version}{caveat}", actor_text(actor))
 }
 
 fn check_line(CheckReport { actor, result, .. }: &CheckReport) -> String {

@@ -1,11 +1,12 @@
 use serde_json::{Value, json};
 use trunkline_model::Changes;
-use trunkline_protocol::{Error, ErrorCode, NewChangeset};
+use trunkline_protocol::{Error, ErrorCode, NeedKind, NewChangeset};
 
 use super::readable_changes;
 use crate::context::Context;
 use crate::drafts::{NamedDraft, version_line};
 use crate::error::{CommandError, Result};
+use crate::render::harmless;
 use crate::working_copy::CurrentWorkingCopy;
 
 /// Make a draft, with the drafts beneath it, this working copy's stack
@@ -46,6 +47,11 @@ pub fn run(context: &Context, args: Args) -> Result {
     let newest = named.draft.newest().number;
     if newest != named.version().number {
         context.ui.note(format_args!("warning: the draft has a newer version, {newest}"));
+    } else if let Some(need) = named.draft.needs.iter().find(|it| it.kind == NeedKind::Rebase) {
+        context.ui.note(format_args!(
+            "warning: {}; run `trunkline draft rebase`, and take the new version",
+            harmless(&need.message)
+        ));
     }
     let listed: Value = drafts
         .iter()

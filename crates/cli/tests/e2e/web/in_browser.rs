@@ -199,7 +199,11 @@ fn a_huge_folder_a_huge_change_and_huge_files_come_a_page_at_a_time() {
     assert_eq!(browser.texts(".path, [rel=next]"), names("big/", 99_902..100_000, 2));
 
     browser.open("/change/4");
-    assert_eq!(browser.texts(".note"), ["Too large to compare here.", "A binary file."]);
+    assert_eq!(
+        browser.texts(".note:not(.warning)"),
+        ["Too large to compare here.", "A binary file."]
+    );
+    browser.wait_for(".warning", "trunkline diff --from 3 --to 4");
     browser.open("/tree/4/files/long.rs?from=300001");
     browser.wait_for(".caption", "Only the first 4.0 MiB");
     let lines = (300_001..=302_000).map(|n| format!("f({n});"));

@@ -259,3 +259,105 @@ fn a_vote_needs_the_sessions_cookie_and_its_write_key() {
     team.0.run("token revoke olga").ok();
     wait_until("the session ends", || ask("/act/d1", &cookie, &key, &approve) == 401);
 }
+
+#[test]
+fn a_page_shows_or_warns_of_all_that_a_change_tries_to_hide() {
+    let team = Team::start();
+    let (long, endless) = ("word ".repeat(300), "word ".repeat(10_000));
+    team.0.land("Begin", &[("long", &long), ("endless", &endless), ("run.js", "run();\n")]);
+    let changes = json!([
+        {"path": "endless", "text": format!("{endless}hidden")},
+        {"path": "long", "text": format!("{long}hidden")},
+        {"path": "note.js", "text": "// A note\u{2028}hidden();\n"},
+        {"path": "run.js", "text": "/* \0 */ hidden();\n"},
+    ]);
+    save(&team.person("ada"), 2, changes);
+    let page = |path| String::from_utf8(team.0.get("cache-1", path).body).unwrap();
+    let all = page("/review/d1");
+    assert_eq!(all.matches("changed line is cut off").count(), 1, "{all}");
+    assert!(all.contains(r"A note\u{2028}") && all.contains(r"\u{0}"), "{all}");
+    let own = page("/review/d1/long");
+    assert!(own.contains("hidden") && !own.contains("cut off"), "{own}");
+    assert!(page("/review/d1/endless").contains("changed line is cut off"));
+}
+
+#[test]
+fn each_file_of_a_large_draft_is_on_exactly_one_page() {
+    let team = Team::start();
+    let ada = team.person("ada");
+    // The server stores a file list in pages too. Long paths make those pages end sooner.
+    let path = |n: usize| format!("{}/{n:04}", "folder/".repeat(40) + "end");
+    let draft = |numbers: &mut dyn Iterator<Item = usize>, edited: usize| {
+        let text = |n| if n % edited == 0 { "edited" } else { "" };
+        Value::from_iter(numbers.map(|n| json!({"path": path(n), "text": text(n)})))
+    };
+    save(&ada, 1, draft(&mut (0..4300), usize::MAX));
+    save(&ada, 1, draft(&mut (50..4400), 40));
+    let shown = |first_page: &str| {
+        let (mut numbers, mut next) = (Vec::<usize>::new(), Some(first_page.to_owned()));
+        while let Some(address) = next {
+            let page = String::from_utf8(team.0.get("cache-1", &address).body).unwrap();
+            let cards = page.split(r#"class="path""#).skip(1);
+            numbers.extend(
+                cards.map(|it| it.split_once("end/").unwrap().1[..4].parse::<usize>().unwrap()),
+            );
+            let link = page.split_once(r#"rel="next" href=""#);
+            next = link.map(|it| it.1.split_once('"').unwrap().0.replace("&amp;", "&"));
+        }
+        numbers
+    };
+    assert_eq!(shown("/review/d2"), Vec::from_iter(50..4400));
+    let differing = (0..4400).filter(|n| !(50..4300).contains(n) || n % 40 == 0);
+    assert_eq!(shown("/review/d2?against=d1"), Vec::from_iter(differing));
+    let last = team.0.get("cache-1", &format!("/review/d2/{}", path(4399)));
+    assert_eq!(last.status, 200);
+}
+
+#[test]
+fn a_stack_is_reviewed_in_a_narrow_window() {
+    let team = Team::start();
+    let [ada, olga, bob] = ["ada", "olga", "bob"].map(|name| team.person(name));
+    let lower = ada.save("lower", &[("search/new.rs", "lower\n")]);
+    let upper = json!({"parent": lower, "base": 1, "message": MESSAGE, "changes": changes("30")});
+    ada.send("PUT", "/v1/draft/rank-by-age", &upper).ok();
+    ada.vote("rank-by-age", "d2", "approve");
+    bob.vote("rank-by-age", "d2", "block");
+    let Some(browser) = Browser::signed_in(&team.0) else { return };
+    let phone = json!({"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": false});
+    let command = json!({"cmd": "Emulation.setDeviceMetricsOverride", "params": phone});
+    browser.post("/goog/cdp/execute", command);
+    let fits = "document.documentElement.scrollWidth <= innerWidth";
+    browser.sign_in(&olga.token, "olga");
+    browser.open("/drafts");
+    browser.screenshot("narrow-drafts");
+    assert_eq!(browser.eval(fits), true);
+    assert_eq!(browser.eval("document.querySelector('#waiting .subject').clientWidth > 200"), true);
+    browser.open("/review/d2");
+    browser.screenshot("narrow-review");
+    assert_eq!(browser.eval(fits), true);
+    assert_eq!(browser.texts(".vote.good, .vote.bad").len(), 0, "neither vote counts");
+    browser.wait_for(".need", "in d1");
+
+    // A file that the reader has folded away stays so after a vote.
+    browser.eval("document.getElementById('file-0').open = false");
+    browser.click("[value=approve]");
+    browser.wait_for(".vote.good", "olga approved");
+    assert_eq!(browser.texts("details.card:not([open]) .path"), ["search/rank.rs"]);
+
+    let control_enter = "\u{e009}\u{e007}";
+    browser.type_into("#your-review textarea", &format!("Sent by keys{control_enter}"));
+    browser.wait_for(".comment", "Sent by keys");
+
+    let land = json!({"override": "An urgent fix"});
+    let admin = Person::admin(&team.0);
+    admin.land_with("beside", &[("search/rank.rs", "rewritten\n")], land.clone()).ok();
+    browser.click("[value=rebase]");
+    browser.wait_for(".status output", "search/rank.rs");
+
+    admin.act("lower", "submit", land).ok();
+    browser.open("/review/d2");
+    browser.wait_for(".stack", "landed as 3");
+    browser.click(".stack a");
+    browser.wait_for(".verdict", "Landed as 3");
+    assert_eq!(browser.texts("main :is(form.write, [data-line])").len(), 0, "its review is closed");
+}

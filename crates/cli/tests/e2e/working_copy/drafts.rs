@@ -92,7 +92,7 @@ fn a_change_is_saved_reviewed_checked_and_submitted() {
     Added your edits of 1 file to the newest commit.
     Saved d2 Spell one
     $ as ada review d2 --approve
-    Approved d2.
+    Approved d2, but an author's approval does not count.
     The draft still needs:
       "a" needs 1 approval from an owner who is not an author (bob)
       "a" needs bob to withdraw a block
@@ -133,7 +133,7 @@ fn a_change_is_saved_reviewed_checked_and_submitted() {
       d2  <date>  saved on trunk 1 by ada
 
     Votes:
-      ada approved d2
+      ada approved d2, but an author's approval does not count
       bob approved d2
 
     Checks:
@@ -697,4 +697,167 @@ fn a_take_that_is_killed_anywhere_can_be_run_again() {
         assert_eq!(take("d2"), "a:two\nlater:later\n", "{killer}");
         was_killed
     });
+}
+
+#[test]
+fn a_submit_without_a_name_lands_only_versions_that_this_working_copy_has_held() {
+    let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+    let people = with_people(&cluster);
+    let script = format!(
+        "{people}
+        echo lower > a; trunkline commit -m Lower; echo upper > b; trunkline draft save -m Upper
+        trunkline checkout ../bob >/dev/null; bob() (cd ../bob; as bob draft take $1; echo bob > $2; as bob draft save) >/dev/null 2>&1
+        bob d2 b; trunkline submit
+        trunkline draft save --force; bob d1 a; trunkline draft rebase; trunkline submit --wait
+        trunkline draft save --force; elsewhere 'echo c > c' 2>/dev/null; trunkline draft rebase
+        echo forgotten > b; trunkline submit; trunkline cat a; trunkline cat b"
+    );
+    assert_snapshot!(transcript(&cluster, "work", &script), @r#"
+    $ as() { TRUNKLINE_TOKEN=$(cat "$top/tokens/$1") trunkline "${@:2}"; }
+    $ echo lower > a; trunkline commit -m Lower; echo upper > b; trunkline draft save -m Upper
+    Committed <id> Lower (1 file).
+    Saved d1 Lower
+    Saved d2 Upper
+    $ trunkline checkout ../bob >/dev/null; bob() (cd ../bob; as bob draft take $1; echo bob > $2; as bob draft save) >/dev/null 2>&1
+    $ bob d2 b; trunkline submit
+    Error: bob has saved d3 of this draft from another working copy
+    Hint: `trunkline draft diff d3` shows that version, and `trunkline draft take d3` continues from it
+    Hint: `trunkline draft save --force` replaces it with yours
+    [exit 3]
+    $ trunkline draft save --force; bob d1 a; trunkline draft rebase; trunkline submit --wait
+    Saved d1 Lower
+    Saved d4 Upper
+    Rebased d4 onto trunk 1 as d6.
+    The draft needs nothing more; `trunkline submit d6` lands it.
+    Error: bob has saved d5 of this draft from another working copy
+    Hint: `trunkline draft diff d5` shows that version, and `trunkline draft take d5` continues from it
+    Hint: `trunkline draft save --force` replaces it with yours
+    [exit 3]
+    $ trunkline draft save --force; elsewhere 'echo c > c' 2>/dev/null; trunkline draft rebase
+    Saved d7 Lower
+    Saved d8 Upper
+    Rebased d8 onto trunk 2 as d10.
+    The draft needs nothing more; `trunkline submit d10` lands it.
+    $ echo forgotten > b; trunkline submit; trunkline cat a; trunkline cat b
+    warning: your uncommitted edits of 1 file are not part of d10
+    Landed as 4.
+    lower
+    upper
+    "#);
+}
+
+#[test]
+fn the_difference_between_versions_shows_that_a_save_undoes_another_land() {
+    let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+    let script = "sed -i s/1/one/ a; cp a ../mine; trunkline draft save -m Mine
+        elsewhere 'sed -i s/9/nine/ a'
+        trunkline pull >/dev/null 2>&1; cp ../mine a; trunkline draft save
+        trunkline draft diff d2 --from d1";
+    let shown = transcript(&cluster, "work", script);
+    assert!(shown.contains("-nine\n+9\n") && shown.contains("whole change"), "{shown}");
+}
+
+#[test]
+fn a_need_names_its_draft_in_a_stack_and_a_vote_that_does_not_count_says_so() {
+    let (cluster, people) = under_policy();
+    let script = format!(
+        "{people}
+        echo lower > a; trunkline commit -m Lower >/dev/null; echo upper > a; as ada draft save -m Upper
+        as bob review d2 --approve
+        as ci review d2 --block | sed -n 1p; as ada review d2 --approve | sed -n 1p
+        as ada draft show | grep -A3 Votes
+        as bob review d2 -m Why --line b:1"
+    );
+    assert_snapshot!(transcript(&cluster, "work", &script), @r#"
+    $ as() { TRUNKLINE_TOKEN=$(cat "$top/tokens/$1") trunkline "${@:2}"; }
+    $ echo lower > a; trunkline commit -m Lower >/dev/null; echo upper > a; as ada draft save -m Upper
+    Saved d1 Lower
+    Saved d2 Upper
+    $ as bob review d2 --approve
+    Approved d2.
+    The draft still needs:
+      in d1, "a" needs 1 approval from an owner who is not an author (bob)
+      in d1, "a" needs ci to report that the check `test` passed
+      in d2, "a" needs ci to report that the check `test` passed
+    $ as ci review d2 --block | sed -n 1p; as ada review d2 --approve | sed -n 1p
+    Blocked d2, but only an owner's block keeps a draft from landing.
+    Approved d2, but an author's approval does not count.
+    $ as ada draft show | grep -A3 Votes
+    Votes:
+      bob approved d2
+      ci blocked d2, but only an owner's block keeps a draft from landing
+      ada approved d2, but an author's approval does not count
+    $ as bob review d2 -m Why --line b:1
+    Error: d2 does not change b
+    Hint: `trunkline draft show d2` lists its paths, which start at the repository's root
+    [exit 1]
+    "#);
+}
+
+#[test]
+fn a_draft_in_the_middle_of_a_stack_is_revised_as_the_guide_says() {
+    let script = "sed -i s/1/one/ a; trunkline commit -m Lower; sed -i s/9/nine/ a; trunkline draft save -m Upper
+        trunkline draft take d1; sed -i s/one/ONE/ a; trunkline draft save
+        trunkline submit d2 --wait
+        trunkline draft take d2
+        trunkline draft rebase d2; trunkline draft take d4; sed -n '1p;9p' a
+        trunkline draft save -m Unused
+        trunkline show d4
+        trunkline submit; trunkline pull --to head; trunkline show head | sed -n 1p; trunkline backout head";
+    assert_snapshot!(in_every_kind(TWO_FILES, script), @r"
+    $ sed -i s/1/one/ a; trunkline commit -m Lower; sed -i s/9/nine/ a; trunkline draft save -m Upper
+    Committed <id> Lower (1 file).
+    Saved d1 Lower
+    Saved d2 Upper
+    $ trunkline draft take d1; sed -i s/one/ONE/ a; trunkline draft save
+    Based on trunk 1, with these commits:
+      d1 Lower
+    Added your edits of 1 file to the newest commit.
+    Saved d3 Lower
+    $ trunkline submit d2 --wait
+    Error: the draft cannot land as it is:
+    - d2 needs a rebase, because d1 beneath it has been replaced
+    Hint: `trunkline draft rebase d2` merges it onto the head
+    [exit 1]
+    $ trunkline draft take d2
+    warning: d2 needs a rebase, because d1 beneath it has been replaced; run `trunkline draft rebase`, and take the new version
+    Based on trunk 1, with these commits:
+      d1 Lower
+      d2 Upper
+    $ trunkline draft rebase d2; trunkline draft take d4; sed -n '1p;9p' a
+    Rebased d2 onto trunk 1 as d4.
+    The draft needs nothing more; `trunkline submit d4` lands it.
+    Based on trunk 1, with these commits:
+      d3 Lower
+      d4 Upper
+    ONE
+    nine
+    $ trunkline draft save -m Unused
+    warning: there were no edits for a new commit, so the message was not used; `trunkline commit --amend -m MESSAGE` changes the newest commit's message
+    Saved d3 Lower
+    Saved d4 Upper
+    $ trunkline show d4
+    Error: d4 is a version of a draft
+    Hint: run `trunkline draft show d4`
+    [exit 2]
+    $ trunkline submit; trunkline pull --to head; trunkline show head | sed -n 1p; trunkline backout head
+    Landed as 3.
+    2 commits have landed through review, and left your stack.
+    At trunk 3; 1 file changed.
+    Land 3
+    Committed <id> Back out 3: Upper (1 file).
+    ");
+}
+
+#[test]
+fn a_draft_that_conflicts_with_its_revised_parent_is_resolved_once_the_parent_has_landed() {
+    let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+    let script =
+        "echo lower > b; trunkline commit -m Lower; echo upper >> b; trunkline draft save -m Upper
+        trunkline draft take d1; echo revised > b; trunkline draft save; trunkline draft rebase d2
+        trunkline submit; trunkline draft take d2; trunkline pull
+        sed -i '/^[<=>]/d; /lower/d' b; trunkline draft save; trunkline submit";
+    let shown = transcript(&cluster, "work", script);
+    assert_eq!(shown.matches("[exit 3]").count(), 2, "{shown}");
+    assert_eq!(cluster.run("cat b").ok(), "upper\nrevised\n", "{shown}");
 }

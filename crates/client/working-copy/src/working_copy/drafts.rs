@@ -152,6 +152,11 @@ impl WorkingCopy<'_> {
         }
     }
 
+    /// Fails if one of the stack's drafts has been saved from another working copy since.
+    pub fn refuse_if_saved_elsewhere(&mut self) -> Result<()> {
+        self.versions_to_replace(false).map(drop)
+    }
+
     /// The newest version of each of the stack's drafts. Unless `is_forced`, each must be this working
     /// copy's own version, or the server's rebase of it.
     fn versions_to_replace(&mut self, is_forced: bool) -> Result<Vec<VersionNumber>> {

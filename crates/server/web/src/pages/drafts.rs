@@ -139,7 +139,9 @@ fn list(drafts: &[DraftSummary], if_empty: &str) -> Markup {
 }
 
 fn tags(draft: &DraftSummary) -> Markup {
-    let approvals = draft.reviews.iter().filter(|review| review.vote == Vote::Approve).count();
+    let approvals = draft.reviews.iter().filter(|review| review.vote == Vote::Approve);
+    let approvals =
+        approvals.filter(|it| !it.actor.names().any(|name| draft.authors.contains(name))).count();
     let mut needs = draft.needs.clone();
     needs.sort();
     needs.dedup();

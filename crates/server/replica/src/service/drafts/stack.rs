@@ -110,24 +110,27 @@ impl Stack {
         info: &StateInfo,
         top: LoadedVersion,
     ) -> Result<Self> {
-        let (top_id, written_on) = (&top.reviewed.record.id, top.reviewed.version.base);
+        let DraftVersion { draft: top_id, number: top_number, base: written_on, .. } =
+            top.reviewed.version.clone();
         let (mut drafts, mut landed, mut parent_needs) = (Vec::new(), Vec::new(), Vec::new());
         for version in ancestry(live, top.reviewed.version.parent)? {
             let record = read_record(live, &version.draft)?;
-            let need = |kind, what: String| paths_need(kind, top_id, [].into_iter(), &what);
-            let parent = record.id.as_str();
+            let need = |kind, what: String| Need {
+                message: format!("{top_number} needs {what}"),
+                ..paths_need(kind, &top_id, [].into_iter(), "")
+            };
+            let parent = version.number;
             if let Some(seq) =
                 record.landed_as.filter(|_| record.landed_version == Some(version.number))
             {
                 landed.push(seq);
             } else if record.landed_as.is_some() || record.newest() != version.number {
-                let what =
-                    format!("a rebase, because it was written on an old version of {parent:?}");
+                let what = format!("a rebase, because {parent} beneath it has been replaced");
                 parent_needs.push(need(NeedKind::Rebase, what));
             } else if let state @ (DraftState::Abandoned | DraftState::Expired) =
                 state_of(&record, &version, info)
             {
-                let what = format!("the {state} draft {parent:?} beneath it to be saved again");
+                let what = format!("the {state} draft {parent} beneath it to be saved again");
                 parent_needs
                     .push(Need { who: record.authors.clone(), ..need(NeedKind::Reopen, what) });
             } else {
@@ -151,11 +154,15 @@ impl Stack {
 
     /// What the policy requires of the drafts.
     pub(super) fn policy_needs(&self, policies: &Policies, exemptions: Exemptions) -> Vec<Need> {
-        self.drafts
-            .iter()
-            .flat_map(|draft| draft.needs(policies, exemptions))
-            .take(NEEDS_MAX)
-            .collect()
+        let needs_of = |draft: &LoadedVersion| {
+            let mut needs = draft.needs(policies, exemptions);
+            // Each draft of a stack is approved and checked by itself, often for the same files.
+            for need in needs.iter_mut().filter(|_| self.drafts.len() > 1) {
+                need.message = format!("in {}, {}", draft.reviewed.version.number, need.message);
+            }
+            needs
+        };
+        self.drafts.iter().flat_map(needs_of).take(NEEDS_MAX).collect()
     }
 
     /// What the stack needs whatever the policy says.

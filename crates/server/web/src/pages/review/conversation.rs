@@ -78,11 +78,9 @@ impl<'a> Conversation<'a> {
                 form.write.card #your-review data-key="review" {
                     (comment_field(&format!("Your review of {}", self.review.version.number)))
                     .buttons {
-                        @if self.review.is_open() {
-                            button.primary name="action" value="approve" { "Approve " (self.review.version.number) }
-                            button.removed name="action" value="block" { "Block" }
-                            button name="action" value="withdraw" { "Withdraw my vote" }
-                        }
+                        button.primary name="action" value="approve" { "Approve " (self.review.version.number) }
+                        button.removed name="action" value="block" { "Block" }
+                        button name="action" value="withdraw" { "Withdraw my vote" }
                         button name="action" value="comment" { "Comment" }
                         output {}
                     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trunkline_model::{DraftChange, DraftVersion, Page, RepoPath, Revision};
+use trunkline_model::{ChangeSinceReview, DraftChange, DraftVersion, Page, RepoPath, Revision};
 use trunkline_protocol::{Error, Result};
 use trunkline_repo::Repo;
 
@@ -91,19 +91,14 @@ fn between(
             let sides = [(old.change.file, own(older)), (old.before, beneath(older))];
             (&old.change.path, sides, Some(DROPPED))
         }
-        [Some(old), Some(new)] => {
-            let is_same = (old.before, old.change.file) == (new.before, new.change.file);
-            if is_same || new.unchanged_since.is_some_and(|since| since <= older.number) {
-                return None;
-            }
-            // Comparing only the two results would hide that the newer one undoes other people's lands.
-            if old.before != new.before {
-                (&new.change.path, whole(new), Some(BASE_DIFFERS))
-            } else {
+        [Some(old), Some(new)] => match new.since(old, older.number) {
+            ChangeSinceReview::Nothing => return None,
+            ChangeSinceReview::NewBase => (&new.change.path, whole(new), Some(BASE_DIFFERS)),
+            ChangeSinceReview::NewResult => {
                 let sides = [(old.change.file, own(older)), (new.change.file, own(newer))];
                 (&new.change.path, sides, None)
             }
-        }
+        },
     };
     Some(Edit { warning, ..Edit::new(path.clone(), sides) })
 }

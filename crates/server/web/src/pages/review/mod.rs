@@ -15,8 +15,8 @@ use http::Uri;
 use maud::{Markup, html};
 use percent_encoding::percent_decode_str;
 use trunkline_http::ApiResult;
-use trunkline_model::{Actor, DraftState, DraftVersion, RepoPath, Revision, VersionNumber};
-use trunkline_protocol::{Draft, Error, ErrorCode, Result, Role};
+use trunkline_model::{Actor, DraftState, DraftVersion, RepoPath, Revision, Seq, VersionNumber};
+use trunkline_protocol::{Draft, Error, ErrorCode, Freshness, Result, Role};
 use trunkline_repo::Repo;
 
 use self::conversation::Conversation;
@@ -34,7 +34,7 @@ struct Review {
     version: DraftVersion,
     /// The older version that `version` is compared to. Without one it is compared to its base.
     against: Option<DraftVersion>,
-    /// Whether the reader's token may comment and vote.
+    /// Whether the reader may comment and vote. Only an open draft accepts either.
     may_write: bool,
 }
 
@@ -71,7 +71,8 @@ pub(crate) async fn review(
         found.cloned().ok_or_else(missing)
     };
     let against = against.map(older).transpose()?;
-    let may_write = repo.context().caller().grant.role >= Role::Land;
+    let may_write =
+        repo.context().caller().grant.role >= Role::Land && draft.state == DraftState::Open;
     let budget = repo.context().budget.clone();
     budget.keep(budget.reserve(conversation::memory_bytes(&draft)).await?);
     let review = Review { draft, version, against, may_write };
@@ -98,6 +99,7 @@ pub(crate) async fn review(
                 let mut view = DiffView { uri: &uri, address, is_one_file, colours };
                 html! {
                     (view.summary(&edits, !is_one_file && after.is_empty() && next.is_none()))
+                    (pager)
                     (view.cards(&edits, &mut conversation))
                     (pager)
                 }
@@ -122,17 +124,25 @@ fn parse_version(text: &str) -> Result<VersionNumber> {
     text.parse().map_err(|cause| Error::invalid(format!("{cause}")))
 }
 
-async fn versions_beneath(repo: &Repo, version: &DraftVersion) -> Result<Vec<DraftVersion>> {
-    let mut stack = Vec::<DraftVersion>::new();
-    while let Some(parent) = stack.last().unwrap_or(version).parent
+/// A version beneath the one that the page shows.
+struct Parent {
+    version: DraftVersion,
+    landed_as: Option<Seq>,
+}
+
+async fn versions_beneath(repo: &Repo, version: &DraftVersion) -> Result<Vec<Parent>> {
+    let mut stack = Vec::<Parent>::new();
+    while let Some(parent) = stack.last().map_or(version, |last| &last.version).parent
         && stack.len() < STACK_SHOWN_MAX
     {
-        stack.push(repo.drafts().draft_version(repo.context(), parent).await?);
+        let version = repo.drafts().draft_version(repo.context(), parent).await?;
+        let landed_as = repo.find_change(version.draft.clone(), Freshness::Known).await?;
+        stack.push(Parent { version, landed_as });
     }
     Ok(stack)
 }
 
-fn heading(review: &Review, stack: &[DraftVersion]) -> Markup {
+fn heading(review: &Review, stack: &[Parent]) -> Markup {
     let Review { draft, version, .. } = review;
     let (day, time) = text::day_and_time(version.time);
     let description = version.message.split_once('\n').map_or("", |(_, rest)| rest.trim());
@@ -155,11 +165,14 @@ fn heading(review: &Review, stack: &[DraftVersion]) -> Markup {
         @if !description.is_empty() { .description { (markdown::remark(description, &review.root())) } }
         @if !stack.is_empty() {
             ul.stack.card {
-                li.faint { "This draft lands together with the drafts beneath it:" }
-                @for below in stack {
-                    li { a href=(review_link(below.number)) { span.seq { (below.number) } " " (text::subject(&below.message)) } }
+                li.faint { "This draft lies on top of other drafts. Submitting it also lands those that have not landed:" }
+                @for Parent { version: below, landed_as } in stack {
+                    li {
+                        a href=(review_link(below.number)) { span.seq { (below.number) } " " (text::subject(&below.message)) }
+                        @if let Some(seq) = landed_as { span.tag { "landed as " (seq) } }
+                    }
                 }
-                @if stack.last().is_some_and(|last| last.parent.is_some()) { li.faint { "…" } }
+                @if stack.last().is_some_and(|last| last.version.parent.is_some()) { li.faint { "…" } }
             }
         }
     }

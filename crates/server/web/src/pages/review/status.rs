@@ -18,9 +18,11 @@ pub(super) fn card(review: &Review) -> Markup {
             ul {
                 @for vote in draft.reviews.iter().filter(|it| it.vote != Vote::Withdraw) {
                     @let is_approval = vote.vote == Vote::Approve;
-                    li.vote.good[is_approval].bad[!is_approval] {
+                    @let ignored = draft.why_ignored(vote);
+                    li.vote.good[is_approval && ignored.is_none()].bad[!is_approval && ignored.is_none()] {
                         (actor(&vote.actor)) (if is_approval { " approved" } else { " blocks this draft" })
                         (on_older(vote.version))
+                        @if let Some(why) = ignored { ", but " (why) }
                     }
                 }
                 @for CheckReport { actor: reporter, result, version } in &draft.checks {
