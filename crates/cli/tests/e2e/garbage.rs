@@ -392,6 +392,10 @@ fn a_draft_expires_unless_it_is_saved_again_and_a_landed_review_stays() {
         "Fine"
     );
     assert_eq!(cluster.run("cat landed --at d3").ok(), "landed\n");
+    for (page, text) in [("/review/d1", "This draft has expired"), ("/review/d3", ">landed<")] {
+        let page = String::from_utf8(cluster.get("cache-1", page).body).unwrap();
+        assert!(page.contains(text), "{page}");
+    }
     cluster.run("verify").ok();
 
     // A working copy that took the draft now holds the only copies besides the author's.
