@@ -7,7 +7,7 @@
 use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{self, Advice, AtFlags, OFlags};
+use rustix::fs::{self, Advice, OFlags};
 use trunkline_model::{FileEntry, Mode, RepoPath};
 use trunkline_node_cache::SMALL_OBJECT_BYTES_MAX;
 
@@ -31,39 +31,20 @@ pub(super) fn preload(
         if is_released() || Instant::now() >= deadline {
             return;
         }
-        for siblings in batch.chunk_by(|left, right| folder_of(&left.0) == folder_of(&right.0)) {
-            visit_siblings(image, siblings);
-        }
+        batch.iter().for_each(|(path, file)| visit(image, path, file));
     }
 }
 
-fn folder_of(path: &RepoPath) -> Option<&[u8]> {
-    path.folders_above().next_back()
-}
-
-/// Visits files of one folder. Opening the folder first spares the kernel a walk for each file.
-fn visit_siblings(image: &OwnedFd, siblings: &[(RepoPath, FileEntry)]) {
-    let flags = OFlags::PATH | OFlags::CLOEXEC;
-    let open = |folder| fs::openat(image, folder, flags, fs::Mode::empty()).ok();
-    let folder = folder_of(&siblings[0].0).filter(|_| siblings.len() > 1).and_then(open);
-    for (path, file) in siblings {
-        match folder.as_ref().zip(path.elements().next_back()) {
-            Some((folder, name)) => visit(folder, name, file),
-            None => visit(image, path.as_bytes(), file),
-        }
-    }
-}
-
-/// A failure only leaves the work to the job. The image has a folder for every element of the path
-/// but the last, so no symlink is followed.
-fn visit(folder: &OwnedFd, path: &[u8], file: &FileEntry) {
+/// A failure only leaves the work to the job.
+fn visit(image: &OwnedFd, path: &RepoPath, file: &FileEntry) {
     // A larger file's pages are in the data-only layer, or else the kernel reads ahead in it.
-    if file.size > SMALL_OBJECT_BYTES_MAX || file.mode == Mode::Symlink {
-        let _ = fs::statat(folder, path, AtFlags::SYMLINK_NOFOLLOW);
-        return;
-    }
-    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    if let Ok(opened) = fs::openat(folder, path, flags, fs::Mode::empty()) {
+    let has_pages = file.size <= SMALL_OBJECT_BYTES_MAX && file.mode != Mode::Symlink;
+    let access = if has_pages { OFlags::RDONLY } else { OFlags::PATH };
+    // The image has a folder for every other element of the path, so no symlink is followed.
+    let flags = access | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    if let Ok(opened) = fs::openat(image, path.as_bytes(), flags, fs::Mode::empty())
+        && has_pages
+    {
         let _ = fs::fadvise(opened, 0, None, Advice::WillNeed);
     }
 }
