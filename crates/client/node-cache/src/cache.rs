@@ -9,14 +9,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::Semaphore;
+use trunkline_admission::FairPool;
 use trunkline_model::TrunkId;
 use trunkline_protocol::{Error, PackedObject};
 
 use crate::bundle::Bundle;
 use crate::bundle_index::BundleIndex;
 use crate::limits::{
-    BUNDLE_CAPACITY_DIVISOR, DESCRIPTORS_PER_SEGMENT, IDLE_MEMORY_DIVISOR, IN_FLIGHT_KIB_MAX,
+    BUNDLE_CAPACITY_DIVISOR, DESCRIPTORS_PER_SEGMENT, IDLE_MEMORY_DIVISOR, IN_FLIGHT_BYTES_MAX,
     SEGMENTS_MAX,
 };
 use crate::memory::MemoryStore;
@@ -37,7 +37,7 @@ pub(crate) struct CacheState {
     pub pinned_segments_max: u64,
     pub segments: Mutex<SegmentIndex>,
     pub bundles: Mutex<BundleIndex>,
-    pub in_flight_kib: Semaphore,
+    pub in_flight_bytes: Arc<FairPool>,
 }
 
 impl NodeCache {
@@ -58,7 +58,7 @@ impl NodeCache {
             pinned_segments_max,
             segments: Mutex::new(segments),
             bundles: Mutex::new(BundleIndex::load(folder)?),
-            in_flight_kib: Semaphore::new(IN_FLIGHT_KIB_MAX as usize),
+            in_flight_bytes: FairPool::new(IN_FLIGHT_BYTES_MAX as usize),
         }));
         cache.set_capacity(capacity_bytes);
         cache.evict();
@@ -67,7 +67,7 @@ impl NodeCache {
 
     /// The cache as seen from one trunk, with misses going to `upstream`.
     pub fn contents(&self, trunk: TrunkId, upstream: Arc<dyn Upstream>) -> CachedContents {
-        CachedContents { cache: self.clone(), trunk, upstream }
+        CachedContents { cache: self.clone(), trunk, upstream, caller: "".into() }
     }
 
     /// Takes effect with the next eviction.

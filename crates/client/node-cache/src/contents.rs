@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use trunkline_admission::CallerName;
 use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, UnpackedObject};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
@@ -25,9 +26,17 @@ pub struct CachedContents {
     pub(crate) cache: NodeCache,
     pub(crate) trunk: TrunkId,
     pub(crate) upstream: Arc<dyn Upstream>,
+    pub(crate) caller: CallerName,
 }
 
 impl CachedContents {
+    /// Gives this caller's fetches a fair share of their own, so that they queue behind no other
+    /// caller's. All users who are not named count as one caller.
+    #[must_use]
+    pub fn for_caller(self, caller: CallerName) -> Self {
+        CachedContents { caller, ..self }
+    }
+
     /// How many of these files, from the first, may be pinned at once. Each segment is an open file.
     pub fn pinnable_count<'a>(&self, files: impl Iterator<Item = &'a FileEntry>) -> usize {
         let mut room_bytes = self.cache.0.pinned_segments_max.saturating_mul(SEGMENT_BYTES);

@@ -11,14 +11,15 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use futures::future::{BoxFuture, join, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tokio::sync::{SemaphorePermit, oneshot};
+use tokio::sync::oneshot;
+use trunkline_admission::Permit;
 use trunkline_model::{DamagedObject, ObjectId, UnpackedObject};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
 use crate::bundle_index::{BundleReader, BundledObject};
 use crate::large::{self, LargeFile};
 use crate::limits::{
-    BLOCK_BYTES, IN_FLIGHT_KIB_MAX, REQUEST_BYTES_MAX, REQUESTS_AT_ONCE, SMALL_OBJECT_BYTES_MAX,
+    BLOCK_BYTES, IN_FLIGHT_BYTES_MAX, REQUEST_BYTES_MAX, REQUESTS_AT_ONCE, SMALL_OBJECT_BYTES_MAX,
 };
 use crate::segment::{Segment, SegmentBody, Slot, SlotStorage};
 use crate::segment_index::{Key, SegmentPlan, Wanted};
@@ -136,7 +137,7 @@ pub(crate) fn start(
 
 async fn fetch(contents: &CachedContents, request: Request, sources: Sources) -> Result<u64> {
     let Request { mut segments, bytes } = request;
-    let _permit = reserve(&contents.cache, bytes).await;
+    let _permit = reserve(contents, bytes).await;
     segments.retain(|segment| !segment.pending.is_abandoned());
     if sources == Sources::BundlesAndUpstream {
         segments.iter_mut().for_each(|segment| find_in_bundles(contents, segment));
@@ -272,10 +273,10 @@ pub(crate) async fn sum(fetches: Vec<BoxFuture<'_, Result<u64>>>, at_once: usize
     Ok(total)
 }
 
-/// Waits until this many more bytes may be in flight.
-pub(crate) async fn reserve(cache: &NodeCache, bytes: u64) -> SemaphorePermit<'_> {
-    let kib = bytes.div_ceil(1024).min(IN_FLIGHT_KIB_MAX.into()) as u32;
-    cache.0.in_flight_kib.acquire_many(kib).await.expect("the semaphore is never closed")
+/// Waits until the caller may have this many more bytes in flight.
+pub(crate) async fn reserve(contents: &CachedContents, bytes: u64) -> Permit {
+    let bytes = bytes.min(IN_FLIGHT_BYTES_MAX) as usize;
+    contents.cache.0.in_flight_bytes.acquire(&contents.caller, bytes).await
 }
 
 /// The objects that upstream sends for one request. They are counted as they arrive.

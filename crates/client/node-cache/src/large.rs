@@ -92,7 +92,7 @@ async fn fetch_chunks(
     is_bundled: bool,
 ) -> Result<u64> {
     let bytes = chunks.iter().map(|(chunk, _)| u64::from(chunk.size)).sum();
-    let _permit = reserve(&contents.cache, bytes).await;
+    let _permit = reserve(contents, bytes).await;
     if pending.is_abandoned() {
         return Ok(0);
     }

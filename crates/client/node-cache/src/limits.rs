@@ -34,8 +34,9 @@ pub(crate) const BUNDLE_CAPACITY_DIVISOR: u64 = 8;
 /// its jobs' time on bundles that are evicted within seconds.
 pub(crate) const BUNDLE_TURNOVER_MIN: Duration = Duration::from_secs(600);
 
-/// The most uncompressed bytes that may be requested and not yet written. This bounds the heap.
-pub(crate) const IN_FLIGHT_KIB_MAX: u32 = 256 << 10;
+/// The most uncompressed bytes that one caller may have requested and not yet written. All callers
+/// together may have twice as many. This bounds the heap.
+pub(crate) const IN_FLIGHT_BYTES_MAX: u64 = 256 << 20;
 /// The uncompressed bytes in one request.
 pub(crate) const REQUEST_BYTES_MAX: u64 = 64 << 20;
 /// Several requests of one fetch are under way at once, so that more requests add no round trips.

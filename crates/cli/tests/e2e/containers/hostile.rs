@@ -317,6 +317,28 @@ fn one_user_cannot_use_up_or_stop_the_daemon() {
 }
 
 #[test]
+fn a_quota_that_other_checkouts_hold_does_not_change_the_method() {
+    let Some(mut machine) = Machine::start() else { return };
+    // The files take 3 MB, and a container may hold half of the cache's disk, which is 4 MiB.
+    let script = "trunkline checkout big --method plain --cache-dir private; cd big; \
+                  head -c 3000000 /dev/zero > big; trunkline commit -m Big; trunkline land";
+    machine.cluster.shell(script).ok();
+    machine.kill_daemon();
+    machine
+        .cluster
+        .shell(r#"mount -t tmpfs -o size=8m,mode=700 small "$TRUNKLINE_CACHE_DIR""#)
+        .ok();
+    machine.start_daemon();
+
+    let call = BeginCheckout { at: Some(Seq(2)), ..begin(Method::Auto) };
+    let [mut first, mut second] = [(); 2].map(|()| connect(&machine, User::BOB, &machine.token));
+    assert!(first.call(&call, &[]).unwrap().is_overlay);
+    assert_eq!(code(second.call(&call, &[])), Some(ErrorCode::Overloaded));
+    drop(first);
+    assert!(second.call(&call, &[]).unwrap().is_overlay);
+}
+
+#[test]
 fn an_overlay_lifts_no_restriction_of_its_folder_and_stays_in_the_callers_namespace() {
     let Some(machine) = Machine::start() else { return };
     let with_options = |options: &str| {

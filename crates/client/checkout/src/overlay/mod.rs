@@ -36,6 +36,7 @@ pub struct LowerLayers {
     files: Listing,
     pinned: PinnedFiles,
     memory_files: Vec<Arc<MemoryFile>>,
+    held_bytes: u64,
 }
 
 /// What an attached overlay keeps in the node cache.
@@ -99,8 +100,22 @@ impl LowerLayers {
             uuid: rand::random(),
         };
         let image = image::build(&items, devices.len(), attributes).map_err(io::Error::other)?;
+        let mut held_bytes = image.len() as u64;
+        for device in &devices {
+            held_bytes += device.metadata()?.len();
+        }
+        let in_memory =
+            items.iter().filter(|item| matches!(item.location, FileLocation::Memory(_)));
+        held_bytes += in_memory.map(|item| item.size).sum::<u64>();
         let image = Arc::new(kernel::mount_image(&image, pinned.nameless_file()?, &devices)?);
-        Ok(LowerLayers { image, data: pinned.memory_folder(), files, pinned, memory_files })
+        let data = pinned.memory_folder();
+        Ok(LowerLayers { image, data, files, pinned, memory_files, held_bytes })
+    }
+
+    /// The space that eviction cannot free while an overlay of these layers exists. It includes the
+    /// image, and the whole file of each segment from which the image takes any bytes.
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes
     }
 
     /// Called once an overlay of these layers has been attached.

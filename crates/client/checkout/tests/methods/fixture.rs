@@ -44,7 +44,7 @@ pub struct Machine {
     overlays: Arc<Overlays>,
     pub cache: NodeCache,
     memory_bytes: u64,
-    contents: CachedContents,
+    pub contents: CachedContents,
     pub region: Arc<Region>,
     roots: Mutex<Vec<PathBuf>>,
     folder: TempDir,

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
-use trunkline_checkout::Method;
+use trunkline_checkout::{LowerLayers, Method};
 use trunkline_model::Mode;
 
 use crate::fixture::{Machine, Tree, read_tree};
@@ -67,6 +67,18 @@ async fn evicted_files_last_until_the_last_user_of_a_released_overlay_has_gone()
     }
     drop(folder);
     wait_for_memory(&machine, 0);
+}
+
+#[tokio::test]
+async fn an_overlay_of_one_small_file_holds_its_image_and_the_whole_segment() {
+    let Some(machine) = machine_with_overlays(1 << 30, 64 * MIB).await else { return };
+    let file = |number: u8| (format!("{number}").into(), (Mode::File, vec![number; 4096]));
+    machine
+        .checkout(&machine.path("all"), &(0..128).map(file).collect(), Method::Plain)
+        .await
+        .unwrap();
+    let one = LowerLayers::fetch(machine.list(&Tree::from([file(7)])), &machine.contents).await;
+    assert!((128 * 4096 + 1..MIB).contains(&one.unwrap().held_bytes()));
 }
 
 #[tokio::test]

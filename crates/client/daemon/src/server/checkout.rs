@@ -11,7 +11,7 @@ use trunkline_checkout::{
     Durability, Ids, Listing, LowerLayers, Method, MountPoint, PINNED_BYTES_MAX, send_contents,
 };
 use trunkline_model::{FileChange, Seq};
-use trunkline_protocol::Freshness;
+use trunkline_protocol::{Error, Freshness};
 
 use super::cluster::Remote;
 use super::quota::Permit;
@@ -58,13 +58,18 @@ impl Request<'_> {
         let files: Listing = items.into_iter().filter_map(present).collect();
 
         let quotas = &self.daemon.quotas;
-        let permits = LowerLayers::are_wanted(&files, method).then(|| {
-            let held = quotas.held_bytes.try_take(self.peer, total_bytes(&files))?;
-            Ok([quotas.overlays.try_take(self.peer, 1)?, held])
-        });
-        let permits = match permits {
-            Some(Err(refusal)) if method == Method::Overlay => return Err(Failure::Trunk(refusal)),
-            other => other.and_then(Result::ok),
+        let take_permits = async || {
+            let held = quotas.held_bytes.take(self.peer, total_bytes(&files)).await?;
+            Ok::<_, Error>([quotas.overlays.take(self.peer, 1).await?, held])
+        };
+        let permits = match LowerLayers::are_wanted(&files, method) {
+            false => None,
+            true => match take_permits().await {
+                // The method may depend on the job's own size. It must not depend on other jobs, so
+                // a quota that they hold is waited for, and then fails the checkout as retryable.
+                Err(refusal) if method != Method::Overlay && !refusal.is_retryable() => None,
+                permits => Some(permits?),
+            },
         };
         // The contents are fetched while the command decodes the listing and writes its state.
         let overlay = permits.map(|permits| {
@@ -82,7 +87,7 @@ impl Request<'_> {
 
     pub async fn fetch_layers(&mut self, _: FetchLayers) -> Result<FetchedBytes> {
         let checkout = self.checkout.as_mut().ok_or_else(out_of_order)?;
-        let Some((Layers::Fetching(fetch), permits)) = checkout.overlay.take() else {
+        let Some((Layers::Fetching(fetch), [overlay, mut held])) = checkout.overlay.take() else {
             return Err(out_of_order());
         };
         let layers = fetch
@@ -90,7 +95,8 @@ impl Request<'_> {
             .map_err(|_| Failure::Lost)?
             .map_err(Failure::from)
             .inspect_err(log_no_overlay)?;
-        checkout.overlay = Some((Layers::Ready(layers), permits));
+        held.grow(layers.held_bytes().saturating_sub(total_bytes(&checkout.files))).await?;
+        checkout.overlay = Some((Layers::Ready(layers), [overlay, held]));
         Ok(FetchedBytes { fetched_bytes: checkout.remote.fetched_bytes() })
     }
 

@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 
 use nix::sys::socket::{getsockopt, sockopt};
 use trunkline_checkout::{Ids, Owner};
@@ -55,6 +56,11 @@ impl Peer {
     /// Whether the peer came in on the private socket, and so is the daemon's own user.
     pub fn is_trusted(&self) -> bool {
         self.owner.is_trusted
+    }
+
+    /// All processes of one user in one container have the same name.
+    pub fn caller_name(&self) -> Arc<str> {
+        format!("{}/{}", self.owner.ids.uid, self.mount_namespace).into()
     }
 }
 

@@ -8,11 +8,13 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 use trunkline_model::{FileEntry, Mode, ObjectId, TrunkId, pack_content};
 use trunkline_node_cache::{CachedContents, FileLocation, NodeCache, PinnedFiles, Upstream};
 use trunkline_protocol::{Error, ErrorCode, PackedObject, Stream};
@@ -152,6 +154,25 @@ async fn fetches_are_merged_and_outlive_the_caller_that_started_them() {
     assert_eq!(raw(&second.unwrap(), 0, 9000), noise(100, 9000));
     assert_eq!(third.unwrap().fetched_bytes(), 0);
     assert_eq!(region.take_asked(), 300);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_whose_fetches_stall_does_not_hold_up_the_fetches_of_another() {
+    let (folder, gate) = (TempDir::new().unwrap(), Arc::new(Semaphore::new(0)));
+    let cache = NodeCache::open(folder.path(), 1 << 30, 0).unwrap();
+    let silent = Arc::new(Region { gate: Some(gate), ..Region::default() });
+    let greedy = cache.contents(TRUNK, silent.clone()).for_caller("greedy".into());
+    // These never arrive, so nobody learns that they are not 1 GiB in all.
+    let claim = |file| FileEntry { size: 1 << 20, ..file };
+    let claimed = Vec::from_iter(silent.add_many(0..1024, 8).into_iter().map(claim));
+    let stalled = futures::future::join_all(claimed.chunks(16).map(|files| greedy.pin(files)));
+    let mut stalled = std::pin::pin!(stalled);
+    assert!(timeout(Duration::from_secs(1), &mut stalled).await.is_err());
+
+    let region = Arc::<Region>::default();
+    let (other, file) = (cache.contents(TRUNK, region.clone()), region.add(b"other"));
+    let _ = timeout(Duration::from_secs(1), other.for_caller("other".into()).pin(&[file])).await;
+    assert_eq!(region.take_asked(), 1);
 }
 
 #[tokio::test]
