@@ -59,7 +59,7 @@ impl Target {
         &self,
         origin: &Origin,
         files: &Listing,
-        contents: &mut (dyn Read + Send),
+        contents: &mut dyn Read,
     ) -> Result<Unsynced> {
         let root = self.root();
         plain::write(self, files, contents)?;

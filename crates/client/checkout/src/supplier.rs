@@ -17,7 +17,7 @@ pub trait Supplier {
     fn attach(&mut self, root: BorrowedFd, lock: BorrowedFd, durability: Durability) -> Result<()>;
 
     /// The bytes of all files, back to back. An [`Error`](crate::Error) may travel inside the reader's errors.
-    fn contents(&mut self) -> Result<&mut (dyn Read + Send)>;
+    fn contents(&mut self) -> Result<&mut dyn Read>;
 
     /// Fails if the caller wants the checkout undone. Waiting for the daemon fails then too.
     fn check_not_interrupted(&mut self) -> Result<()> {

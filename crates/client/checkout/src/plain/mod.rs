@@ -8,6 +8,7 @@ mod writer;
 
 use std::io::{self, Read};
 use std::num::NonZero;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use parking_lot::Mutex;
 use trunkline_model::{FileEntry, RepoPath};
@@ -22,80 +23,77 @@ const THREADS_MAX: usize = 8;
 /// they would wait for each other.
 const BATCH_FILES_MAX: usize = 128;
 /// A larger file is written as it arrives, so that it is never in memory as a whole.
-const BATCH_BYTES_MAX: u64 = 1 << 20;
+const BATCH_BYTES_MAX: u64 = 2 << 20;
 
 type Files = [(RepoPath, FileEntry)];
 
-/// The files that no thread has taken yet, and their bytes.
-struct Remaining<'a> {
-    files: &'a Files,
-    contents: &'a mut (dyn Read + Send),
-}
+/// Some files, and their bytes back to back.
+type Batch<'a> = (&'a Files, Vec<u8>);
 
-pub(crate) fn write(
-    target: &Target,
-    files: &Files,
-    contents: &mut (dyn Read + Send),
-) -> Result<()> {
+pub(crate) fn write(target: &Target, files: &Files, contents: &mut dyn Read) -> Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let threads = files.len().div_ceil(BATCH_FILES_MAX).min(cores).min(THREADS_MAX);
-    let remaining = Mutex::new(Remaining { files, contents });
-    // A thread that fails leaves no files for the others.
-    let work = || write_batches(target, &remaining).inspect_err(|_| remaining.lock().files = &[]);
+    let (sender, receiver) = sync_channel(threads);
+    // A writer that fails takes the receiver away, which stops the reading and the other writers.
+    let receiver = Mutex::new(Some(receiver));
     std::thread::scope(|scope| {
-        let others: Vec<_> = (1..threads).map(|_| scope.spawn(work)).collect();
-        let own = work();
-        let others = others.into_iter().map(|it| it.join().expect("a writer does not panic"));
-        others.fold(own, Result::and)
+        let work =
+            || write_batches(target, &receiver).inspect_err(|_| drop(receiver.lock().take()));
+        let writers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+        let read = read_batches(target, files, contents, sender);
+        let written = writers.into_iter().map(|it| it.join().expect("a writer does not panic"));
+        written.fold(read, Result::and)
     })
 }
 
-/// Takes turns with the other threads at reading a batch, and then writes that batch.
-fn write_batches(target: &Target, remaining: &Mutex<Remaining>) -> Result<()> {
+fn read_batches<'a>(
+    target: &Target,
+    mut files: &'a Files,
+    contents: &mut dyn Read,
+    sender: SyncSender<Batch<'a>>,
+) -> Result<()> {
     let mut writer = Writer::new(target.root()).at(target.root())?;
-    // One buffer serves all batches, because faulting in fresh memory costs more than filling it.
-    let mut buffer = vec![0; BATCH_BYTES_MAX as usize];
-    loop {
-        let mut turn = remaining.lock();
-        // The files are put back only after a good read. A failed read loses its place in the stream.
-        let files = std::mem::take(&mut turn.files);
-        let Some((path, first)) = files.first() else { return Ok(()) };
+    while let Some((path, first)) = files.first() {
         // An error of the daemon or the cluster travels inside the reader's I/O error.
         let failed = |cause: io::Error| {
             cause.downcast::<Error>().unwrap_or_else(|cause| target.error_at(path, cause))
         };
-        let (count, bytes) = batch_size(files);
+        let (mut count, mut bytes) = (0, 0);
+        for (_, file) in files.iter().take(BATCH_FILES_MAX) {
+            if file.size > BATCH_BYTES_MAX - bytes {
+                break;
+            }
+            (count, bytes) = (count + 1, bytes + file.size);
+        }
         if count == 0 {
             let copy = |to: &mut dyn io::Write| {
-                (0..first.size).step_by(buffer.len()).try_for_each(|offset| {
-                    let part = &mut buffer[..BATCH_BYTES_MAX.min(first.size - offset) as usize];
-                    turn.contents.read_exact(part).and_then(|()| to.write_all(part))
-                })
+                let mut file = io::BufReader::with_capacity(1 << 20, contents.take(first.size));
+                let is_whole = io::copy(&mut file, to)? == first.size;
+                is_whole.then_some(()).ok_or(io::ErrorKind::UnexpectedEof.into())
             };
             writer.write(path, first.mode, copy).map_err(failed)?;
         } else {
-            turn.contents.read_exact(&mut buffer[..bytes as usize]).map_err(failed)?;
+            let mut buffer = vec![0; bytes as usize];
+            contents.read_exact(&mut buffer).map_err(failed)?;
+            if sender.send((&files[..count], buffer)).is_err() {
+                break;
+            }
         }
-        turn.files = &files[count.max(1)..];
-        drop(turn);
+        files = &files[count.max(1)..];
+    }
+    Ok(())
+}
 
+fn write_batches(target: &Target, batches: &Mutex<Option<Receiver<Batch>>>) -> Result<()> {
+    let mut writer = Writer::new(target.root()).at(target.root())?;
+    let next = || batches.lock().as_ref()?.recv().ok();
+    while let Some((files, buffer)) = next() {
         let mut rest = &buffer[..];
-        for (path, file) in &files[..count] {
+        for (path, file) in files {
             let bytes = rest.split_off(..file.size as usize).expect("a batch holds its files");
             let written = writer.write(path, file.mode, |to| to.write_all(bytes));
             written.map_err(|cause| target.error_at(path, cause))?;
         }
     }
-}
-
-/// How many of the first files make a batch, and their bytes. The count is 0 for a large file.
-fn batch_size(files: &Files) -> (usize, u64) {
-    let (mut count, mut bytes) = (0, 0);
-    for (_, file) in files.iter().take(BATCH_FILES_MAX) {
-        if file.size > BATCH_BYTES_MAX - bytes {
-            break;
-        }
-        (count, bytes) = (count + 1, bytes + file.size);
-    }
-    (count, bytes)
+    Ok(())
 }

@@ -207,7 +207,7 @@ impl Supplier for InProcess {
         self.overlays.attach(self.layers.take().unwrap(), place, &owner(), Box::new(())).map(drop)
     }
 
-    fn contents(&mut self) -> Result<&mut (dyn Read + Send)> {
+    fn contents(&mut self) -> Result<&mut dyn Read> {
         let send = send_contents(&self.files, &self.contents, self.bytes.get_mut());
         Handle::current().block_on(send)?.unwrap();
         Ok(&mut self.bytes)

@@ -285,7 +285,7 @@ impl Supplier for Session<'_> {
         Ok(())
     }
 
-    fn contents(&mut self) -> Result<&mut (dyn Read + Send), Error> {
+    fn contents(&mut self) -> Result<&mut dyn Read, Error> {
         self.connection.send(&SendContents {}, &[])?;
         Ok(self)
     }
