@@ -9,6 +9,7 @@
 - With `TRUNKLINE_DAEMON`, every request to the cluster goes through the daemon. The daemon does the TLS and copies bytes.
 - The cluster must have accepted a job's token within the last 2 s before the job gets any cached byte.
 - A shared daemon serves no FUSE mounts.
+- [Decision 81](081-fair-fetches-and-a-fixed-method.md) has since given each container a fair share of fetches, and charges an overlay for its image and its segments.
 
 This supersedes two parts of [decision 27](027-starting-the-node-cache.md): that callers in another mount namespace are refused, and that the
 daemon clears the folder of a killed command. It also removes the rule that jobs on tmpfs get plain checkouts when many run at once, which came from

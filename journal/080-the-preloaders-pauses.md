@@ -3,7 +3,8 @@
 ## What holds today
 
 - When no core is idle, background work first pauses for 0.25 ms, and doubles the pause up to 8 ms. It used to pause for 10 ms each time.
-- The preloader visits an image folder by folder. It runs for at most 3 s instead of 1 s, and it stops when the checkout is released.
+- The preloader runs for at most 3 s instead of 1 s, and it stops when the checkout is released.
+- The preloader no longer goes folder by folder (9934b7c). That saved at most 6% in [the table below](#six-tries-that-gained-nothing), and a fast path must gain a tenth. The runs of eeb7eae below include it.
 
 The median job reads its files about 15% faster. **The target for the standard burst's p99 is not shown to be met**, because a job's CPU time is unchanged, and [the slowest jobs wait for the CPU](083-what-the-slowest-jobs-wait-for.md).
 
@@ -54,7 +55,7 @@ A script played the standard burst's jobs on eight machines, with no lands. Two 
 | | A lone job | One of three | A scattered job among three | CPU time for a job |
 |---|---|---|---|---|
 | 594836e | 169 | 274 | 474 | 281 |
-| Preloading folder by folder (kept) | 168 | 266 | 446 | 274 |
+| Preloading folder by folder (since removed) | 168 | 266 | 446 | 274 |
 | The same, and evicting and unmounting only when the whole machine is idle | 163 | 264 | 455 | 273 |
 | That, with the unpacking threads at nice 10 | 173 | 272 | 464 | 281 |
 | That, with the unpacking threads pinned to cores instead | 165 | 278 | 456 | 279 |

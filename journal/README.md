@@ -76,6 +76,8 @@ section "What holds today", and leave the rest.
 | 67 | [One copy of each file's pages, and one image for each job](067-one-copy-of-each-file.md) |
 | 79 | [Pages that the host took back, and what else a large job costs](079-pages-that-the-host-took-back.md) |
 | 80 | [The preloader's pauses, and six other tries at the standard burst](080-the-preloaders-pauses.md) |
+| 81 | [Fair fetches, the charge for an overlay, and a method that other jobs cannot change](081-fair-fetches-and-a-fixed-method.md) |
+| 82 | [What a plain checkout costs, and the size of a checkout's code](082-what-a-plain-checkout-costs.md) |
 
 ## The blob store
 

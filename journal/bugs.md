@@ -452,3 +452,15 @@ covers both cases.
 
 **How it was found.** We found it by reading the code. A client does not send a content that the replicas hold from an earlier upload, and that upload could expire before the land arrived.
 `land` then failed as `invalid`. It now uploads once more. The test is `a_land_whose_upload_has_expired_uploads_once_more`, which uses a trunk in memory.
+
+## Found while reviewing the path of a checkout
+
+### Other jobs could change a job's checkout method
+
+**How it was found.** We found it by reading the code. If other checkouts held the quota of overlays or of disk space, a shared node cache gave the job plain files, and logged nothing.
+The job now waits for the quota. The test is `a_quota_that_other_checkouts_hold_does_not_change_the_method`.
+
+### One job's stalled fetches held up every other job's fetches
+
+**How it was found.** The review of the shared node cache had listed it. All fetches waited in one queue for the same 256 MiB.
+The test is `a_caller_whose_fetches_stall_does_not_hold_up_the_fetches_of_another` ([journal](081-fair-fetches-and-a-fixed-method.md)).
