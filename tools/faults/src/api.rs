@@ -8,6 +8,7 @@ use bytes::Bytes;
 use reqwest::{Certificate, Client, ClientBuilder, Method, RequestBuilder, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use crate::change::{Digest, digest, digest_lines, listed};
 use crate::record::{Answer, Failure, Refusal};
@@ -129,6 +130,20 @@ impl Api {
         Self { timeout, ..self.clone() }
     }
 
+    /// The same connections, with another token.
+    pub fn with_token(&self, token: &str) -> Self {
+        Self { token: token.into(), ..self.clone() }
+    }
+
+    /// The answer to any request. A `body` that is null is not sent.
+    pub async fn call(&self, method: Method, url: String, body: &Value) -> Answer<Bytes> {
+        let mut request = self.client.request(method, url).timeout(self.timeout);
+        if !body.is_null() {
+            request = request.header("content-type", "application/json").body(body.to_string());
+        }
+        whole(self.send(request).await?).await
+    }
+
     /// Any request, with this client's token.
     pub fn request(&self, method: Method, url: String) -> RequestBuilder {
         self.client.request(method, url).bearer_auth(&self.token)
@@ -190,7 +205,12 @@ impl Api {
 
     /// Opens `GET /v1/watch`.
     pub async fn watch(&self, url: &str, from: u64) -> Answer<Response> {
-        let opened = self.send(self.client.get(format!("{url}/v1/watch?from={from}")));
+        self.stream(format!("{url}/v1/watch?from={from}")).await
+    }
+
+    /// Opens a stream of server-sent events.
+    pub async fn stream(&self, url: String) -> Answer<Response> {
+        let opened = self.send(self.client.get(url));
         let opened = tokio::time::timeout(self.timeout, opened).await;
         opened.unwrap_or_else(|_| Err(Failure::Lost("timeout".into())))
     }
@@ -234,6 +254,15 @@ async fn whole(response: Response) -> Answer<Bytes> {
 
 fn lost(error: reqwest::Error) -> Failure {
     Failure::Lost(if error.is_timeout() { "timeout" } else { "connection" }.into())
+}
+
+/// Removes the whole lines from what a stream has sent so far, and gives their events.
+pub(crate) fn take_events<T: DeserializeOwned>(pending: &mut Vec<u8>) -> Answer<Vec<T>> {
+    let whole = pending.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
+    let lines = pending[..whole].split(|byte| *byte == b'\n');
+    let events = lines.filter_map(|line| line.strip_prefix(b"data:")).map(parse).collect();
+    pending.drain(..whole);
+    events
 }
 
 /// An answer that is not in the API's form becomes an error that no check allows.

@@ -5,6 +5,7 @@
 //! - [`check`] replays the records on a plain model of the trunk, and names each broken promise.
 //! - [`suite`] does both while it breaks a [`rig`], which is a cluster on this machine. On separate
 //!   machines, `load` and `check` run alone and something else does the breaking.
+//! - [`reviews`] races submits of drafts against votes and policies under the same faults.
 //! - [`failover`] and [`overload`] measure the promises that are about time.
 //! - [`attacks`] sets one hostile client against a cluster that is at work.
 //!
@@ -19,5 +20,6 @@ pub mod failover;
 pub mod load;
 pub mod overload;
 pub mod record;
+pub mod reviews;
 pub mod rig;
 pub mod suite;

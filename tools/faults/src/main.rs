@@ -17,7 +17,7 @@ use trunkline_faults::check::check;
 use trunkline_faults::load::{Load, Shape, Share, Shared, audit, restore};
 use trunkline_faults::rig::{Build, Plan, Rig, disk, has_fuse, network};
 use trunkline_faults::suite::Fault;
-use trunkline_faults::{attacks, failover, overload, record, suite};
+use trunkline_faults::{attacks, failover, overload, record, reviews, suite};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -34,6 +34,16 @@ enum Command {
         /// How often each fault happens
         #[arg(long, default_value_t = 1)]
         rounds: u32,
+        /// Only these faults
+        #[arg(long, value_delimiter = ',')]
+        only: Vec<Fault>,
+    },
+    /// Race submits of drafts against votes, new versions and policy edits while nodes fail
+    Reviews {
+        #[command(flatten)]
+        plan: Plan,
+        #[command(flatten)]
+        options: reviews::Options,
         /// Only these faults
         #[arg(long, value_delimiter = ',')]
         only: Vec<Fault>,
@@ -98,6 +108,14 @@ enum Command {
         #[arg(required = true)]
         records: Vec<PathBuf>,
     },
+    /// Judge the records that a run of `reviews` has kept
+    CheckReviews {
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+        /// The length of that run's weeks
+        #[arg(long)]
+        week_s: Option<u64>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -136,6 +154,19 @@ async fn run(command: Command) -> Result<bool> {
                 Ok(findings.violations.is_empty())
             })
             .await
+        }
+        Command::Reviews { plan, options, only } => {
+            on_rig(&plan, Build::Cramped, async |rig| {
+                let faults = possible(if only.is_empty() { reviews::FAULTS } else { &only }, rig)?;
+                let progress = |line: &str| eprintln!("{line}");
+                reviews::run(rig, &options, plan.week_s, &faults, progress).await.map(show)
+            })
+            .await
+        }
+        Command::CheckReviews { records, week_s } => {
+            let records =
+                records.iter().map(|path| record::read(path)).collect::<Result<Vec<_>>>()?;
+            Ok(show(reviews::judge(&records.concat(), week_s)))
         }
         Command::Failover { plan, trials } => {
             on_rig(&plan, Build::Default, async |rig| failover::run(rig, &trials).await.map(show))

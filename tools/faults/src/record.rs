@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::change::{Change, Content, Digest, Land, Mode};
+use crate::reviews::exchange::{Exchange, Need};
 
 /// One exchange with the cluster, or one fault.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +80,8 @@ pub enum Call {
     /// A restore of a backup that had reached `backed_up`: the new head, and what an old token got
     /// from a command and over HTTP.
     Restore { backed_up: u64, answer: Answer<u64>, old_token: [Answer<u64>; 2] },
+    /// A request of a run with drafts and policies.
+    Review(Box<Exchange>),
     /// Something was broken, and then repaired. `stuck` says what did not recover.
     Fault { name: String, stuck: Option<String> },
 }
@@ -157,6 +160,7 @@ pub struct Refusal {
     pub retryable: bool,
     pub paths: Vec<String>,
     pub seq: Option<u64>,
+    pub needs: Vec<Need>,
 }
 
 /// Writes one record, for any number of tasks.

@@ -23,6 +23,9 @@ pub fn judge(event: &Event) -> Judgement {
         Call::View { answer, .. } => (answer.as_ref().err(), &[][..], false),
         Call::Merge { answer, .. } => (answer.as_ref().err(), &[][..], true),
         Call::Restore { answer, .. } => (answer.as_ref().err(), &[][..], false),
+        Call::Review(exchange) => {
+            (exchange.answer.as_ref().err(), exchange.request.final_codes(), true)
+        }
         Call::Fault { stuck, .. } => {
             return require(stuck.is_none(), Promise::Available, || "it did not recover".into());
         }
@@ -51,7 +54,12 @@ fn is_allowed(refusal: &Refusal, final_codes: &[&str]) -> bool {
     let code = refusal.error.as_str();
     match (refusal.status, code) {
         (429, "overloaded") | (503, "unavailable") => refusal.retryable && refusal.retry_after,
-        (400, "invalid") | (404, "not_found") | (409, "conflict" | "change_id_reused") => {
+        (400, "invalid")
+        | (401, "unauthenticated")
+        | (403, "forbidden")
+        | (404, "not_found")
+        | (410, "expired")
+        | (409, "conflict" | "change_id_reused" | "stale" | "policy" | "landed") => {
             !refusal.retryable && final_codes.contains(&code)
         }
         _ => false,

@@ -4,7 +4,7 @@
 //! contents that the writers sent, that gives the whole trunk, and every answer is compared with it.
 //! So a land that was acknowledged, or only seen, and then lost shows as an answer that does not fit.
 
-mod failures;
+pub(crate) mod failures;
 mod history;
 mod lands;
 mod local_work;
@@ -49,6 +49,19 @@ pub enum Promise {
     LocalWork,
     /// A restored cluster has all that was backed up, and is a new trunk.
     Restore,
+    /// A land met the policy before it, or records an override. A refusal by the policy was due.
+    Policy,
+    /// A version, vote, comment or result exists exactly once if it was acknowledged, and never
+    /// without a request.
+    DraftRecords,
+    /// The feed of drafts has no gaps, is the same on every node, and follows the order of time.
+    DraftFeed,
+    /// A land with `unchanged` is accepted only if those paths were not touched.
+    Unchanged,
+    /// A draft lands only by a submit that still stands, and a waiting submit lands it when it can.
+    Submits,
+    /// No version expires early, and `verify` finds all contents.
+    Garbage,
 }
 
 /// The outcome of a check.
@@ -65,7 +78,7 @@ pub struct Findings {
 }
 
 impl Findings {
-    fn violate(&mut self, promise: Promise, evidence: String) {
+    pub(crate) fn violate(&mut self, promise: Promise, evidence: String) {
         let (count, examples) = self.violations.entry(promise).or_default();
         *count += 1;
         if examples.len() < EXAMPLES_MAX {
@@ -73,7 +86,7 @@ impl Findings {
         }
     }
 
-    fn count(&mut self, event: &Event) {
+    pub(crate) fn count(&mut self, event: &Event) {
         fn outcome<T>(answer: &Answer<T>) -> &str {
             answer.as_ref().map_or_else(|failure| failure.code().unwrap_or("no answer"), |_| "ok")
         }
@@ -92,6 +105,7 @@ impl Findings {
             Call::View { answer, .. } => ("working copy", outcome(answer)),
             Call::Merge { answer, .. } => ("merge", outcome(answer)),
             Call::Restore { answer, .. } => ("restore", outcome(answer)),
+            Call::Review(exchange) => (exchange.request.kind(), outcome(&exchange.answer)),
             Call::Fault { name, .. } => return *self.faults.entry(name.clone()).or_default() += 1,
         };
         let place = if event.phase == Phase::Restored { "restored " } else { "" };
@@ -115,9 +129,9 @@ impl fmt::Display for Findings {
 }
 
 /// A broken promise, and what should have happened.
-type Judgement = Result<(), (Promise, String)>;
+pub(crate) type Judgement = Result<(), (Promise, String)>;
 
-fn require(holds: bool, promise: Promise, why: impl FnOnce() -> String) -> Judgement {
+pub(crate) fn require(holds: bool, promise: Promise, why: impl FnOnce() -> String) -> Judgement {
     if holds { Ok(()) } else { Err((promise, why())) }
 }
 

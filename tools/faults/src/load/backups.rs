@@ -19,7 +19,8 @@ use crate::change::{Content, Land, Mode};
 use crate::record::{Call, Failure, Phase};
 use crate::rig::{Exit, trunkline};
 
-const BACKUP: &str = "backup";
+/// The backup's folder in the folder of the clients.
+pub const BACKUP: &str = "backup";
 /// Holds the number that the last whole run gave.
 const BACKED_UP: &str = "backed-up";
 /// Holds the number that `restore` gave, so that the reading back can be run again without it.
@@ -66,6 +67,34 @@ pub async fn run(client: Client, work_dir: PathBuf, mut random: StdRng, stop: Ca
 pub async fn restore(old: &Access, work_dir: &Path, record: &Path, replicas: usize) -> Result<()> {
     let backed_up =
         fs::read_to_string(work_dir.join(BACKED_UP)).context("no backup has succeeded")?;
+    with_restored(old, work_dir, replicas, async |access, restored| {
+        let shared = Shared::new(access, record)?;
+        let (client, url) =
+            (Client::new(&shared)?.during(Phase::Restored), &shared.access.caches[0]);
+        let _ = client.land(url, &first_land()).await;
+        let stranger = Access { token: old.token.clone(), ..shared.access.clone() };
+        let sent_us = shared.recorder.now_us();
+        let asked = trunkline(&stranger, &work_dir.join("stranger-cache"), &["head"]).await;
+        let by_command = asked.and_then(number).map_err(|error| match Exit::refusal(&error) {
+            Some(refusal) => Failure::Refused(Box::new(refusal)),
+            None => failure(error),
+        });
+        let old_token = [by_command, stranger.http1()?.head(url, 0, false).await];
+        let call = Call::Restore { backed_up: backed_up.parse()?, answer: Ok(restored), old_token };
+        shared.recorder.add(url, sent_us, Phase::Restored, call);
+        audit::read_back(client, &work_dir.join("restored-clients"), Share::ALL).await?;
+        shared.recorder.finish()
+    })
+    .await
+}
+
+/// Runs a cluster that is restored from the backup in `work_dir`, and gives `test` its head.
+pub async fn with_restored(
+    old: &Access,
+    work_dir: &Path,
+    replicas: usize,
+    test: impl AsyncFnOnce(Access, u64) -> Result<()>,
+) -> Result<()> {
     let dir = work_dir.join("restored");
     let (backup, place) = (work_dir.join(BACKUP).display().to_string(), dir.display().to_string());
     let restored = work_dir.join(RESTORED);
@@ -83,25 +112,7 @@ pub async fn restore(old: &Access, work_dir: &Path, record: &Path, replicas: usi
         }
     }
     started?;
-    let outcome = async {
-        let shared = Shared::new(describe(old, &dir)?, record)?;
-        let (client, url) =
-            (Client::new(&shared)?.during(Phase::Restored), &shared.access.caches[0]);
-        let _ = client.land(url, &first_land()).await;
-        let stranger = Access { token: old.token.clone(), ..shared.access.clone() };
-        let sent_us = shared.recorder.now_us();
-        let asked = trunkline(&stranger, &work_dir.join("stranger-cache"), &["head"]).await;
-        let by_command = asked.and_then(number).map_err(|error| match Exit::refusal(&error) {
-            Some(refusal) => Failure::Refused(Box::new(refusal)),
-            None => failure(error),
-        });
-        let old_token = [by_command, stranger.http1()?.head(url, 0, false).await];
-        let call = Call::Restore { backed_up: backed_up.parse()?, answer: Ok(restored), old_token };
-        shared.recorder.add(url, sent_us, Phase::Restored, call);
-        audit::read_back(client, &work_dir.join("restored-clients"), Share::ALL).await?;
-        shared.recorder.finish()
-    };
-    let outcome = outcome.await;
+    let outcome = async { test(describe(old, &dir)?, restored).await }.await;
     operate(old, &["down", "--dir", &place]).await?;
     outcome
 }

@@ -12,13 +12,13 @@ use crate::change::Land;
 use crate::record::{Answer, Call, Failure, Phase};
 
 /// How long a healed cluster may go on saying "try again" to one request.
-pub(super) const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A client whose calls go into the record.
 #[derive(Clone)]
 pub struct Client {
-    pub(super) shared: Arc<Shared>,
-    pub(super) api: Api,
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) api: Api,
     pub(super) phase: Phase,
 }
 
@@ -86,7 +86,7 @@ impl Client {
     }
 
     /// A healed cluster is asked again while patience lasts; only the last attempt must succeed.
-    pub(super) async fn record<T: Clone, F: Future<Output = Answer<T>>>(
+    pub(crate) async fn record<T: Clone, F: Future<Output = Answer<T>>>(
         &self,
         node: &str,
         attempt: impl Fn() -> F,

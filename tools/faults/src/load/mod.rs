@@ -28,7 +28,9 @@ use crate::api::Access;
 use crate::record::Recorder;
 pub use audit::{Share, audit};
 pub use backups::restore;
+pub(crate) use backups::{BACKUP, with_restored};
 pub use client::Client;
+pub(crate) use client::PATIENCE;
 use machine::Machine;
 
 /// The node caches of lean machines: one that evicts all the time, and one that seldom does.

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::Client;
-use crate::api::parse;
+use crate::api::take_events;
 use crate::change::{Digest, digest_lines};
 use crate::record::{Answer, Call, Failure};
 
@@ -50,17 +50,13 @@ async fn listen(
     while ranges.last().is_none_or(|range| range.1 < last) && Instant::now() < deadline {
         let Ok(Ok(Some(chunk))) = timeout_at(deadline, stream.chunk()).await else { break };
         pending.extend_from_slice(&chunk);
-        let whole = pending.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
-        let lines = pending[..whole].split(|byte| *byte == b'\n');
-        for data in lines.filter_map(|line| line.strip_prefix(b"data:")) {
-            let Landed { seq, change_id } = parse(data)?;
+        for Landed { seq, change_id } in take_events(&mut pending)? {
             match ranges.last_mut() {
                 Some(range) if range.1 + 1 == seq => range.1 = seq,
                 _ => ranges.push((seq, seq)),
             }
             ids.push(change_id);
         }
-        pending.drain(..whole);
     }
     if ids.is_empty() {
         return Err(Failure::Lost("no events".into()));

@@ -41,6 +41,9 @@ pub struct Plan {
     /// Add two caches in a second region
     #[arg(long)]
     pub far_region: bool,
+    /// The length of the weeks by which drafts and staged contents expire [default: a real week]
+    #[arg(long)]
+    pub week_s: Option<u64>,
     /// A new folder for the nodes' data and logs, and the record [default: a temporary one]
     #[arg(long)]
     pub dir: Option<PathBuf>,
@@ -83,7 +86,7 @@ impl Rig {
             .await?;
 
         let (description, admin) = (dir.join("cluster.toml"), dir.join("admin"));
-        fs::write(&description, describe(&nodes, dir, build)?)?;
+        fs::write(&description, describe(&nodes, dir, build, plan.week_s)?)?;
         let trunkline = &*program.to_string_lossy();
         run(&[
             trunkline,
@@ -245,7 +248,7 @@ fn lay_out(plan: &Plan, program: &Path, dir: &Path, is_confined: bool) -> Result
     Ok(nodes)
 }
 
-fn describe(nodes: &[Node], dir: &Path, build: Build) -> Result<String> {
+fn describe(nodes: &[Node], dir: &Path, build: Build, week_s: Option<u64>) -> Result<String> {
     let mut text = String::from("tls = true\n");
     for Node { name, role, address, ports: [port, peer_port], .. } in
         nodes.iter().filter(|n| n.is_member)
@@ -267,9 +270,11 @@ fn describe(nodes: &[Node], dir: &Path, build: Build) -> Result<String> {
             };
         }
     }
+    text += "[limits]\n";
     if build == Build::Cramped {
-        text += "[limits]\nlog_keep_count = 500\n";
+        text += "log_keep_count = 500\n";
     }
+    text.extend(week_s.map(|week_s| format!("week_s = {week_s}\n")));
     let garage = fs::read_to_string(dir.join("garage/store.toml"));
     Ok(text + garage.as_deref().unwrap_or("[store]\nfolder = 'blobs'\n"))
 }

@@ -137,26 +137,9 @@ pub async fn run(
         schedule.extend(faults);
         schedule[round * faults.len()..].shuffle(&mut random);
     }
-    let mut attack = Attack {
-        rig,
-        client: Client::new(&shared)?,
-        random,
-        full_disks: Vec::new(),
-        kills_during_changes: false,
-    };
+    let mut attack = Attack::new(rig, Client::new(&shared)?, random);
     for fault in schedule {
-        let sent_us = shared.recorder.now_us();
-        progress(&format!(
-            "{:7.1} s, head {}: {fault:?}",
-            sent_us as f64 / 1e6,
-            attack.client.newest()
-        ));
-        let outcome = attack.strike(fault).await;
-        let stuck = outcome.and(attack.recover().await).err().map(|error| format!("{error:#}"));
-        let is_stuck = stuck.is_some();
-        let call = Call::Fault { name: format!("{fault:?}"), stuck };
-        shared.recorder.add("cluster", sent_us, Phase::Faulty, call);
-        if is_stuck {
+        if !attack.strike_and_recover(fault, &progress).await {
             break;
         }
     }
@@ -182,15 +165,41 @@ pub async fn run(
     Ok(check(&records))
 }
 
-struct Attack<'a> {
-    rig: &'a mut Rig,
+/// Breaks and repairs one cluster.
+pub(crate) struct Attack<'a> {
+    pub(crate) rig: &'a mut Rig,
     client: Client,
     random: StdRng,
     full_disks: Vec<usize>,
     kills_during_changes: bool,
 }
 
-impl Attack<'_> {
+impl<'a> Attack<'a> {
+    pub(crate) fn new(rig: &'a mut Rig, client: Client, random: StdRng) -> Self {
+        Self { rig, client, random, full_disks: Vec::new(), kills_during_changes: false }
+    }
+
+    /// Makes one fault, repairs it and records both. Gives whether the cluster recovered.
+    pub(crate) async fn strike_and_recover(
+        &mut self,
+        fault: Fault,
+        progress: impl Fn(&str),
+    ) -> bool {
+        let shared = self.client.shared.clone();
+        let sent_us = shared.recorder.now_us();
+        progress(&format!(
+            "{:7.1} s, head {}: {fault:?}",
+            sent_us as f64 / 1e6,
+            self.client.newest()
+        ));
+        let outcome = self.strike(fault).await;
+        let stuck = outcome.and(self.recover().await).err().map(|error| format!("{error:#}"));
+        let has_recovered = stuck.is_none();
+        let call = Call::Fault { name: format!("{fault:?}"), stuck };
+        shared.recorder.add("cluster", sent_us, Phase::Faulty, call);
+        has_recovered
+    }
+
     async fn strike(&mut self, fault: Fault) -> Result<()> {
         self.linger().await;
         match fault {
@@ -238,7 +247,7 @@ impl Attack<'_> {
         self.rig.reconnect_and_restart().await
     }
 
-    async fn recover(&mut self) -> Result<()> {
+    pub(crate) async fn recover(&mut self) -> Result<()> {
         self.repair().await?;
         self.rig.wait_until_whole().await?;
         self.expect_no_panic()?;
@@ -246,7 +255,7 @@ impl Attack<'_> {
     }
 
     /// A build for tests goes on after a panic in one of its tasks.
-    fn expect_no_panic(&self) -> Result<()> {
+    pub(crate) fn expect_no_panic(&self) -> Result<()> {
         for node in self.rig.nodes.iter().filter(|node| node.is_member) {
             let log = std::fs::read(node.home.join("node.log"))?;
             ensure!(

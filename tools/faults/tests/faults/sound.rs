@@ -16,8 +16,9 @@ pub fn land(id: &str, base: u64, changes: &[(&str, Option<u32>)]) -> Land {
 pub fn refusal<T>(status: u16, error: &str, paths: &[&str], seq: Option<u64>) -> Answer<T> {
     let retryable = matches!(status, 429 | 503);
     let (error, paths) = (error.into(), paths.iter().map(|path| path.to_string()).collect());
-    let message = String::new();
-    let refusal = Refusal { status, retry_after: retryable, error, message, retryable, paths, seq };
+    let (message, needs) = (String::new(), Vec::new());
+    let refusal =
+        Refusal { status, retry_after: retryable, error, message, retryable, paths, seq, needs };
     Err(Failure::Refused(Box::new(refusal)))
 }
 
