@@ -1,6 +1,7 @@
 //! Drafts, their review and `POLICY` files, as people with nothing but curl see them.
 
 mod drafts;
+mod hostile;
 mod policies;
 mod waiting;
 

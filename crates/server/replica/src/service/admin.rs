@@ -87,6 +87,16 @@ fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
     if caller.role < Role::Admin {
         return Err(Error::forbidden("this needs a token with the role admin"));
     }
+    // A token records only its issuer, so it would not count as an agent of the issuer's person.
+    if let (AdminRequest::CreateToken { grant, .. }, Some(person)) = (request, &caller.acts_for)
+        && grant.role > Role::Read
+        && !caller.is_full_admin()
+    {
+        return Err(Error::forbidden(format!(
+            "this token belongs to an agent of {person}, so it may only create read tokens; ask \
+             an administrator for a token with `--for`"
+        )));
+    }
     let is_allowed = match request {
         _ if caller.is_full_admin() => true,
         AdminRequest::ListMembers | AdminRequest::ListTokens { .. } => true,

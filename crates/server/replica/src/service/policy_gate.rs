@@ -13,7 +13,7 @@ use metrics::counter;
 use trunkline_admission::Budget;
 use trunkline_model::{
     Actor, Change, ChangeId, Content, ContentId, DraftVersion, Extensions, FileEntry, Header, Mode,
-    ObjectId, RepoPath,
+    ObjectId, RepoPath, Review, Vote,
 };
 use trunkline_policy::{
     DraftReview, Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICIES_BYTES_MAX, POLICIES_MAX,
@@ -47,6 +47,22 @@ impl ReviewedVersion {
     pub(super) fn review(&self) -> DraftReview<'_> {
         let DraftRecord { authors, reviews, checks, .. } = &self.record;
         DraftReview { version: &self.version, authors, reviews, checks }
+    }
+
+    /// What the draft is exempt from when `lander` submits it.
+    ///
+    /// Anyone can add a version just before a submit. So an administrator's submit exempts only the
+    /// `POLICY` files that this administrator has written alone, or has approved.
+    pub(super) fn exemptions(&self, lander: &Actor, is_admin: bool) -> Exemptions {
+        let DraftRecord { authors, reviews, .. } = &self.record;
+        let is_sole_author = || authors.iter().all(|author| lander.names().any(|it| it == author));
+        let has_approved = |review: &Review| {
+            let mut policies = self.files.iter().filter(|it| policy_folder(&it.path).is_some());
+            (&review.actor, review.vote) == (lander, Vote::Approve)
+                && policies.all(|file| file.approvable_since <= review.version)
+        };
+        let policy_files = is_admin && (is_sole_author() || reviews.iter().any(has_approved));
+        Exemptions { policy_files, imported_policies: false }
     }
 }
 
@@ -199,13 +215,15 @@ impl PolicyGate {
             return Ok(());
         }
         let needs = self.subjects.iter().flat_map(|subject| {
-            let (evidence, imported_policies) = match subject {
-                Subject::Direct { is_imported, .. } => {
-                    (Evidence::Direct(&self.lander), *is_imported)
+            let (evidence, exemptions) = match subject {
+                Subject::Direct { is_imported, .. } => (
+                    Evidence::Direct(&self.lander),
+                    Exemptions { policy_files: self.is_admin, imported_policies: *is_imported },
+                ),
+                Subject::Draft(draft) => {
+                    (Evidence::Draft(draft.review()), draft.exemptions(&self.lander, self.is_admin))
                 }
-                Subject::Draft(draft) => (Evidence::Draft(draft.review()), false),
             };
-            let exemptions = Exemptions { policy_files: self.is_admin, imported_policies };
             policies.govern(subject.files(), exemptions).needs(subject.id(), evidence)
         });
         let needs = Vec::from_iter(needs.take(NEEDS_MAX));

@@ -8,6 +8,7 @@ use trunkline_model::{
     EventNumber, Page, RepoPath, RetryId, Review, Seq, Timestamp, VersionNumber,
 };
 
+use crate::limits::{DRAFT_BYTES_MAX, DRAFT_NAMES_MAX};
 use crate::tables::{damaged, decode, read};
 use crate::{KeyRange, Table, Tables, TokenId};
 
@@ -167,6 +168,12 @@ impl DraftRecord {
             return Err(damaged("a draft has no version"));
         }
         Ok(record)
+    }
+
+    /// Whether an owner's vote or a required check's result may be refused for want of room.
+    pub fn is_full(&self) -> bool {
+        self.history_bytes >= DRAFT_BYTES_MAX
+            || self.reviews.len().max(self.checks.len()) as u64 >= DRAFT_NAMES_MAX
     }
 
     /// The number of the newest version.

@@ -49,7 +49,7 @@ pub(super) async fn draft(
             let top = LoadedVersion::of(live, &budget, record.clone(), newest.clone())?;
             let stack = Stack::load(live, &budget, &info, top)?;
             needs = stack.other_needs();
-            needs.extend(stack.policy_needs(&replica.state.policies().1, Exemptions::default()));
+            needs.extend(stack.policy_needs(&replica.state.policies().1, None));
         }
         let (threads, events) = read_history(live, &record)?;
         let DraftRecord { authors, reviews, checks, landed_as: seq, waiting, .. } = record;

@@ -8,7 +8,7 @@ use trunkline_model::{
     VersionNumber, codec,
 };
 use trunkline_policy::Exemptions;
-use trunkline_protocol::{Error, ErrorCode, NewChangeset, Result, SaveRequest};
+use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
     DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal, Week,
@@ -216,6 +216,22 @@ fn check_replaces(newest: &DraftVersion, replaces: Option<VersionNumber>) -> Res
     Err(Error::new(ErrorCode::Stale, message))
 }
 
+/// Saving makes the caller an author, who can end the draft. So a token that is limited to some paths
+/// may take over only a draft that it could have saved itself.
+fn check_takeover(caller: &Caller, newest: &LoadedVersion) -> Result<()> {
+    let draft = &newest.reviewed;
+    match draft.files.iter().find(|file| !caller.grant.may_touch(&file.path)) {
+        Some(outside) if !draft.review().is_author(&caller.actor()) => {
+            Err(Error::forbidden(format!(
+                "the draft {:?} changes {:?}, where this token may not land; save under another id",
+                draft.record.id.as_str(),
+                outside.path
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// A draft's record and newest version, if the draft exists. Fails if the change id has landed.
 fn newest_of(live: &LiveState, id: &ChangeId) -> Result<Option<(DraftRecord, DraftVersion)>> {
     if let Some(seq) = find_change(live, id).map_err(disk_error)? {
@@ -267,6 +283,7 @@ async fn save_one(
             Found::Newest(previous) => Some(previous),
             Found::Nothing => None,
         };
+        previous.iter().try_for_each(|it| check_takeover(context.caller(), it))?;
         previous.iter().try_for_each(|it| check_replaces(&it.reviewed.version, replaces))?;
         let changes =
             unsaved.changeset.changes.iter().zip(before).map(|(change, &before)| DraftChange {

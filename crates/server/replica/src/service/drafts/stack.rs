@@ -7,7 +7,7 @@ use trunkline_model::{
     ChangeId, DraftChange, DraftState, DraftVersion, RepoPath, Seq, VersionNumber,
 };
 use trunkline_policy::{Evidence, Exemptions, NEEDS_MAX, Policies, TouchedFile, paths_need};
-use trunkline_protocol::{Need, NeedKind, Result};
+use trunkline_protocol::{Caller, Need, NeedKind, Result};
 use trunkline_state::{DraftRecord, PathConflict, StateInfo, touched_since, version_changes};
 
 use super::{read_existing_version, read_record, state_of};
@@ -152,10 +152,18 @@ impl Stack {
         &self.drafts.last().expect("a stack holds the draft that was asked for").reviewed
     }
 
-    /// What the policy requires of the drafts.
-    pub(super) fn policy_needs(&self, policies: &Policies, exemptions: Exemptions) -> Vec<Need> {
+    /// What the policy requires of the drafts if `submitter` submits them, or else if anyone does.
+    pub(super) fn policy_needs(
+        &self,
+        policies: &Policies,
+        submitter: Option<&Caller>,
+    ) -> Vec<Need> {
+        let exemptions = |draft: &ReviewedVersion| {
+            let of = |it: &Caller| draft.exemptions(&it.actor(), it.grant.is_full_admin());
+            submitter.map(of).unwrap_or_default()
+        };
         let needs_of = |draft: &LoadedVersion| {
-            let mut needs = draft.needs(policies, exemptions);
+            let mut needs = draft.needs(policies, exemptions(&draft.reviewed));
             // Each draft of a stack is approved and checked by itself, often for the same files.
             for need in needs.iter_mut().filter(|_| self.drafts.len() > 1) {
                 need.message = format!("in {}, {}", draft.reviewed.version.number, need.message);

@@ -1,7 +1,6 @@
 //! Lands a draft together with the drafts beneath it.
 
 use trunkline_model::{ChangeId, Changes, RetryId, Seq, VersionNumber};
-use trunkline_policy::Exemptions;
 use trunkline_protocol::{
     Error, ErrorCode, LandRequest, Need, NewChangeset, Result, SubmitRequest, Submitted,
 };
@@ -164,10 +163,13 @@ fn plan(
     let changesets = changesets.collect::<Result<Vec<_>>>()?;
     validate_stack(&changesets, grant, &replica.limits)?;
 
-    let exemptions = Exemptions { policy_files: grant.is_full_admin(), imported_policies: false };
     let mut needs = match target.override_reason {
         Some(_) => Vec::new(),
-        None => stack.policy_needs(&replica.state.policies().1, exemptions),
+        // Otherwise an author could fill the draft on purpose, so that no owner can block it.
+        None if stack.drafts.iter().any(|draft| draft.reviewed.record.is_full()) => {
+            return Err(refusal_error(Refusal::DraftFull));
+        }
+        None => stack.policy_needs(&replica.state.policies().1, Some(context.caller())),
     };
     if !stack.conflicts.is_empty()
         && stack.parent_needs.is_empty()
