@@ -28,6 +28,7 @@ section "What holds today", and leave the rest.
 | 90 | [Judging a land by the policy, atomically with the land](090-judging-lands-by-policy.md) |
 | 91 | [What an approval binds, and who counts as an author](091-what-an-approval-binds.md) |
 | 92 | [Draft records in the log, their feed, and submits that wait](092-draft-records-and-waiting-submits.md) |
+| 105 | [Checking drafts, policies and garbage collection independently](105-checking-drafts-independently.md) |
 
 ## The log
 

@@ -4,6 +4,18 @@ This is the one list of the bugs that tests, reviews and users have found, with 
 what fixed it. The newest come first. A bug that forced a design decision has one line here, and its
 story is in that decision.
 
+## Found by attacking drafts
+
+We found these by reading the code as a hostile token would ([journal](105-checking-drafts-independently.md)). The tests are in `review::hostile`, and each failed before its fix.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Any token could get a root `POLICY` landed with no approval and no recorded override, if an administrator submitted its draft | The submitter's exemption covered other people's files | The exemption needs the administrator's approval or sole authorship | `an_administrator_does_not_land_a_strangers_policy_by_submitting_it` |
+| `pull` dropped a commit whose files had never landed | Any land of the draft's id counted as a land of the commit | The commit keeps the files that another person's version left out | `submit_in_a_working_copy_lands_no_version_that_somebody_else_has_put_in` |
+| An author with an accomplice could keep an owner from blocking, and then land | An owner of any one file may fill the draft's history, and a full draft takes no vote | A full draft lands only by an override | `a_draft_that_is_too_full_for_a_block_does_not_land` |
+| A token for one folder could take over any draft and end it | Only the new version's paths were checked | The token must also be allowed the paths of the version that it replaces | `a_token_with_paths_cannot_take_over_a_draft_of_other_paths` |
+| A person could approve their own agent's change | An agent with a limited admin token could create a token that did not name the person | Such an agent may only create read tokens | `an_agent_cannot_create_a_token_that_hides_its_person` |
+
 ## Found by using review as a team would
 
 | Symptom | Cause | Fix | Test |

@@ -8,7 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{
-    ChangeId, DraftVersion, FileChange, Revision, Selection, Seq, VersionNumber, net_changes,
+    Change, ChangeId, DraftVersion, FileChange, Revision, Selection, Seq, VersionNumber,
+    net_changes,
 };
 use trunkline_protocol::{Draft, NewChangeset, SaveRequest, new_retry_id};
 
@@ -164,15 +165,35 @@ impl WorkingCopy<'_> {
         for commit in Vec::from_iter(self.state.commits_to_land().cloned()) {
             let Some(draft) = self.refresh_draft(&commit)? else { continue };
             let newest = draft.newest();
-            let own = self.saved_version(&draft.id).map(|saved| saved.number);
-            let is_own = own.is_some_and(|own| newest.rebase_of.unwrap_or(newest.number) <= own);
             // The server refuses to save a landed draft, and says so.
-            if !is_own && !is_forced && draft.seq.is_none() {
+            if !self.has_saved_newest(&draft) && !is_forced && draft.seq.is_none() {
                 return Err(Error::SavedElsewhere(Box::new(newest.clone())));
             }
             replaces.push(newest.number);
         }
         Ok(replaces)
+    }
+
+    /// Whether a draft's newest version is this working copy's own, or the server's rebase of it.
+    fn has_saved_newest(&self, draft: &Draft) -> bool {
+        let (newest, own) = (draft.newest(), self.saved_version(&draft.id));
+        own.is_some_and(|own| newest.rebase_of.unwrap_or(newest.number) <= own.number)
+    }
+
+    /// The saved changes that the draft's land as `seq` stands for.
+    ///
+    /// Anyone may save another version and land it. A file that such a version left out has not
+    /// landed, so the working copy must keep its change.
+    fn landed_part(&self, draft: &Draft, seq: Seq) -> Result<Vec<Change>> {
+        let saved = self.saved_version(&draft.id).into_iter();
+        let mut changes = Vec::from_iter(saved.flat_map(|it| it.commit.changes.iter()).cloned());
+        if !self.has_saved_newest(draft) {
+            let paths = changes.iter().map(|change| change.path.clone()).collect();
+            let landed = self.host.manifest(seq, Seq(seq.0.saturating_sub(1)), &paths)?.items;
+            changes
+                .retain(|change| landed.binary_search_by(|it| it.path.cmp(&change.path)).is_ok());
+        }
+        Ok(changes)
     }
 
     /// Reads the draft of a commit that has been sent, and finds out whether an unanswered save arrived.
@@ -195,25 +216,22 @@ impl WorkingCopy<'_> {
 
     /// Finds the commits that have landed as drafts, up to the number `head`.
     pub(super) fn find_landed_drafts(&mut self, head: Seq) -> Result<Option<LandedDrafts>> {
-        let (stack, mut landed_ids) = (self.state.stack.clone(), BTreeSet::new());
+        let (stack, mut landed_changes) = (self.state.stack.clone(), BTreeMap::new());
         for commit in &stack {
-            if self
-                .refresh_draft(commit)?
-                .and_then(|draft| draft.seq)
-                .is_some_and(|seq| seq <= head)
+            if let Some(draft) = self.refresh_draft(commit)?
+                && let Some(seq) = draft.seq.filter(|seq| *seq <= head)
             {
-                landed_ids.insert(&commit.change_id);
+                landed_changes.insert(&commit.change_id, self.landed_part(&draft, seq)?);
             }
         }
-        if landed_ids.is_empty() {
+        if landed_changes.is_empty() {
             return Ok(None);
         }
-        let has_landed = |commit: &NewChangeset| landed_ids.contains(&commit.change_id);
+        let has_landed = |commit: &NewChangeset| landed_changes.contains_key(&commit.change_id);
         let oldest = stack.iter().take_while(|it| has_landed(it) || it.changes.is_empty());
         let (landed, later) = stack.split_at(oldest.count());
-        let saved = landed.iter().filter(|it| has_landed(it));
-        let saved = saved.filter_map(|commit| self.saved_version(&commit.change_id));
-        let changes = net_changes(saved.flat_map(|saved| saved.commit.changes.iter()));
+        let saved = landed.iter().filter_map(|commit| landed_changes.get(&commit.change_id));
+        let changes = net_changes(saved.flatten());
 
         // What these commits have gained since they were saved has not landed, and becomes a commit.
         let local = net_changes(landed.iter().flat_map(|commit| commit.changes.iter()));
