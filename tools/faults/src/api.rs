@@ -232,7 +232,8 @@ impl Api {
         parse(&self.get(url).await?)
     }
 
-    async fn get(&self, url: String) -> Answer<Bytes> {
+    /// Any `GET`, with its whole body.
+    pub async fn get(&self, url: String) -> Answer<Bytes> {
         whole(self.send(self.client.get(url).timeout(self.timeout)).await?).await
     }
 

@@ -7,6 +7,7 @@
 //!   machines, `load` and `check` run alone and something else does the breaking.
 //! - [`reviews`] races submits of drafts against votes and policies under the same faults.
 //! - [`failover`] and [`overload`] measure the promises that are about time.
+//! - [`git`] does all of that for real `git` clients and the Git gateways.
 //! - [`attacks`] sets one hostile client against a cluster that is at work.
 //!
 //! The checks were written from the documents, without reading the product's code, and this crate
@@ -17,6 +18,7 @@ pub mod attacks;
 pub mod change;
 pub mod check;
 pub mod failover;
+pub mod git;
 pub mod load;
 pub mod overload;
 pub mod record;

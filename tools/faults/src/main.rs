@@ -17,7 +17,7 @@ use trunkline_faults::check::check;
 use trunkline_faults::load::{Load, Shape, Share, Shared, audit, restore};
 use trunkline_faults::rig::{Build, Plan, Rig, disk, has_fuse, network};
 use trunkline_faults::suite::Fault;
-use trunkline_faults::{attacks, failover, overload, record, reviews, suite};
+use trunkline_faults::{attacks, failover, git, overload, record, reviews, suite};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -68,6 +68,13 @@ enum Command {
         plan: Plan,
         #[command(flatten)]
         options: attacks::Options,
+    },
+    /// Have real `git` clients push beside native writers while nodes fail, and check the record
+    Git {
+        #[command(flatten)]
+        plan: Plan,
+        #[command(flatten)]
+        options: git::Options,
     },
     /// Flood a cluster that runs elsewhere, as `overload` does. Needs an administrator's token
     Flood {
@@ -188,6 +195,15 @@ async fn run(command: Command) -> Result<bool> {
                 is_kept &= on_new_rig(&plan, attack.build(), false, test).await?;
             }
             Ok(is_kept)
+        }
+        Command::Git { plan, options } => {
+            // No link is cut, so the nodes need no addresses of their own.
+            on_new_rig(&plan, Build::GitGateways, false, async |rig| {
+                let findings = git::run(rig, &options, |line| eprintln!("{line}")).await?;
+                println!("{options:?}\n{findings}");
+                Ok(findings.violations.is_empty())
+            })
+            .await
         }
         Command::Flood { access, road, seconds } => {
             overload::flood_cluster(&access, &road, Duration::from_secs(seconds)).await.map(show)

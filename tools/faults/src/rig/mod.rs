@@ -59,6 +59,8 @@ pub enum Build {
     /// With small caches and a short log, so that disks are read and snapshots sent; and, as root, with
     /// disks that can be filled.
     Cramped,
+    /// As shipped, with two Git gateways.
+    GitGateways,
 }
 
 /// The cluster. Dropping it kills its nodes.
@@ -80,7 +82,7 @@ impl Rig {
     pub async fn start(plan: &Plan, dir: &Path, build: Build, is_confined: bool) -> Result<Self> {
         ensure!(is_confined || plan.garage.is_none(), "--garage needs root");
         let program = plan.trunkline.canonicalize().context("finding --trunkline")?;
-        let mut nodes = lay_out(plan, &program, dir, is_confined)?;
+        let mut nodes = lay_out(plan, &program, dir, build, is_confined)?;
         let network = if is_confined { Some(Network::create(nodes.len()).await?) } else { None };
         try_join_all(nodes.iter_mut().filter(|node| node.role == Role::Store).map(Node::start))
             .await?;
@@ -183,11 +185,11 @@ impl Rig {
         }
     }
 
-    /// Waits for every replica and cache. Gives a number that all of them know.
+    /// Waits for every replica, cache and gateway. Gives a number that all of them know.
     pub async fn wait_until_whole(&mut self) -> Result<u64> {
         let mut known = u64::MAX;
         for index in
-            [Role::Replica, Role::Cache, Role::FarCache].map(|role| self.members(role)).concat()
+            [Role::Replica, Role::Cache, Role::FarCache, Role::Git].map(|role| self.members(role)).concat()
         {
             known = known.min(self.wait_for(index).await?);
         }
@@ -200,7 +202,7 @@ impl Rig {
     }
 }
 
-fn lay_out(plan: &Plan, program: &Path, dir: &Path, is_confined: bool) -> Result<Vec<Node>> {
+fn lay_out(plan: &Plan, program: &Path, dir: &Path, build: Build, is_confined: bool) -> Result<Vec<Node>> {
     let stores = if plan.garage.is_some() { 3 } else { 0 };
     let far_caches = if plan.far_region { 2 } else { 0 };
     let counts = [
@@ -208,6 +210,7 @@ fn lay_out(plan: &Plan, program: &Path, dir: &Path, is_confined: bool) -> Result
         (Role::Cache, 2),
         (Role::Store, stores),
         (Role::FarCache, far_caches),
+        (Role::Git, if build == Build::GitGateways { 2 } else { 0 }),
     ];
     let names = counts.into_iter().flat_map(|(role, count)| (1..=count).map(move |n| (role, n)));
     // Below the ports that the kernel hands to outgoing connections.
@@ -227,7 +230,7 @@ fn lay_out(plan: &Plan, program: &Path, dir: &Path, is_confined: bool) -> Result
             garage.join(format!("node-{n}"))
         } else {
             let home = dir.join(format!("admin/{kind}-{n}"));
-            let served = if role == Role::Replica { "replica" } else { "cache" };
+            let served = if role == Role::FarCache { "cache" } else { &kind };
             command.extend([program.display().to_string(), "serve".into(), served.into()]);
             command.push(format!("--config={}/node.toml", home.display()));
             home
@@ -260,11 +263,12 @@ fn describe(nodes: &[Node], dir: &Path, build: Build, week_s: Option<u64>) -> Re
             Role::FarCache => {
                 writeln!(text, "[[caches]]\n{place}\nregion = 'two'\nreads_store = false")?
             }
+            Role::Git => writeln!(text, "[[git_gateways]]\n{place}")?,
             Role::Store => {}
         }
         if matches!(role, Role::Cache | Role::FarCache) {
             text += match build {
-                Build::Default => "",
+                Build::Default | Build::GitGateways => "",
                 Build::SmallCaches => "memory_bytes = 67_108_864\n",
                 Build::Cramped => "memory_bytes = 16_777_216\ndisk_bytes = 500_000_000\n",
             };

@@ -20,6 +20,8 @@ pub enum Role {
     FarCache,
     /// A Garage node.
     Store,
+    /// A Git gateway.
+    Git,
 }
 
 /// A node, running or not.
