@@ -7,6 +7,7 @@ use trunkline_client::Client;
 use trunkline_model::{Change, Page, RepoPath, Seq};
 use trunkline_protocol::{Error, FeedEvent, Landed, LogRequest, Result, Stream, Summary};
 
+use crate::Payer;
 use crate::limits::{FILE_LISTS_AT_ONCE, LOG_PAGE_LANDS};
 use crate::repository::RepositoryName;
 use crate::trunk::TrunkFollower;
@@ -26,24 +27,28 @@ impl Land {
 }
 
 /// The lands after `after` and up to `through`. A folder's repository has only the lands that
-/// changed something inside the folder.
-pub(crate) fn lands_between(
+/// changed something inside the folder. This waits while the payer has too many such streams.
+pub(crate) async fn lands_between(
     trunk: &TrunkFollower,
-    client: &Client,
+    payer: &Payer,
     name: &RepositoryName,
     after: Seq,
     through: Seq,
 ) -> Stream<Land> {
-    let (client, folder) = (client.clone(), name.folder());
+    let (client, folder) = (payer.client.clone(), name.folder());
     let candidates = match trunk.recent_lands(after, through) {
         Some(mut recent) => {
             let touches = |changes: &[Change]| changes.iter().any(|it| folder.covers(&it.path));
             recent.retain(|land| folder.is_root() || land.changes.as_deref().is_none_or(touches));
+            if recent.is_empty() {
+                return stream::empty().boxed();
+            }
             stream::iter(recent).map(Ok).boxed()
         }
         None if folder.is_root() => from_feed(&client, after, through),
         None => from_path_history(client.clone(), folder.clone(), after, through),
     };
+    let permit = payer.land_readers.clone().acquire_owned().await;
     // Only the first pages are fetched ahead, because a whole list can take much memory.
     let (own_client, own_folder) = (client.clone(), folder.clone());
     let with_first_page = move |land: Arc<Landed>| {
@@ -60,9 +65,11 @@ pub(crate) fn lands_between(
     let lands = candidates.map_ok(with_first_page).try_buffered(FILE_LISTS_AT_ONCE);
     let lands = lands
         .and_then(move |(summary, page)| complete(client.clone(), folder.clone(), summary, page));
-    lands
-        .try_filter(move |land| future::ready(keeps_empty_lands || !land.changes.is_empty()))
-        .boxed()
+    let belongs = move |land: &Land| {
+        let _held_until_the_stream_is_dropped = &permit;
+        future::ready(keeps_empty_lands || !land.changes.is_empty())
+    };
+    lands.try_filter(belongs).boxed()
 }
 
 async fn complete(

@@ -33,7 +33,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Context;
 pub use config::{Config, FetchLimits};
 use quick_cache::sync::Cache;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use trunkline_admission::Budget;
@@ -42,7 +42,9 @@ use trunkline_model::{RepoPath, TrunkId};
 use trunkline_protocol::{Caller, Result};
 use trunkline_repo::RequestContext;
 
-use crate::limits::{CALLER_CLIENTS_MAX, REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR};
+use crate::limits::{
+    CALLER_CLIENTS_MAX, LAND_READERS_PER_CALLER, REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR,
+};
 use crate::repository::{Repository, RepositoryName};
 use crate::store::Store;
 use crate::trunk::TrunkFollower;
@@ -56,6 +58,8 @@ pub struct GitGateway {
     client_config: trunkline_client::Config,
     /// Each caller has its own connections to the caches, so no caller can fill those of another.
     caller_clients: Cache<String, Client>,
+    /// For each caller, the permits that become [`Payer::land_readers`].
+    caller_land_readers: Cache<String, Arc<Semaphore>>,
     store: Arc<Store>,
     trunk: TrunkFollower,
     folders: Cache<RepoPath, Arc<Repository>>,
@@ -69,6 +73,8 @@ pub struct GitGateway {
 struct Payer {
     client: Client,
     budget: Budget,
+    /// Shared by all of the caller's requests. Each stream of lands holds one permit.
+    land_readers: Arc<Semaphore>,
 }
 
 impl Payer {
@@ -113,6 +119,7 @@ impl GitGateway {
             client,
             client_config,
             caller_clients: Cache::new(CALLER_CLIENTS_MAX),
+            caller_land_readers: Cache::new(CALLER_CLIENTS_MAX),
             store,
             folders: Cache::new(REPOSITORIES_OPEN_MAX),
             trunk_repository: OnceLock::new(),
@@ -136,7 +143,10 @@ impl GitGateway {
 
     fn payer(&self, context: &RequestContext) -> Result<Payer> {
         let client = self.client_for(context.caller())?;
+        let permits = || Result::<_>::Ok(Arc::new(Semaphore::new(LAND_READERS_PER_CALLER)));
+        let account = context.caller().account();
         Ok(Payer {
+            land_readers: self.caller_land_readers.get_or_insert_with(account, permits)?,
             client: client.with_deadline(UPSTREAM_RETRY_FOR),
             budget: context.budget.clone(),
         })

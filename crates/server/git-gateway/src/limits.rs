@@ -35,6 +35,9 @@ pub(crate) const TURN_WAIT: Duration = Duration::from_secs(3);
 pub(crate) const FOLDER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A repository is usually few lands behind, so the first page of its history is short.
 pub(crate) const LOG_PAGE_LANDS: [u32; 2] = [16, 1024];
+/// A reader of lands holds some tens of MiB before it can know what to charge. This bounds how many
+/// readers one caller has, and so the memory that the caller is not charged for.
+pub(crate) const LAND_READERS_PER_CALLER: usize = 4;
 /// How many file lists are fetched at once. Each has at most about 1 MiB.
 pub(crate) const FILE_LISTS_AT_ONCE: usize = 16;
 /// The contents of this many lands are fetched together, unless their lists reach the size below.

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use metrics::{counter, gauge};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use trunkline_admission::Budget;
-use trunkline_git_format::GitId;
 use trunkline_git_format::commit::{self, GitCommit, MissingParents, is_unfinished_import};
+use trunkline_git_format::{GitId, GitKind};
 use trunkline_model::{RepoPath, Seq};
 use trunkline_protocol::{Error, Result};
 
@@ -150,7 +150,7 @@ impl GitGateway {
         };
         // Lands that have arrived meanwhile are taken along, which serves the requests that wait.
         let (after, head) = (repository.through(), head.max(self.trunk.head()));
-        let mut lands = lands_between(&self.trunk, &payer.client, &repository.name, after, head);
+        let mut lands = lands_between(&self.trunk, payer, &repository.name, after, head).await;
         loop {
             let (mut batch, mut bytes) = (Vec::new(), 0);
             while batch.len() < DERIVE_BATCH_LANDS
@@ -177,7 +177,8 @@ impl GitGateway {
     /// in it, so this work is too much to leave to requests, and no request takes part in it.
     pub(crate) async fn keep_trunk_current(self: Arc<Self>) {
         self.trunk_is_used.notified().await;
-        let payer = Payer { client: self.client.clone(), budget: Budget::unlimited() };
+        let (client, land_readers) = (self.client.clone(), Arc::new(Semaphore::new(1)));
+        let payer = Payer { client, budget: Budget::unlimited(), land_readers };
         let mut last_code = None;
         loop {
             let step = async {
@@ -224,6 +225,15 @@ impl Repository {
     /// The newest commit, unless the repository is empty.
     pub(crate) fn tip(&self) -> Option<CommitRecord> {
         self.progress.borrow().tip.clone()
+    }
+
+    /// If this is a folder that holds no files, its newest commit and a number up to which that holds.
+    pub(crate) fn empty_through(&self) -> Option<(Option<GitId>, Seq)> {
+        let Progress { through, tree, tip } = &*self.progress.borrow();
+        let is_empty =
+            tree.is_none_or(|tree| GitId::of(GitKind::Tree, &[]).is_ok_and(|it| it == tree));
+        (is_empty && self.name != RepositoryName::Trunk)
+            .then(|| (tip.as_ref().map(|it| it.id), *through))
     }
 
     /// The commit at a position up to the tip's. This blocks, as do the methods below.

@@ -95,9 +95,12 @@ pub async fn history(git: &Git, gateway: &str, repository: &str) -> Result<Vec<C
                 commits.push(Commit { id: (*id).into(), edit: (*edit).into(), files: Files::new() })
             }
             ([_, mode, _, blob, _, path], Some(commit)) => {
-                let modes = [("100644", Mode::File), ("100755", Mode::Exec), ("120000", Mode::Symlink)];
+                let modes =
+                    [("100644", Mode::File), ("100755", Mode::Exec), ("120000", Mode::Symlink)];
                 let mode = modes.iter().find(|(digits, _)| digits == mode).map(|it| it.1);
-                commit.files.insert(on_trunk(repository, path), mode.zip(digests.get(*blob).copied()));
+                commit
+                    .files
+                    .insert(on_trunk(repository, path), mode.zip(digests.get(*blob).copied()));
             }
             _ => bail!("git log printed {line:?}"),
         }

@@ -11,17 +11,18 @@ pub mod record;
 mod writer;
 
 use std::fs::{self, File};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -125,7 +126,7 @@ impl Clients {
 
 /// Runs the clients and the faults, writes `record.zst` in the rig's folder, and judges that record.
 pub async fn run(rig: &mut Rig, options: &Options, progress: impl Fn(&str)) -> Result<Findings> {
-    let clients = &Clients {
+    let clients = &Arc::new(Clients {
         gateways: rig.members(Role::Git).into_iter().map(|index| rig.nodes[index].url()).collect(),
         caches: rig.access.caches.clone(),
         // Most pushes then succeed, and many conflict.
@@ -134,30 +135,34 @@ pub async fn run(rig: &mut Rig, options: &Options, progress: impl Fn(&str)) -> R
         events: Mutex::default(),
         stop: CancellationToken::new(),
         stopped_at: OnceLock::new(),
-    };
+    });
     let mut random = StdRng::seed_from_u64(options.seed);
     let users = stream::iter(0..options.pushers).map(|number| new_user(rig, number));
     let users: Vec<Git> = users.buffered(8).try_collect().await?;
     let mut new_writer = |name: String| {
         let (api, random) = (rig.access.http1()?, StdRng::from_rng(&mut random));
-        anyhow::Ok(Writer { clients, api, random, name, own_files: Default::default() })
+        anyhow::Ok(Writer {
+            clients: clients.clone(),
+            api,
+            random,
+            name,
+            own_files: Default::default(),
+        })
     };
     let first_files = VIEWS.map(|view| (format!("{view}/first"), Operation::Append));
     new_writer("first".into())?.land("first".into(), first_files.into()).await?;
-    let writers = (0..options.writers).map(|number| new_writer(format!("native-{number}")));
-    let writers = writers.collect::<Result<Vec<_>>>()?;
-    let writers = join_all(writers.into_iter().map(|it| it.run(options.writer_pause_ms)));
-    let pushers = join_all(users.into_iter().enumerate().map(|(number, git)| {
-        Pusher::new(clients, git, number, StdRng::from_rng(&mut random)).run()
-    }));
-    let faults = async {
-        let outcome = inject_faults(rig, clients, options, &mut random, &progress).await;
-        clients.stopped_at.get_or_init(Instant::now);
-        clients.stop.cancel();
-        outcome
-    };
-    let (writers, pushers, faults) = tokio::join!(writers, pushers, faults);
-    writers.into_iter().chain(pushers).chain([faults]).for_each(|it| clients.add_failure(it));
+    let mut tasks = JoinSet::new();
+    for number in 0..options.writers {
+        tasks.spawn(new_writer(format!("native-{number}"))?.run(options.writer_pause_ms));
+    }
+    for (number, git) in users.into_iter().enumerate() {
+        let (clients, random) = (clients.clone(), StdRng::from_rng(&mut random));
+        tasks.spawn(async move { Pusher::new(&clients, git, number, random).run().await });
+    }
+    clients.add_failure(inject_faults(rig, clients, options, &mut random, &progress).await);
+    clients.stopped_at.get_or_init(Instant::now);
+    clients.stop.cancel();
+    tasks.join_all().await.into_iter().for_each(|outcome| clients.add_failure(outcome));
     clients.add_failure(audit(rig, clients, &progress).await);
 
     let events = clients.events.lock();

@@ -60,7 +60,8 @@ impl<'a> Pusher<'a> {
             }
             let is_impatient = self.random.random_ratio(1, 8);
             let must_pull = matches!(self.push(is_impatient).await?, Outcome::Conflict(_));
-            if must_pull || self.chain.len() >= CHAIN_COMMITS_MAX || self.random.random_ratio(1, 3) {
+            if must_pull || self.chain.len() >= CHAIN_COMMITS_MAX || self.random.random_ratio(1, 3)
+            {
                 self.pull().await?;
             }
         }
@@ -114,7 +115,8 @@ impl<'a> Pusher<'a> {
 
     async fn commit(&mut self) -> Result<()> {
         self.edit_count += 1;
-        let (name, mut files) = (format!("git-{}-{}", self.number, self.edit_count), BTreeMap::new());
+        let (name, mut files) =
+            (format!("git-{}-{}", self.number, self.edit_count), BTreeMap::new());
         for _ in 0..self.random.random_range(1..=2) {
             files.insert(self.clients.shared_path(self.view, &mut self.random), Operation::Append);
         }

@@ -2,6 +2,7 @@
 //! deletes files of its own, with all modes, in places that alternate between a file and a folder.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -19,15 +20,15 @@ use crate::change::Mode;
 /// Git sorts a folder as if its name ended in a slash, which falls between these names.
 const OWN_PATHS: [&str; 7] = ["x", "x/y", "x/y/z", "x/z", "x-y", "x.y", "x0"];
 
-pub struct Writer<'a> {
-    pub clients: &'a Clients,
+pub struct Writer {
+    pub clients: Arc<Clients>,
     pub api: Api,
     pub random: StdRng,
     pub name: String,
     pub own_files: BTreeSet<String>,
 }
 
-impl Writer<'_> {
+impl Writer {
     pub async fn run(mut self, pause_ms: u64) -> Result<()> {
         for serial in 0.. {
             sleep(Duration::from_millis(self.random.random_range(0..=2 * pause_ms))).await;
@@ -36,7 +37,9 @@ impl Writer<'_> {
             }
             let view = VIEWS.choose(&mut self.random).expect("there are views");
             let files = match self.random.random_ratio(1, 4) {
-                true => [(self.clients.shared_path(view, &mut self.random), Operation::Append)].into(),
+                true => {
+                    [(self.clients.shared_path(view, &mut self.random), Operation::Append)].into()
+                }
                 false => self.edit_own_files(view),
             };
             self.land(format!("{}-{serial}", self.name), files).await?;
@@ -92,7 +95,10 @@ impl Writer<'_> {
                 }
             });
         }
-        Some(json!({"change_id": name, "base": base, "message": name, "changes": changes}).to_string())
+        Some(
+            json!({"change_id": name, "base": base, "message": name, "changes": changes})
+                .to_string(),
+        )
     }
 
     /// Sends an edit until it has a verdict.

@@ -188,8 +188,9 @@ impl Rig {
     /// Waits for every replica, cache and gateway. Gives a number that all of them know.
     pub async fn wait_until_whole(&mut self) -> Result<u64> {
         let mut known = u64::MAX;
-        for index in
-            [Role::Replica, Role::Cache, Role::FarCache, Role::Git].map(|role| self.members(role)).concat()
+        for index in [Role::Replica, Role::Cache, Role::FarCache, Role::Git]
+            .map(|role| self.members(role))
+            .concat()
         {
             known = known.min(self.wait_for(index).await?);
         }
@@ -202,7 +203,13 @@ impl Rig {
     }
 }
 
-fn lay_out(plan: &Plan, program: &Path, dir: &Path, build: Build, is_confined: bool) -> Result<Vec<Node>> {
+fn lay_out(
+    plan: &Plan,
+    program: &Path,
+    dir: &Path,
+    build: Build,
+    is_confined: bool,
+) -> Result<Vec<Node>> {
     let stores = if plan.garage.is_some() { 3 } else { 0 };
     let far_caches = if plan.far_region { 2 } else { 0 };
     let counts = [

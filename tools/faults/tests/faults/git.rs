@@ -24,8 +24,12 @@ fn head(sent_us: u64, id: &str) -> Event {
 /// Each land is an edit's name, the file to which it appends, and that file's text afterwards.
 type Land = (&'static str, &'static str, &'static str);
 
-const LANDS: [Land; 4] =
-    [("a", "app/f", "a\n"), ("b", "app/f", "a\nb\n"), ("c", "app-2/f", "c\n"), ("d", "app/g", "d\n")];
+const LANDS: [Land; 4] = [
+    ("a", "app/f", "a\n"),
+    ("b", "app/f", "a\nb\n"),
+    ("c", "app-2/f", "c\n"),
+    ("d", "app/g", "d\n"),
+];
 
 fn history(gateway: &str, lands: &[Land], id_prefix: &str) -> Event {
     let commit = |(edit, path, text): &Land| Commit {

@@ -34,15 +34,22 @@ fn clone_push_and_pull(program: &str, probe: &str) {
     run("push app a").ok();
     assert_eq!((cluster.head_seq(), cluster.cat("app/a")), (5, "mine\n".into()));
 
+    // The library's own pull merges or rebases, although the pushed commit now has another id.
+    run("pull app -").ok();
+    assert_eq!(cluster.in_app("git status --short; cat a b").ok(), "mine\ntheirs\n");
+
+    // A merge cannot be pushed, so the guide says to move the branch to the fetched head.
+    run("reset app -").ok();
+    cluster.land("Again", &[("app/b", "theirs again\n")]);
     cluster.write("app/b", "mine\n");
     let refusal = run("push app b");
     assert!(refusal.code() != 0 && refusal.to_string().contains("conflict in b"), "{refusal}");
 
-    run("pull app -").ok();
+    run("reset app -").ok();
     let head = cluster.shell("git ls-remote $GIT/trunk.git:/app.git HEAD | cut -f1").ok();
     let pulled =
         cluster.in_app("git fsck --strict --no-dangling; git rev-parse HEAD; cat a b").ok();
-    assert_eq!(pulled, format!("{head}mine\ntheirs\n"));
+    assert_eq!(pulled, format!("{head}mine\ntheirs again\n"));
 
     // A push on the newest commit keeps its id, also from a clone that is shallow.
     run("pull shallow -").ok();

@@ -158,3 +158,25 @@ fn watches_that_nobody_reads_take_bounded_memory_and_hold_up_no_other_token() {
     assert_eq!(cluster.in_app("git pull -q; cat a").ok(), "new");
     assert!(before < 512 << 20, "the gateway took {before} bytes");
 }
+
+#[test]
+fn many_folders_that_one_token_asks_for_at_once_take_bounded_memory() {
+    const FOLDERS: usize = 80;
+    let cluster = small_cluster();
+    // Every land belongs to each of the nested folders.
+    let file = format!("{}file", "a/".repeat(FOLDERS));
+    for number in 0..8 {
+        cluster.land(&"x".repeat(1_000_000), &[(&file, &number.to_string())]);
+    }
+    let url = cluster.git_url("git-1", &cluster.new_token("--name greedy --role read"));
+    let ask = |depth| {
+        let folder = vec!["a"; depth].join("/");
+        format!("-o /dev/null '{url}/trunk.git:/{folder}.git/info/refs?service=git-upload-pack' ")
+    };
+    let requests = String::from_iter((1..=FOLDERS).map(ask));
+    let flags = format!("-s --parallel --parallel-immediate --parallel-max {FOLDERS}");
+    let statuses = cluster.shell(&format!("curl {flags} -w '%{{http_code}} ' {requests}")).ok();
+    let peak = cluster.metric("git-1", "process_peak_resident_bytes");
+    assert!(peak < 640 << 20, "the gateway took {peak} bytes");
+    assert_eq!(statuses, "200 ".repeat(FOLDERS));
+}

@@ -77,6 +77,47 @@ fn a_push_fills_a_new_folder() {
 }
 
 #[test]
+fn a_push_fills_a_folder_whose_path_was_a_file() {
+    let cluster = small_cluster();
+    cluster.land("A file", &[("app", "text")]);
+    cluster.shell("git clone -q $GIT/trunk.git:/app.git").ok();
+    expect_refusal(cluster.in_app("save a 1; git push"), "lies beneath the file");
+    let delete = |path| cluster.land_changes("Delete", json!([{"path": path, "delete": true}]));
+    delete("app");
+    cluster.in_app("git push").ok();
+    assert_eq!(cluster.cat("app/a"), "1\n");
+
+    // The folder's repository has no commit for the file's lands, so no pull could catch up with them.
+    delete("app/a");
+    cluster.land("A file again", &[("app", "text")]);
+    delete("app");
+    cluster.in_app("git pull -q --rebase; save b 2; git push").ok();
+    assert_eq!(cluster.cat("app/b"), "2\n");
+}
+
+/// A folder's repository would never show such a commit. A rebase would keep it, and land it again.
+#[test]
+fn a_commit_that_changes_nothing_lands_only_through_the_whole_trunk() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let push = "git commit -q --allow-empty -m Empty; save a 2; git push";
+    expect_refusal(cluster.in_app(push), "git rebase -f --no-keep-empty");
+    assert_eq!(cluster.head_seq(), 1);
+    cluster.in_app("git rebase -q -f --no-keep-empty; git push").ok();
+    cluster.shell("rm -rf app; git clone -q $GIT/trunk.git app").ok();
+    cluster.in_app(push).ok();
+    assert_eq!(cluster.head_seq(), 4);
+}
+
+#[test]
+fn an_atomic_push_is_accepted() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.in_app("save a 2; git push --atomic").ok();
+    assert_eq!(cluster.cat("app/a"), "2\n");
+}
+
+#[test]
 fn merges_forced_pushes_and_other_refs_are_refused_in_gits_own_output() {
     let cluster = small_cluster();
     cluster.clone_app();

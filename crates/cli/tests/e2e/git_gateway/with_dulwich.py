@@ -15,6 +15,8 @@ elif step == "push":
     porcelain.commit(folder, message=b"Edit")
     result = porcelain.push(folder, "origin", "refs/heads/main", **login)
     sys.exit(result.ref_status[b"refs/heads/main"])
+elif step == "pull":
+    porcelain.pull(folder, "origin", fast_forward=False, **login)
 else:
     result = porcelain.fetch(folder, "origin", **login)
     porcelain.reset(folder, "hard", result.refs[b"refs/heads/main"])

@@ -21,13 +21,21 @@ if step.endswith("clone"):
     sys.exit()
 
 repository = pygit2.Repository(folder)
+ada = pygit2.Signature("Ada", "ada@example.com")
 if step == "push":
     repository.index.add(argument)
     repository.index.write()
-    ada = pygit2.Signature("Ada", "ada@example.com")
     repository.create_commit("HEAD", ada, ada, "Edit", repository.index.write_tree(), [repository.head.target])
     repository.remotes["origin"].push(["refs/heads/main"], callbacks=callbacks)
     sys.exit(callbacks.refusal)
 
 repository.remotes["origin"].fetch(callbacks=callbacks)
-repository.reset(repository.references["refs/remotes/origin/main"].target, pygit2.enums.ResetMode.HARD)
+upstream = repository.references["refs/remotes/origin/main"]
+if step == "pull":
+    # libgit2 has no pull, so this is what `git pull --rebase` does.
+    rebase = repository.rebase_init(upstream=upstream)
+    for _ in rebase:
+        rebase.commit(committer=ada)
+    rebase.finish(ada)
+else:
+    repository.reset(upstream.target, pygit2.enums.ResetMode.HARD)

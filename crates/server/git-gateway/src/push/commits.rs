@@ -19,7 +19,7 @@ use trunkline_protocol::{Error, NewChangeset, Result};
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
 };
-use crate::repository::Repository;
+use crate::repository::{Repository, RepositoryName};
 use crate::store::CommitRecord;
 
 /// The commits of a push that the repository does not have.
@@ -110,13 +110,21 @@ pub(super) fn read(
     for (id, raw, commit) in new_commits.into_iter().rev() {
         let changes = reader.changes(parent_tree.replace(commit.tree), commit.tree);
         let in_commit = |error: Error| Error { message: format!("commit {id}: {error}"), ..error };
+        let changes = changes.map_err(in_commit)?;
+        // A rebase keeps an empty commit that it does not find upstream, so it would land again.
+        if changes.is_empty() && repository.name != RepositoryName::Trunk {
+            return Err(Error::invalid(format!(
+                "commit {id} changes no file, so this folder's history cannot hold it; drop it with \
+                 `git rebase -f --no-keep-empty`"
+            )));
+        }
         let message = commit.message().into_owned();
         commits.push(PushedCommit {
             id,
             identity: identity(&commit, &message),
             raw: raw.clone(),
             message,
-            changes: changes.map_err(in_commit)?,
+            changes,
         });
     }
     Ok(Chain { base, commits, contents: reader.contents })

@@ -23,7 +23,7 @@ impl PushInProgress<'_> {
             )));
         }
         self.check_related().await?;
-        let (base, base_id) = self.base();
+        let (base, base_id) = self.base().await?;
         let mut occurrences = HashMap::new();
         let stack = Vec::from_iter(commits.iter().map(|commit| {
             let occurrence: &mut u32 = occurrences.entry(&commit.identity).or_default();

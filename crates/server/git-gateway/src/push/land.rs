@@ -66,8 +66,17 @@ impl PushInProgress<'_> {
     }
 
     /// The land that the chain was written against.
-    pub(super) fn base(&self) -> (Seq, ChangesetId) {
-        self.chain.base.as_ref().map_or((Seq::ZERO, ChangesetId::ROOT), |it| (it.seq, it.land))
+    pub(super) async fn base(&self) -> Result<(Seq, ChangesetId)> {
+        let base = self.chain.base.as_ref();
+        // While the folder was empty, a file may have come and gone at its path. Those lands have no
+        // commit, so no pull could ever resolve a conflict with them.
+        if let Some((tip, through)) = self.repository.empty_through()
+            && tip == base.map(|it| it.id)
+            && through > Seq::ZERO
+        {
+            return Ok((through, summary(&self.payer.client, through).await?.id));
+        }
+        Ok(base.map_or((Seq::ZERO, ChangesetId::ROOT), |it| (it.seq, it.land)))
     }
 
     /// Stands for this repository and this token's name in change ids. It can never change, or a
@@ -146,7 +155,7 @@ impl PushInProgress<'_> {
     /// Lands the commits that follow those which have landed, and gives the last number.
     async fn land_after(&self, landed: &[Summary]) -> Result<Seq> {
         let commits = &self.chain.commits[landed.len()..];
-        let (mut base, mut base_id) = self.base();
+        let (mut base, mut base_id) = self.base().await?;
         if let Some(last) = landed.last() {
             if commits.is_empty() {
                 return Ok(last.seq);
@@ -175,7 +184,7 @@ impl PushInProgress<'_> {
             paths.map(|change| (change.path.clone(), None)).collect();
         let through = landed.last().map_or(base, |last| last.seq);
         let mut lands =
-            lands_between(self.trunk, &self.payer.client, &self.repository.name, base, through);
+            lands_between(self.trunk, self.payer, &self.repository.name, base, through).await;
         while let Some(land) = lands.try_next().await? {
             let seq = land.summary.seq;
             if landed.binary_search_by_key(&seq, |own| own.seq).is_ok() {

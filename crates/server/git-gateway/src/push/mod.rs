@@ -24,10 +24,9 @@ use crate::limits::CONFLICTS_SHOWN_MAX;
 use crate::repository::{MAIN_BRANCH, RepositoryName};
 use crate::{GitGateway, Payer};
 
-/// `delete-refs` lets the gateway explain why a deletion is refused. libgit2 fails if
-/// `object-format` comes last.
-const CAPABILITIES: &str =
-    "report-status delete-refs side-band-64k ofs-delta push-options no-thin object-format=sha1";
+/// `delete-refs` lets the gateway explain why a deletion is refused. `atomic` holds because a push has
+/// one ref. libgit2 fails if `object-format` comes last.
+const CAPABILITIES: &str = "report-status delete-refs atomic side-band-64k ofs-delta push-options no-thin object-format=sha1";
 /// Jujutsu refuses to push a branch that it cannot see on the server, unless the branch is new.
 const LAND_BRANCH_PREFIX: &str = "refs/heads/land/";
 /// Jujutsu can push only branches, so a push to one of these saves drafts too.
