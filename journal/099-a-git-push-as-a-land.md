@@ -5,6 +5,7 @@
 - `main` is not advertised for a push. The gateway walks back to a commit that it knows, and lands the new commits as one stack with the pusher's token.
 - A commit's change id is `push:`, its Git id, and a hash of the repository and the token's name.
 - The gateway first tries to land the whole chain. Only if the refusal names a landed change id does it look for the part that has landed.
+- A folder's repository refuses a commit that changes no file ([entry 103](103-lands-that-a-folders-repository-cannot-show.md)).
 - A push to `refs/for/main` saves drafts. A draft's id comes from what an amend or a rebase leaves unchanged.
 
 ## The second push

@@ -147,6 +147,8 @@ section "What holds today", and leave the rest.
 | 98 | [Git commit ids as a function of the log](098-git-commit-ids.md) |
 | 99 | [A Git push as a land](099-a-git-push-as-a-land.md) |
 | 100 | [Choosing the objects of a Git fetch](100-the-objects-of-a-git-fetch.md) |
+| 102 | [Checking Git pushers under faults](102-checking-git-pushers-under-faults.md) |
+| 103 | [Lands that a folder's repository cannot show](103-lands-that-a-folders-repository-cannot-show.md) |
 
 ## Structure
 

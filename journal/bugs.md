@@ -27,6 +27,15 @@ We found these by reading the code as a hostile token would ([journal](105-check
 | A stack listed the same need twice, and an approval seemed to do nothing | A need's message did not name its draft | The message names the version | The same |
 | A landed draft offered comment forms that always failed, a failed rebase named no path, and a narrow list of drafts lost its subjects | These pages had not been looked at | Each was mended | `a_stack_is_reviewed_in_a_narrow_window` |
 
+## Found while reviewing the Git gateway
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| An empty commit that was pushed to a folder landed a second time after `git rebase` | The folder's repository never showed the first land | [Such a commit is refused](103-lands-that-a-folders-repository-cannot-show.md) | `a_commit_that_changes_nothing_lands_only_through_the_whole_trunk` |
+| Every push to a folder whose path had once been a file got a conflict, and no pull helped | The push's base was older than the file's deletion, which has no commit | [An empty folder's base is the head](103-lands-that-a-folders-repository-cannot-show.md) | `a_push_fills_a_folder_whose_path_was_a_file` |
+| One token made a gateway take 2.3 GB of memory, by asking for 200 nested folders at once | Each request read a batch of lands before it charged for that batch | A token has four readers of lands at a time | `many_folders_that_one_token_asks_for_at_once_take_bounded_memory` |
+| `git push --atomic` failed | The gateway did not advertise the capability | It does now | `an_atomic_push_is_accepted` |
+
 ## Found while building drafts
 
 | Symptom | Cause | Fix | Test |
