@@ -1,5 +1,6 @@
 //! Writers and readers, and the record of all that they send and get back.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
@@ -96,6 +97,8 @@ pub(crate) struct Clients {
     pub record: Record,
     /// Each one's place in the record, and its number.
     acknowledged: Vec<(usize, u64)>,
+    /// The same for each acknowledgement that a replica gave and that was lost on its way.
+    pub lost_acknowledgements: BTreeSet<(usize, u64)>,
     pub targets: Vec<usize>,
     pub is_winding_down: bool,
     pub slowest_answer: Duration,
@@ -110,6 +113,7 @@ impl Clients {
     pub fn forget(&mut self) {
         self.clients = Default::default();
         self.acknowledged.clear();
+        self.lost_acknowledgements.clear();
         self.record.reads.clear();
         self.record.revisits.clear();
         self.record.lands.iter_mut().for_each(|land| land.verdict = None);
@@ -194,10 +198,15 @@ impl Clients {
         let client = &mut self.clients[number];
         let Some((sent, receiver)) = &mut client.request else { return };
         let sent = *sent;
-        let answer = match receiver.try_recv() {
+        let mut answer = match receiver.try_recv() {
             Err(TryRecvError::Empty) if now < sent + REQUEST_TIMEOUT => return,
-            answer => answer.ok().flatten().filter(|_| !random.random_bool(LOST_ANSWERS)),
+            answer => answer.ok().flatten(),
         };
+        if let Some(lost) = answer.take_if(|_| random.random_bool(LOST_ANSWERS))
+            && let (Fact::Verdict(Verdict::Landed(seq)), Some(index)) = (lost, client.unsettled)
+        {
+            self.lost_acknowledgements.insert((index, seq));
+        }
         client.request = None;
         self.slowest_answer = self.slowest_answer.max(now - sent);
         client.wakes_at = now + random.random_range(Duration::ZERO..THINK_TIME_MAX);

@@ -9,10 +9,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::oneshot::error::TryRecvError;
 use trunkline_consensus::{Config, Consensus, Member, MemberStatus, Role, Status};
-use trunkline_model::Seq;
 use trunkline_replica::Limits;
 use trunkline_replica::State;
-use trunkline_state::{StateInfo, find_change};
+use trunkline_state::StateInfo;
 
 use crate::check::{self, Violation};
 use crate::clients::{Clients, Land, Verdict};
@@ -256,23 +255,13 @@ impl World {
         self.hosts[host].disk.contents().cached.log.length()
     }
 
-    /// Lets time pass, and counts the lands that are acknowledged meanwhile. A late answer is not
-    /// counted if a running replica had applied that very land before this call.
+    /// Lets time pass, and counts the lands that are acknowledged meanwhile. A land is not counted
+    /// if a replica had given the same acknowledgement before this call, and that answer was lost.
     pub fn count_new_lands_within_ms(&mut self, duration_ms: u64) -> usize {
-        let (states, began) = (self.running_states(), self.now);
-        let tables = Vec::from_iter(states.iter().filter_map(|state| state.tables().ok()));
-        let numbers = |index| {
-            let id = crate::requests::change_id(index);
-            Vec::from_iter(tables.iter().filter_map(|it| find_change(&**it, &id).ok()?))
-        };
-        let applied_as = Vec::from_iter((0..self.clients.record.lands.len()).map(numbers));
-        drop((tables, states));
-
+        let (lost, began) = (self.clients.lost_acknowledgements.clone(), self.now);
         self.run_for_ms(duration_ms);
         let is_new = |(index, land): &(usize, &Land)| match land.verdict {
-            Some((at, Verdict::Landed(seq))) if at >= began => {
-                !applied_as.get(*index).is_some_and(|numbers| numbers.contains(&Seq(seq)))
-            }
+            Some((at, Verdict::Landed(seq))) => at > began && !lost.contains(&(*index, seq)),
             _ => false,
         };
         self.clients.record.lands.iter().enumerate().filter(is_new).count()
