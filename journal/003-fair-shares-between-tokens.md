@@ -7,7 +7,7 @@ every request is charged to its caller.
 
 ## The problem
 
-A node must stay within its memory limit at ten times its load, and one greedy token must not starve the
+A node must stay within its memory limit under ten times the load that it can serve, and one greedy token must not starve the
 others. Yet a single token may legitimately send all of the traffic, as the token of a cache or of a CI fleet does.
 There may also be 23,000 tokens.
 
@@ -22,7 +22,7 @@ There may also be 23,000 tokens.
 **We chose option 3**, for requests, body bytes and unsent answers alike. In a pool of 4,096 request slots, three greedy tokens that arrive
 one after another get 2,049, 1,024 and 512 slots, and a fourth token is still admitted. The price is that a single token can use only half of a pool, so
 each pool is twice the size that one user needs. A body is charged by its declared length before it is read. Long
-computations (manifests, packing) are limited to one for each core. A token gets only as many slots in their queue as there are cores.
+computations (manifests, packing) are limited to one for each core. In the queue for those computations, a token gets at most one slot for each core.
 
 **Idle connections.** hyper uses the same timeout for an idle connection and for half-sent request headers, but clients that land changes stay
 idle for minutes. So the server runs both timers itself: 15 minutes for an idle connection, and 10 s for the headers. With 10,000 idle HTTP/1.1
@@ -31,7 +31,7 @@ connections over TLS, a cache used 21 KiB for each connection, and 0.05 s of CPU
 
 **Bugs that tests found.**
 
-- We used `BodyExt::map_frame` to hold a request's slot while its answer was sent. That lost the body's length, so every answer was chunked. Three
+- We used `BodyExt::map_frame` to hold a request's slot while its answer was sent. That adapter hides the body's length, so every answer was sent with chunked encoding. Three
   tests that read raw sockets failed.
 - Refusing a body unread works for our own client, but curl over HTTP/2 reported the reset and not the 413. The
   server now reads and drops a refused body for up to 3 s first.

@@ -9,8 +9,8 @@ duplicate requests.
 ## The problem
 
 When a leader is paused or silently cut off, the gap between acknowledgements may be at most 1 s. The election takes
-about half of that time. So a client has well under a second to give up on a node. But a healthy node also takes that
-long under overload, or for a manifest of 60,000 files. Asking a second node then doubles the load that made the first
+about half of that time. So a client has well under a second to give up on a node. But a healthy node can also take
+half a second to answer under overload, or for a manifest of 60,000 files. Asking a second node then doubles the load that made the first
 node slow.
 
 **Options.** Only the last was built; the others were not measured.
@@ -34,15 +34,15 @@ only once.
 | | ms |
 |---|---|
 | `trunkline head`, all well (10 runs) | 19 to 30 |
-| The same with one of two caches paused, in the 8 of 16 runs that tried it first | 391 to 395 |
+| The same with one of two caches paused (the 8 of 16 runs that tried the paused cache first) | 391 to 395 |
 | One land through a cache, sent as the leader is paused (6 runs, no other traffic) | 474 to 754 |
 
 **What we got wrong at first.**
 
 - All calls had the same deadline of 8 s. When the replicas had no majority, `trunkline head` took 9.8 s to say so.
   Calls that need the quorum now stop retrying after 3 s.
-- Any event on the feed counted as progress. But a node begins each feed by sending its token revocations. Nodes that
-  failed right after that would have been retried for ever, with no pause. We found this by reading the code, and it now
+- Any event on the feed counted as progress. But a node begins each feed by sending its token revocations. A node that
+  always failed just after sending them would have been retried for ever, with no pause. We found this by reading the code, and it now
   has a test.
 - A regional cache that owned an object, and was alive but did not send it, was given 30 s. By then the request's
   deadline had passed, so the next cache in the ranking was never asked. The owner now gets 3 s, the next cache 9 s and

@@ -7,7 +7,7 @@ the blob store. A replica on an empty disk always joins and never starts a trunk
 node by the lock that its process holds, and never by a pid file. This page calls the bootstrap step
 *founding*, as the code then did.
 
-## Founding takes a ticket
+## Bootstrapping uses up a one-time file
 
 **Problem.** A replica on an empty disk must join its cluster, and must never start a new one. Two histories under one
 trunk id would make every cache wrong. Yet `up` must be safe to repeat on any folder, and an operator's scripts may run
@@ -25,20 +25,20 @@ the set-up step again.
 empty for a new cluster. So `up`, `init` and `restore` share one code path.
 
 **A hole in that design.** The administrator's folder keeps its copies of the tickets. When those were copied again onto
-empty disks, they started a second history under the old trunk id. A test now shows that. A file cannot know that its
+empty disks, they started a second history under the old trunk id. A test now reproduces this case. A file cannot know that its
 copy has been used, so something else must record the use. The other replicas cannot, because in this case all their
 disks are gone. The blob store can.
 
 Each founder now writes a note to the blob store just before it creates its log, and refuses to found if its note
-exists. A trunk begins only with a majority of founders, so the founders without a note are too few to begin a second
-trunk. We rejected a single note for the whole trunk, written by the first leader. Lands go on while the blob store is
-down, so that note could come too late. Our design has two costs. `found` needs the blob store. And a founder that is
+exists. A trunk begins only after a majority of the founders have written their notes. The remaining founders are a
+minority, so they cannot begin a second trunk. We rejected a single note for the whole trunk, written by the first leader. Lands continue while the blob store is
+down, so a trunk could have accepted lands before that note was written. Our design has two costs. `found` needs the blob store. And a founder that is
 killed between writing its note and creating its log can only join afterwards.
 
-## A node is whoever holds its lock
+## A file lock identifies a node's process
 
 **Problem.** `up` must start only dead nodes, and `down` must never signal an unrelated process. A pid in `cluster.json`
-cannot identify a node. Scripts restart nodes from their `command`, which changes the pid, and pids are reused.
+cannot identify a node. Scripts restart nodes with the command lines in that file, which changes the pid, and pids are reused.
 
 **Options.**
 
@@ -55,6 +55,6 @@ checking the lock while it waits, rather than deciding once.
 
 A cache reads its region's configuration once, at its start. Changing the configuration live would need state that
 outlives a restart and can differ from the file. So `cluster add-cache` and `drain-cache` rewrite the configuration
-files and restart the caches one at a time. The caches lose what they held in memory, and keep their disks. The tests do
-this, and also replace every replica, while eight writers and two CI machines run. No land or job fails. The cost in hit
+files and restart the caches one at a time. The caches lose what they held in memory, and keep their disks. The tests add
+and drain a cache, and also replace every replica, while eight writers and two CI machines run. No land or job fails. The cost in hit
 rate was not measured.

@@ -15,11 +15,11 @@ by hand. In a repository where folders move while thousands of people write, tha
 | Option | Why not |
 |---|---|
 | Compare deleted and added files at each pull, as Git does | A checkout does not see additions outside its paths, and a mount would fetch contents for every pull |
-| Put renames in the manifest | Every CI job would pay for it, and a chain of renames has no place in a difference of two trees |
+| Put renames in the manifest | Every CI job would pay for it, and a manifest compares two trees, so it cannot describe a chain of renames |
 | **Ask the history, only for a file that the trunk deleted and we changed** | Chosen. It takes two to four requests for each such file, and none for any other pull |
 
-We measured none of the options. The price of our choice is that only recorded renames are followed, and not those
-landed by `POST /v1/land`. Local renames are known from the notes in local commits. For uncommitted work, we use the
+We measured none of the options. The price of our choice is that only recorded renames are followed. A land through
+`POST /v1/land` records none. Each local commit records its own renames. For uncommitted work, we use the
 renames that a commit would record.
 
 ## Applying them
@@ -27,11 +27,12 @@ renames that a commit would record.
 A step in a pull's plan already means "merge this change into whatever is at that path". So a local rename only
 redirects the trunk's step to another path. A rename on the trunk is merged before the plan is saved, and becomes two
 plain steps. A killed pull therefore needs no new recovery code, and a test kills a pull at every system call. A rename
-is followed only to a name that nothing else claims. Every doubtful case thus gives the old conflict, in which nothing
-is lost.
+is followed only if no other change uses the new name. Otherwise the user gets a conflict at the old path, as before, and
+nothing is lost.
 
-If a commit renames a file and that file conflicts, the commit keeps the trunk's version under the new name. Other
-commits give up a conflicting file. Doing that here would have made `revert` delete the file under both names.
+If a commit renames a file and that file conflicts, the commit keeps the trunk's version under the new name. A commit
+without a rename drops its change to a conflicting file instead. If a renaming commit did the same, `revert` would delete
+the file under both names.
 
 Two cases are left out. Files that were added to a renamed folder do not follow the folder. Two renames of one file to
 different names leave both files.

@@ -24,8 +24,8 @@ thread appends and syncs as the log does. Each row is one run, on ext4 without a
 | The same with 2,048 files on each of 4 threads | 24,000 | 53 | 1.2, 18 |
 
 We did not try several objects in one file, because every blob is its own object. Temporary files are made in one
-folder, so that they lie together on the disk. Other programs' writes drowned out our test of that, so the benefit is a
-guess. `syncfs` is used only on ext4, XFS and Btrfs, and only from Linux 5.8. Elsewhere it may do nothing, or hide a
+folder, so that they lie together on the disk. We could not measure the benefit, because other programs were writing
+to the same disk. `syncfs` is used only on ext4, XFS and Btrfs, and only from Linux 5.8. Elsewhere it may do nothing, or hide a
 failure. **No test has cut the power while `syncfs` was in use.**
 
 **In the cluster**, on a quiet machine, at 2,400 lands a second for 15 s on 100,000 files, one run each:
@@ -39,12 +39,12 @@ failure. **No test has cut the power while `syncfs` was in use.**
 When ten CI machines kept their copies of a 1 GiB file on the same disk, lands stalled for 5 s. During a change of
 50,000 files, the p99 of other lands was 98 ms. An earlier run without `syncfs` had 50 ms.
 
-Writing in bulk also breaks a promise by being faster. Under a flood the cluster must keep 80% of its best rate, and
+Writing in bulk also made the cluster miss its target for overload. Under a flood the cluster must keep 80% of its best rate, and
 write-behind waits during a flood ([decision 36](036-land-rate-under-overload.md)). So bulk writes raise the best rate,
-but not the rate under a flood. The cluster kept 63 to 86% with them, against 85 to 99% without.
+but not the rate under a flood. The cluster kept 63 to 86% of its best rate with bulk writes, and 85 to 99% without.
 
-**We chose a setting**, `store_in_bulk`, which is off by default and does nothing for S3. We rejected switching to bulk
-writes only when write-behind is far behind, without trying it. By then gigabytes are pending, and the first sync would
+**We chose a setting**, `store_in_bulk`, which is off by default and does nothing for S3. We did not try switching to bulk
+writes only when write-behind is far behind. By then gigabytes are pending, and the first sync would
 be the longest stall of all.
 
 **Tried at the same time, and dropped.** We flushed the state every 5 s or 128 MiB, instead of every 2 s or 32 MiB. The
@@ -68,20 +68,21 @@ one thread writes together.
 | **The same with `fadvise`**, which needs no `unsafe` | 12,586 | 90 | 3.3 | 0.7, 6.9 |
 | Runs of 128 on 8 threads; on 4 | 13,917; 12,152 | 82; 83 | 3.0; 3.1 | 0.4, 4.6; 0.5, 5.6 |
 
-That is nearly the speed of `syncfs`. It works on any file system, and does not wait for other programs' writes. So it
+The method in bold is nearly as fast as `syncfs`. It works on any file system, and does not wait for other programs' writes. So it
 is now the only method, with runs of 32 files on 8 threads, and `store_in_bulk` is ignored.
 [The report](../reports/write-behind.md) has the rate that it sustains.
 
 **A power cut** is tested by `folder_store`, on ext4 with a journal. Without the fsync of the subfolders, that test
 fails. Without the fsync of the files it still passes, presumably because their writes have been started and the journal
-then covers them. So only reading the code guards the fsync of the files.
+then covers them. So no test would notice if the fsync of the files were removed.
 
 We dropped **waiting 250 ms for a batch to fill** (07e724c). In one run at 1,000 lands a second, the wait saved a tenth
 of the replicas' CPU and 0.9 ms at the median. But it needed three more fields, and a batch grows by itself once the
 store is the bottleneck.
 
-**Batches broke the promise on floods again**, by raising the best rate.
+**Batches raised the best rate, so the cluster again kept less than 80% of that rate under a flood.**
 [Decision 36](036-land-rate-under-overload.md#when-write-behind-became-cheap) has the fix.
 
-**If the store's folder had gone**, the next put used to create it again, so contents went to a bare mount point. Now
+**If the store's folder had gone**, for example because its volume was unmounted, the next put used to create the folder
+again. The contents then went to the wrong disk. Now
 puts fail, and the replicas keep the contents.

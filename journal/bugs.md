@@ -41,8 +41,8 @@ We found these by reading the code as a hostile token would ([journal](105-check
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | An author could drop a hunk from an approved draft | A clean rebase onto an amended parent kept the approval | [The approval lapses for that file](091-what-an-approval-binds.md) | `a_parent_cannot_be_used_to_drop_a_hunk_from_an_approved_draft` |
-| A different request with a used retry id was answered 200 and did nothing. Schemathesis found it | The receipt was looked up by the id alone | The receipt's key also covers the request | `comments_form_threads_that_can_be_resolved` |
-| One token's flood of lands would have stopped all reviews on a node | Every draft was refused while any lands queued | Up to 16 requests of other callers still get in | `drafts_give_way_to_queueing_lands_but_one_flood_does_not_stop_all_reviews` |
+| A different request with a used retry id was answered 200 and did nothing. Schemathesis found it | The stored answer was looked up by the retry id alone | Its key now includes the request | `comments_form_threads_that_can_be_resolved` |
+| One token's flood of lands would have stopped all reviews on a node | Every request about a draft was refused while lands were queueing | Up to 16 such requests from other callers are still admitted | `drafts_give_way_to_queueing_lands_but_one_flood_does_not_stop_all_reviews` |
 
 ## Found while profiling a job
 
@@ -57,11 +57,11 @@ We found these by reading the code as a hostile token would ([journal](105-check
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | One token grew a node by over 1 GiB | Its shares of the pools added up to 2 GiB. Feeds of old lands and the encoding of JSON were not charged | One bound over all pools, fewer feeds, and a charge before encoding | `long-messages`, `all-pools`, `a_callers_pools_share_one_bound…` |
-| Stalled readers of objects grew a cache by almost 1 GiB | A reader kept each object beside its frame, and could take 32 MiB out of the counted backlog | Objects are handed over 1 MiB at a time, and freed as they are framed | `unread-objects` |
-| On a busy machine, a flood of watches made other lands fail | Every worker waited for a mutex that yields, or for a connection's lock | A mutex that sleeps, and a busy caller's streams in their connection's task | `fairness::a_flood_of_watches…` |
-| Silent connections displaced a client in its handshake | The oldest connection was closed, whatever it had sent | Silent connections go first | `idle-connections`, `silent_connections_make_room…` |
-| A client whose upload quota was used up retried for 60 s | The refusal was `overloaded` | It is `too_large` | `what_a_token_stores_ahead_of_a_verdict…` |
-| A request could hold any number of tree nodes | They were not charged | It pays for those that the cache has dropped | `tree_nodes_that_only_a_request_holds…` |
+| Stalled readers of objects grew a cache by almost 1 GiB | A reader kept both each object and its encoded copy, and could hold 32 MiB that was no longer counted | Objects are handed over 1 MiB at a time, and freed as they are framed | `unread-objects` |
+| On a busy machine, a flood of watches made other lands fail | Every worker thread was spinning on a mutex, or waiting for a connection's lock | That mutex now puts waiters to sleep, and a busy caller's streams run in their connection's task | `fairness::a_flood_of_watches…` |
+| Silent connections displaced a client in its handshake | The oldest connection was closed, whatever it had sent | Connections that have sent nothing are closed first | `idle-connections`, `silent_connections_make_room…` |
+| A client whose upload quota was used up retried for 60 s | The refusal had the retryable code `overloaded` | It has the final code `too_large` | `what_a_token_stores_ahead_of_a_verdict…` |
+| A request could hold any number of tree nodes | They were not charged | The request is charged for the nodes that the cache has evicted | `tree_nodes_that_only_a_request_holds…` |
 
 ## Found while measuring overload
 
@@ -103,7 +103,7 @@ We found these by reading the code as a hostile token would ([journal](105-check
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | Checkouts of a large or older land waited for the blob store | A regional cache guessed where a content was from the last 10 s of lands | The cache [always asks a follower first](069-prefetching-lands-of-every-size.md) | `a_cache_that_has_lost_new_contents_…` |
-| A full regional cache would have evicted a prefetched land before CI read it. This was found by reading | The cache library keeps 3% of its memory for new items | A third is kept | None |
+| A full regional cache would have evicted a prefetched land before CI read it. This was found by reading | The cache library keeps 3% of its memory for new items | A third of the memory is now kept for new items | None |
 | A job that understated a file's size could make the node cache store more than the job's quota | Sizes were compared only after writing | The object's header or chunk list is checked first | `a_file_that_is_larger_than_its_caller_claims_takes_no_space` |
 | The decoded paths of a request for a manifest were not charged | That request did not state its decoded size | The paths are counted before they are decoded | None |
 | On a congested link, one silent cache could send a third of a region's reads to the origin | Probes ignored the link's queue, so a second, live cache counted as down | [More patience](085-a-silent-cache-on-a-congested-link.md) after a slow handshake, and with a second silent peer | `jobs_on_a_congested_link_outlast_a_silent_cache_and_spare_the_origin` |
@@ -130,7 +130,7 @@ The log and the land rule held under that test. The working copy, the import and
 | `"dry_run": true` landed for real. | Unknown fields were ignored. | Unknown fields and query parameters are refused. |
 | Names that Git cannot check out were accepted, and one broke `export git` for good. | There was no check. | They are refused. An export skips those in older history, with a warning. |
 | `land -m` landed globally ignored files and a core dump. | Git's global ignore file was not read. | It is read, new files are listed, and very large new files stop the commit. |
-| `commit --amend ID` rewrote the newest commit. `checkout main` wrote the whole repository. | Git's habits were taken for paths. | Both are refused with a hint. |
+| `commit --amend ID` rewrote the newest commit. `checkout main` wrote the whole repository. | The arguments, which Git reads as revisions, were read as paths. | Both are refused with a hint. |
 | `git stash` in the same folder moved the working copy's base back. | `.trunkline` had no `.gitignore`. | It has one. |
 | A working copy with an older state version could not be opened. | The version had to match exactly. | The state has [tagged fields](063-working-copy-format.md), and the old version can be read. |
 
@@ -169,7 +169,7 @@ The log and the land rule held under that test. The working copy, the import and
 | Bug | Found by | Fix |
 |---|---|---|
 | A rebase dropped the other side's edits to a file that was renamed. `revert` of a conflicted rename deleted the file. `pull --abort` left a duplicate. | Randomized tests | [Rebasing a stack](057-rebasing-a-stack.md) |
-| A large land's refusal listed conflicts that fitted no single head, in 3 of 40,000 lands. | The benchmark's checker | Only the log words a refusal. |
+| A large land's refusal listed conflicts that fitted no single head, in 3 of 40,000 lands. | The benchmark's checker | The list of conflicts now always comes from the log's verdict. |
 | A panic in a simulated replica aborted the whole simulation. | A planted bug | A panic hook reports it as a violation. |
 
 ## Found by reviewing the fixes of those bugs
@@ -179,11 +179,11 @@ The log and the land rule held under that test. The working copy, the import and
 | **`pull --abort` deleted a file that `commit --amend` had added during the pull** | The file equalled its commit, so it did not count as edited | The abort copies every version that exists only in the replayed commits | `what_is_typed_during_a_stopped_pull_…` |
 | **`pull --abort` lost an edit from an earlier stop** | Markers that the pull had written counted as no work, although they enclosed the edit | The abort copies those too | The same test |
 | **`release` without `--force` deleted a `.git` folder, and globally ignored files** | No scan sees a reserved name or an ignored file | It refuses both | `release_keeps_a_git_repository_…` |
-| **`pull` never ended** if a file had to be moved aside inside a folder that had been a file | The trunk's deletion of that file ruled out every free name beneath it | Only paths at or beneath a name rule it out | `a_file_is_moved_aside_inside_a_folder_that_replaced_a_file`; found by a fresh seed of `any_work_…`, and fixed in 04df258 |
+| **`pull` never ended** if a file had to be moved aside inside a folder that had been a file | Because the trunk had deleted that file, every name inside the folder counted as taken | A name counts as taken only if the pull changes a path at or beneath it | `a_file_is_moved_aside_inside_a_folder_that_replaced_a_file`; found by a fresh seed of `any_work_…`, and fixed in 04df258 |
 | Landing a large file again no longer repaired a chunk that the blob store had lost | The client skips contents that the replicas believe they have | `land --upload-all` | `landing_a_large_file_again_with_all_its_contents_…` |
 | After Ctrl-C on a plain `checkout`, the retry failed | Only waits for the daemon noticed the signal, so the checkout finished and the command then died | The command looks once more after writing | `a_checkout_can_be_run_again_at_once_after_a_late_interrupt` |
 | An admin token with paths could land as anyone | It chooses the names of the tokens that it creates | Their lands name it in `landed_by` | `an_admin_token_with_paths_cannot_land_unnoticed_…` |
-| A core dump was committed if it was the only change, or lay in a named folder | The size check skipped both cases | A person is stopped, and a script with no other change is warned | `a_lone_very_large_new_file_…`, `naming_a_folder_does_not_name_…` |
+| A core dump was committed if it was the only change, or lay in a named folder | The size check skipped both cases | In a terminal the commit is refused. A script gets a warning if the file is its only change | `a_lone_very_large_new_file_…`, `naming_a_folder_does_not_name_…` |
 
 ## Earlier bugs whose story is in a decision
 
@@ -302,8 +302,7 @@ year.
 
 ### Checkouts, the node cache, its daemon, working copies, mounts
 
-A third reviewer read these parts, and then used all three kinds of working copy as root and as `nobody`. The random
-tests had already shaken out what happens between a working copy and the trunk. The remaining bugs involved other users,
+A third reviewer read these parts, and then used all three kinds of working copy as root and as `nobody`. The random tests had already covered what happens between a working copy and the trunk. The remaining bugs involved other users,
 other mounts, other working copies, and ignore rules that are on an unreachable server. The tests are in
 `working_copy/neighbours.rs` and `history.rs`.
 
