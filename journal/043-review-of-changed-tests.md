@@ -182,3 +182,56 @@ No assertion became weaker than it was just before these commits. One workload c
 | `pull_random_stack` shares its set-up with a new test | As strict. It makes the same random draws in the same order, with the same 60 seeds and seed 958 |
 | The transcript of `verify_names_damage_…` | As strict. Two messages have new wording, and the comparison is still exact |
 | The other tests in these commits | They are new, and replace nothing that existed just before |
+
+## Again, from `594836e` to `659f2c4`
+
+This check covered every removed or changed line in the tests, the unit tests, the simulation, the fault suite, the benchmark's checker and the scripts.
+No seed, timeout or limit was loosened. Three tests were renamed, and none was removed. Only the simulation was run. The other judgements come from reading.
+
+### The late acknowledgement in the simulation
+
+`assert_no_lands` waits 100 ms for answers that are on their way, and then requires 10 s without an acknowledgement. After
+[proposals were batched](072-batching-proposals-and-fewer-wake-ups.md), one schedule saw an acknowledgement 160 ms after its leader was cut off. We traced that land:
+
+| Simulated time | Event |
+|---|---|
+| 2.294 s | The client sends the land to the leader |
+| 2.302 s | The leader answers with trunk number 81. The simulation drops that answer, as it drops 3% of all answers |
+| 2.306 s | The leader is cut off |
+| 2.332 s | The client retries at a replica that is behind, and gets a retryable error 102 ms later |
+| 2.464 s | The client retries at the leader, which finds the change id in its state and answers 81 again |
+
+So the system was right, and it answered within 8 ms. A retry of a landed change needs no quorum. The old check was wrong, because it took the retry's answer for a new land.
+
+The first replacement (`bc5f373`) excused every land that a running replica had applied when the 100 ms ended. That was **weaker than necessary**. It trusted the replicas' own state, and it
+would have excused a replica that applied a land and then held back its answer. The check now excuses a land only if the simulation itself dropped an
+acknowledgement of that land, with the same number, before the 100 ms ended. So a replica must still have given its answer within 100 ms.
+
+To compare the three checks we planted a bug, which is not committed. Once the check begins, a leader counts an append as acknowledged if its follower stays silent for 40 ms.
+The leader thus acknowledges lands without a quorum. We ran 31 scripted tests, which are all but those in `seeds`, `reviews` and `contents`.
+
+| Tests that fail in `assert_no_lands` | The old check | The first replacement | The present check |
+|---|---|---|---|
+| With no bug | 1, the false alarm | 0 | 0 |
+| With the bug | 3 | The same 3 | The same 3 |
+| With the bug, after 500 ms of silence instead of 40 ms | 2, including the test with the false alarm | 1 | 1 |
+
+The three tests are `the_only_other_holder_…`, `asking_a_majority_is_not_enough_…` and `without_a_majority_every_request_fails_…`.
+
+### The other changes
+
+| What | Judgement |
+|---|---|
+| `an_asker_that_falls_behind_…` takes all batches instead of one | Stricter. It requires the same 32 values and the same skipped keys, and now also that each batch has only 1 MiB |
+| `many_stalled_callers_…` does the same | Stricter. All 100 callers still stall before any of them reads, and the bound fell from 356 to 228 MiB |
+| The test of the upload quota | Stricter. The refusal must also be final |
+| The attack `long-messages` was split into functions | As strict. It sends the same lands and the same reads to the same two nodes. It now opens new clients for the second node, by which time the first node's responses had already been dropped |
+| `background_work_yields_only_while_…` asks about one caller | As strict. Only that caller sends requests, so the answer is the same as for the whole node. Another caller must now be unaffected |
+| `clocks_jump` | Stricter. A third jump follows the two old ones, and a draft must survive them |
+| The simulation's checker accepts a land whose change id is not a number | As strict in the runs with reviews, whose submits have such ids and their own checker. No client of the other runs sends such an id. An acknowledged land must still be found at its number |
+| The simulated blob store does not count a staged copy as stored | Stricter |
+| The benchmark's checker measures the files from earlier runs (`a304ea9`) | As strict. Hashes are compared as before, and no verdict depends on the bytes that a machine lacked. **The reported ratio of fetched to lacked bytes falls**, because those files used to count as 0 bytes. Ratios from before and after that commit cannot be compared if the cluster had served an earlier run |
+| The benchmark's audit can keep those measurements in a file | As strict. A file is now compared with what an earlier audit read. A file from another cluster could only cause false violations |
+| Transcripts of renames, of `up` and of the README's example | The output changed on purpose, and the comparisons are still exact. `log` in a working copy now starts at the base, so two commands say `..head` to list the same lands |
+| `scripts/check-api` leaves out `/v1/drafts/watch` | The route is new and never ends, like `/v1/watch` |
+| The pinned messages, the harnesses and `fairness.rs` | No pinned message changed. The rest gained new fields or new names, and one comment changed |

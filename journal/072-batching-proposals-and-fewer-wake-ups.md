@@ -41,7 +41,8 @@ The figures are for one land, and for the three replicas together.
 
 Batching shifted the simulation's timing, and `the_only_other_holder_of_a_land_is_rolled_back_and_the_leader_cut_off` then saw an acknowledgement 160 ms after the leader was cut off.
 The test allowed 100 ms for answers on their way. The leader had applied that land, number 81, before the cut, and no replica's head moved afterwards. So the answer was right.
-We did not trace why it came so late. The check `assert_no_lands` now leaves out a land only if a running replica had already applied the same change under the same number.
+[A later review](043-review-of-changed-tests.md#the-late-acknowledgement-in-the-simulation) found that the simulation had dropped the first answer on purpose, and that the late answer was to a retry.
+The check `assert_no_lands` now leaves out a land only in that case.
 
 ## What remains
 

@@ -11,8 +11,8 @@ use crate::working_copy::{
 /// Save your changes as a local commit
 ///
 /// Local commits form a stack, which stays on this machine until you run `trunkline land`. Renames
-/// are detected and recorded. A new file of over 100 MiB is committed only if you name the file.
-/// Without a terminal, such a file is committed with a warning if it is the only change.
+/// are detected and recorded. A new file of over 100 MiB is committed only if you name the file. In
+/// a script, such a file is also committed if it is the only change, with a warning.
 #[derive(clap::Args)]
 pub struct Args {
     /// Commit only these files and folders, relative to the current folder [default: all changes]

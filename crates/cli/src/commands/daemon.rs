@@ -13,8 +13,9 @@ use crate::error::{CommandError, Result};
 /// Each cache folder has its own node cache process. It starts when a command needs it, and exits
 /// when its folder is removed.
 ///
-/// A node cache that runs as root keeps file contents in memory, up to a quarter of the machine's RAM.
-/// TRUNKLINE_CACHE_MEMORY_BYTES sets another limit when it starts, and 0 keeps them all on the disk.
+/// A node cache that runs as root keeps file contents in memory, up to a quarter of the machine's
+/// RAM. TRUNKLINE_CACHE_MEMORY_BYTES sets another limit when the node cache starts. A limit of 0
+/// keeps all contents on the disk.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -31,9 +32,10 @@ enum Action {
     Stop,
     /// Run a node cache in the foreground, for every user and container of this machine
     ///
-    /// A command uses it when TRUNKLINE_DAEMON names its socket, and gets only what its own token may
-    /// read. The node cache talks only to the cluster in its own settings, and needs no token. Run it
-    /// as root to give every job an overlay checkout. SIGTERM stops it.
+    /// A command uses this node cache when TRUNKLINE_DAEMON names the socket. Each command gets
+    /// only what its own token may read. The node cache talks only to the cluster in its own
+    /// settings, and needs no token. Run it as root to give every job an overlay checkout. SIGTERM
+    /// stops it.
     Run {
         /// Where to make the socket, with mode 0666
         #[arg(long, value_name = "SOCKET")]

@@ -33,15 +33,17 @@ enum System {
     /// time zones and signatures. A merge becomes one change that holds everything it brought in.
     /// Submodules stay links to commits, and Git LFS files stay pointer files.
     ///
-    /// Run the command again to finish an interrupted import or to bring in new commits. That
-    /// works until anything else lands on the trunk, or with `--prefix` in that folder. The command needs an admin token.
+    /// Run the command again to finish an interrupted import or to bring in new commits. That works
+    /// until another change lands on the trunk. With `--prefix`, only a change in that folder
+    /// prevents it. The command needs an admin token.
     Git {
         /// The repository, bare or not
         path: PathBuf,
         /// The branch, tag or commit whose history is imported
         #[arg(long = "ref", value_name = "REF", default_value = "HEAD")]
         reference: String,
-        /// Put the files into this new folder. The trunk may have other lands, and go on taking them
+        /// Put the files into this new folder. The trunk need not be empty, and others may land
+        /// meanwhile
         ///
         /// This brings several repositories into one trunk. The commits get new Git ids.
         #[arg(long, value_name = "DIR", value_parser = repo_path())]

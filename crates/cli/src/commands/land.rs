@@ -40,7 +40,7 @@ pub struct Args {
     // A pull would move the base past the very change that this flag is meant to catch.
     #[arg(long, value_name = "PATH", conflicts_with = "pull")]
     unchanged: Vec<PathBuf>,
-    /// Land whatever the policy says, and record this reason; only for administrators
+    /// Land even if the policy forbids it, and record this reason; only for administrators
     #[arg(long = "override", value_name = "REASON")]
     override_reason: Option<String>,
 }

@@ -11,15 +11,15 @@ use crate::working_copy::{CurrentWorkingCopy, conflicts};
 /// Move the working copy to the head, keeping your commits and changes
 ///
 /// Your commits are replayed on the head one at a time, as in `git rebase`. If a commit conflicts,
-/// the pull stops there with exit code 3, and leaves markers in the files. Resolve them and run
-/// `pull --continue`. Running `land`, `commit` or `pull` also continues it. If a pull is interrupted, the
-/// next command in the working copy finishes it.
+/// the pull stops there with exit code 3, and leaves markers in the files. Resolve the markers and
+/// run `pull --continue`. A plain `land`, `commit` or `pull` also continues a stopped pull. If a
+/// pull is interrupted, the next command in the working copy finishes it.
 ///
 /// Commits that have landed as drafts leave the stack. Whatever you added to them after their last
 /// `draft save` stays, as a new commit.
 ///
 /// With `--to`, the working copy moves to any number, also an older one, as you need for bisecting.
-/// A land from there is judged as any other: it conflicts if a later land touched the same paths.
+/// You can still land from an older number, unless a later land has touched the same paths.
 #[derive(clap::Args)]
 pub struct Args {
     /// Move to this trunk number, forwards or backwards [default: the head]

@@ -14,16 +14,16 @@ const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Land a draft, with the drafts beneath it, if it meets the policy
 ///
-/// If the draft needs more, the command lists the needs and exits with code 1. If you name a
-/// version and the draft has a newer one, or if the draft conflicts with the trunk, it exits with
-/// code 3. Without a name it also does so if another working copy has saved one of your drafts.
-/// Afterwards, `trunkline pull` removes the landed commits from your stack.
+/// If the draft does not meet the policy yet, the command lists what is missing and exits with
+/// code 1. It exits with code 3 if the draft conflicts with the trunk, or has a newer version than
+/// the one that you name. If you name no draft, it also exits with code 3 if another working copy has
+/// saved one of your drafts. Afterwards, `trunkline pull` removes the landed commits from your stack.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     draft: DraftArg,
-    /// If the draft needs more, have the server land it as soon as it can. The command returns at
-    /// once, and another save cancels the request
+    /// If the draft does not meet the policy yet, have the server land it once it does. The command
+    /// returns at once, and another save cancels the request
     #[arg(long)]
     wait: bool,
     /// Like --wait, but return only when the draft has landed or the request has been cancelled
@@ -32,7 +32,7 @@ pub struct Args {
     /// Take back an earlier --wait
     #[arg(long, conflicts_with_all = ["wait", "follow", "override_reason"])]
     cancel: bool,
-    /// Land whatever the policy says, and record this reason; only for administrators
+    /// Land even if the policy forbids it, and record this reason; only for administrators
     #[arg(long = "override", value_name = "REASON", conflicts_with_all = ["wait", "follow"])]
     override_reason: Option<String>,
 }

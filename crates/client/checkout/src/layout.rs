@@ -11,8 +11,8 @@ pub(crate) const WORK: &str = "work";
 /// In the state folder while a checkout is being made, so that one cut short can be released.
 pub(crate) const UNFINISHED: &str = "unfinished";
 
-/// Any of these in the state folder shows that it is a working copy's, and not a namesake.
-pub(crate) const PROOFS: [&str; 3] = ["state", UNFINISHED, RELEASED_MARKER];
+/// A folder with the state folder's name belongs to a working copy only if it holds one of these files.
+pub(crate) const MARKER_FILES: [&str; 3] = ["state", UNFINISHED, RELEASED_MARKER];
 
 /// Whether `root` is an overlay checkout that is not mounted.
 pub fn is_dormant(root: &Path) -> bool {

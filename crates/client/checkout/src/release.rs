@@ -7,7 +7,7 @@ use trunkline_working_copy::{WorkingCopyLock, is_released, mounts_within};
 
 use crate::error::At;
 use crate::layout::{self, is_dormant};
-use crate::remove::{self, has_begun, is_husk};
+use crate::remove::{self, has_begun, holds_no_files};
 use crate::target::{self, refuse_mounts};
 use crate::{Error, Result, layers};
 
@@ -36,8 +36,8 @@ pub fn release(
         lock = WorkingCopyLock::acquire(path)?;
     }
     let may_remove = may_remove(path, force);
-    if may_remove && is_husk(path) {
-        return remove::husk(path, lock.is_some()).at(path);
+    if may_remove && holds_no_files(path) {
+        return remove::root_without_files(path, lock.is_some()).at(path);
     }
     let root = if is_dormant(path) {
         path.canonicalize().at(path)?

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use trunkline_working_copy::{RELEASED_MARKER, STATE_FOLDER, is_released};
 
-use crate::layout::{LAYERS, PROOFS};
+use crate::layout::{LAYERS, MARKER_FILES};
 
 /// Removes a working copy that has been marked as released, or the layers of one. A root that someone
 /// else has mounted, such as a volume, is left empty.
@@ -26,15 +26,15 @@ pub(crate) fn has_begun(root: &Path) -> bool {
 
 /// Whether `root` holds nothing, or only an empty state folder. That is what the first steps of a
 /// checkout leave, and the last of a removal.
-pub(crate) fn is_husk(root: &Path) -> bool {
+pub(crate) fn holds_no_files(root: &Path) -> bool {
     let is_state =
         |entry: io::Result<fs::DirEntry>| entry.is_ok_and(|it| it.file_name() == STATE_FOLDER);
     fs::read_dir(root).is_ok_and(|mut entries| entries.all(is_state))
         && crate::is_vacant(&root.join(STATE_FOLDER))
 }
 
-/// Removes a root that [`is_husk`]. Its state folder goes only if the caller has locked it.
-pub(crate) fn husk(root: &Path, is_locked: bool) -> io::Result<()> {
+/// Removes a root that [`holds_no_files`]. Its state folder goes only if the caller has locked it.
+pub(crate) fn root_without_files(root: &Path, is_locked: bool) -> io::Result<()> {
     let root = root.canonicalize()?;
     if is_locked {
         fs::remove_dir(root.join(STATE_FOLDER))?;
@@ -61,7 +61,7 @@ pub(crate) fn contents(root: &Path) -> io::Result<()> {
     all_but(root, &[STATE_FOLDER])?;
     if state.symlink_metadata()?.is_dir() {
         // What cannot go now, for want of permission, goes with the folder.
-        let _ = all_but(&state, &PROOFS);
+        let _ = all_but(&state, &MARKER_FILES);
     }
     tree(&state)
 }

@@ -10,19 +10,20 @@ use trunkline_model::RepoPath;
 use trunkline_working_copy::{Mounted, STATE_FOLDER, WorkingCopyLock, mounts_within};
 
 use crate::error::At;
-use crate::layout::{PROOFS, UNFINISHED, is_dormant};
+use crate::layout::{MARKER_FILES, UNFINISHED, is_dormant};
 use crate::{Error, Result, layers, remove};
 
-/// Each further attempt to claim a folder follows another job's removal of it.
+/// A claim is tried again only if the folder was removed or cleared during the attempt.
 const CLAIM_ATTEMPTS_MAX: usize = 8;
 
-/// An empty folder that one checkout has claimed. Unless it is kept, dropping it undoes all.
+/// An empty folder that one checkout has claimed. Dropping this value undoes the checkout, unless
+/// `keep` was called.
 #[derive(Debug)]
 pub struct Target {
     root: PathBuf,
     /// The folders that did not exist, innermost first.
     made: Vec<PathBuf>,
-    /// The state folder, which a mount may come to hide.
+    /// The state folder. It is kept open because mounting an overlay hides its path.
     state: Option<fs::File>,
     is_ours_to_empty: bool,
     /// Held until the checkout is finished or undone.
@@ -40,14 +41,14 @@ pub fn is_vacant(path: &Path) -> bool {
 /// The real path of a working copy's root, finished or not.
 pub(crate) fn working_copy_at(path: &Path) -> Result<PathBuf> {
     let state = path.join(STATE_FOLDER);
-    if state.is_symlink() || !PROOFS.iter().any(|proof| state.join(proof).exists()) {
+    if state.is_symlink() || !MARKER_FILES.iter().any(|name| state.join(name).exists()) {
         return Err(Error::NotAWorkingCopy(path.to_owned()));
     }
     path.canonicalize().at(path)
 }
 
-/// Whether `root` holds what a killed command left of a checkout, in which nobody can have
-/// worked. The caller holds its lock.
+/// Whether `root` holds a checkout whose command was killed before the checkout became usable. Such
+/// a checkout cannot contain any work. The caller must hold the working copy's lock.
 pub(crate) fn is_abandoned(root: &Path) -> bool {
     let state = root.join(STATE_FOLDER);
     // The marker is removed just after the checkout becomes usable, so it can be left over.
@@ -59,7 +60,7 @@ pub(crate) fn is_abandoned(root: &Path) -> bool {
 }
 
 impl Target {
-    /// Makes the folder if it is missing. Of several who claim one folder, one succeeds.
+    /// Makes the folder if it is missing. If several commands claim one folder, only one succeeds.
     ///
     /// This blocks while another checkout is being made, undone or removed there.
     pub fn claim(path: &Path) -> Result<Self> {
@@ -93,14 +94,15 @@ impl Target {
             true => Error::Dormant(path.to_owned()),
             false => Error::Occupied(path.to_owned()),
         };
-        // Checked after making it, because `missing/..` names a folder that was there all along.
+        // Check this even for a folder that seemed missing, because `missing/..` names a folder that
+        // already existed.
         if is_vacant(path) {
             match fs::create_dir(&state) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
                 other => other.at(path)?,
             }
         } else if !state.join(UNFINISHED).exists() && !remove::has_begun(path) {
-            // The last of an earlier checkout may have gone just now.
+            // Another command may just have finished removing an earlier checkout.
             return if is_vacant(path) { Ok(None) } else { Err(occupied()) };
         }
         let Some(lock) = WorkingCopyLock::acquire(path)? else { return Ok(None) };
@@ -109,7 +111,7 @@ impl Target {
             check_no_mounts_within(&target.root)?;
             return remove::contents(&target.root).at(path).map(|()| None);
         }
-        if !remove::is_husk(path) {
+        if !remove::holds_no_files(path) {
             return Err(occupied());
         }
         (target.is_ours_to_empty, target.lock) = (true, Some(lock));

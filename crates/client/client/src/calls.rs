@@ -15,7 +15,8 @@ use trunkline_protocol::{
 use crate::Client;
 
 impl Client {
-    /// The status of one node. The head in it may be below this client's floor.
+    /// The status of one node. The head in it may be below the highest head that this client has
+    /// seen, which is called its [floor](crate::HeadFloor).
     pub async fn status(&self) -> Result<Status> {
         self.call(StatusCall).await
     }

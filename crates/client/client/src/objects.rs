@@ -20,7 +20,8 @@ use crate::retry::Backoff;
 
 /// How long the list of a region's caches is used before it is asked for again.
 const OWNERS_LIFETIME: Duration = Duration::from_secs(10);
-/// How long the first, second and later nodes may send no object although they answer probes. Such
+/// How long to wait for an object from a node that answers probes: for the first node that is asked,
+/// for the second, and for all later ones. Such
 /// a node may have a stuck disk, or only a long queue for the blob store, so the timeout starts
 /// short and grows.
 const STALL_TIMEOUTS: [Duration; 3] =
@@ -29,8 +30,8 @@ const STALL_TIMEOUTS: [Duration; 3] =
 /// The nodes to fetch from.
 struct ObjectOwners {
     nodes: Arc<[Arc<Node>]>,
-    /// `None` if the nodes do not share out keys, as with replicas. One node is then asked for
-    /// everything.
+    /// `None` if the nodes do not divide the objects among themselves, as with replicas. One node is
+    /// then asked for everything.
     region: Option<Region>,
 }
 

@@ -25,6 +25,7 @@ pub struct FileEdit {
 }
 
 impl FileEdit {
+    /// The path with its new file, without the old file.
     pub(crate) fn outcome(&self) -> FileChange {
         FileChange { path: self.path.clone(), file: self.new }
     }

@@ -62,9 +62,8 @@ struct Progress {
 }
 
 /// An open repository.
-///
-/// The database holds no more than its commits. A repository that is opened twice writes the same
-/// rows twice, which does no harm.
+/// Only its commits are stored, and its progress is recomputed from the newest one. If a repository
+/// is opened twice, both copies write the same rows, which does no harm.
 pub(crate) struct Repository {
     pub(crate) name: RepositoryName,
     pub(crate) key: RepositoryKey,
@@ -148,7 +147,7 @@ impl GitGateway {
             // The request that has the turn may be waiting for its own caller's share of this node.
             () = repository.stall() => None,
         };
-        // Lands that have arrived meanwhile are taken along, which serves the requests that wait.
+        // Also derive the lands that have arrived meanwhile, because the waiting requests need them.
         let (after, head) = (repository.through(), head.max(self.trunk.head()));
         let mut lands = lands_between(&self.trunk, payer, &repository.name, after, head).await;
         loop {
@@ -173,8 +172,9 @@ impl GitGateway {
         }
     }
 
-    /// Keeps the whole trunk's repository near the head, once it has been used. Every land belongs
-    /// in it, so this work is too much to leave to requests, and no request takes part in it.
+    /// Keeps the whole trunk's repository near the head, once it has been used. Every land adds
+    /// a commit to that repository, which is too much work to charge to requests. So only this task
+    /// derives it.
     pub(crate) async fn keep_trunk_current(self: Arc<Self>) {
         self.trunk_is_used.notified().await;
         let (client, land_readers) = (self.client.clone(), Arc::new(Semaphore::new(1)));

@@ -15,7 +15,7 @@ pub struct TouchedFile {
     pub path: RepoPath,
     /// The size of the new file, or `None` for a deletion.
     pub size: Option<u64>,
-    /// Of a draft: an approval of an earlier version than this one does not cover the path.
+    /// For a draft, the oldest version whose approval still covers this path.
     pub approvable_since: VersionNumber,
 }
 
@@ -29,9 +29,9 @@ impl TouchedFile {
 /// What an administrator's change is exempt from.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Exemptions {
-    /// The change's own `POLICY` files need nothing.
+    /// The `POLICY` files that the change edits need no approval or check.
     pub policy_files: bool,
-    /// The change is imported history, so the policies that came with such history do not bind it.
+    /// The change is part of an import, so imported policies do not apply to it.
     pub imported_policies: bool,
 }
 
@@ -41,7 +41,8 @@ pub(crate) struct Rule<'a> {
     parent: Option<usize>,
     /// The files that have no nearer policy.
     pub(crate) own_files: Vec<&'a TouchedFile>,
-    /// The `POLICY` files in folders above this one, or beneath it with a nearer policy.
+    /// Other changed `POLICY` files that must also satisfy this policy: those in the folders above,
+    /// and those beneath whose nearest policy is another one.
     pub(crate) policy_files: Vec<&'a TouchedFile>,
 }
 
@@ -49,7 +50,8 @@ pub(crate) struct Rule<'a> {
 pub struct Governed<'a> {
     pub(crate) policies: &'a Policies,
     pub(crate) rules: Vec<Rule<'a>>,
-    /// The `POLICY` files beyond the number that may be edited without an administrator.
+    /// The changed `POLICY` files after the first [`POLICY_EDITS_MAX`]. Only an administrator may
+    /// change that many at once.
     pub(crate) excess_policy_files: Vec<&'a TouchedFile>,
     rule_of_folder: HashMap<&'a [u8], usize>,
     exemptions: Exemptions,

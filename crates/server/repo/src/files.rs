@@ -18,14 +18,15 @@ use trunkline_protocol::{Error, Manifest, ManifestRequest, ObjectRequester, Resu
 use crate::{HeldView, Repo};
 
 const MANIFEST_PAGE_FILES: usize = 250_000;
-/// A page of ordinary paths reaches its number of files first.
+/// Only a page of unusually long paths reaches this size before it reaches [`MANIFEST_PAGE_FILES`].
 const MANIFEST_PAGE_BYTES: usize = 128 << 20;
-/// While a page is built, each file is in several lists, and its path is there once more encoded.
+/// The memory for one file while a page is built, apart from its path. The file is in several lists.
 const MANIFEST_FILE_BYTES: usize = 320;
 /// A growing page is charged in steps of this size. The first step is free, so that every page makes
-/// progress, and is bounded by the number of threads.
+/// progress. Each thread builds one page at a time, which bounds the memory of those free steps.
 const MANIFEST_STEP_BYTES: usize = 1 << 20;
-/// Scattered paths wait for memory, a few microseconds each, so many are sought on several cores.
+/// Looking up a path takes a few microseconds, mostly in CPU cache misses. So a long selection is
+/// split into parts of at least this many paths, which run on several cores.
 const PART_PATHS_MIN: usize = 500;
 const PARTS_MAX: usize = 4;
 /// How many chunks of a large file are fetched ahead of the client.
@@ -69,7 +70,8 @@ impl PageMemory<'_> {
     }
 }
 
-/// A service's tree nodes, with those that one request has fetched held so that none is evicted.
+/// The tree nodes that one request can read. The request holds the nodes that it has fetched, so they
+/// stay available even if the service's cache evicts them.
 pub(crate) struct RequestTrees {
     repo: Repo,
     fetched: HashMap<TreeId, Arc<TreeNode>>,
@@ -180,7 +182,7 @@ impl Repo {
         self.resolve_on_thread(compare).await
     }
 
-    /// The empty tree needs no view from the service, which may have to fetch so old a view.
+    /// Builds the view of the empty tree locally, because the service might have to fetch that view.
     async fn view_unless_empty(&self, at: Revision) -> Result<HeldView> {
         if at == Revision::EMPTY { Ok(HeldView::default()) } else { self.view(at).await }
     }
@@ -242,8 +244,8 @@ impl Repo {
         self.resolve_on_thread(walk).await?
     }
 
-    /// A file's bytes, a chunk at a time. The first is at hand when this returns, so that most
-    /// failures come before the answer's head.
+    /// A file's bytes, a chunk at a time. The first chunk is fetched before this returns, so most
+    /// failures can still be reported in the response's status.
     pub async fn read_file(&self, file: FileEntry) -> Result<Stream<Bytes>> {
         let held_bytes_max = (CHUNKS_AHEAD + 1) * trunkline_model::BLOB_BYTES_MAX;
         let memory = self.context().budget.reserve(held_bytes_max.min(file.size as usize)).await?;

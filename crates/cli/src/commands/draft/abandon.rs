@@ -6,7 +6,7 @@ use crate::error::Result;
 
 /// Give up a draft
 ///
-/// The draft's versions stay readable until they expire, and saving the draft again opens it. No
+/// The draft's versions stay readable until they expire, and saving the draft again reopens it. No
 /// working copy changes.
 #[derive(clap::Args)]
 pub struct Args {

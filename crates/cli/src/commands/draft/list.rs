@@ -14,10 +14,10 @@ use crate::working_copy::locate;
 /// List drafts, most recently saved first
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only drafts that this name, or one of its agents, has saved
+    /// Only drafts saved by this person or by one of their agents
     #[arg(long, value_name = "NAME")]
     author: Option<String>,
-    /// Only drafts on which this name has voted, or which need an approval that it can give
+    /// Only drafts on which this person has voted, or which need an approval that they can give
     #[arg(long, value_name = "NAME")]
     reviewer: Option<String>,
     /// Only drafts that touch this file or folder

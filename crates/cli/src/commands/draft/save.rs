@@ -11,8 +11,8 @@ use crate::working_copy::CurrentWorkingCopy;
 /// Save each local commit as a draft
 ///
 /// Saving again after more edits, an amend or a pull makes new versions of the same drafts. If the
-/// newest commit is a draft already, your uncommitted edits are added to it first. A message that
-/// differs from that commit's puts them in a new draft on top instead.
+/// newest commit is a draft already, your uncommitted edits are added to that commit first. To put
+/// the edits in a new draft on top instead, give a different message with `-m`.
 ///
 /// If another working copy has saved one of the drafts since, the command exits with code 3.
 #[derive(clap::Args)]

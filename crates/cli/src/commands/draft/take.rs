@@ -11,9 +11,10 @@ use crate::working_copy::CurrentWorkingCopy;
 
 /// Make a draft, with the drafts beneath it, this working copy's stack
 ///
-/// The working copy moves to the draft's base, and a checkout gains the paths that the drafts touch.
-/// It must hold no uncommitted edits. Its commits make way if they are saved as drafts; otherwise
-/// the command refuses. `draft save` then makes new versions, and you become one of the authors.
+/// The working copy moves to the draft's base, and a checkout gains the paths that the drafts
+/// touch. It must hold no uncommitted edits. Its own commits are removed if they have all been
+/// saved as drafts. Otherwise the command refuses. `draft save` then makes new versions, and you
+/// become one of the authors.
 #[derive(clap::Args)]
 pub struct Args {
     /// The draft's id, or one of its versions such as `d7`

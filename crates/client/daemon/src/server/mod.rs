@@ -41,8 +41,8 @@ use crate::{Address, Connection, Failure, Resources, Result, resources};
 /// their own. So a large machine gives the runtime half of its cores, within these bounds.
 const WORKERS_MIN: usize = 4;
 const WORKERS_MAX: usize = 16;
-/// Each segment of the cache takes one.
-const DESCRIPTORS_AT_FIRST: i32 = 4000;
+/// The initial size of the process's table of file descriptors. Each segment of the cache needs one.
+const DESCRIPTOR_TABLE_SIZE: i32 = 4000;
 const HOUSEKEEPING_PERIOD: Duration = Duration::from_secs(1);
 
 /// Where a daemon listens.
@@ -70,7 +70,7 @@ struct Daemon {
     mounts: Mounts,
     quotas: Quotas,
     orphans: OrphanReaper,
-    /// What the daemon inherited, if a command started it. See [`resources`].
+    /// The resource limits that the daemon inherited, if a command started it. See [`resources`].
     inherited: Option<Resources>,
     metrics: PrometheusHandle,
     stopping: CancellationToken,
@@ -82,7 +82,7 @@ struct Daemon {
 /// are stuck on their callers are left running, so the process should exit afterwards.
 pub fn serve(cache_folder: &Path, limits: CacheLimits, listeners: Listeners) -> Result<()> {
     resources::raise_soft_limits();
-    // The folders of the cache are private whatever this is. Those of FUSE mounts are ordinary ones.
+    // The umask applies to the folders of FUSE mounts. The cache's own folders are always private.
     rustix::process::umask(0o022.into());
     let home = Home::find_or_make(cache_folder)?;
     let (private, shared) = match listeners {
@@ -91,8 +91,8 @@ pub fn serve(cache_folder: &Path, limits: CacheLimits, listeners: Listeners) -> 
             (listen_privately(&home, cache_folder)?, Some((path, cluster)))
         }
     };
-    // The table of descriptors grows now, because with threads each doubling stalls them all.
-    let _ = rustix::io::fcntl_dupfd_cloexec(&private, DESCRIPTORS_AT_FIRST);
+    // Grow the table of descriptors before any thread starts, because growing it stalls every thread.
+    let _ = rustix::io::fcntl_dupfd_cloexec(&private, DESCRIPTOR_TABLE_SIZE);
     let _running = home.lock(RUNNING_LOCK)?;
 
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
@@ -143,7 +143,8 @@ impl Daemon {
     async fn run(self: Arc<Self>, sockets: Vec<(Socket, UnixListener, PathBuf)>) -> Result<()> {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        // With a handler, writing beyond an inherited limit on file size is an error and not a death.
+        // With a handler, writing beyond an inherited limit on file size is an error and does not
+        // kill the process.
         let _too_large = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
         let (mut acceptors, mut paths) = (tokio::task::JoinSet::new(), Vec::new());
         for (socket, listener, path) in sockets {
@@ -202,7 +203,8 @@ impl Daemon {
     }
 }
 
-/// In Prometheus's text format, by hand, because the recorder's counters hold only whole numbers.
+/// The process's CPU time and memory in Prometheus's text format. They bypass the metrics recorder,
+/// because its counters cannot hold fractions of a second.
 fn process_metrics() -> String {
     let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
@@ -220,7 +222,8 @@ fn process_metrics() -> String {
     )
 }
 
-/// It changes if the socket or its folder is removed, moved or replaced.
+/// The device and inode at a socket's path. They change if the socket or its folder is removed, moved
+/// or replaced.
 fn identity(socket: &Path) -> Option<(u64, u64)> {
     socket.metadata().ok().map(|socket| (socket.dev(), socket.ino()))
 }

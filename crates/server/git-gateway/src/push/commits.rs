@@ -164,7 +164,8 @@ fn find_new_commits<'a>(
         next = commit.parents.first().copied();
         commits.push((id, raw, commit));
     }
-    // Clients send no old id for a ref that was not advertised. One that does must build on that id.
+    // A client sends no old id for a ref that was not advertised. If there is an old id, the pushed
+    // commit must descend from it.
     let builds_on_old = update.old == GitId::ZERO
         || commits.iter().any(|(id, ..)| *id == update.old)
         || repository
@@ -205,7 +206,8 @@ struct ChangeReader<'a> {
     repository: &'a Repository,
     objects: &'a PackObjects,
     memory: Memory<'a>,
-    /// The content of each blob and submodule link that has been met, apart from its mode.
+    /// The entry of each Git id seen so far. The flag in the key is set for a submodule link. The
+    /// entries' modes are ignored.
     files: HashMap<(GitId, bool), FileEntry>,
     contents: HashMap<ContentId, Vec<Object>>,
     /// A few trees can name each other so often that they describe billions of files. These two
