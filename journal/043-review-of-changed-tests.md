@@ -228,7 +228,7 @@ The three tests are `the_only_other_holder_…`, `asking_a_majority_is_not_enoug
 | The attack `long-messages` was split into functions | As strict. It sends the same lands and the same reads to the same two nodes. It now opens new clients for the second node, by which time the first node's responses had already been dropped |
 | `background_work_yields_only_while_…` asks about one caller | As strict. Only that caller sends requests, so the answer is the same as for the whole node. Another caller must now be unaffected |
 | `clocks_jump` | Stricter. A third jump follows the two old ones, and a draft must survive them |
-| The simulation's checker accepts a land whose change id is not a number | As strict in the runs with reviews, whose submits have such ids and their own checker. No client of the other runs sends such an id. An acknowledged land must still be found at its number |
+| The simulation's checker accepts a land whose change id is not a number | **Weaker, and restored.** Submits have such ids, and a checker of their own. But in a run without reviews, a land with such an id used to fail the run, and no longer did. Those runs now require that a client sent every land on the trunk |
 | The simulated blob store does not count a staged copy as stored | Stricter |
 | The benchmark's checker measures the files from earlier runs (`a304ea9`) | As strict. Hashes are compared as before, and no verdict depends on the bytes that a machine lacked. **The reported ratio of fetched to lacked bytes falls**, because those files used to count as 0 bytes. Ratios from before and after that commit cannot be compared if the cluster had served an earlier run |
 | The benchmark's audit can keep those measurements in a file | As strict. A file is now compared with what an earlier audit read. A file from another cluster could only cause false violations |

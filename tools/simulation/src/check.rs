@@ -95,6 +95,15 @@ pub(crate) fn check_prefix(record: &Record, trunk: &[Landed]) -> Result<(), Viol
     Ok(())
 }
 
+/// Without reviewers, the trunk may hold only lands that the ordinary clients sent.
+pub(crate) fn check_all_were_sent(record: &Record, trunk: &[Landed]) -> Result<(), Violation> {
+    let is_unknown = |landed: &Landed| landed.land.is_none_or(|land| land >= record.lands.len());
+    match trunk.iter().position(is_unknown) {
+        Some(at) => Err(Violation::WrongVerdict(format!("nobody sent number {}", at + 1))),
+        None => Ok(()),
+    }
+}
+
 pub(crate) fn check(record: &Record, trunk: &[Landed]) -> Result<(), Violation> {
     let mut numbers = BTreeMap::new();
     for (seq, landed) in (1u64..).zip(trunk) {

@@ -317,7 +317,11 @@ impl World {
         self.run_until("the replicas are level", all(|own, first| own.head == first.head))?;
         self.run_for_ms(200);
         for state in &running {
-            check::check(&self.clients.record, &check::read_trunk(state))?;
+            let trunk = check::read_trunk(state);
+            if !self.options.has_reviews {
+                check::check_all_were_sent(&self.clients.record, &trunk)?;
+            }
+            check::check(&self.clients.record, &trunk)?;
         }
         // With no backlog left, every content must be in the blob store.
         self.run_until("the contents are stored", all(|own, _| own.objects_to_store() == 0))?;

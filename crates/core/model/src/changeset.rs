@@ -74,7 +74,7 @@ impl Extensions {
     /// The texts of the `POLICY` files that the changeset puts in force, and the policies that it
     /// removes. Only a replica sets this field.
     pub const POLICY_EDITS: u32 = 2;
-    /// The reason that an administrator gave for landing the changeset whatever the policy says.
+    /// The reason that an administrator gave for overriding the policy.
     pub const POLICY_OVERRIDE: u32 = 3;
 
     /// Whether there is no field.

@@ -104,10 +104,10 @@ pub struct SubmitRequest {
     /// If this is not the draft's newest version, the request is `stale`.
     #[n(2)]
     pub version: Option<VersionNumber>,
-    /// If the draft needs more, the server lands it later instead of refusing with `policy`.
+    /// If the draft does not meet the policy yet, the server lands it later instead of refusing.
     #[n(3)]
     pub wait: bool,
-    /// Lands the draft whatever the policy says, and records this reason. Only for administrators.
+    /// Overrides the policy, and records this reason. Only for administrators.
     #[n(4)]
     pub override_reason: Option<String>,
 }

@@ -19,7 +19,7 @@ pub struct LandRequest {
     /// Files, absent files or folders that no land after `base` may have touched. If one was
     /// touched, the land is refused as `stale`.
     pub unchanged: Vec<RepoPath>,
-    /// Lands the stack whatever the policy says, and records this reason. Only for administrators.
+    /// Overrides the policy, and records this reason. Only for administrators.
     pub override_reason: Option<String>,
 }
 

@@ -98,7 +98,7 @@ pub struct LandConditions {
     /// Files and folders that no land after the base may have touched.
     #[n(0)]
     pub unchanged: Vec<RepoPath>,
-    /// An administrator's reason for landing whatever the policy says.
+    /// An administrator's reason for overriding the policy.
     #[n(1)]
     pub override_reason: Option<String>,
 }

@@ -323,10 +323,10 @@ pub(super) async fn cancel_submit(
 struct SubmitBody {
     /// The request is `stale` unless this is the draft's newest version.
     version: Option<String>,
-    /// If the draft needs more, let the server land it once it needs nothing.
+    /// If the draft does not meet the policy yet, let the server land it once it does.
     #[serde(default)]
     wait: bool,
-    /// Land it whatever the policy says, and record this reason. Only an administrator may.
+    /// Land it even if the policy forbids it, and record this reason. Only an administrator may.
     #[serde(rename = "override")]
     override_reason: Option<String>,
     /// Any text. Requests of one token with the same text start one wait on one draft.

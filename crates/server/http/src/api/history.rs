@@ -77,7 +77,7 @@ pub(super) struct Landed<'a> {
     message: &'a str,
     /// How many paths it touched.
     change_count: u64,
-    /// The reason that an administrator gave for landing it whatever the policy says.
+    /// The reason that an administrator gave for overriding the policy.
     #[serde(rename = "override", skip_serializing_if = "Option::is_none")]
     override_reason: Option<String>,
 }

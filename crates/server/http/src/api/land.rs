@@ -44,7 +44,7 @@ struct Land {
     #[serde(default, deserialize_with = "unchanged_paths")]
     #[schema(value_type = Vec<String>, max_items = 1000)]
     unchanged: Vec<RepoPath>,
-    /// Land it whatever the policy says, and record this reason. Only an administrator may.
+    /// Land it even if the policy forbids it, and record this reason. Only an administrator may.
     #[serde(rename = "override")]
     override_reason: Option<String>,
 }
