@@ -31,7 +31,8 @@ impl At {
 pub fn trunk_number(text: &str) -> Result<RevisionName, &'static str> {
     match text.parse() {
         Ok(name @ (RevisionName::Head(None) | RevisionName::Fixed(Revision::Trunk(_)))) => Ok(name),
-        _ => Err("only the trunk has a history; write a trunk number or `head`"),
+        Ok(_) => Err("only the trunk has a history; write a trunk number or `head`"),
+        Err(_) => Err("write a trunk number or `head`"),
     }
 }
 

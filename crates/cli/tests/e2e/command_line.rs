@@ -92,7 +92,7 @@ fn usage_errors_exit_2_also_as_json() {
     [exit 2]
     "#);
     assert_snapshot!(sandbox.run("backout x --json"), @r#"
-    {"error":"invalid","hints":["see `trunkline --help`"],"message":"invalid value 'x' for '<N>': invalid digit found in string","retryable":false}
+    {"error":"invalid","hints":["see `trunkline --help`"],"message":"invalid value 'x' for '<N>': write a trunk number or `head`","retryable":false}
     [exit 2]
     "#);
     assert_eq!(sandbox.run("--json").error_json(2)["error"], "invalid");
