@@ -235,3 +235,14 @@ The three tests are `the_only_other_holder_…`, `asking_a_majority_is_not_enoug
 | Transcripts of renames, of `up` and of the README's example | The output changed on purpose, and the comparisons are still exact. `log` in a working copy now starts at the base, so two commands say `..head` to list the same lands |
 | `scripts/check-api` leaves out `/v1/drafts/watch` | The route is new and never ends, like `/v1/watch` |
 | The pinned messages, the harnesses and `fairness.rs` | No pinned message changed. The rest gained new fields or new names, and one comment changed |
+
+The reviewer's own two changes to the simulation (`bd7f54b` and `f829d41`) have had no second check. All of the simulation's tests pass with them.
+
+### The later commits, up to `a93f2a6`
+
+| What | Judgement |
+|---|---|
+| The fault suite's checker knows more final error codes | As strict. A code is allowed only if the call lists it, and the lists of the existing calls are unchanged |
+| The fault suite shares its loop of faults, its restore and its parser of events with the runs for reviews and Git | As strict. The existing runs have the same nodes, seeds, steps and checks |
+| The tests of Git libraries | Stricter. The old step `pull` is now called `reset`, and a real pull comes before it |
+| A web page's notes, the transcripts of reviews, and the message for a mistyped trunk number | The text changed on purpose, and each new text is required |
