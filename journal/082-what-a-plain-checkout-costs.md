@@ -14,7 +14,7 @@ A profile of the command showed 15% of its time in page faults and 4% in `madvis
 
 ## The try
 
-In the variant, each writing thread took a turn at the socket, and read its batch into a buffer that it reused. Page faults fell to 5% of the command's time.
+In the variant (0e4bd5c, removed in 6d4dff0), each writing thread took a turn at the socket, and read its batch into a buffer that it reused. Page faults fell to 5% of the command's time.
 
 A user without privileges checked out 8,000 generated files with 91 MB into a tmpfs, with the node cache on a disk. The three release builds ran alternately.
 The machine had 32 cores and a load average of about 150, so the wall times mostly show waiting for a core.

@@ -484,3 +484,9 @@ The job now waits for the quota. The test is `a_quota_that_other_checkouts_hold_
 
 **How it was found.** The review of the shared node cache had listed it. All fetches waited in one queue for the same 256 MiB.
 The test is `a_caller_whose_fetches_stall_does_not_hold_up_the_fetches_of_another` ([journal](081-fair-fetches-and-a-fixed-method.md)).
+
+### An object that exists nowhere cost 13 reads of the blob store
+
+**How it was found.** The attack `missing-objects` failed in `scripts/faults`, with 213,319 reads where 131,072 are allowed. A regional cache asked all three replicas for a full search.
+Each replica searched the blob store twice, and staging had doubled the reads of each search. Once one replica has searched in vain, the cache now asks the others only for what they hold themselves.
+A search still reads one key for each open week of staging.

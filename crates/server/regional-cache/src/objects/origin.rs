@@ -120,8 +120,23 @@ impl Origin {
             return Ok(());
         }
         let _permit = self.full_search_permits.acquire().await.expect("it is never closed");
+        let is_missing = |error: &Error| error.code == ErrorCode::NotFound;
         let mut failures = Vec::new();
         for replica in self.replicas.leader_first() {
+            // All replicas share one blob store, and a search reads several of its keys for each id.
+            // Once one replica has searched in vain, the others need only look at what they hold.
+            if failures.iter().any(is_missing) {
+                let local = ObjectRequester::LocalOnly;
+                match download.request(replica, local, ObjectSource::Replica).await {
+                    Ok(()) => return Ok(()),
+                    Err(error) if is_missing(&error) => {
+                        failures.push(error);
+                        continue;
+                    }
+                    // The replica may only need the longer wait of a full search to catch up.
+                    Err(_) => {}
+                }
+            }
             match download.request(replica, ObjectRequester::Peer, ObjectSource::Replica).await {
                 Ok(()) => return Ok(()),
                 // Trying the other replicas would only spread the overload.
@@ -129,7 +144,6 @@ impl Origin {
                 Err(error) => failures.push(error),
             }
         }
-        let is_missing = |error: &Error| error.code == ErrorCode::NotFound;
         let is_majority = 2 * failures.iter().filter(|it| is_missing(it)).count() > failures.len();
         let error = failures.into_iter().find(|error| is_missing(error) == is_majority);
         let error = error.expect("there is a replica, and it is on one side or the other");
