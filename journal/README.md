@@ -177,3 +177,4 @@ section "What holds today", and leave the rest.
 | 31 | [The first baseline, commit 301a281](031-first-baseline.md) |
 | 32 | [What the first runs on separate machines changed](032-first-runs-on-separate-machines.md) |
 | 66 | [The hard bursts: how they are generated, and where their time went at the start](066-hard-bursts-starting-point.md) |
+| 104 | [What a whole region at full size showed](104-a-whole-region.md) |
