@@ -12,6 +12,7 @@ use trunkline_store::{BlobStore, Config, Error};
 
 use crate::backups::{destroy_and_restore, everything, land_variety};
 use crate::harness::{Cluster, Network, Sandbox, numbered, repository, wait_until};
+use crate::review::Person;
 
 /// Replicas keep this few log entries, so that each of these many lands cuts the log several times.
 const LOG_KEEP_COUNT: u64 = 8;
@@ -279,6 +280,31 @@ fn with_the_store_silent_new_lands_are_read_and_stored_contents_are_refused_as_r
 
     (1..=3).for_each(|node| garage.signal(node, Signal::CONT));
     cluster.expect_checkout("machine", head, 0..50);
+}
+
+#[test]
+fn a_save_that_timed_out_on_a_slow_store_does_not_start_over() {
+    let garage = Garage::start();
+    let cluster = garage.cluster();
+    let admin = Person::admin(&cluster);
+    let staged_bytes = || cluster.total("replica", "trunkline_staged_bytes_total");
+    admin.save("first", &[("a", "The cluster is ready for drafts.")]);
+    let (before, leader) = (staged_bytes(), cluster.leader());
+
+    (1..=3).for_each(|node| garage.signal(node, Signal::STOP));
+    let draft =
+        serde_json::json!({"base": 0, "message": "", "changes": [{"path": "b", "text": "Slow"}]});
+    let put = ["--request", "PUT", "--json", &draft.to_string()];
+    assert_eq!(cluster.curl(&leader, "/v1/draft/slow", &put).status, 503);
+    (1..=3).for_each(|node| garage.signal(node, Signal::CONT));
+    wait_until("the contents are staged although the request has ended", || {
+        staged_bytes() > before
+    });
+
+    (1..=3).for_each(|node| garage.signal(node, Signal::STOP));
+    wait_until("the save needs the store no more", || {
+        cluster.curl(&leader, "/v1/draft/slow", &put).status == 200
+    });
 }
 
 #[tokio::test]

@@ -3,10 +3,10 @@
 use std::io;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{ChangesetId, EventNumber, Seq};
+use trunkline_model::{ChangesetId, EventNumber, Seq, VersionNumber};
 
 use crate::tables::read;
-use crate::{DraftTotals, Table, Tables};
+use crate::{Table, Tables};
 
 /// The head, the running totals and the feature level of a state. The default is trunk 0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
@@ -152,4 +152,15 @@ impl StateInfo {
         assert!(self.uploads.last >= before.uploads.last, "an upload number would be reused");
         assert!(self.uploads.expired_through >= before.uploads.expired_through);
     }
+}
+
+/// The last numbers that were given out.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+pub struct DraftTotals {
+    /// The newest version of any draft.
+    #[n(0)]
+    pub last_version: VersionNumber,
+    /// The newest event of any draft.
+    #[n(1)]
+    pub last_event: EventNumber,
 }

@@ -56,28 +56,30 @@ mod weeks;
 pub use apply::{Applied, apply};
 pub use backlog::{BacklogBatch, backlog_object};
 pub use command::{
-    Command, DRAFTS_FEATURE_LEVEL, EntryHeader, FEATURE_LEVEL, Fragment, InlineObject,
-    PreparedLand, STAGING_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL, TokenId,
-    UploadedObject, check_feature_level,
+    Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, EntryHeader, FEATURE_LEVEL,
+    Fragment, InlineObject, NewVersion, PolicyEdit, PreparedLand, STAGING_FEATURE_LEVEL, StagingId,
+    TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord, UploadedObject, WaitingSubmit,
+    check_feature_level,
 };
 pub use drafts::{
-    DRAFT_KEY_PREFIX, DraftCommand, DraftOperation, DraftReceipt, DraftRecord, DraftTotals,
-    NewVersion, WaitingSubmit, drafts_in_state, read_draft_event, read_version, version_changes,
-    version_landed_as, waiting_drafts,
+    DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version,
+    version_changes, version_landed_as, waiting_drafts,
 };
 pub use history::{LandRecord, find_change};
 pub use index::touched_since;
-pub use info::{Backlog, BatchNumber, StateInfo, UploadNumber, UploadTotals};
+pub use info::{Backlog, BatchNumber, DraftTotals, StateInfo, UploadNumber, UploadTotals};
 pub use limits::{ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
 pub use memory::MemoryTables;
 pub use path_key::{PathKey, PathWalk};
-pub use policies::{PolicyEdit, policies_in_force};
-pub use proposal::{InvalidProposal, LandEntries, Proposal};
-pub use reply::{Misfit, Outcome, PathConflict, Refusal, Reply, decode_reply, encode_reply};
+pub use policies::policies_in_force;
+pub use proposal::{InvalidProposal, Proposal};
+pub use reply::{
+    DraftReceipt, Misfit, Outcome, PathConflict, Refusal, Reply, decode_reply, encode_reply,
+};
 pub use restore::{DraftHistoryEntry, HistoryItem};
-pub use staging::{StagedLand, staged_lands};
+pub use staging::{LandEntries, StagedLand, staged_lands};
 pub use tables::{KeyRange, Rows, Table, Tables, Writes};
-pub use tokens::{TokenRecord, revocations, token_records};
+pub use tokens::{revocations, token_records};
 pub use uploads::{Upload, UploadReceipt, UploadStatus, uploaded_object};
 pub use weeks::{Week, oldest_live_week};
 

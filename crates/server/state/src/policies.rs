@@ -18,23 +18,9 @@ use crate::history::changes_in_page;
 use crate::limits::{POLICY_CHANGES_KEPT, POLICY_FOLDERS_COMPARED_MAX};
 use crate::tables::{damaged, decode, read};
 use crate::transaction::Transaction;
-use crate::{KeyRange, PreparedLand, Table, Tables};
+use crate::{KeyRange, PolicyEdit, PreparedLand, Table, Tables};
 
 const POLICY_PREFIX: &[u8] = b"policy/";
-
-/// What a changeset makes of one folder's policy.
-#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
-pub struct PolicyEdit {
-    /// The folder that holds the `POLICY` file.
-    #[n(0)]
-    pub folder: RepoPath,
-    /// The file's text. `None` leaves the folder without a policy.
-    #[n(1)]
-    pub text: Option<String>,
-    /// Whether the file came with imported history.
-    #[n(2)]
-    pub is_imported: bool,
-}
 
 #[derive(Encode, Decode)]
 struct EditList(#[n(0)] Vec<PolicyEdit>);

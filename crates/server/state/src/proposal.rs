@@ -14,8 +14,8 @@ use trunkline_model::{
 use crate::limits::{ENTRY_BYTES, MESSAGE_BYTES_MAX};
 use crate::rule::{self, Verdict};
 use crate::{
-    Command, InlineObject, PreparedLand, Refusal, StateInfo, Tables, TokenId, UploadNumber,
-    history, staging,
+    Command, InlineObject, LandEntries, PreparedLand, Refusal, StateInfo, Tables, TokenId,
+    UploadNumber, history, staging,
 };
 
 /// A well-formed stack, ready for the log.
@@ -40,17 +40,6 @@ pub enum InvalidProposal {
     /// The stack costs more than a replica can take in one step.
     #[error(transparent)]
     TooLarge(#[from] LandTooLarge),
-}
-
-/// The log entries that make up one land, or one command about a draft.
-#[derive(Debug)]
-pub struct LandEntries {
-    /// The fragments of a long land. They may be proposed in any order, but all must be applied before
-    /// the verdict. An ordinary land has none. They are not encoded yet, because that would double
-    /// the memory of a long land.
-    pub ahead: Vec<Command>,
-    /// The entry whose reply is the land's verdict.
-    pub verdict: Bytes,
 }
 
 impl Proposal {

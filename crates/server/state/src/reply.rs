@@ -4,10 +4,10 @@ use std::io;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use trunkline_model::{ChangeId, RepoPath, Seq};
+use trunkline_model::{ChangeId, EventNumber, RepoPath, Seq, VersionNumber};
 
+use crate::UploadNumber;
 use crate::tables::{decode, encode};
-use crate::{DraftReceipt, UploadNumber};
 
 /// The answer to a command.
 pub type Reply = Result<Outcome, Refusal>;
@@ -164,4 +164,15 @@ pub fn encode_reply(reply: &Reply) -> Bytes {
 /// The inverse of [`encode_reply`].
 pub fn decode_reply(bytes: &[u8]) -> io::Result<Reply> {
     decode(bytes)
+}
+
+/// What a command about a draft did. A repeated command gets the first one's receipt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub struct DraftReceipt {
+    /// The draft's newest version after the command.
+    #[n(0)]
+    pub version: VersionNumber,
+    /// A replica whose state has this event has applied the command.
+    #[n(1)]
+    pub event: EventNumber,
 }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use crate::limits::STAGED_FRAGMENTS_MAX;
@@ -85,4 +86,15 @@ pub(crate) fn remove(state: &mut Transaction<'_>, land: StagingId) -> io::Result
         state.put(Table::Metadata, STAGED_LANDS_KEY, &all);
     }
     Ok(())
+}
+
+/// The log entries that make up one land, or one command about a draft.
+#[derive(Debug)]
+pub struct LandEntries {
+    /// The fragments of a long land. They may be proposed in any order, but all must be applied before
+    /// the verdict. An ordinary land has none. They are not encoded yet, because that would double
+    /// the memory of a long land.
+    pub ahead: Vec<Command>,
+    /// The entry whose reply is the land's verdict.
+    pub verdict: Bytes,
 }

@@ -3,35 +3,17 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use trunkline_model::{Timestamp, codec};
+use trunkline_model::Timestamp;
 
 use crate::tables::{decode, read};
 use crate::transaction::Transaction;
-use crate::{KeyRange, Outcome, Refusal, Reply, Table, Tables, TokenId};
+use crate::{KeyRange, Outcome, Refusal, Reply, Table, Tables, TokenId, TokenRecord};
 
 const REVOKED_PREFIX: &[u8] = b"revoked/";
 const RECORD_PREFIX: &[u8] = b"token/";
 /// Each new token removes up to this many expired ones, so the list shrinks faster than it grows.
 const EXPIRED_PER_RECORD: usize = 4;
-
-/// A token in the list. The token itself is never stored.
-#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
-pub struct TokenRecord {
-    /// The token's serial.
-    #[n(0)]
-    pub serial: u64,
-    /// When the token was created, by the clock of the replica that signed it.
-    #[n(1)]
-    pub created: Timestamp,
-    /// The last second in which the token is good.
-    #[n(2)]
-    pub expires: Timestamp,
-    /// What the token grants, and who created it. The state does not read this.
-    #[cbor(n(3), with = "codec::foreign")]
-    pub description: Bytes,
-}
 
 /// The list is sorted by expiry, so that the expired tokens come first.
 fn record_key(expires: Timestamp, serial: u64) -> Vec<u8> {

@@ -166,11 +166,20 @@ async fn put(
     uploads::charge_and_log(context, &objects)?;
     let bytes: usize = objects.iter().map(|object| object.packed().len()).sum();
     let time_allowed = PUT_TIMEOUT + PUT_TIME_PER_KIB * (bytes >> 10) as u32;
-    let staged = timeout(time_allowed, replica.store.stage_all(week, objects.clone())).await;
-    staged.map_err(|_| Error::unavailable("the blob store does not answer; retry shortly"))??;
-    objects.iter().for_each(|object| remember_staged(replica, week, object));
-    counter!("trunkline_staged_bytes_total").increment(bytes as u64);
-    Ok(())
+    // The put outlives a request that times out, or no retry would ever get further on a slow blob
+    // store. It stays charged to the caller, and the blob store's own time limit ends it.
+    let (replica, budget) = (replica.clone(), context.budget.clone());
+    let staging = tokio::spawn(async move {
+        replica.store.stage_all(week, objects.clone()).await?;
+        objects.iter().for_each(|object| remember_staged(&replica, week, object));
+        counter!("trunkline_staged_bytes_total").increment(bytes as u64);
+        drop(budget);
+        Ok(())
+    });
+    match timeout(time_allowed, staging).await {
+        Ok(Ok(outcome)) => outcome,
+        _ => Err(Error::unavailable("the blob store does not answer; retry shortly")),
+    }
 }
 
 /// Gives staged contents their permanent keys, for a land that is too large to pass through the

@@ -7,17 +7,17 @@ use trunkline_model::{
     Extensions, Review, Revision, Timestamp, VersionNumber, Vote, codec,
 };
 
+use super::DraftRecord;
 use super::rows::{
     IndexRow, VersionRow, event_key, page_key, read_draft_event, receipt_key, record_key,
     state_key, version_key, waiting_key,
 };
-use super::{DraftCommand, DraftOperation, DraftReceipt, DraftRecord, NewVersion};
 use crate::limits::{DRAFT_BYTES_MAX, DRAFT_NAMES_MAX};
 use crate::tables::damaged;
 use crate::transaction::Transaction;
 use crate::{
-    DraftHistoryEntry, LandRecord, Outcome, PreparedLand, Refusal, Reply, StateInfo, Table, Tables,
-    history, tokens,
+    DraftCommand, DraftHistoryEntry, DraftOperation, DraftReceipt, LandRecord, NewVersion, Outcome,
+    PreparedLand, Refusal, Reply, StateInfo, Table, Tables, history, tokens,
 };
 
 pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::Result<Reply> {

@@ -8,12 +8,11 @@
 //! Every row is in [`Table::History`](crate::Table::History), under [`DRAFT_KEY_PREFIX`].
 
 mod apply;
-mod command;
+mod entries;
 mod rows;
 
 pub(crate) use apply::{apply, drafts_of_land, mark_landed, restore};
-pub use command::{DraftCommand, DraftOperation, NewVersion};
 pub use rows::{
-    DRAFT_KEY_PREFIX, DraftReceipt, DraftRecord, DraftTotals, WaitingSubmit, drafts_in_state,
-    read_draft_event, read_version, version_changes, version_landed_as, waiting_drafts,
+    DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version,
+    version_changes, version_landed_as, waiting_drafts,
 };

@@ -5,12 +5,12 @@ use std::io;
 use minicbor::{Decode, Encode};
 use trunkline_model::{
     Actor, ChangeId, ChangesDigest, CheckReport, DraftChange, DraftEvent, DraftState, DraftVersion,
-    EventNumber, Page, RepoPath, RetryId, Review, Seq, Timestamp, VersionNumber,
+    EventNumber, Page, RepoPath, RetryId, Review, Seq, VersionNumber,
 };
 
 use crate::limits::{DRAFT_BYTES_MAX, DRAFT_NAMES_MAX};
 use crate::tables::{damaged, decode, read};
-use crate::{KeyRange, Table, Tables, TokenId};
+use crate::{DraftReceipt, KeyRange, Table, Tables, WaitingSubmit};
 
 /// The first byte of the key of every row about drafts.
 pub const DRAFT_KEY_PREFIX: u8 = b'd';
@@ -58,28 +58,6 @@ pub(super) fn waiting_key(id: &ChangeId) -> Vec<u8> {
     key(WAITING, &[id.as_str().as_bytes()])
 }
 
-/// The last numbers that were given out.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
-pub struct DraftTotals {
-    /// The newest version of any draft.
-    #[n(0)]
-    pub last_version: VersionNumber,
-    /// The newest event of any draft.
-    #[n(1)]
-    pub last_event: EventNumber,
-}
-
-/// What a command about a draft did. A repeated command gets the first one's receipt.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
-pub struct DraftReceipt {
-    /// The draft's newest version after the command.
-    #[n(0)]
-    pub version: VersionNumber,
-    /// A replica whose state has this event has applied the command.
-    #[n(1)]
-    pub event: EventNumber,
-}
-
 impl DraftReceipt {
     /// The receipt of the caller's earlier command with this retry id, if one was applied.
     pub fn read(
@@ -90,26 +68,6 @@ impl DraftReceipt {
     ) -> io::Result<Option<Self>> {
         read(tables, Table::History, &receipt_key(id, &caller.name, retry_id))
     }
-}
-
-/// A request to land a draft once it needs nothing more.
-#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
-pub struct WaitingSubmit {
-    /// The token that asked. The land is refused if the token has been revoked by then.
-    #[n(0)]
-    pub token: TokenId,
-    /// Who holds that token.
-    #[n(1)]
-    pub actor: Actor,
-    /// Whether the token is an administrator's with no path limit.
-    #[n(2)]
-    pub is_full_admin: bool,
-    /// The last second in which the token is good.
-    #[n(3)]
-    pub expires: Timestamp,
-    /// Tells this request from a later one.
-    #[n(4)]
-    pub retry_id: RetryId,
 }
 
 /// All that is needed to judge a draft, apart from its newest version and that version's files.

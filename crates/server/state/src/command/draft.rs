@@ -3,13 +3,11 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Actor, ChangeId, CheckResult, Comment, DraftChange, DraftVersion, EventNumber, RepoPath,
-    RetryId, Timestamp, VersionNumber, Vote, codec,
+    Actor, ChangeId, CheckResult, Comment, DraftVersion, EventNumber, RepoPath, RetryId, Timestamp,
+    VersionNumber, Vote, codec,
 };
 
-use super::WaitingSubmit;
-use crate::history::paginate;
-use crate::{Command, LandEntries, TokenId, staging};
+use super::TokenId;
 
 /// Changes the records of one draft.
 #[derive(Debug, Clone, Encode, Decode)]
@@ -114,48 +112,34 @@ pub struct NewVersion {
     /// The newest version when the proposer compared the files. The save is refused if there is
     /// another now, because `unchanged_since` could then keep an approval that must lapse.
     #[n(0)]
-    pub(super) previous: Option<VersionNumber>,
+    pub(crate) previous: Option<VersionNumber>,
     #[n(1)]
-    pub(super) version: DraftVersion,
+    pub(crate) version: DraftVersion,
     #[cbor(n(2), with = "codec::foreign")]
-    pub(super) pages: Vec<Bytes>,
+    pub(crate) pages: Vec<Bytes>,
     #[n(3)]
-    pub(super) page_ends: Vec<RepoPath>,
+    pub(crate) page_ends: Vec<RepoPath>,
     /// The checks that CI should run.
     #[n(4)]
-    pub(super) checks: Vec<String>,
+    pub(crate) checks: Vec<String>,
 }
 
-impl NewVersion {
-    /// Prepares a version that follows `previous`. The state machine replaces `version.number`.
-    pub fn new(
-        previous: Option<VersionNumber>,
-        version: DraftVersion,
-        changes: &[DraftChange],
-        checks: Vec<String>,
-    ) -> Self {
-        assert_eq!(version.change_count, changes.len() as u64);
-        let sizes = changes.iter().map(|change| codec::encoded_len(change) as u64);
-        let (pages, page_ends) = paginate(changes, sizes, |it| &it.change.path);
-        NewVersion { previous, version, pages, page_ends, checks }
-    }
-}
-
-impl DraftCommand {
-    /// Cuts the command into log entries of about this size. Only a long save needs several.
-    pub fn into_entries(self, entry_bytes: usize) -> LandEntries {
-        let length = codec::encoded_len(&self);
-        if length <= entry_bytes {
-            return LandEntries {
-                ahead: Vec::new(),
-                verdict: Command::Draft(Box::new(self)).encode(),
-            };
-        }
-        let (ahead, last) = staging::split(&self, entry_bytes);
-        // Applying holds the command once as joined bytes, and once decoded.
-        LandEntries {
-            ahead,
-            verdict: Command::FinishDraft(last).encode_entry(2 * length as u64, 1),
-        }
-    }
+/// A request to land a draft once it needs nothing more.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct WaitingSubmit {
+    /// The token that asked. The land is refused if the token has been revoked by then.
+    #[n(0)]
+    pub token: TokenId,
+    /// Who holds that token.
+    #[n(1)]
+    pub actor: Actor,
+    /// Whether the token is an administrator's with no path limit.
+    #[n(2)]
+    pub is_full_admin: bool,
+    /// The last second in which the token is good.
+    #[n(3)]
+    pub expires: Timestamp,
+    /// Tells this request from a later one.
+    #[n(4)]
+    pub retry_id: RetryId,
 }

@@ -1,16 +1,20 @@
 //! The entries of the log. Each is an [`EntryHeader`] followed by a [`Command`].
 
+mod draft;
+
 use std::io;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    ChangesDigest, Chunk, Extensions, Header, Object, ObjectId, ObjectKind, RepoPath, Seq, codec,
+    ChangesDigest, Chunk, Extensions, Header, Object, ObjectId, ObjectKind, RepoPath, Seq,
+    Timestamp, codec,
 };
 
+pub use self::draft::{DraftCommand, DraftOperation, NewVersion, WaitingSubmit};
 use crate::limits::{DROP_CONTENTS_MEMORY_BYTES, WRITE_OVERHEAD_BYTES};
 use crate::tables::{decode, encode};
-use crate::{BatchNumber, DraftCommand, TokenRecord, UploadNumber};
+use crate::{BatchNumber, UploadNumber};
 
 /// The highest feature level that this version of the program can apply.
 ///
@@ -403,4 +407,35 @@ impl Command {
 fn unreadable(cause: codec::DecodeError) -> io::Error {
     let message = format!("the log holds an unknown command ({cause}); upgrade this replica");
     io::Error::new(io::ErrorKind::Unsupported, message)
+}
+
+/// A token in the list. The token itself is never stored.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct TokenRecord {
+    /// The token's serial.
+    #[n(0)]
+    pub serial: u64,
+    /// When the token was created, by the clock of the replica that signed it.
+    #[n(1)]
+    pub created: Timestamp,
+    /// The last second in which the token is good.
+    #[n(2)]
+    pub expires: Timestamp,
+    /// What the token grants, and who created it. The state does not read this.
+    #[cbor(n(3), with = "codec::foreign")]
+    pub description: Bytes,
+}
+
+/// What a changeset makes of one folder's policy.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct PolicyEdit {
+    /// The folder that holds the `POLICY` file.
+    #[n(0)]
+    pub folder: RepoPath,
+    /// The file's text. `None` leaves the folder without a policy.
+    #[n(1)]
+    pub text: Option<String>,
+    /// Whether the file came with imported history.
+    #[n(2)]
+    pub is_imported: bool,
 }
