@@ -236,7 +236,7 @@ The three tests are `the_only_other_holder_…`, `asking_a_majority_is_not_enoug
 | `scripts/check-api` leaves out `/v1/drafts/watch` | The route is new and never ends, like `/v1/watch` |
 | The pinned messages, the harnesses and `fairness.rs` | No pinned message changed. The rest gained new fields or new names, and one comment changed |
 
-The reviewer's own two changes to the simulation (`bd7f54b` and `f829d41`) have had no second check. All of the simulation's tests pass with them.
+The reviewer's own two changes to the simulation (`bd7f54b` and `f829d41`) were then read by someone else, who found them as strict as the checks at 594836e, apart from the answers that the simulation drops. All of the simulation's tests pass with them.
 
 ### The later commits, up to `a93f2a6`
 
