@@ -7,7 +7,7 @@ use tokio::time::sleep_until;
 use crate::land_queue::LandQueues;
 
 /// Tells a node's background work when to yield to lands: while this node refuses a caller's lands,
-/// or those lands wait long. Work that yields must bound how much it puts off.
+/// or those lands wait for half of `queue_wait_ms`. Work that yields must bound how much it puts off.
 ///
 /// Clones share their state. The default belongs to no node, and never yields.
 #[derive(Clone, Default)]
@@ -17,12 +17,12 @@ impl BackgroundPriority {
     /// Whether background work that serves only this caller's lands should be left out. Other
     /// callers keep theirs, so one caller's flood does not slow their CI down.
     pub fn must_yield_for(&self, caller: &str) -> bool {
-        self.0.is_congested_for(caller)
+        self.0.is_overloaded_by(caller)
     }
 
-    /// Waits while any caller's lands are queueing, for as long as `can_wait` says that it may.
+    /// Waits while any caller's lands overload the node, for as long as `can_wait` says that it may.
     pub async fn yield_while(&self, can_wait: impl Fn() -> bool) {
-        while let Some(time) = self.0.congested_until().filter(|_| can_wait()) {
+        while let Some(time) = self.0.overloaded_until().filter(|_| can_wait()) {
             sleep_until(time).await;
         }
     }
@@ -46,7 +46,7 @@ mod tests {
         assert!(reads[1].is_err() && !background.must_yield_for("ada"));
 
         let lands = [admit(Workload::Land).unwrap(), admit(Workload::Land).unwrap()];
-        for (wait_ms, must_yield) in [(10, false), (500, true)] {
+        for (wait_ms, must_yield) in [(10, false), (500, false), (1500, true)] {
             drop_after(Duration::from_millis(wait_ms), lands[0].wait_to_run().await.unwrap());
             drop(lands[1].wait_to_run().await.unwrap());
             assert_eq!(background.must_yield_for("ada"), must_yield);

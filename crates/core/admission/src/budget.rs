@@ -13,7 +13,7 @@ use crate::land_queue::QueuePosition;
 use crate::pool::drop_after;
 use crate::{Acquire, Admission, CallerName, FairPool, Permit, Refusal, Resource, Workload};
 
-/// A queue of lands is kept so short that its lands wait for this part of `queue_wait_ms`.
+/// Under overload, a queue of lands is kept so short that its lands wait for this part of `queue_wait_ms`.
 const LAND_WAIT_TARGET: f64 = 0.25;
 /// A late refusal counts as this many open requests, for as long as `Retry-After` asks the caller to
 /// wait. At the default limits a node then passes on at most 256 such lands a second for a caller.
@@ -84,6 +84,11 @@ impl Budget {
     /// For a node's own background work, which bounds itself. Nothing is refused or cancelled.
     pub fn unlimited() -> Self {
         Budget(None)
+    }
+
+    /// Whose pools the request is charged to. An unlimited budget has none.
+    pub fn workload(&self) -> Option<Workload> {
+        self.0.as_ref().map(|request| request.workload)
     }
 
     /// Waits in the fair queue for the request's turn to run.

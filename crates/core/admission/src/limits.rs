@@ -194,7 +194,7 @@ impl Default for Limits {
             anonymous_memory_bytes: 8 << 20,
 
             fetch_objects: 16_384,
-            // A land may wait at a cache and again at a replica, and is answered within 5 s.
+            // A request may wait at a cache and again at a replica, and a land is answered within 5 s.
             queue_wait_ms: 2000,
         }
     }
@@ -204,6 +204,15 @@ impl Limits {
     /// Whether no setting was changed, so that a configuration file can leave all of them out.
     pub fn is_default(&self) -> bool {
         *self == Limits::default()
+    }
+
+    /// The limits for a node that only forwards lands, so that every land which it admits runs at once.
+    ///
+    /// Lands then queue in one place, at the leader. The leader sees their whole excess, and learns
+    /// of a flood from its own refusals.
+    #[must_use]
+    pub fn without_land_queue(self) -> Self {
+        Limits { land_running: self.land_requests, ..self }
     }
 
     /// How many requests one caller may have admitted, of all workloads together.

@@ -53,7 +53,7 @@ impl Admission {
 
     /// Lets a request in, or refuses at once if the caller has its share of open requests. That
     /// share also bounds every queue, since only an admitted request can wait. The share of lands
-    /// is lower while they wait long.
+    /// is lower while the caller overloads the node.
     ///
     /// An administrator's request may be larger than a caller's share of memory, and has no upload
     /// quota, because an import cannot be split.
@@ -85,8 +85,8 @@ impl Admission {
     /// Drafts give way while lands are queueing. A few still get in, because under a policy a draft
     /// is the only way to land, and one caller's flood must not stop everyone else's work.
     fn must_drafts_yield(&self, caller: &str) -> bool {
-        self.land_queues.congested_until().is_some()
-            && (self.land_queues.is_congested_for(caller)
+        self.land_queues.is_any_queueing()
+            && (self.land_queues.is_queueing_for(caller)
                 || self.used(Workload::Draft, Resource::Requests) >= DRAFTS_WHILE_LANDS_QUEUE)
     }
 

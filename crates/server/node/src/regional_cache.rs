@@ -12,7 +12,8 @@ pub async fn run_regional_cache(config: Config, shutdown: CancellationToken) -> 
         let stop_or_restart = shutdown.child_token();
         let key = PublicKey::load(&config.public_key_file)?;
         let web = trunkline_web::routes(&config.server, &config.token_file)?;
-        let server = Server::bind(&config.server)?.with_limits(config.admission).merge(web);
+        let limits = config.admission.without_land_queue();
+        let server = Server::bind(&config.server)?.with_limits(limits).merge(web);
         let background = server.background_priority();
         let (cache, _tasks) =
             RegionalCache::start(&config, key.trunk(), background, &stop_or_restart).await?;

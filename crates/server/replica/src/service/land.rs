@@ -17,6 +17,7 @@ use trunkline_state::{
     Command, EntryHeader, InlineObject, LandEntries, Outcome, Proposal, Refusal, Week,
 };
 
+use super::check_batches::{compute_in_batch, may_share_batch};
 use super::contents::{Contents, MOVE_BATCH_BYTES};
 use super::pacing::{charge_until_caught_up, propose_verdict};
 use super::policy_gate::{PolicyGate, ReviewedVersion};
@@ -112,11 +113,15 @@ async fn decide(
     budget.keep(budget.reserve(memory_bytes(&request, cost)).await?);
     let gate = PolicyGate::new(replica, context, &request, drafts).await?;
     let asserted_rows: usize = request.unchanged.iter().map(|path| path.elements().count()).sum();
+    let is_batched = may_share_batch(budget, &request, cost);
     let (own_context, own_gate, base) = (context.clone(), gate.clone(), request.base);
     let first_step = move |replica: &Replica, live: &LiveState| {
         next_step(replica, live, validate(&own_context, request, &own_gate, &replica.limits)?)
     };
-    let mut step = replica.compute(budget, first_step).await?;
+    let mut step = match is_batched {
+        true => compute_in_batch(replica, context, first_step).await?,
+        false => replica.compute(budget, first_step).await?,
+    };
     if let Step::Landed(seq) = step {
         return Ok(seq);
     }

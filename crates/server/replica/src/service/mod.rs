@@ -1,6 +1,7 @@
 //! A replica's request handlers. Each kind of request has a file, and this file holds shared code.
 
 mod admin;
+mod check_batches;
 mod contents;
 mod drafts;
 mod feed;
@@ -98,6 +99,7 @@ pub struct ReplicaInner {
     staged_blobs: Cache<ObjectId, staging::StagedBlob>,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
     upload_entries: Semaphore,
+    check_queues: check_batches::CheckQueues,
     views: views::ViewCache,
     /// A view far from its checkpoint takes much memory, so only one is built at a time.
     far_view_lock: Mutex<()>,
@@ -156,6 +158,7 @@ impl Replica {
             stored_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             upload_entries: Semaphore::new(uploads::ENTRIES_AT_ONCE),
+            check_queues: check_batches::CheckQueues::default(),
             views: views::cache(),
             far_view_lock: Mutex::default(),
             heartbeat: watch::Sender::new(()),
