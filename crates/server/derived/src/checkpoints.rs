@@ -87,10 +87,17 @@ pub(crate) fn interval_end(
     start: Position,
 ) -> io::Result<IntervalEnd> {
     assert!(checkpoint.seq <= start.seq, "an interval starts before its checkpoint");
-    let mut last = LandRecord::read_existing(tables, start.seq.next())?;
-    while !start.is_behind((&last).into()) {
-        last = LandRecord::read_existing(tables, last.seq.next())?;
+    // Every deriver asks this for every interval, so a binary search saves reading each land again.
+    // A number that has no land yet is beyond the head, and therefore beyond the interval's end.
+    let (mut inside, mut beyond) = (start.seq.0, start.seq.0 + INTERVAL_LANDS);
+    while beyond - inside > 1 {
+        let middle = inside.midpoint(beyond);
+        match LandRecord::read(tables, Seq(middle))? {
+            Some(land) if !start.is_behind((&land).into()) => inside = middle,
+            _ => beyond = middle,
+        }
     }
+    let last = LandRecord::read_existing(tables, Seq(beyond))?;
     let end = Position::from(&last);
     let checkpoint_time = LandRecord::read(tables, checkpoint.seq)?.map(|land| land.header.time);
     let is_skipped = checkpoint_time == Some(last.header.time)
