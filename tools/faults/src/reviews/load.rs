@@ -11,7 +11,7 @@ use futures::future::{join_all, try_join_all};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::exchange::{ADMINISTRATOR, Body, Draft, Files, Need, Reply, Request, Revision};
 use super::team::Team;
@@ -104,15 +104,22 @@ pub struct Worker<'a> {
     team: &'a Team,
     random: StdRng,
     submits: &'a AtomicU64,
+    /// If set, the worker holds each stack back until about the week in which it expires.
+    week: Option<Duration>,
     project: u64,
     /// From the bottom to the top.
     stack: Vec<Saved>,
 }
 
 impl<'a> Worker<'a> {
-    /// A worker that adds the submits that it makes to `submits`.
-    pub fn new(team: &'a Team, random: StdRng, submits: &'a AtomicU64) -> Self {
-        Self { team, random, submits, project: 0, stack: Vec::new() }
+    /// A worker that adds the submits that it makes to `submits`. With a `week`, they race expiry too.
+    pub fn new(
+        team: &'a Team,
+        random: StdRng,
+        submits: &'a AtomicU64,
+        week: Option<Duration>,
+    ) -> Self {
+        Self { team, random, submits, week, project: 0, stack: Vec::new() }
     }
 
     /// Saves a stack and tries to land it. Gives its drafts.
@@ -121,6 +128,9 @@ impl<'a> Worker<'a> {
         self.stack.clear();
         let author = self.anyone();
         if self.save_stack(author).await.is_some() {
+            if let Some(week) = self.week {
+                self.wait_for_expiry(week).await;
+            }
             for _ in 0..ROUNDS_MAX {
                 if self.round(author).await.is_none() {
                     break;
@@ -135,6 +145,19 @@ impl<'a> Worker<'a> {
         let last_file =
             |draft: &Saved| Some((draft.id.clone(), draft.files.keys().last()?.clone()));
         self.stack.iter().filter_map(last_file).collect()
+    }
+
+    /// Returns shortly before a week begins in which the stack may expire, and its contents be deleted.
+    async fn wait_for_expiry(&mut self, week: Duration) {
+        let week_now = async || {
+            let url = &self.team.client.shared.access.replicas[0];
+            self.team.client.api.metric(url, "trunkline_staging_week").await.unwrap_or(f64::MAX)
+        };
+        let (last, deadline) = (week_now().await + 5.0, Instant::now() + 7 * week);
+        while week_now().await < last && Instant::now() < deadline {
+            sleep(week / 50).await;
+        }
+        sleep(week.mul_f64(self.random.random_range(0.8..1.0))).await;
     }
 
     async fn save_stack(&mut self, author: &str) -> Option<()> {
@@ -191,7 +214,7 @@ impl<'a> Worker<'a> {
         let submit = Request::Submit { id: top.id, tag, version, wait, overrides };
         self.submits.fetch_add(1, Ordering::Relaxed);
         // The time that a request takes now sets the spread, so that races are tight on any machine.
-        let began = tokio::time::Instant::now();
+        let began = Instant::now();
         let _ = self.team.client.head(self.team.any_url(), 0, true).await;
         let mut spread = (2 * began.elapsed()).min(Duration::from_millis(100));
         if wait && !moves.is_empty() {

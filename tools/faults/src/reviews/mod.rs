@@ -83,7 +83,7 @@ pub async fn run(
     let mut random = StdRng::seed_from_u64(options.seed);
     load::prepare(&team, &mut random).await?;
     let (submits, stop) = (Arc::new(AtomicU64::new(0)), CancellationToken::new());
-    let clients = start_clients(&team, options.workers, &mut random, &submits, &stop);
+    let clients = start_clients(&team, options.workers, week_s, &mut random, &submits, &stop);
 
     let mut attack = Attack::new(rig, team.client.clone(), StdRng::from_rng(&mut random));
     let mut schedule = faults.to_vec();
@@ -151,16 +151,21 @@ pub async fn run(
 fn start_clients(
     team: &Team,
     workers: u64,
+    week_s: Option<u64>,
     random: &mut StdRng,
     submits: &Arc<AtomicU64>,
     stop: &CancellationToken,
 ) -> JoinSet<Vec<load::DraftFile>> {
     let mut clients = JoinSet::new();
-    for _ in 0..workers {
+    // With short weeks, as many workers again submit at the moment of expiry.
+    let late =
+        week_s.into_iter().flat_map(|it| vec![Some(Duration::from_secs(it)); workers as usize]);
+    for week in (0..workers).map(|_| None).chain(late) {
         let (team, submits, stop) = (team.clone(), submits.clone(), stop.clone());
         let random = StdRng::from_rng(random);
         clients.spawn(async move {
-            let (mut worker, mut drafts) = (load::Worker::new(&team, random, &submits), Vec::new());
+            let (mut worker, mut drafts) =
+                (load::Worker::new(&team, random, &submits, week), Vec::new());
             while !stop.is_cancelled() {
                 drafts.extend(worker.work_on_a_stack().await);
             }
