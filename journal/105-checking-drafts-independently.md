@@ -29,6 +29,12 @@ A checker that allows too much would pass every run. So it also checks the other
 
 The clients provide only what the server's list of needs asks for. A need that the server overlooks therefore leads to a land that the checker can fault.
 
+## What the runs found
+
+Six runs with 66,982 submits and 181 faults found no violation. Because the very first run passed, we doubted the checker, and planted two bugs in the state machine. The short form caught both.
+
+We had assumed that short weeks would make submits race expiry. They did not, because a client finishes a stack long before five weeks have passed. Some clients now follow the cluster's week, and submit as it ends.
+
 ## What reading the code found
 
 The runs use honest clients, and they could not have found [the five bugs](bugs.md#found-by-attacking-drafts) that we found by reading the code as an attacker.
