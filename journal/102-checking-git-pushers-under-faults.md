@@ -31,8 +31,8 @@ by putting the local lines last, so the clients need no logic of their own. The 
 
 ## What went wrong with the tool
 
-The first version polled all clients in one task. Starting a process blocks, so on a busy machine that task also delayed the faults: they came about every 20 s, although 6 s were intended.
-Each client now has its own task.
+With 200 pushers on an overloaded machine, the faults came about every 20 s, although their pauses add up to 6 s. We guessed that starting processes blocked the one task that polled all clients, and gave each client its own task.
+That guess was wrong, or only part of the cause: the faults then came about every 15 s, with pauses of 4 s. We did not look further.
 
 ## What it found
 
