@@ -3,7 +3,7 @@
 use std::fs;
 
 use futures::StreamExt;
-use trunkline_client::{Client, FileSource};
+use trunkline_client::{Client, FileSource, Staging};
 use trunkline_model::{Change, Chunk, Content, FileEntry, Mode, ObjectId, Seq, pack_content};
 use trunkline_protocol::{
     AdminReply, AdminRequest, ErrorCode, LandRequest, ObjectRequester, PackedObject, Result, Role,
@@ -188,10 +188,15 @@ async fn what_a_token_stores_ahead_of_a_verdict_counts_against_its_own_quota() {
 
 /// Lands a file of 12 MB that does not compress, as the client library does.
 pub async fn land_large_file(client: &Client, name: &str) -> Result<(Seq, FileEntry)> {
+    let (staging, file) = upload_large_file(client, name).await?;
+    Ok((staging.land(Seq::ZERO, naming(name, file).stack).await?, file))
+}
+
+pub async fn upload_large_file(client: &Client, name: &str) -> Result<(Staging, FileEntry)> {
     let bytes: Vec<u8> = (0..15).flat_map(|seed| incompressible(name, seed)[0].1.clone()).collect();
     let mut staging = client.stage();
     let file = staging.add(FileSource::Bytes(bytes.into()), Mode::File).await?;
-    Ok((staging.land(Seq::ZERO, naming(name, file).stack).await?, file))
+    Ok((staging, file))
 }
 
 pub async fn assert_file_reaches_the_store(cluster: &Cluster, file: FileEntry) {

@@ -8,7 +8,9 @@ use trunkline_model::{Chunk, Content, ObjectId, Seq};
 use trunkline_protocol::{ErrorCode, LandRequest, ObjectRequester};
 use trunkline_store::Config;
 
-use crate::contents::{assert_file_reaches_the_store, incompressible, land_large_file, writer};
+use crate::contents::{
+    assert_file_reaches_the_store, incompressible, naming, upload_large_file, writer,
+};
 use crate::harness::{Cluster, cat, request, until};
 
 fn store_folder(cluster: &Cluster) -> PathBuf {
@@ -117,8 +119,10 @@ async fn a_file_that_overflowed_into_staging_is_stored_for_good_and_not_sent_aga
     let mut cluster = Cluster::create(1, &[]).await;
     cluster.configs[0].limits.upload_backlog_bytes_max = 1 << 20;
     cluster.start_all().await;
-    let (_, file) = land_large_file(&cluster.client, "large").await.unwrap();
-    assert!(staged_count(&cluster) > 0);
+    let (staging, file) = upload_large_file(&cluster.client, "large").await.unwrap();
+    // Uploads that arrive together all fit, so a land that followed at once could name them first.
+    until(async || (staged_count(&cluster) > 0).then_some(())).await;
+    staging.land(Seq::ZERO, naming("large", file).stack).await.unwrap();
     assert_file_reaches_the_store(&cluster, file).await;
 
     cluster.stop_all().await;
