@@ -4,6 +4,12 @@ This is the one list of the bugs that tests, reviews and users have found, with 
 what fixed it. The newest come first. A bug that forced a design decision has one line here, and its
 story is in that decision.
 
+## Found by racing commands in a working copy
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After a `checkout --resume` was killed, no later one could bring the checkout back. Its files were still in the upper folder | Resuming removes overlayfs's work folder and makes it again, and failed if the folder was missing | Resuming first makes the folder | `races::` with the seed 15487096380157166636, and `outlive_the_cache` |
+
 ## Found by attacking drafts
 
 We found these by reading the code as a hostile token would ([journal](105-checking-drafts-independently.md)). The tests are in `review::hostile`, and each failed before its fix.

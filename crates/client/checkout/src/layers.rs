@@ -133,7 +133,8 @@ impl DormantCheckout {
     pub fn resume(self, supplier: &mut impl Supplier) -> Result<()> {
         // The work folder holds only scraps, and the mark with which a volatile overlay bars the next.
         let work = self.root.join(LAYERS).join(WORK);
-        remove::make_writable(&work).at(&work)?;
+        // An earlier resume may have been killed between removing that folder and making it again.
+        fs::create_dir_all(&work).and_then(|()| remove::make_writable(&work)).at(&work)?;
         if work.join("work/incompat/volatile").exists() {
             trunkline_working_copy::mark_untrusted(&upper(&self.root))?;
         }

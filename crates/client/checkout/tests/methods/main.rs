@@ -185,6 +185,12 @@ async fn outlive_the_cache(machine: &Machine, tree: &Tree, method: Method) {
     machine.resume(&root, tree).await.unwrap();
     assert!(read_tree(&root) == changed);
 
+    // A resume that is killed while it empties the work folder leaves no such folder.
+    rustix::mount::unmount(&root, rustix::mount::UnmountFlags::DETACH).unwrap();
+    fs::remove_dir_all(root.join(".trunkline/layers/work")).unwrap();
+    machine.resume(&root, tree).await.unwrap();
+    assert!(read_tree(&root) == changed);
+
     // `rm -rf` takes all but the mount, which must still be releasable.
     assert!(fs::remove_dir_all(&root).is_err());
     machine.release(root.clone(), true).unwrap();
