@@ -3,6 +3,7 @@
 ## What holds today
 
 - With links that carry 600 MB/s, the slowest jobs of `crowded` wait for their own machine's cores. With slower links they wait for the caches' network, and the remedy is more caches.
+- [A whole region](104-a-whole-region.md) of faster machines later met the target, with a p99 of 1.24 s.
 - After a restart, an owner that reads an object from its disk tells the standby to load that object too. The standby can then take over from memory.
 
 ## The problem
