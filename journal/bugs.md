@@ -50,6 +50,7 @@ We found these by reading the code as a hostile token would ([journal](105-check
 | A different request with a used retry id was answered 200 and did nothing. Schemathesis found it | The stored answer was looked up by the retry id alone | Its key now includes the request | `comments_form_threads_that_can_be_resolved` |
 | One token's flood of lands would have stopped all reviews on a node | Every request about a draft was refused while lands were queueing | Up to 16 such requests from other callers are still admitted | `drafts_give_way_to_queueing_lands_but_one_flood_does_not_stop_all_reviews` |
 | On a slow Garage, 51 of 110 saves and reads of drafts timed out, and the same contents were staged again and again | A save that timed out cancelled its puts, so each retry started over | The puts finish, and a retry finds them done | `a_save_that_timed_out_on_a_slow_store_…` |
+| On separate machines, with Garage far behind, 409 of 641 saves timed out | The row above, and a save's puts queued behind those of landed contents | Staging has a queue of its own. The run was not repeated | `staging_does_not_queue_behind_…` |
 
 ## Found while profiling a job
 

@@ -68,6 +68,8 @@ impl Area {
 pub struct BlobStore {
     reads: Arc<RequestPool>,
     writes: Arc<RequestPool>,
+    /// A writer waits for these, so they must not queue behind the backlog of landed contents.
+    staging_writes: Arc<RequestPool>,
     /// Multipart writes take many times longer. In the pool of plain writes they would look
     /// stalled, and be hedged.
     multipart_writes: Arc<RequestPool>,
@@ -123,6 +125,7 @@ impl BlobStore {
         BlobStore {
             reads: pool(backend.reads_max),
             writes: pool(backend.writes_max),
+            staging_writes: pool(backend.writes_max),
             multipart_writes: pool(backend.writes_max),
             circuit_breaker: Arc::new(CircuitBreaker::new()),
             folder: backend.folder.map(Arc::new),
@@ -147,7 +150,9 @@ impl BlobStore {
     }
 
     async fn put_in(&self, area: Area, object: &Object) -> Result<(), Error> {
-        self.write(&area.key(object.id()), object.packed()).await?;
+        let pool =
+            if matches!(area, Area::Permanent) { &self.writes } else { &self.staging_writes };
+        self.write(pool, &area.key(object.id()), object.packed()).await?;
         count_written(1, object.packed().len());
         Ok(())
     }
@@ -167,7 +172,7 @@ impl BlobStore {
     /// Durably replaces a named value. If the put is interrupted, either the old or the new value
     /// remains.
     pub async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        self.write(name, &bytes).await
+        self.write(&self.writes, name, &bytes).await
     }
 
     /// Stores many objects. After an error, any of them may or may not have been stored.
@@ -192,13 +197,13 @@ impl BlobStore {
 
     /// Writes one key. Large values use a multipart upload, because on some stores an interrupted
     /// plain put deletes the existing value.
-    async fn write(&self, key: &str, bytes: &Bytes) -> Result<(), Error> {
+    async fn write(&self, pool: &RequestPool, key: &str, bytes: &Bytes) -> Result<(), Error> {
         let key = &Path::from(key);
         if bytes.len() <= self.plain_put_bytes_max {
             let put = |store: Arc<dyn ObjectStore>| async move {
                 store.put(key, bytes.clone().into()).await
             };
-            return self.writes.call(put).await.map(drop);
+            return pool.call(put).await.map(drop);
         }
         let upload = |store: Arc<dyn ObjectStore>| async move {
             // The upload is never aborted, even after an error, because that could delete a

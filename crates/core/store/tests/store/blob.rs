@@ -1,6 +1,11 @@
 use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
 
-use trunkline_store::{BlobStore, Config, Error};
+use futures::future::join_all;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use trunkline_store::{BlobStore, Config, Error, S3Config};
 
 use crate::object;
 
@@ -68,4 +73,22 @@ async fn a_folder_that_has_gone_takes_nothing_until_it_is_back() {
     fs::rename(&away, &blobs).unwrap();
     store.put_all(vec![object(1)]).await.unwrap();
     assert!(store.get(object(1).id()).await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn staging_does_not_queue_behind_a_backlog_of_landed_objects() {
+    let slow =
+        ThrottleConfig { wait_put_per_call: Duration::from_millis(100), ..Default::default() };
+    let store = BlobStore::behind(vec![Arc::new(ThrottledStore::new(InMemory::new(), slow))]);
+    let landed = Vec::from_iter((0..4 * S3Config::default_requests_max()).map(object));
+    // The clock is paused, so this sleep ends only once every other put is queued.
+    let stage = async {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        store.stage_all(1, vec![object(0)]).await
+    };
+    tokio::select! {
+        biased;
+        _ = join_all(landed.iter().map(|object| store.put(object))) => panic!("staging came last"),
+        staged = stage => staged.unwrap(),
+    }
 }
