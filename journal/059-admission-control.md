@@ -11,11 +11,11 @@ This decision supersedes the journal's earlier pages on fair shares without queu
 - A caller's memory also has [one bound over all pools](087-one-memory-bound-for-a-caller.md).
 - An admitted request waits up to 2 s in a fair queue. A caller that already has its maximum of open requests is refused at once.
 - A node decides from its own pools. No signal about load passes between nodes.
-- Work that no caller waits for has the lowest priority. While a node refuses lands, or its lands wait over 100 ms, a cache stops prefetching that caller's lands and
+- Work that no caller waits for has the lowest priority. While a node refuses lands, or its lands wait over 1 s, a cache stops prefetching that caller's lands and
   stops deriving trees, and the leader stops copying to the blob store until the backlog reaches an eighth of its limit.
 - The cluster withstands all ten attacks of `trunkline-faults attacks` ([report](../reports/attacks.txt)).
-- **The overload target is missed.** When offered ten times its best land rate, the cluster should keep 80% of that rate. [A later decision](073-a-short-queue-of-lands.md)
-  shortened the queue of lands, and has the current figures.
+- **The overload target is met only in some runs.** When offered ten times its best land rate, the cluster should keep 80% of that rate. [A later decision](074-busy-is-not-overloaded.md)
+  has the current rule for background work, and the current figures.
 - The land rate against 914f062 is now the subject of [a later decision](072-batching-proposals-and-fewer-wake-ups.md).
 
 ## The problem

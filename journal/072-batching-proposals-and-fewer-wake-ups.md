@@ -5,9 +5,9 @@
 - The leader gives Raft at most two batches of proposals at a time. Later proposals collect for at most 10 ms, or until they have 256 KiB.
 - A background job that waits for the replicated state is woken only when its condition holds. The applying thread tests the condition.
 - All requests that wait for one node share one task that probes that node.
-- The standard burst's p99 and the best land rate are within a tenth of 914f062 ([report](../reports/against-914f062.md)).
-- **A loss remains.** On three shared cores, 256 writers that wait land 32% fewer changes than at 914f062, and 1,024 writers land 22% fewer.
-  At 3,000 lands a second the median land takes 8.8 ms instead of 7.0 ms. See [what remains](#what-remains).
+- [A later change](074-busy-is-not-overloaded.md) checks small lands in batches. The rates with 256 and 1,024 waiting writers are now level with 914f062 ([report](../reports/against-914f062.md)).
+- **A loss of latency remains.** At 3,000 lands a second the median land takes 8.2 to 13.3 ms, against 6.7 and 6.8 ms in the undisturbed runs of 914f062.
+  The last section, [what remains](#what-remains), describes the state before that later change.
 
 ## The problem
 

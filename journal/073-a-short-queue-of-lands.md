@@ -2,10 +2,10 @@
 
 ## What holds today
 
-- While a caller's lands wait long, a node lowers that caller's limit on open lands, so that they wait for about 500 ms. The excess is refused on arrival.
-- A regional cache stops prefetching only the lands of a caller whose lands it refuses or keeps waiting.
-- Under ten times the best load, every answer came within 5 s in all four runs of this design. The slowest took 4.58 s.
-- **The target of keeping 80% of the best rate is still missed.** None of those four runs met it in both floods ([report](../reports/against-914f062.md#the-best-rate-and-overload)).
+- While a caller overloads a node, the node lowers that caller's limit on open lands, so that they wait for about 500 ms. The excess is refused on arrival.
+- A regional cache stops prefetching only the lands of a caller that overloads it.
+- [A later decision](074-busy-is-not-overloaded.md) changed what counts as overload, and moved the whole queue to the leader. It has the current figures.
+- The design below met the 5 s for an answer in all four runs, and the 80% in none ([report](../reports/against-914f062.md#the-best-rate-and-overload-at-f48fe66)).
 
 ## The problem
 

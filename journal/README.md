@@ -100,6 +100,7 @@ section "What holds today", and leave the rest.
 | 59 | [Admission control: charging every request to its caller](059-admission-control.md) |
 | 72 | [The cost of a small land: batching proposals, and fewer wake-ups](072-batching-proposals-and-fewer-wake-ups.md) |
 | 73 | [Overload: a short queue of lands, and why the rate still misses its target](073-a-short-queue-of-lands.md) |
+| 74 | [A busy node is not overloaded, and small lands are checked in batches](074-busy-is-not-overloaded.md) |
 | 71 | [A second round of attacks: charging for what a read returns](071-a-second-round-of-attacks.md) |
 | 87 | [One bound on a caller's memory, and why floods of watches starved other clients](087-one-memory-bound-for-a-caller.md) |
 
