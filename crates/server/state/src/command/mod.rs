@@ -30,7 +30,7 @@ use crate::{BatchNumber, UploadNumber};
 /// Raise this constant when you add a command, add a field that affects a command's outcome, or
 /// change what a command writes. A new field of a row must stay absent below the new level, because
 /// replicas compare digests of the bytes that they write.
-pub const FEATURE_LEVEL: u32 = 2;
+pub const FEATURE_LEVEL: u32 = 3;
 
 /// From this level on, every replica looks for contents in the blob store's staging area.
 pub const STAGING_FEATURE_LEVEL: u32 = 2;
@@ -40,6 +40,10 @@ pub const DRAFTS_FEATURE_LEVEL: u32 = 2;
 
 /// From this level on, the state lists the tokens that are created.
 pub const TOKEN_LIST_FEATURE_LEVEL: u32 = 2;
+
+/// From this level on, the state applies stricter rules to drafts, and numbers their versions so that
+/// no number is used again after a loss of data. Entries from before this level replay as they did.
+pub const STRICT_RULES_FEATURE_LEVEL: u32 = 3;
 
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
