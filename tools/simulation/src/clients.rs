@@ -1,8 +1,10 @@
 //! Writers and readers, and the record of all that they send and get back.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -102,6 +104,8 @@ pub(crate) struct Clients {
     pub targets: Vec<usize>,
     pub is_winding_down: bool,
     pub slowest_answer: Duration,
+    /// The sum of all jumps of the hosts' clocks.
+    pub clock_jumps: Arc<Mutex<Duration>>,
 }
 
 impl Clients {
@@ -152,7 +156,8 @@ impl Clients {
                 _ => Delivery::Riding,
             };
             let request = requests::request(index, &self.record.lands[index], delivery);
-            host.spawn(|process| requests::land(process.replica.clone(), request, delivery))
+            let jumps = self.clock_jumps.clone();
+            host.spawn(|process| requests::land(process.replica.clone(), request, delivery, jumps))
         } else if let Some((index, seq)) = self.recent(random).filter(|_| number >= WRITER_COUNT) {
             let own = self.record.lands[index].changes[0].path.clone();
             let path = if random.random() { own } else { path(random.random_range(0..FILE_COUNT)) };

@@ -190,12 +190,7 @@ fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> boo
             (world.options.replicas..world.hosts.len()).for_each(|spare| world.start(spare));
         }
         Fault::Pause => world.set_paused(host, true),
-        Fault::ClockJump => {
-            let process = world.hosts[host].process.as_mut();
-            process
-                .into_iter()
-                .for_each(|process| process.unseen += Duration::from_millis(time_ms * 100));
-        }
+        Fault::ClockJump => world.jump_clock(host, Duration::from_millis(time_ms * 100)),
         Fault::Partition => world.cut(&[&others[..some], &[host]].concat(), &others[some..]),
         Fault::PartialPartition => world.cut(&[host], &others[some + 1..]),
         Fault::OneWayPartition if coin => world.cut_one_way(&[host], &others[some..]),

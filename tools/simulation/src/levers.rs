@@ -99,6 +99,14 @@ impl World {
         }
     }
 
+    /// Moves a running process's clock forward.
+    pub fn jump_clock(&mut self, host: usize, jump: Duration) {
+        if let Some(process) = &mut self.hosts[host].process {
+            process.unseen += jump;
+            *self.clients.clock_jumps.lock() += jump;
+        }
+    }
+
     /// Holds up all that `senders` send to `receivers`.
     pub fn cut_one_way(&mut self, senders: &[usize], receivers: &[usize]) {
         let pairs = senders.iter().flat_map(|from| receivers.iter().map(move |to| (*from, *to)));

@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use trunkline_admission::Budget;
 use trunkline_auth::VerifiedToken;
@@ -23,7 +24,8 @@ use crate::clients::{Land, Verdict};
 pub(crate) const UPLOAD_KEEP: Duration = Duration::from_secs(1);
 
 /// Every ordinary client uses this token.
-static ADMIN: LazyLock<RequestContext> = LazyLock::new(|| context_of("ada", Role::Admin, None));
+pub(crate) static ADMIN: LazyLock<RequestContext> =
+    LazyLock::new(|| context_of("ada", Role::Admin, None));
 
 pub(crate) fn context_of(name: &str, role: Role, acts_for: Option<&str>) -> RequestContext {
     let grant =
@@ -86,10 +88,18 @@ pub(crate) fn request(index: usize, land: &Land, delivery: Delivery) -> LandRequ
     }
 }
 
-pub(crate) async fn land(replica: Replica, mut request: LandRequest, delivery: Delivery) -> Answer {
-    let start = Instant::now();
-    let may_have_expired =
-        || matches!(delivery, Delivery::Uploaded(_)) && start.elapsed() >= UPLOAD_KEEP;
+pub(crate) async fn land(
+    replica: Replica,
+    mut request: LandRequest,
+    delivery: Delivery,
+    clock_jumps: Arc<Mutex<Duration>>,
+) -> Answer {
+    let (start, earlier_jumps) = (Instant::now(), *clock_jumps.lock());
+    // Uploads expire by the leader's clock, which may have jumped ahead of this replica's.
+    let may_have_expired = || {
+        let elapsed_max = start.elapsed() + (*clock_jumps.lock() - earlier_jumps);
+        matches!(delivery, Delivery::Uploaded(_)) && elapsed_max >= UPLOAD_KEEP
+    };
     let verdict = async {
         if let Delivery::Uploaded(pause) = delivery {
             replica.upload(&ADMIN, std::mem::take(&mut request.objects)).await?;

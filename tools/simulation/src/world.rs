@@ -7,17 +7,20 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tokio::sync::oneshot::Receiver;
 use tokio::sync::oneshot::error::TryRecvError;
 use trunkline_consensus::{Config, Consensus, Member, MemberStatus, Role, Status};
-use trunkline_replica::Limits;
-use trunkline_replica::State;
+use trunkline_replica::{Limits, Replica, State};
+use trunkline_repo::RequestContext;
 use trunkline_state::StateInfo;
+use trunkline_store::BlobStore;
 
 use crate::check::{self, Violation};
 use crate::clients::{Clients, Land, Verdict};
 use crate::disk::Disk;
 use crate::host::Host;
 use crate::network::Network;
+use crate::requests::ADMIN;
 use crate::reviews::{self, Reviewers};
 use crate::store::{Store, StoreHealth};
 
@@ -198,12 +201,30 @@ impl World {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let mut outcome = self.hosts[host].call(request);
+        let outcome = self.hosts[host].call(request);
+        self.wait_for(outcome)
+    }
+
+    /// Starts a request of an administrator on a replica, with a connection to the blob store.
+    pub fn send<F>(
+        &self,
+        host: usize,
+        request: impl FnOnce(Replica, RequestContext, BlobStore) -> F,
+    ) -> Receiver<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let store = self.store.connect();
+        self.hosts[host].spawn(|process| request(process.replica.clone(), ADMIN.clone(), store))
+    }
+
+    /// Lets time pass until a request has its outcome.
+    pub fn wait_for<T>(&mut self, mut outcome: Receiver<T>) -> T {
         loop {
             match outcome.try_recv() {
                 Ok(outcome) => return outcome,
                 Err(TryRecvError::Empty) => self.step(),
-                Err(TryRecvError::Closed) => panic!("host {host} is down"),
+                Err(TryRecvError::Closed) => panic!("the request's host is down"),
             }
         }
     }

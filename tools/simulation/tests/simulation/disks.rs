@@ -1,7 +1,10 @@
 //! Damaged, diverged, full and slow disks.
 
 use trunkline_consensus::Role;
-use trunkline_simulation::{Image, Options, World};
+use trunkline_model::{Change, ChangeId, Changes, Mode, Seq, pack_content};
+use trunkline_protocol::{LandRequest, NewChangeset};
+use trunkline_repo::WriteService;
+use trunkline_simulation::{Image, Options, StoreHealth, World};
 
 use crate::{Outcome, assert_lands, assert_no_lands, busy_cluster, cluster};
 
@@ -60,6 +63,34 @@ fn a_full_disk_acknowledges_nothing_and_returns_by_itself() -> Outcome {
     world.set_disk_full(first, true);
     assert_no_lands(&mut world);
     world.finish()
+}
+
+/// The land confirms its base, and then waits for the blob store while the state goes back.
+#[test]
+fn a_base_is_not_refused_by_a_state_that_went_back_during_the_land() -> Outcome {
+    let (mut world, [_, follower, _]) = cluster()?;
+    let (file, objects) = pack_content(b"only the blob store has this", Mode::File);
+    let put = world.send(follower, |_, _, store| async move { store.put_all(objects).await });
+    world.wait_for(put).unwrap();
+    world.set_store(StoreHealth::Silent);
+    let base = world.head(follower);
+    let changeset = NewChangeset {
+        change_id: ChangeId::new("waiting").unwrap(),
+        message: "Wait for the blob store".into(),
+        authorship: None,
+        changes: Changes::new(vec![Change::write("new".parse().unwrap(), file)]).unwrap(),
+        git_commit: None,
+    };
+    let request = LandRequest { base: Seq(base), stack: vec![changeset], ..Default::default() };
+    let verdict = world
+        .send(follower, |replica, admin, _| async move { replica.land(&admin, request).await });
+    world.run_for_ms(100);
+    world.set_disk_full(follower, true);
+    world.run_until("the state goes back", |world| world.head(follower) < base)?;
+    world.set_store(StoreHealth::Up);
+    let error = world.wait_for(verdict).unwrap_err();
+    assert!(error.is_retryable(), "{error}");
+    Ok(())
 }
 
 #[test]

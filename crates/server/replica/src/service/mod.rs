@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use quick_cache::sync::Cache;
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::task::JoinSet;
@@ -177,6 +178,27 @@ impl Replica {
         Err(Error::unavailable(format!("{} is waiting for {awaited}; try another node", self.name)))
     }
 
+    /// Runs a request, and discards its answer if the state was opened again meanwhile.
+    ///
+    /// After a disk's failure, the state goes back to its last flush. A request that had confirmed
+    /// a newer state would then report that acknowledged lands, contents and drafts do not exist.
+    /// Every request runs inside this function, and checks there that the replica is ready.
+    fn on_one_state<T>(
+        &self,
+        request: impl Future<Output = Result<T>>,
+    ) -> impl Future<Output = Result<T>> {
+        let open_count = self.state.open_count();
+        Box::pin(request).map(move |answer| self.check_not_reopened(open_count).and(answer))
+    }
+
+    fn check_not_reopened(&self, open_count: u64) -> Result<()> {
+        if self.state.open_count() == open_count {
+            return Ok(());
+        }
+        let name = &self.name;
+        Err(Error::unavailable(format!("{name} reopened its data during the request; try again")))
+    }
+
     /// Waits until the head is at least `min`, and returns the head.
     async fn reach(&self, min: Seq) -> Result<Seq> {
         self.check_ready()?;
@@ -290,14 +312,17 @@ impl ReadService for Replica {
     }
 
     async fn head(&self, _: &RequestContext, min: Seq, freshness: Freshness) -> Result<Seq> {
-        if freshness == Freshness::Confirmed {
-            self.confirm().await?;
-        }
-        self.reach(min).await
+        self.on_one_state(async {
+            if freshness == Freshness::Confirmed {
+                self.confirm().await?;
+            }
+            self.reach(min).await
+        })
+        .await
     }
 
     async fn view(&self, context: &RequestContext, at: Seq) -> Result<HeldView> {
-        views::view(self, &context.budget, at).await
+        self.on_one_state(views::view(self, &context.budget, at)).await
     }
 
     async fn draft_overlay(
@@ -305,7 +330,7 @@ impl ReadService for Replica {
         context: &RequestContext,
         number: VersionNumber,
     ) -> Result<DraftOverlay> {
-        views::draft_overlay(self, &context.budget, number).await
+        self.on_one_state(views::draft_overlay(self, &context.budget, number)).await
     }
 
     async fn trees(
@@ -313,7 +338,7 @@ impl ReadService for Replica {
         context: &RequestContext,
         ids: Vec<TreeId>,
     ) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
-        views::trees(self, &context.budget, ids).await
+        self.on_one_state(views::trees(self, &context.budget, ids)).await
     }
 
     fn objects(
@@ -326,7 +351,7 @@ impl ReadService for Replica {
     }
 
     async fn log(&self, context: &RequestContext, request: LogRequest) -> Result<Vec<Summary>> {
-        history::log(self, &context.budget, request).await
+        self.on_one_state(history::log(self, &context.budget, request)).await
     }
 
     async fn path_revisions(
@@ -334,7 +359,7 @@ impl ReadService for Replica {
         context: &RequestContext,
         request: LogRequest,
     ) -> Result<Vec<PathRevision>> {
-        history::revisions(self, &context.budget, request).await
+        self.on_one_state(history::revisions(self, &context.budget, request)).await
     }
 
     async fn changes(
@@ -343,7 +368,7 @@ impl ReadService for Replica {
         seq: Seq,
         after: RepoPath,
     ) -> Result<Page<Change, RepoPath>> {
-        history::changes(self, &context.budget, seq, after).await
+        self.on_one_state(history::changes(self, &context.budget, seq, after)).await
     }
 
     async fn find_change(
@@ -352,16 +377,19 @@ impl ReadService for Replica {
         id: ChangeId,
         freshness: Freshness,
     ) -> Result<Option<Seq>> {
-        self.check_ready()?;
         let find = |id| {
             self.compute(&context.budget, move |_, live| find_change(live, &id).map_err(disk_error))
         };
-        // A landed change keeps its trunk number for ever, so only "not found" needs a quorum.
-        match find(id.clone()).await? {
-            None if freshness == Freshness::Confirmed => self.confirm().await?,
-            known => return Ok(known),
-        }
-        find(id).await
+        self.on_one_state(async {
+            self.check_ready()?;
+            // A landed change keeps its trunk number for ever, so only "not found" needs a quorum.
+            match find(id.clone()).await? {
+                None if freshness == Freshness::Confirmed => self.confirm().await?,
+                known => return Ok(known),
+            }
+            find(id).await
+        })
+        .await
     }
 
     fn feed(&self, context: &RequestContext, from: Seq) -> Stream<FeedEvent> {
@@ -376,11 +404,11 @@ impl WriteService for Replica {
         context: &RequestContext,
         blobs: Vec<Chunk>,
     ) -> Result<Vec<ObjectId>> {
-        uploads::missing_blobs(self, context, blobs).await
+        self.on_one_state(uploads::missing_blobs(self, context, blobs)).await
     }
 
     async fn upload(&self, context: &RequestContext, objects: Vec<PackedObject>) -> Result<()> {
-        uploads::upload(self, context, objects).await
+        self.on_one_state(uploads::upload(self, context, objects)).await
     }
 
     async fn missing_draft_blobs(
@@ -388,7 +416,7 @@ impl WriteService for Replica {
         context: &RequestContext,
         blobs: Vec<Chunk>,
     ) -> Result<Vec<ObjectId>> {
-        staging::missing_blobs(self, context, blobs).await
+        self.on_one_state(staging::missing_blobs(self, context, blobs)).await
     }
 
     async fn upload_for_draft(
@@ -396,17 +424,17 @@ impl WriteService for Replica {
         context: &RequestContext,
         objects: Vec<PackedObject>,
     ) -> Result<()> {
-        staging::upload(self, context, objects).await
+        self.on_one_state(staging::upload(self, context, objects)).await
     }
 
     async fn land(&self, context: &RequestContext, request: LandRequest) -> Result<Seq> {
-        land::land(self, context, request, Vec::new()).await
+        self.on_one_state(land::land(self, context, request, Vec::new())).await
     }
 }
 
 #[async_trait]
 impl AdminService for Replica {
     async fn admin(&self, context: &RequestContext, request: AdminRequest) -> Result<AdminReply> {
-        admin::admin(self, context, request).await
+        self.on_one_state(admin::admin(self, context, request)).await
     }
 }

@@ -44,6 +44,8 @@ const LOCAL_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
 struct Search {
     replica: Replica,
     context: RequestContext,
+    /// The state's open count when the search began.
+    open_count: u64,
     is_local_only: bool,
     includes_staged: bool,
     /// The memory reserved for the batch that was returned last.
@@ -67,6 +69,7 @@ pub(super) fn objects(
     requester: ObjectRequester,
 ) -> Stream<Vec<PackedObject>> {
     let search = Search {
+        open_count: replica.state.open_count(),
         replica,
         context,
         is_local_only: requester == ObjectRequester::LocalOnly,
@@ -95,6 +98,7 @@ impl Search {
     /// returned before any error, unless `LACKING_MAX` objects are missing.
     async fn step(&mut self) -> Result<Option<Vec<Object>>> {
         self.replica.check_ready()?;
+        self.replica.check_not_reopened(self.open_count)?;
         self.batch_memory = None;
         if !self.unseen.is_empty() {
             self.batch_memory = Some(self.context.budget.reserve(BATCH_BYTES).await?);

@@ -16,6 +16,7 @@ mod tests;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use async_trait::async_trait;
@@ -77,6 +78,7 @@ struct Shared {
     live: RwLock<Option<Arc<LiveState>>>,
     /// Held while `live` is being opened or replaced.
     opening: Mutex<()>,
+    open_count: AtomicU64,
     progress: watch::Sender<Progress>,
     waiters: Mutex<Vec<Waiter>>,
     flush_wanted: Notify,
@@ -97,6 +99,7 @@ impl State {
             threads,
             live: RwLock::default(),
             opening: Mutex::default(),
+            open_count: AtomicU64::new(0),
             progress: watch::Sender::default(),
             waiters: Mutex::default(),
             flush_wanted: Notify::new(),
@@ -135,6 +138,11 @@ impl State {
     /// Whether a read or a flush has failed. The log learns of that when it next applies a batch.
     pub(crate) fn has_failed(&self) -> bool {
         self.live().is_ok_and(|live| live.check().is_err())
+    }
+
+    /// How often the state has been opened or replaced. At any other time it only moves forward.
+    pub(crate) fn open_count(&self) -> u64 {
+        self.0.open_count.load(Ordering::SeqCst)
     }
 
     pub(crate) fn generation(&self) -> u64 {
@@ -259,6 +267,8 @@ impl State {
             generation: live.database.generation(),
         };
         let live = Arc::new(live);
+        // The count rises first, so that whoever has read the new state also sees the new count.
+        self.0.open_count.fetch_add(1, Ordering::SeqCst);
         let replaced = self.0.live.write().replace(live.clone());
         self.announce(progress);
         if let Some(replaced) = replaced {

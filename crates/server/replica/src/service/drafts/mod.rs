@@ -53,29 +53,37 @@ impl DraftService for Replica {
         context: &RequestContext,
         request: SaveRequest,
     ) -> Result<Vec<VersionNumber>> {
-        self.begin_draft_write(context).await?;
-        save::save(self, context, request).await
+        self.on_one_state(async {
+            self.begin_draft_write(context).await?;
+            save::save(self, context, request).await
+        })
+        .await
     }
 
     async fn update_draft(&self, context: &RequestContext, update: DraftUpdate) -> Result<Draft> {
-        self.begin_draft_write(context).await?;
-        let DraftUpdate { id, retry_id, action } = update;
-        // A caller who reuses a retry id for another request must not be told that it took effect.
-        let retry_id = retry_id.step(codec::encode(&action));
-        if find_receipt(self, context, &id, retry_id).await?.is_none() {
-            match action {
-                DraftAction::Review(new) => review::review(self, context, &id, retry_id, new).await,
-                DraftAction::Check(result) => {
-                    review::check(self, context, &id, retry_id, result).await
-                }
-                DraftAction::Rebase => rebase::rebase(self, context, &id, retry_id).await,
-                DraftAction::Abandon => review::abandon(self, context, &id, retry_id).await,
-                DraftAction::CancelSubmit => {
-                    review::cancel_submit(self, context, &id, retry_id).await
-                }
-            }?;
-        }
-        read::draft(self, context, id).await
+        self.on_one_state(async {
+            self.begin_draft_write(context).await?;
+            let DraftUpdate { id, retry_id, action } = update;
+            // A caller who reuses a retry id for another request must not be told that it took effect.
+            let retry_id = retry_id.step(codec::encode(&action));
+            if find_receipt(self, context, &id, retry_id).await?.is_none() {
+                match action {
+                    DraftAction::Review(new) => {
+                        review::review(self, context, &id, retry_id, new).await
+                    }
+                    DraftAction::Check(result) => {
+                        review::check(self, context, &id, retry_id, result).await
+                    }
+                    DraftAction::Rebase => rebase::rebase(self, context, &id, retry_id).await,
+                    DraftAction::Abandon => review::abandon(self, context, &id, retry_id).await,
+                    DraftAction::CancelSubmit => {
+                        review::cancel_submit(self, context, &id, retry_id).await
+                    }
+                }?;
+            }
+            read::draft(self, context, id).await
+        })
+        .await
     }
 
     async fn submit_draft(
@@ -83,18 +91,27 @@ impl DraftService for Replica {
         context: &RequestContext,
         request: SubmitRequest,
     ) -> Result<Submitted> {
-        self.begin_draft_write(context).await?;
-        submit::submit(self, context, request).await
+        self.on_one_state(async {
+            self.begin_draft_write(context).await?;
+            submit::submit(self, context, request).await
+        })
+        .await
     }
 
     async fn draft(&self, context: &RequestContext, id: ChangeId) -> Result<Draft> {
-        self.confirm().await?;
-        read::draft(self, context, id).await
+        self.on_one_state(async {
+            self.confirm().await?;
+            read::draft(self, context, id).await
+        })
+        .await
     }
 
     async fn list_drafts(&self, context: &RequestContext, query: DraftQuery) -> Result<DraftPage> {
-        self.confirm().await?;
-        read::list(self, context, query).await
+        self.on_one_state(async {
+            self.confirm().await?;
+            read::list(self, context, query).await
+        })
+        .await
     }
 
     async fn draft_version(
@@ -102,7 +119,7 @@ impl DraftService for Replica {
         context: &RequestContext,
         number: VersionNumber,
     ) -> Result<DraftVersion> {
-        read::version(self, context, number).await
+        self.on_one_state(read::version(self, context, number)).await
     }
 
     async fn draft_changes(
@@ -111,7 +128,7 @@ impl DraftService for Replica {
         number: VersionNumber,
         after: RepoPath,
     ) -> Result<Page<DraftChange, RepoPath>> {
-        read::changes(self, context, number, after).await
+        self.on_one_state(read::changes(self, context, number, after)).await
     }
 
     async fn draft_events(
@@ -119,7 +136,7 @@ impl DraftService for Replica {
         context: &RequestContext,
         from: Option<EventNumber>,
     ) -> Result<DraftEvents> {
-        read::events(self, context, from).await
+        self.on_one_state(read::events(self, context, from)).await
     }
 }
 

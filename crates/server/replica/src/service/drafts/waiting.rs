@@ -178,7 +178,7 @@ async fn read_events(
 /// Lands a waiting draft, or cancels its submit if the draft can never land as it is. If the draft
 /// goes on waiting, the result lists the drafts of its stack.
 async fn try_to_land(replica: &Replica, id: &ChangeId) -> Result<Vec<ChangeId>> {
-    let own_id = id.clone();
+    let (own_id, open_count) = (id.clone(), replica.state.open_count());
     let record =
         replica.compute(&Budget::unlimited(), move |_, live| read_record(live, &own_id)).await?;
     let Some(waiting) = record.waiting else { return Ok(Vec::new()) };
@@ -200,6 +200,7 @@ async fn try_to_land(replica: &Replica, id: &ChangeId) -> Result<Vec<ChangeId>> 
         Err(error) if error.is_retryable() => return Err(error),
         Err(error) => format!("{:.1000}", error.message),
     };
+    replica.check_not_reopened(open_count)?;
     // The submitter's token may be the very reason, so the server acts without it.
     let command = DraftCommand {
         token: None,
