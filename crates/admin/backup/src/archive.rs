@@ -3,7 +3,6 @@
 use std::io::Write;
 
 use futures::TryStreamExt;
-use serde::{Deserialize, Serialize};
 use trunkline_client::Client;
 use trunkline_model::{Changeset, Content, EventNumber, FileEntry, Mode, Seq, codec, pack_content};
 use trunkline_protocol::{Freshness, ObjectRequester};
@@ -12,71 +11,39 @@ use trunkline_store::BlobStore;
 
 use crate::chain::{ChainEnd, next_batch};
 use crate::contents::{ObjectSource, StoreArea, copy, files_of};
-use crate::drafts::{self, DraftIndex, DraftSegment, DraftsEnd};
+use crate::draft_copier::DraftCopier;
+use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::history_file::HistoryWriter;
+use crate::index::{FORMAT_WITHOUT_DRAFTS, Index, Segment};
 use crate::{BackupError, OnProgress, ProgressCounter, format_1};
-
-/// The newest format that this program writes. It also reads every earlier one.
-///
-/// Unknown fields in the index and in changesets are skipped, so only a change that older programs
-/// must not ignore needs a new number.
-pub(crate) const FORMAT: u32 = 3;
-/// Format 3 only adds drafts. A backup without them keeps this format, so that older programs can
-/// still use it.
-const FORMAT_WITHOUT_DRAFTS: u32 = 2;
-
-/// The index is the only file of a backup that ever changes. It is replaced only after everything
-/// that it names is durable, so an interrupted run leaves a complete backup of an earlier number.
-#[derive(Serialize, Deserialize)]
-struct Index {
-    format: u32,
-    segments: Vec<Segment>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    drafts: Option<DraftIndex>,
-}
-
-/// A run of changesets, stored like a file's content.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Segment {
-    pub(crate) through: ChainEnd,
-    changesets: FileEntry,
-    /// The format in which the changesets are encoded. A backup that an older program began keeps
-    /// that program's segments.
-    #[serde(default = "format_1::number")]
-    format: u32,
-}
 
 /// Everything that landed up to one number, and the drafts as they were then.
 pub struct Backup {
     pub(crate) store: BlobStore,
-    pub(crate) segments: Vec<Segment>,
-    pub(crate) drafts: DraftIndex,
+    pub(crate) index: Index,
+    /// What is wrong with one of the index's two copies, if the other had to serve.
+    pub(crate) index_damage: Option<String>,
 }
 
 impl Backup {
-    /// The name of the index file, which marks a folder as a backup.
+    /// The name of the index file that every version reads.
     pub const INDEX: &str = "backup.json";
+    /// The name of the folder that holds the indexes which are never overwritten.
+    pub const INDEX_FOLDER: &str = "index";
 
     /// Opens the backup in this store.
     pub async fn open(store: BlobStore) -> Result<Self, BackupError> {
-        let text = store.get_named(Self::INDEX).await?.ok_or(BackupError::NoBackup)?;
-        let damaged = |cause| BackupError::Damaged(format!("{} is damaged: {cause}", Self::INDEX));
-        let index: serde_json::Value = serde_json::from_slice(&text).map_err(damaged)?;
-        match u32::deserialize(&index["format"]).map_err(damaged)? {
-            1..=FORMAT => {
-                let Index { segments, drafts, .. } = Index::deserialize(index).map_err(damaged)?;
-                Ok(Backup { store, segments, drafts: drafts.unwrap_or_default() })
-            }
-            other => Err(BackupError::Format(other)),
-        }
+        let (index, index_damage) = Index::load(&store).await?;
+        Ok(Backup { store, index, index_damage })
     }
 
     /// Like [`Self::open`], but starts an empty backup if there is none.
     pub async fn open_or_create(store: BlobStore) -> Result<Self, BackupError> {
         match Backup::open(store.clone()).await {
             Err(BackupError::NoBackup) => {
-                let backup = Backup { store, segments: Vec::new(), drafts: DraftIndex::default() };
-                backup.save_index().await.map(|()| backup)
+                let index = Index::default();
+                index.save(&store).await?;
+                Ok(Backup { store, index, index_damage: None })
             }
             opened => opened,
         }
@@ -84,19 +51,21 @@ impl Backup {
 
     /// The newest trunk number that the backup holds.
     pub fn seq(&self) -> Seq {
-        self.tip().seq
+        self.index.tip().seq
     }
 
     /// How many events of drafts the backup holds.
     pub fn draft_event_count(&self) -> u64 {
-        self.drafts.last_event()
+        self.index.drafts.last_event()
     }
 
-    fn tip(&self) -> ChainEnd {
-        self.segments.last().map_or(ChainEnd::ROOT, |segment| segment.through)
+    /// Names the files of drafts that the backup lacks, because the cluster had lost their contents.
+    pub fn lost_draft_files(&self) -> Vec<String> {
+        self.index.drafts.lost.iter().map(|lost| lost.name.clone()).collect()
     }
 
     /// Adds every land and every event of a draft that was acknowledged before the call, and says how many objects it copied.
+    /// The caller must then report [`Self::lost_draft_files`].
     ///
     /// Histories are compared by hash and not by trunk id, so a cluster that was restored from this
     /// backup can go on with it.
@@ -105,73 +74,61 @@ impl Backup {
         client: &Client,
         on_progress: OnProgress<'_>,
     ) -> Result<u64, BackupError> {
-        let (head, start) = (client.head(Freshness::Confirmed).await?, self.tip());
+        // Another run that gets further than this one reads its week after this run has read the
+        // head. So no index that can win needs the contents that had expired by this earlier week.
+        let week_before_head = DraftsEnd::of_cluster(client).await?.week;
+        let (head, start) = (client.head(Freshness::Confirmed).await?, self.index.tip());
         if start.seq > head || ChainEnd::of_cluster(client, start.seq).await? != start {
             return Err(BackupError::OtherHistory(start.seq));
         }
         let drafts_end = DraftsEnd::of_cluster(client).await?;
         self.check_same_drafts(client, drafts_end).await?;
+        self.index.drafts.week = drafts_end.week;
+
         let source = ObjectSource::Cluster(client, ObjectRequester::Client);
         let (mut tip, progress) = (start, ProgressCounter::new(head.0 - start.seq.0, on_progress));
+        let on_object = || progress.add_object();
+        let drafts = DraftCopier { client, store: &self.store, on_object: &on_object };
+        drafts.retry_lost(&mut self.index.drafts).await?;
+        while drafts.add_batch(&mut self.index.drafts, drafts_end, tip.seq).await? {
+            self.index.save(&self.store).await?;
+        }
         while tip.seq < head {
             let run = next_batch(client, &mut tip, head).await?;
-            copy(&files_of(&run), source, StoreArea::permanent(&self.store), &|| {
-                progress.add_object()
-            })
-            .await?;
+            copy(&files_of(&run), source, StoreArea::permanent(&self.store), &on_object).await?;
             let (changesets, objects) = pack_content(&codec::encode(&run), Mode::File);
             self.store.put_all(objects).await?;
-            self.segments.push(Segment { through: tip, changesets, format: FORMAT_WITHOUT_DRAFTS });
-            self.save_index().await?;
+            // An index with a land but without its event would show the landed draft as open.
+            while drafts.add_batch(&mut self.index.drafts, drafts_end, tip.seq).await? {}
+            let segment = Segment { through: tip, changesets, format: FORMAT_WITHOUT_DRAFTS };
+            self.index.segments.push(segment);
+            if tip.seq < head {
+                self.index.save(&self.store).await?;
+            }
             progress.add_lands(run.len());
         }
-        self.update_drafts(client, drafts_end, &|| progress.add_object()).await?;
+        // The index must say that a week has expired before that week's contents are deleted.
+        self.index.save(&self.store).await?;
+        if self.draft_event_count() > 0 {
+            self.store.delete_staged_before(oldest_live_week(week_before_head)).await?;
+        }
         Ok(progress.objects_done())
     }
 
     async fn check_same_drafts(&self, client: &Client, end: DraftsEnd) -> Result<(), BackupError> {
-        let Some(last) = self.drafts.segments.last() else { return Ok(()) };
+        let Some(last) = self.index.drafts.segments.last() else { return Ok(()) };
         let is_same = last.through <= end.last_event && {
             let found = client.draft_feed(Some(last.through)).try_next().await?;
             found.is_some_and(|event| drafts::event_hash(&event) == last.last_event)
         };
-        is_same.then_some(()).ok_or(BackupError::OtherDrafts(last.through))
-    }
-
-    async fn update_drafts(
-        &mut self,
-        client: &Client,
-        end: DraftsEnd,
-        on_object: &(dyn Fn() + Sync),
-    ) -> Result<(), BackupError> {
-        let source = ObjectSource::Cluster(client, ObjectRequester::Client);
-        self.drafts.week = self.drafts.week.max(end.week);
-        loop {
-            let entries =
-                drafts::next_batch(client, self.drafts.last_event(), end.last_event, self.seq())
-                    .await?;
-            let Some(DraftHistoryEntry { event: last, .. }) = entries.last() else { break };
-            for (week, files) in drafts::live_files(&entries, self.drafts.week) {
-                let target = StoreArea { store: &self.store, week: Some(week) };
-                if let Err(error) = copy(&files, source, target, on_object).await {
-                    // The versions of that week may have expired while they were being copied.
-                    self.drafts.week =
-                        self.drafts.week.max(DraftsEnd::of_cluster(client).await?.week);
-                    if week >= oldest_live_week(self.drafts.week) {
-                        return Err(error);
-                    }
-                }
-            }
-            let (file, objects) = pack_content(&codec::encode(&entries), Mode::File);
-            self.store.put_all(objects).await?;
-            let (through, last_event) = (last.number, drafts::event_hash(last));
-            self.drafts.segments.push(DraftSegment { through, last_event, entries: file });
-            self.save_index().await?;
+        if !is_same {
+            return Err(BackupError::OtherDrafts(last.through));
         }
-        if !self.drafts.segments.is_empty() {
-            // The index must say that a week has expired before that week's contents are deleted.
-            self.save_index().await?;
-            self.store.delete_staged_before(oldest_live_week(self.drafts.week)).await?;
+        if self.index.drafts.week > end.week {
+            return Err(BackupError::LaterWeek {
+                backup: self.index.drafts.week,
+                cluster: end.week,
+            });
         }
         Ok(())
     }
@@ -183,12 +140,14 @@ impl Backup {
         history: &mut impl Write,
         on_progress: OnProgress<'_>,
     ) -> Result<(), BackupError> {
-        let drafts = (self.drafts.last_event() > 0)
-            .then_some(DraftsEnd { last_event: self.drafts.last_event(), week: self.drafts.week });
-        let mut history = HistoryWriter::begin(history, self.tip(), drafts)?;
+        let drafts = (self.index.drafts.last_event() > 0).then_some(DraftsEnd {
+            last_event: self.index.drafts.last_event(),
+            week: self.index.drafts.week,
+        });
+        let mut history = HistoryWriter::begin(history, self.index.tip(), drafts)?;
         let (source, target) = (StoreArea::permanent(&self.store), StoreArea::permanent(target));
         let (mut tip, progress) = (ChainEnd::ROOT, ProgressCounter::new(self.seq().0, on_progress));
-        for segment in &self.segments {
+        for segment in &self.index.segments {
             let run = self.read_segment(tip, segment).await?;
             copy(&files_of(&run), ObjectSource::Store(source), target, &|| progress.add_object())
                 .await?;
@@ -197,9 +156,9 @@ impl Backup {
             progress.add_lands(run.len());
         }
         let mut after = 0;
-        for segment in &self.drafts.segments {
+        for segment in &self.index.drafts.segments {
             let entries = self.read_draft_segment(after, segment).await?;
-            for (week, files) in drafts::live_files(&entries, self.drafts.week) {
+            for (week, files) in self.index.drafts.held_files(&entries) {
                 let [source, target] =
                     [source, target].map(|area| StoreArea { week: Some(week), ..area });
                 copy(&files, ObjectSource::Store(source), target, &|| progress.add_object())
@@ -282,13 +241,5 @@ impl Backup {
                 Ok(bytes)
             }
         }
-    }
-
-    async fn save_index(&self) -> Result<(), BackupError> {
-        let drafts = Some(self.drafts.clone()).filter(|drafts| !drafts.segments.is_empty());
-        let format = if drafts.is_some() { FORMAT } else { FORMAT_WITHOUT_DRAFTS };
-        let index = Index { format, segments: self.segments.clone(), drafts };
-        let text = serde_json::to_vec(&index).expect("the index serialises into memory");
-        Ok(self.store.put_named(Self::INDEX, text.into()).await?)
     }
 }

@@ -4,6 +4,7 @@
 //! forgets an expired draft's contents as the cluster does.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use trunkline_model::{
     ContentId, DraftEvent, DraftEventKind, EventNumber, FileEntry, Mode, Seq, codec,
     identify_content,
 };
-use trunkline_protocol::ErrorCode;
+use trunkline_protocol::{ErrorCode, Freshness, NodeRole};
 use trunkline_state::{DraftHistoryEntry, Week, oldest_live_week};
 
 use crate::BackupError;
@@ -23,6 +24,8 @@ const BATCH_WEIGHT: usize = 20_000;
 /// Each version takes two calls. A few at once hide the round trips, and bound the memory of long
 /// file lists.
 const VERSIONS_AT_ONCE: usize = 16;
+/// A replica that is asked directly gets the time of an election.
+const REPLICA_RETRY_FOR: Duration = Duration::from_secs(3);
 
 /// The part of a backup's index that is about drafts.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -30,6 +33,19 @@ pub(crate) struct DraftIndex {
     /// The cluster's week when the backup was last updated.
     pub(crate) week: Week,
     pub(crate) segments: Vec<DraftSegment>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) lost: Vec<LostFile>,
+}
+
+/// A file of a draft whose content the cluster had lost before it could be copied. Each update
+/// asks for the content again, until its version expires.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct LostFile {
+    /// The week of the file's version.
+    pub(crate) week: Week,
+    pub(crate) file: FileEntry,
+    /// The path and the version, for the operator.
+    pub(crate) name: String,
 }
 
 /// Consecutive entries, stored like a file's content.
@@ -44,6 +60,15 @@ pub(crate) struct DraftSegment {
 impl DraftIndex {
     pub(crate) fn last_event(&self) -> EventNumber {
         self.segments.last().map_or(0, |segment| segment.through)
+    }
+
+    /// The files of these entries that the backup must hold, by the week of their version.
+    pub(crate) fn held_files(&self, entries: &[DraftHistoryEntry]) -> BTreeMap<Week, Files> {
+        let mut by_week = live_files(entries, self.week);
+        for LostFile { week, file, .. } in &self.lost {
+            by_week.get_mut(week).and_then(|files| files.remove(&file.content.into()));
+        }
+        by_week
     }
 }
 
@@ -62,10 +87,41 @@ impl DraftsEnd {
                 last_event: end.next.saturating_sub(1),
                 week: end.week.unwrap_or(0),
             }),
-            Err(error) if error.code == ErrorCode::Unsupported => Ok(DraftsEnd::default()),
+            Err(error) if error.code == ErrorCode::Unsupported => {
+                let has_none = replicas_have_no_drafts(client).await?;
+                has_none.then(DraftsEnd::default).ok_or(BackupError::DraftsOutOfReach)
+            }
             Err(error) => Err(error.into()),
         }
     }
+}
+
+/// An old cache knows no drafts even if the replicas behind it hold some, so only a replica's own
+/// word counts. That replica must reach a quorum, or it could be one that an upgrade left behind.
+async fn replicas_have_no_drafts(client: &Client) -> Result<bool, BackupError> {
+    let mut replicas = Vec::new();
+    for url in client.urls() {
+        let Ok(status) = client.only(&url)?.status().await else { continue };
+        match status.role {
+            NodeRole::Leader | NodeRole::Follower => replicas.push(url),
+            _ => replicas.extend(status.replicas),
+        }
+    }
+    replicas.sort_unstable();
+    replicas.dedup();
+    for url in replicas {
+        let replica = client.only(&url)?.with_deadline(REPLICA_RETRY_FOR);
+        match replica.draft_events(None).await {
+            Ok(end) => return Ok(end.next <= 1),
+            Err(error) if error.code == ErrorCode::Unsupported => {
+                if replica.head(Freshness::Confirmed).await.is_ok() {
+                    return Ok(true);
+                }
+            }
+            Err(_) => {}
+        }
+    }
+    Ok(false)
 }
 
 pub(crate) fn hash_of(bytes: &[u8]) -> ContentId {

@@ -13,9 +13,11 @@
 mod archive;
 mod chain;
 mod contents;
+mod draft_copier;
 mod drafts;
 mod format_1;
 mod history_file;
+mod index;
 mod progress;
 mod verify;
 
@@ -47,7 +49,7 @@ pub enum BackupError {
     #[error("there is no backup there; name the place that `trunkline backup` was given")]
     NoBackup,
     /// The backup was written by a newer version.
-    #[error("the backup has format {0}, and this program reads formats 1 to {known}; upgrade trunkline", known = archive::FORMAT)]
+    #[error("the backup has format {0}, and this program reads formats 1 to {known}; upgrade trunkline", known = index::FORMAT)]
     Format(u32),
     /// Adding to the backup would mix two histories.
     #[error(
@@ -59,4 +61,21 @@ pub enum BackupError {
         "the backup ends at an event {0} of drafts that this cluster does not have; back up to a new place"
     )]
     OtherDrafts(u64),
+    /// Believing the index's week would delete the contents of drafts that have not expired.
+    #[error(
+        "the backup was updated in week {backup}, and this cluster is only in week {cluster}, so the \
+         backup's index is damaged or belongs to another cluster; back up to a new place"
+    )]
+    LaterWeek {
+        /// The week in the backup's index.
+        backup: u64,
+        /// The cluster's week.
+        cluster: u64,
+    },
+    /// The cluster may hold drafts that cannot be read through this node.
+    #[error(
+        "the node that answered is too old for drafts, and no replica confirmed that the cluster has \
+         none; name the replicas in TRUNKLINE_URL, or upgrade that node"
+    )]
+    DraftsOutOfReach,
 }

@@ -35,10 +35,10 @@ impl Backup {
     pub async fn verify(&self, on_progress: OnProgress<'_>) -> VerifyReport {
         let mut check = Verification {
             progress: ProgressCounter::new(self.seq().0, on_progress),
-            damage: Vec::new(),
+            damage: Vec::from_iter(self.index_damage.clone()),
         };
         let mut tip = ChainEnd::ROOT;
-        for segment in &self.segments {
+        for segment in &self.index.segments {
             match self.read_segment(tip, segment).await {
                 Ok(run) => {
                     check
@@ -55,13 +55,14 @@ impl Backup {
             tip = segment.through;
         }
         let mut after = 0;
-        for segment in &self.drafts.segments {
+        for segment in &self.index.drafts.segments {
             match self.read_draft_segment(after, segment).await {
                 Ok(entries) => {
                     let source = |week| {
                         ObjectSource::Store(StoreArea { store: &self.store, week: Some(week) })
                     };
-                    let damage = check.draft_contents(&entries, self.drafts.week, source).await;
+                    let files = self.index.drafts.held_files(&entries);
+                    let damage = check.draft_contents(&entries, files, source).await;
                     check.damage.extend(damage.into_iter().map(|(_, line)| line));
                 }
                 Err(error) => check.damage.push(error.to_string()),
@@ -155,7 +156,8 @@ impl Verification<'_> {
                 drafts::hash_of(&[&hash.0[..], &trunkline_model::codec::encode(&entries)].concat());
             if with_contents {
                 let source = |_| ObjectSource::Cluster(client, ObjectRequester::Client);
-                let damage = self.draft_contents(&entries, end.week, source).await;
+                let files = drafts::live_files(&entries, end.week);
+                let damage = self.draft_contents(&entries, files, source).await;
                 // A version may have expired while it was being read.
                 let now =
                     if damage.is_empty() { end } else { DraftsEnd::of_cluster(client).await? };
@@ -167,16 +169,15 @@ impl Verification<'_> {
         Ok(hash)
     }
 
-    /// Reads the contents of the versions that have not expired in the week `now`. Returns the
-    /// damage, each line with its version's week.
+    /// Reads these files of the entries. Returns the damage, each line with its version's week.
     async fn draft_contents<'s>(
         &mut self,
         entries: &[DraftHistoryEntry],
-        now: Week,
+        files_by_week: BTreeMap<Week, contents::Files>,
         source_of_week: impl Fn(Week) -> ObjectSource<'s>,
     ) -> Vec<(Week, String)> {
         let mut damage = Vec::new();
-        for (week, files) in drafts::live_files(entries, now) {
+        for (week, files) in files_by_week {
             let failures = self.read_files(&files, source_of_week(week)).await;
             for DraftHistoryEntry { version, changes, .. } in entries {
                 let Some(version) = version.as_ref().filter(|it| it.week == week) else { continue };

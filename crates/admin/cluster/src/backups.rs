@@ -15,9 +15,7 @@ use crate::store_file::{local_store, read_store};
 pub async fn open_backup(location: &Path) -> Result<Backup> {
     match locate(location)? {
         // Opening a store would create its folder.
-        Config::Folder(folder) if !folder.join(Backup::INDEX).exists() => {
-            Err(BackupError::NoBackup.into())
-        }
+        Config::Folder(folder) if !holds_backup(&folder) => Err(BackupError::NoBackup.into()),
         config => Ok(Backup::open(connect(&config)?).await?),
     }
 }
@@ -31,12 +29,44 @@ pub async fn open_or_create_backup(location: &Path) -> Result<Backup> {
         name.len() != 2 && name != "drafts" && name != "lost+found"
     };
     if let Config::Folder(folder) = &config
-        && !folder.join(Backup::INDEX).exists()
+        && !holds_backup(folder)
         && fs::read_dir(folder).into_iter().flatten().flatten().any(is_foreign)
     {
         return Err(ClusterError::NotABackupFolder(folder.clone()));
     }
-    Ok(Backup::open_or_create(connect(&config)?).await?)
+    let store = connect(&config)?;
+    if belongs_to_a_cluster(&store).await? {
+        return Err(ClusterError::InvalidRequest(format!(
+            "{} is the blob store of a cluster, so a backup there would hold no second copy of any \
+             file; back up to another folder or bucket",
+            location.display()
+        )));
+    }
+    Ok(Backup::open_or_create(store).await?)
+}
+
+/// Either copy of the index may be lost. Other folders have a subfolder `index` too, but not the
+/// subfolders of a blob store.
+fn holds_backup(folder: &Path) -> bool {
+    folder.join(Backup::INDEX).exists()
+        || [Backup::INDEX_FOLDER, "00", "ff"].iter().all(|name| folder.join(name).is_dir())
+}
+
+/// The first replicas of every cluster have left their records in its blob store.
+async fn belongs_to_a_cluster(store: &BlobStore) -> Result<bool, BackupError> {
+    Ok(!store.list_named("founders").await?.is_empty())
+}
+
+/// A cluster would delete the contents of drafts from a backup that served as its blob store.
+async fn check_is_no_backup(target: &BlobStore) -> Result {
+    let index = target.get_named(Backup::INDEX).await.map_err(BackupError::from)?;
+    if index.is_some() && !belongs_to_a_cluster(target).await? {
+        return Err(ClusterError::InvalidRequest(
+            "the new cluster's blob store holds a backup; name another folder or bucket with `--store`"
+                .into(),
+        ));
+    }
+    Ok(())
 }
 
 /// Copies a backup's contents into a new cluster's blob store, and its history into `dir`.
@@ -55,12 +85,13 @@ pub async fn restore(
     if ClusterFolder::open(dir)?.is_some() {
         return Err(ClusterError::ClusterExists(dir.to_owned()));
     }
-    let restored = RestoredHistory::in_folder(dir);
-    let history = restored.begin(store.clone())?;
-    let target = connect(&match store {
+    let target = connect(&match &store {
         Config::Folder(folder) => Config::Folder(dir.join(folder)),
-        bucket => bucket,
+        bucket => bucket.clone(),
     })?;
+    check_is_no_backup(&target).await?;
+    let restored = RestoredHistory::in_folder(dir);
+    let history = restored.begin(store)?;
     let mut writer = BufWriter::new(history.as_file());
     backup.restore(&target, &mut writer, on_progress).await?;
     writer.flush()?;

@@ -4,7 +4,7 @@ use serde_json::json;
 
 use crate::backup::progress_bar;
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{CommandError, Result};
 use crate::render::count;
 
 /// Back up the trunk's history, files and drafts while the cluster runs
@@ -23,6 +23,16 @@ pub async fn run(context: &Context, args: Args) -> Result {
     let (before, events_before) = (backup.seq(), backup.draft_event_count());
     let objects = backup.update(&client, &progress_bar(&context.ui, "Backing up")).await?;
     let (seq, lands) = (backup.seq(), backup.seq().0 - before.0);
+    let lost = backup.lost_draft_files();
+    if !lost.is_empty() {
+        let message = format!(
+            "the backup holds everything up to {seq}, except these files of drafts, whose contents \
+             the cluster has lost"
+        );
+        return Err(CommandError::failed(message)
+            .with_details(lost.clone(), json!({"seq": seq, "lost": lost}))
+            .hint("docs/guides/backups.md says how to repair a content of a draft"));
+    }
     let events = backup.draft_event_count() - events_before;
     let drafts =
         if events > 0 { format!(", {} of drafts", count(events, "event")) } else { String::new() };

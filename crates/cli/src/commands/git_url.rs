@@ -21,13 +21,16 @@ pub struct Args {
 }
 
 pub fn run(context: &Context, Args { folder, no_token }: Args) -> Result {
-    let gateways = context.block_on(context.client()?.status())?.git_gateways.unwrap_or_default();
+    let status = context.block_on(context.client()?.status())?;
+    let gateways = status.git_gateways.unwrap_or_default();
     let gateway = gateways.first().ok_or_else(|| {
         CommandError::failed("the node that answered knows of no Git gateway")
             .hint("an operator can add one with `trunkline cluster add-git-gateway`")
     })?;
-    let login =
-        if no_token { String::new() } else { format!("git:{}@", context.settings()?.token()?) };
+    let password =
+        if no_token { String::new() } else { format!(":{}", context.settings()?.token()?) };
+    // With the trunk id as the user name, a restored cluster can tell that the clone is older.
+    let login = format!("{}{password}@", status.trunk);
     let mut url = format!("{}/trunk.git", gateway.replacen("://", &format!("://{login}"), 1));
     if let Some(folder) = folder {
         const ESCAPED: &percent_encoding::AsciiSet =

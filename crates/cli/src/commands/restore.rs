@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use serde_json::json;
 use trunkline_cluster::{open_backup, read_store, restore};
 
-use crate::backup::progress_bar;
+use crate::backup::{note_lost_files, progress_bar};
 use crate::context::Context;
 use crate::error::Result;
 
@@ -31,6 +31,7 @@ pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
     let store = store.as_deref().map(read_store).transpose()?;
     let backup = open_backup(&src).await?;
     restore(&backup, &dir, store, &progress_bar(&context.ui, "Restoring")).await?;
+    note_lost_files(&context.ui, &backup);
     let (seq, dir) = (backup.seq(), dir.display());
     context.ui.result(
         &json!({"seq": seq}),

@@ -7,7 +7,7 @@ use trunkline_client::{Client, Config};
 use trunkline_cluster::{open_backup, survey};
 use trunkline_protocol::Freshness;
 
-use crate::backup::progress_bar;
+use crate::backup::{note_lost_files, progress_bar};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::count;
@@ -30,7 +30,11 @@ pub struct Args {
 pub async fn run(context: &Context, args: Args) -> Result {
     let bar = progress_bar(&context.ui, "Verifying");
     let report = match &args.backup {
-        Some(place) => open_backup(place).await?.verify(&bar).await,
+        Some(place) => {
+            let backup = open_backup(place).await?;
+            note_lost_files(&context.ui, &backup);
+            backup.verify(&bar).await
+        }
         None => cluster(context, &bar).await?,
     };
     drop(bar);

@@ -264,3 +264,121 @@ fn verify_names_a_lost_content_of_a_draft_and_is_not_fooled_by_a_staged_copy() {
     }
     assert_eq!(cluster.run("restore safe --dir other").code(), 1);
 }
+
+fn restored_seq(cluster: &Cluster, backup: &str) -> Value {
+    cluster.shell("rm -rf new").ok();
+    cluster.run(&format!("restore {backup} --dir new --json")).json()["seq"].clone()
+}
+
+/// The copy stands for the writes of a slower backup, and for those that a bucket carries out late.
+#[test]
+fn a_late_write_of_an_earlier_index_does_not_roll_a_backup_back() {
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "one")]);
+    cluster.shell("trunkline backup safe; cp -r safe earlier").ok();
+    cluster.land("Second", &[("a", "two")]);
+    cluster.shell("trunkline backup safe; cp -r earlier/. safe").ok();
+    assert_eq!(restored_seq(&cluster, "safe"), 2);
+
+    // An older program extends only `backup.json`.
+    cluster.land("Third", &[("a", "three")]);
+    let script = r#"mv safe/index kept; trunkline backup safe; rm -r safe/index; mv kept safe/index
+        sed -i 's/"checksum":"[0-9a-f]*",//' safe/backup.json"#;
+    cluster.shell(script).ok();
+    assert_eq!(restored_seq(&cluster, "safe"), 3);
+    assert_eq!(cluster.shell("trunkline backup safe >&2; ls safe/index | wc -l").ok(), "1\n");
+    fs::remove_file(cluster.path("safe/backup.json")).unwrap();
+    assert_eq!(restored_seq(&cluster, "safe"), 3);
+}
+
+const SAVE_A_DRAFT: &str =
+    "trunkline checkout work; cd work; printf work > a; trunkline draft save -m Work";
+
+#[test]
+fn damage_to_a_backups_index_is_found_and_its_other_copy_serves() {
+    let cluster = Cluster::small();
+    cluster.shell(&format!("{SAVE_A_DRAFT}; trunkline backup ../safe")).ok();
+    let damage = |edit: &str, files: &str| {
+        cluster.shell(&format!("rm -rf bad new; cp -r safe bad; sed -i '{edit}' {files}")).ok();
+    };
+    for edit in [r#"s/"drafts"/"erafts"/"#, r#"s/"week":0/"week":8/"#] {
+        for one_copy in ["bad/backup.json", "bad/index/*"] {
+            damage(edit, one_copy);
+            assert_eq!(cluster.run("verify --backup bad").code(), 1, "{edit} in {one_copy}");
+            cluster.shell("trunkline restore bad --dir new; test -d new/blobs/staging/0").ok();
+            cluster.shell("trunkline backup bad; trunkline verify --backup bad").ok();
+        }
+        damage(edit, "bad/backup.json bad/index/*");
+        assert_eq!(cluster.run("restore bad --dir new").code(), 1, "{edit} in both copies");
+    }
+
+    // An index that an older program wrote has no checksum.
+    cluster
+        .shell(r#"rm -r safe/index; sed -i 's/"checksum":"[0-9a-f]*",//' safe/backup.json"#)
+        .ok();
+    cluster.run("verify --backup safe").ok();
+    damage(r#"s/"drafts"/"erafts"/"#, "bad/backup.json");
+    assert_eq!(cluster.run("restore bad --dir new").code(), 1);
+    damage(r#"s/"week":0/"week":8/"#, "bad/backup.json");
+    assert_eq!(cluster.run("backup bad").code(), 1);
+    assert!(cluster.path("bad/staging/0").exists());
+}
+
+#[test]
+fn a_backup_that_stops_while_it_copies_drafts_holds_no_land_without_its_event() {
+    let cluster = Cluster::small();
+    let script = "trunkline backup ../safe; trunkline checkout ../other
+        (cd ../other; printf other > b; trunkline draft save -m Other); trunkline submit d1";
+    cluster.shell(&format!("{SAVE_A_DRAFT}; {script}")).ok();
+    // The content of the second draft cannot be written where a folder is.
+    let obstacle = cluster.path(&format!("safe/staging/0/{}", first_object("other")));
+    fs::create_dir(&obstacle).unwrap();
+    assert_ne!(cluster.run("backup safe").code(), 0);
+
+    let cluster = destroy_and_restore(cluster, "safe");
+    let draft = cluster.run("draft show d1 --json").json();
+    assert_eq!((&*cluster.run("head").ok(), &draft["state"]), ("0\n", &json!("open")));
+}
+
+#[test]
+fn a_lost_content_of_one_draft_is_reported_and_all_else_is_backed_up() {
+    let cluster = Cluster::small();
+    let script = "trunkline checkout ../other; cd ../other; printf lost > b; printf kept > c
+        trunkline draft save -m Other; trunkline submit d1";
+    cluster.shell(&format!("{SAVE_A_DRAFT}; {script}")).ok();
+    let content = format!("cluster/blobs/staging/0/{}", first_object("lost"));
+    // The restart empties the nodes' memory.
+    cluster.shell(&format!("trunkline down --dir cluster; mv {content} found")).ok();
+    cluster.shell("rm -r cluster/cache-1/data").ok();
+    cluster.restart();
+    for _ in 0..2 {
+        let report = cluster.run("backup safe --json").error_json(1);
+        assert_eq!((&report["seq"], &report["lost"]), (&json!(1), &json!(["\"b\" of d2"])));
+    }
+    let checked = cluster.run("verify --backup safe");
+    assert!(checked.code() == 0 && checked.to_string().contains("lacks \"b\" of d2"), "{checked}");
+
+    let repair = format!("cp -r safe repaired; mv found {content}; trunkline backup repaired");
+    cluster.shell(&repair).ok();
+    assert!(cluster.path(&format!("repaired/staging/0/{}", first_object("lost"))).exists());
+
+    let cluster = destroy_and_restore(cluster, "safe");
+    assert_eq!(cluster.run("draft show d1 --json").json()["state"], "landed");
+    assert_eq!(cluster.run("cat c --at d2").ok(), "kept");
+}
+
+#[test]
+fn a_backup_and_the_blob_store_of_a_cluster_are_never_the_same_place() {
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "one")]);
+    cluster.run("backup safe").ok();
+    cluster.write("safe.toml", "[store]\nfolder = \"safe\"\n");
+    let refusal = cluster.run("restore safe --dir new --store safe.toml");
+    assert!(refusal.to_string().contains("holds a backup"), "{refusal}");
+
+    // An older program began such backups in a cluster's bucket. They can still be read.
+    cluster.shell("cp -rn safe/. cluster/blobs").ok();
+    let refusal = cluster.run("backup cluster/blobs");
+    assert!(refusal.to_string().contains("is the blob store of a cluster"), "{refusal}");
+    assert_eq!(restored_seq(&cluster, "cluster/blobs"), 1);
+}

@@ -234,3 +234,28 @@ fn in_the_foreground_it_stops_its_nodes_when_interrupted() {
     assert!(up.child.wait().unwrap().success());
     TcpListener::bind(("127.0.0.1", sandbox.port(0))).expect("the replica has gone");
 }
+
+#[test]
+fn no_node_deletes_files_in_its_data_folder_that_it_did_not_make() {
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "one")]);
+    cluster.run("down --dir cluster").ok();
+    let foreign = ["git-1/data/git", "cache-1/data/objects", "replica-1/data/log"]
+        .map(|folder| format!("cluster/{folder}/project/file"));
+    let leftover = format!("cluster/cache-1/data/objects/{}-1/file", "0".repeat(32));
+    for file in [&foreign[0], &foreign[1], &leftover] {
+        cluster.write(file, "work");
+    }
+    // A replica's own folder still opens without its mark.
+    cluster.shell("rm cluster/replica-1/data/format-*").ok();
+    cluster.restart();
+    assert_eq!([cluster.read(&foreign[0]), cluster.read(&foreign[1])], ["work", "work"]);
+    assert!(!cluster.path(&leftover).exists());
+
+    cluster.shell("trunkline down --dir cluster; rm -r cluster/replica-1/data").ok();
+    cluster.write(&foreign[2], "work");
+    let refusal = cluster.run("up --detach --dir cluster");
+    assert!(refusal.to_string().contains("log/project, which no replica made"), "{refusal}");
+    assert_eq!(cluster.shell("ls cluster/replica-1/data").ok(), "log\n");
+    assert_eq!(cluster.read(&foreign[2]), "work");
+}

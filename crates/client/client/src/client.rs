@@ -224,6 +224,11 @@ impl Client {
         Client { nodes: nodes.into(), ..self.clone() }
     }
 
+    /// The URLs of the nodes that this client asks.
+    pub fn urls(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.url().to_owned()).collect()
+    }
+
     /// A client that makes one attempt at one node, for callers that do their own routing. The URL
     /// does not have to be one of the configured URLs.
     pub fn only(&self, url: &str) -> Result<Self> {

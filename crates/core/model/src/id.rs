@@ -165,6 +165,17 @@ binary_id!(
     /// Identifies one trunk's history. Creating or restoring a cluster chooses a new random id.
     TrunkId, 16
 );
+
+impl TrunkId {
+    /// Whether a name has the form `TRUNKID-NUMBER`. Caches and gateways give their folders such
+    /// names, and may delete no others.
+    pub fn names_folder(name: &std::ffi::OsStr) -> bool {
+        let parts = name.to_str().and_then(|name| name.split_once('-'));
+        parts
+            .is_some_and(|(id, number)| id.parse::<Self>().is_ok() && number.parse::<u64>().is_ok())
+    }
+}
+
 binary_id!(
     /// The hash of an object of any kind: the key in the blob store and in every cache.
     ObjectId, 32

@@ -21,7 +21,7 @@ use trunkline_git_format::Malformed;
 use trunkline_git_format::packet::{Band, FLUSH, put_band, put_line};
 use trunkline_git_format::request::{Push, UploadRequest, gunzip};
 use trunkline_http::{ApiError, ApiResult, AuthLayer, RoutePolicy};
-use trunkline_model::RepoPath;
+use trunkline_model::{RepoPath, TrunkId};
 use trunkline_protocol::wire::{Call, FindGitCommitCall, Wire};
 use trunkline_protocol::{Error, ErrorCode, Result, Stream};
 use trunkline_repo::Repo;
@@ -34,6 +34,11 @@ type State = axum::extract::State<Arc<GitGateway>>;
 
 const FETCH_SERVICE: &str = "git-upload-pack";
 const PUSH_SERVICE: &str = "git-receive-pack";
+
+const CLONE_OF_ANOTHER_TRUNK: &str = "this clone is from another trunk, or from before a restore.\n\
+    It may hold the only copy of commits that the trunk has lost, and `git pull --rebase` would drop them.\n\
+    Give the remote a new URL from `trunkline git-url`, and run `git fetch`. Then run\n\
+    `git rebase --no-fork-point origin/main` on each of your branches, and push again.";
 
 /// What a URL asks of a repository.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,16 +60,17 @@ impl GitGateway {
             protect(RoutePolicy::READ, FETCH_REQUEST_BYTES_MAX, post(upload_pack)),
             protect(RoutePolicy::LAND, PUSH_BYTES_MAX, post(receive_pack)),
         ]);
+        let trunk = self.client.trunk();
         // A folder's path comes before the endpoint's name, which a route's pattern cannot express.
         let git = any(async move |mut request: Request| {
-            let (name, endpoint) = match parse_url(request.uri()) {
+            let accepted = show_password_as_token(request.headers_mut(), trunk);
+            let (name, endpoint) = match accepted.and_then(|()| parse_url(request.uri())) {
                 Ok(target) => target,
                 Err(error) => {
                     return for_git(Endpoint::Advertise, ApiError::from(error).into_response());
                 }
             };
             request.extensions_mut().insert(name);
-            show_password_as_token(request.headers_mut());
             let Ok(response) = handlers[endpoint as usize].clone().oneshot(request).await;
             for_git(endpoint, response)
         });
@@ -99,19 +105,26 @@ fn parse_url(uri: &Uri) -> Result<(RepositoryName, Endpoint)> {
 
 /// Git sends the token as the password of Basic authentication. Only these routes accept that, since
 /// a browser would repeat such a password on requests that another site makes it send.
-fn show_password_as_token(headers: &mut HeaderMap) {
-    let token = || {
+///
+/// A user name that is a trunk id says which trunk the clone came from. A restored trunk may lack
+/// that clone's commits, and `git pull --rebase` would drop them as if they had been withdrawn.
+fn show_password_as_token(headers: &mut HeaderMap, trunk: TrunkId) -> Result<()> {
+    let login = || {
         let (scheme, encoded) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
         let decoded = BASE64_STANDARD
             .decode(encoded)
             .ok()
             .filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
-        let (_user, password) = str::from_utf8(&decoded).ok()?.rsplit_once(':')?;
-        HeaderValue::try_from(format!("Bearer {password}")).ok()
+        let (user, password) = str::from_utf8(&decoded).ok()?.rsplit_once(':')?;
+        let token = HeaderValue::try_from(format!("Bearer {password}")).ok()?;
+        Some((user.parse::<TrunkId>().ok(), token))
     };
-    if let Some(token) = token() {
-        headers.insert(AUTHORIZATION, token);
+    let Some((cloned_from, token)) = login() else { return Ok(()) };
+    if cloned_from.is_some_and(|other| other != trunk) {
+        return Err(Error::new(ErrorCode::WrongTrunk, CLONE_OF_ANOTHER_TRUNK));
     }
+    headers.insert(AUTHORIZATION, token);
+    Ok(())
 }
 
 /// Rewrites an error so that Git shows its message. Git shows the text of a failed `GET`, but of a

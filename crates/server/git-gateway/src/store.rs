@@ -171,7 +171,8 @@ impl Store {
         trunkline_auth::make_private_folder(data_dir)?;
         let path = data_dir.join("git").join(format!("{trunk}-{LAYOUT_VERSION}"));
         let siblings = fs::read_dir(data_dir.join("git")).into_iter().flatten().flatten();
-        for leftover in siblings.map(|entry| entry.path()).filter(|other| *other != path) {
+        let databases = siblings.filter(|entry| TrunkId::names_folder(&entry.file_name()));
+        for leftover in databases.map(|entry| entry.path()).filter(|other| *other != path) {
             // A leftover only wastes space, which is no reason to keep the gateway from starting.
             let _ = fs::remove_dir_all(leftover);
         }

@@ -217,7 +217,11 @@ fn check_format(data_dir: &Path) -> io::Result<()> {
     let names = fs::read_dir(data_dir)?.flatten().map(|entry| entry.file_name());
     let formats = names.filter_map(|name| name.to_str()?.strip_prefix("format-")?.parse().ok());
     let newest = *FORMATS.end();
-    for format in formats.collect::<Vec<u32>>() {
+    let formats: Vec<u32> = formats.collect();
+    if formats.is_empty() {
+        check_no_foreign_files(data_dir)?;
+    }
+    for format in formats {
         if format > newest {
             return Err(io::Error::other(format!(
                 "a newer version of trunkline wrote it (format {format}), and this version reads up \
@@ -234,6 +238,49 @@ fn check_format(data_dir: &Path) -> io::Result<()> {
         fs::rename(format_mark(data_dir, format), format_mark(data_dir, newest))?;
     }
     File::create(format_mark(data_dir, newest)).map(drop)
+}
+
+/// A replica deletes what it finds in these subfolders whenever it starts over. Its own folder may
+/// have lost the format's mark, so the names that a replica makes are accepted.
+fn check_no_foreign_files(data_dir: &Path) -> io::Result<()> {
+    for subfolder in ["log", "log.discarded", "state", "derived"] {
+        let entries = fs::read_dir(data_dir.join(subfolder)).into_iter().flatten().flatten();
+        for path in entries.map(|entry| entry.path()) {
+            let is_own = match subfolder {
+                "state" | "derived" => is_database_file(&path),
+                _ => is_log_file(&path),
+            };
+            if !is_own && !path.ends_with("lost+found") {
+                return Err(io::Error::other(format!(
+                    "it holds {}, which no replica made, and which this replica would delete; give \
+                     the replica a folder of its own",
+                    path.display()
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn is_log_file(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name == "LOCK"
+        || [".raftlog", ".rewrite", ".raftlog.reserved"].iter().any(|it| name.ends_with(it))
+}
+
+/// A database keeps each of its generations in a numbered folder, and names the current one in a file.
+fn is_database_file(path: &Path) -> bool {
+    let is_in_generation = |entry: fs::DirEntry| {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        ["lock", "version", "keyspaces"].contains(&&*name) || name.ends_with(".jnl")
+    };
+    match &*path.file_name().unwrap_or_default().to_string_lossy() {
+        "current" | "next" => path.is_file(),
+        name => {
+            name.parse::<u64>().is_ok()
+                && fs::read_dir(path).is_ok_and(|entries| entries.flatten().all(is_in_generation))
+        }
+    }
 }
 
 fn format_mark(data_dir: &Path, format: u32) -> PathBuf {

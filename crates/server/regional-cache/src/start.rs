@@ -131,9 +131,13 @@ async fn open_disk(config: &Config, trunk_id: TrunkId) -> std::io::Result<DiskCa
     let all = config.data_dir.join("objects");
     let folder = all.join(format!("{trunk_id}-{}", config.disk_bytes));
     trunkline_auth::make_private_folder(&config.data_dir)?;
-    let others = fs::read_dir(&all).into_iter().flatten().flatten().map(|entry| entry.path());
-    let files_in_the_way = [&all, &folder].into_iter().filter(|path| path.is_file()).cloned();
-    for path in others.filter(|path| *path != folder).chain(files_in_the_way) {
+    let siblings = fs::read_dir(&all).into_iter().flatten().flatten();
+    let caches = siblings.filter(|entry| TrunkId::names_folder(&entry.file_name()));
+    let leftovers =
+        caches.map(|entry| entry.path()).filter(|path| *path != folder || path.is_file());
+    // A file named `objects` is in the way, but it may be deleted only if it holds nothing.
+    let is_empty_file = all.metadata().is_ok_and(|found| found.is_file() && found.len() == 0);
+    for path in leftovers.chain(is_empty_file.then_some(all)) {
         // A leftover only wastes space, which is no reason to keep the cache from starting.
         if let Err(cause) = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)) {
             tracing::warn!(path = %path.display(), %cause, "cannot delete a leftover");

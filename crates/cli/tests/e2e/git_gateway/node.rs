@@ -180,3 +180,24 @@ fn many_folders_that_one_token_asks_for_at_once_take_bounded_memory() {
     assert!(peak < 640 << 20, "the gateway took {peak} bytes");
     assert_eq!(statuses, "200 ".repeat(FOLDERS));
 }
+
+#[test]
+fn a_clone_from_before_a_restore_is_refused_and_keeps_its_commits() {
+    let cluster = small_cluster();
+    cluster.land("Start", &[("app/a", "a\n")]);
+    cluster.shell("git clone -q $(trunkline git-url app); trunkline backup safe").ok();
+    cluster.in_app("save work precious; git push -q").ok();
+    let old_token = cluster.manifest().token;
+
+    let cluster = crate::backups::destroy_and_restore(cluster, "safe");
+    let url = cluster.in_app("git remote get-url origin").ok();
+    let address = &url[url.find('@').unwrap()..url.find("/trunk.git").unwrap()];
+    let url = url.replace(address, &cluster.node("git-1").url.replace("http://", "@"));
+    let url = url.replace(&old_token, &cluster.manifest().token);
+    cluster.in_app(&format!("git remote set-url origin {url}")).ok();
+    expect_refusal(cluster.in_app("git pull --rebase"), "--no-fork-point");
+    let advice = "git remote set-url origin $(trunkline git-url app); git fetch -q
+        git rebase --no-fork-point origin/main; git push";
+    cluster.in_app(advice).ok();
+    assert_eq!(cluster.cat("app/work"), "precious\n");
+}

@@ -209,3 +209,22 @@ fn a_git_gateway_is_added_to_an_old_cluster() {
     );
     assert_eq!(Version::newest().shell(&cluster, &script), "## main...origin/main\ntwo\n");
 }
+
+#[test]
+fn a_backup_through_an_old_cache_does_not_leave_out_the_drafts() {
+    let Some(old) = Version::oldest() else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1");
+    cluster.stop("replica-1", Signal::TERM);
+    Version::newest().start_node(&cluster, "replica-1");
+    wait_until("the cluster supports drafts", || {
+        cluster.run("cluster status --json").json()["feature_level"].as_u64() >= Some(2)
+    });
+    cluster.run("backup safe").ok();
+
+    let at_replica = format!("export TRUNKLINE_URL={}", cluster.node("replica-1").url);
+    let save = "trunkline checkout work; cd work; echo work > a; trunkline draft save -m Work";
+    cluster.shell(&format!("{at_replica}; {save}")).ok();
+    let refusal = cluster.run("backup safe");
+    assert!(refusal.code() == 1 && refusal.to_string().contains("name the replicas"), "{refusal}");
+    cluster.shell(&format!("{at_replica}; trunkline backup safe")).ok();
+}

@@ -171,8 +171,35 @@ impl BlobStore {
 
     /// Durably replaces a named value. If the put is interrupted, either the old or the new value
     /// remains.
+    ///
+    /// A request that was repeated or given up can still arrive after a later put. So a name whose
+    /// value changes may go back to any earlier value.
     pub async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
         self.write(&self.writes, name, &bytes).await
+    }
+
+    /// The names of the values and subfolders directly inside a folder, without the folder's name.
+    pub async fn list_named(&self, folder: &str) -> Result<Vec<String>, Error> {
+        let folder = &Path::from(folder);
+        let list = |store: Arc<dyn ObjectStore>| async move {
+            store.list_with_delimiter(Some(folder)).await
+        };
+        // A listing is as slow as a multipart write, and would look stalled in another pool.
+        let found = self.multipart_writes.call(list).await?;
+        let paths = found.objects.iter().map(|it| &it.location).chain(&found.common_prefixes);
+        Ok(paths.filter_map(|path| Some(path.filename()?.to_owned())).collect())
+    }
+
+    /// Deletes a named value, if it exists.
+    pub async fn delete_named(&self, name: &str) -> Result<(), Error> {
+        let key = &Path::from(name);
+        let delete = |store: Arc<dyn ObjectStore>| async move {
+            match store.delete(key).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                outcome => outcome,
+            }
+        };
+        self.multipart_writes.call(delete).await
     }
 
     /// Stores many objects. After an error, any of them may or may not have been stored.
