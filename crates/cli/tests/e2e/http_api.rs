@@ -303,3 +303,26 @@ fn a_request_keeps_its_id_in_the_logs_of_each_tier() {
         assert!(serde_json::from_str::<Value>(line).is_ok(), "{line}");
     }
 }
+
+#[test]
+fn bodies_that_the_schema_forbids_are_refused() {
+    let cluster = Cluster::small();
+    let admin = crate::review::Person::admin(&cluster);
+    let version = admin.save("x", &[("a", "1")]);
+    let with_mode = json!([{"path": "m", "text": "", "mode": {"exec": null}}]);
+    for (path, body) in [
+        ("/v1/land", json!(["array", 0, "message", [], [], null])),
+        ("/v1/land", land("n", 0, json!([["n", null, "", null, false, null]]))),
+        ("/v1/land", land("m", 0, with_mode)),
+        ("/v1/draft/x/review", json!({"version": version, "vote": {"approve": null}})),
+        ("/v1/draft/x/review", json!({"comments": [["t", null, null, false, null]]})),
+        ("/v1/draft/x/check", json!(["test", version, true, null, null])),
+        ("/v1/draft/x/rebase", json!([null])),
+        ("/v1/draft/x/abandon", json!([null])),
+    ] {
+        admin.send("POST", path, &body).refused(400, "invalid");
+    }
+    let schemas = &cluster.get("cache-1", "/openapi.json").json()["components"]["schemas"];
+    assert_eq!(schemas["Land"]["properties"]["base"]["format"], "u-int64");
+    assert_eq!(schemas["NewComment"]["properties"]["line"]["format"], "u-int32");
+}

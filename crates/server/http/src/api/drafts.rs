@@ -23,6 +23,7 @@ use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
 
 use super::land::{BODY_BYTES_MAX, CheckedChange, FileChange, pack_changeset, parse_body};
+use super::strict_json::{Name, Object};
 use super::{to_json, url, watch};
 use crate::api_error::ApiResult;
 use crate::app::App;
@@ -64,7 +65,8 @@ fn draft_id(uri: &Uri) -> Result<ChangeId> {
 
 /// An empty body stands for `{}`.
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
-    serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(|cause| {
+    let parsed = serde_json::from_slice(if body.is_empty() { b"{}" } else { body });
+    parsed.map(|Object(fields)| fields).map_err(|cause| {
         Error::invalid(format!("the body is malformed: {:.1000}", cause.to_string()))
     })
 }
@@ -181,11 +183,13 @@ struct ReviewBody {
     #[schema(example = "d7")]
     version: Option<String>,
     /// Replaces the token's earlier vote on this draft.
-    vote: Option<Vote>,
+    #[schema(value_type = Option<Vote>)]
+    vote: Option<Name<Vote>>,
     /// A comment on the draft as a whole.
     message: Option<String>,
     #[serde(default)]
-    comments: Vec<NewComment>,
+    #[schema(value_type = Vec<NewComment>)]
+    comments: Vec<Object<NewComment>>,
     /// The ids of threads to resolve.
     #[serde(default)]
     resolve: Vec<u64>,
@@ -224,7 +228,7 @@ pub(super) async fn review(
     let body: ReviewBody = parse(&body)?;
     let message = body.message.filter(|text| !text.is_empty());
     let mut comments = Vec::from_iter(message.map(|text| Comment { text, ..Comment::default() }));
-    for NewComment { text, path, line, old_side, thread } in body.comments {
+    for Object(NewComment { text, path, line, old_side, thread }) in body.comments {
         comments.push(Comment {
             text,
             path: path.map(RepoPath::new).transpose()?,
@@ -234,6 +238,7 @@ pub(super) async fn review(
         });
     }
     let ReviewBody { vote, resolve, reopen, .. } = body;
+    let vote = vote.map(|Name(vote)| vote);
     let review = NewReview { version: version(body.version)?, vote, comments, resolve, reopen };
     update(&app, &repo, &uri, body.retry_id, DraftAction::Review(review)).await
 }

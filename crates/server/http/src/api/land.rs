@@ -17,6 +17,7 @@ use trunkline_repo::Repo;
 use utoipa::ToSchema;
 
 use super::Number;
+use super::strict_json::{Name, Object};
 use crate::api_error::ApiResult;
 use crate::app::App;
 
@@ -89,7 +90,8 @@ pub(super) struct FileChange {
     base64: Option<String>,
     #[serde(default)]
     delete: bool,
-    mode: Option<FileMode>,
+    #[schema(value_type = Option<FileMode>)]
+    mode: Option<Name<FileMode>>,
 }
 
 /// What kind of file to write.
@@ -103,22 +105,22 @@ enum FileMode {
 
 /// Checked as it is parsed, so that millions of empty entries cannot pile up first.
 #[derive(Deserialize)]
-#[serde(try_from = "FileChange")]
+#[serde(try_from = "Object<FileChange>")]
 pub(super) struct CheckedChange {
     path: RepoPath,
     content: Option<(Vec<u8>, Mode)>,
 }
 
-impl TryFrom<FileChange> for CheckedChange {
+impl TryFrom<Object<FileChange>> for CheckedChange {
     type Error = Error;
 
-    fn try_from(change: FileChange) -> Result<Self> {
+    fn try_from(Object(change): Object<FileChange>) -> Result<Self> {
         let path = one_of(change.path, change.path_base64, "`path` and `path_base64`")?;
         let path = RepoPath::new(path.ok_or_else(|| Error::invalid("a change needs a `path`"))?)?;
         if change.delete && change.mode.is_some() {
             return Err(Error::invalid(format!("{path:?} is deleted, so it cannot have a `mode`")));
         }
-        let mode = match change.mode {
+        let mode = match change.mode.map(|Name(mode)| mode) {
             None | Some(FileMode::File) => Mode::File,
             Some(FileMode::Exec) => Mode::Exec,
             Some(FileMode::Symlink) => Mode::Symlink,
@@ -146,7 +148,7 @@ fn one_of(text: Option<String>, base64: Option<String>, fields: &str) -> Result<
 
 /// Checks the body of `POST /v1/land`, and packs its files to ride in the request.
 pub fn parse_json_land(body: &[u8]) -> Result<LandRequest> {
-    let land: Land = serde_json::from_slice(body).map_err(|cause| {
+    let Object::<Land>(land) = serde_json::from_slice(body).map_err(|cause| {
         Error::invalid(format!("the land is malformed: {:.1000}", cause.to_string()))
     })?;
     let Land { change_id, base, message, changes, unchanged, override_reason } = land;

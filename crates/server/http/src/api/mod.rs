@@ -8,6 +8,7 @@ mod land;
 mod log;
 mod node;
 mod openapi;
+mod strict_json;
 mod url;
 mod watch;
 
