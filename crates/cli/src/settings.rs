@@ -76,20 +76,26 @@ impl Settings {
                     .unwrap_or_default()
             }
         };
-        // With no cluster named anywhere, use the one that a plain `trunkline up` made.
+        let daemon = flags
+            .daemon
+            .clone()
+            .or_else(|| path_variable("TRUNKLINE_DAEMON"))
+            .or(file.daemon.take());
+        // With no cluster named anywhere, use the one that a plain `trunkline up` made. A shared
+        // node cache chooses its own cluster.
         if url.is_none()
             && file.url.is_none()
+            && daemon.is_none()
             && let Some(local) = SettingsFile::read(&default_cluster_dir().join("client.toml"))?
         {
-            file = SettingsFile { url: local.url, token: local.token, ca: local.ca, ..file };
+            let (token, ca) = (file.token.or(local.token), file.ca.or(local.ca));
+            file = SettingsFile { url: local.url, token, ca, ..file };
         }
         let cache_dir = (flags.cache_dir.clone())
             .or_else(|| path_variable("TRUNKLINE_CACHE_DIR"))
             .or(file.cache_dir)
             .unwrap_or_else(|| user_dir("XDG_CACHE_HOME", ".cache"));
         let ca = flags.ca.clone().or_else(|| path_variable("TRUNKLINE_CA")).or(file.ca);
-        let daemon =
-            flags.daemon.clone().or_else(|| path_variable("TRUNKLINE_DAEMON")).or(file.daemon);
         Ok(Settings {
             daemon: daemon.map(std::path::absolute).transpose()?,
             url: url.or(file.url),

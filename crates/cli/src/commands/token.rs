@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::{Value, json};
 use trunkline_client::Client;
@@ -82,17 +84,39 @@ pub async fn run(context: &Context, args: Args) -> Result {
         }
         Action::Print => {
             let token = context.settings()?.token()?;
-            context.ui.result(&json!({"token": token}), token)
+            context.ui.result(&json!({"token": token, "trunk": client.trunk().to_string()}), token)
         }
         Action::List => list(context, &client).await,
-        Action::Revoke { name } => {
-            client.admin(AdminRequest::RevokeToken { name: name.clone() }).await?;
-            context.ui.result(&json!({"revoked": name}), format!("Revoked the tokens of {name}."))
-        }
+        Action::Revoke { name } => revoke(context, &client, &name).await,
     }
 }
 
-async fn list(context: &Context, client: &Client) -> Result {
+async fn revoke(context: &Context, client: &Client, name: &str) -> Result {
+    // The list comes first, because the caller may be revoking their own token. Not every token is
+    // listed, so the revocation is recorded whatever the list holds.
+    let listed = match listed_tokens(client).await {
+        Err(error) if error.exit_code() == 75 => return Err(error),
+        listed => listed.unwrap_or_default(),
+    };
+    client.admin(AdminRequest::RevokeToken { name: name.to_owned() }).await?;
+    let names = || listed.iter().filter(|it| !it.is_revoked).map(|it| it.grant.name.as_str());
+    let simplified = |name: &str| name.trim().to_lowercase();
+    let similar =
+        BTreeSet::from_iter(names().filter(|it| *it != name && simplified(it) == simplified(name)));
+    let token_count = names().filter(|it| *it == name).count();
+    let mut text = match token_count {
+        0 => format!(
+            "No listed token in use has the name {name:?}. The name is revoked all the same, which \
+             ends any token that `token list` does not show."
+        ),
+        _ => format!("Revoked {} of {}.", render::count(token_count, "token"), harmless(name)),
+    };
+    text.extend(similar.iter().map(|it| format!("\nThe tokens of {it:?} are still valid.")));
+    let answer = json!({"revoked": name, "token_count": token_count, "similar_names": similar});
+    context.ui.result(&answer, text)
+}
+
+async fn listed_tokens(client: &Client) -> Result<Vec<TokenInfo>> {
     let (mut tokens, mut next) = (Vec::new(), Some(None));
     while let Some(after) = next {
         let AdminReply::Tokens(page) = client.admin(AdminRequest::ListTokens { after }).await?
@@ -102,6 +126,11 @@ async fn list(context: &Context, client: &Client) -> Result {
         tokens.extend(page.items);
         next = page.next.map(Some);
     }
+    Ok(tokens)
+}
+
+async fn list(context: &Context, client: &Client) -> Result {
+    let mut tokens = listed_tokens(client).await?;
     tokens.sort_by(|one, other| one.grant.name.cmp(&other.grant.name));
     if context.ui.is_json() {
         return context

@@ -399,3 +399,35 @@ fn tokens_are_listed_until_they_expire_and_never_shown_again() {
     assert!(bot["revoked"] == true && bot["created_by"] == "team", "{bot}");
     assert!(!listed.to_string().contains(&team));
 }
+
+#[test]
+fn revoking_a_name_that_no_token_has_says_so() {
+    let cluster = Cluster::small();
+    // Tokens are listed from the same feature level on as drafts are taken.
+    crate::review::Person::admin(&cluster).save("any", &[]);
+    create_token(&cluster, "--name ada --role land");
+    let answer = cluster.run("token revoke Ada").ok();
+    assert!(answer.contains("No listed token") && answer.contains("\"ada\""), "{answer}");
+    assert_eq!(cluster.run("token revoke ADA --json").json()["token_count"], 0);
+    assert_eq!(cluster.run("token revoke ada").ok(), "Revoked 1 token of ada.\n");
+}
+
+#[test]
+fn a_token_in_the_settings_file_beats_that_of_the_local_cluster() {
+    let cluster = Cluster::small();
+    let token = create_token(&cluster, "--name agent --role read");
+    cluster.write("agent.toml", format!("token = '{token}'"));
+    cluster.write("shared.toml", "daemon = 'socket'");
+    cluster
+        .shell("mkdir -p ~/.local/share/trunkline; ln -s $PWD/cluster ~/.local/share/trunkline")
+        .ok();
+    let with_file = |file: &str, arguments: &str| {
+        let mut command = cluster.trunkline(arguments);
+        command.env_remove("TRUNKLINE_URL").env_remove("TRUNKLINE_TOKEN");
+        cluster.finish(command.env("TRUNKLINE_CONFIG", cluster.path(file)))
+    };
+    let refusal = with_file("agent.toml", "token create --name more --role admin --json");
+    assert_eq!(refusal.error_json(1)["error"], "forbidden");
+    // A shared node cache may serve any cluster, so it must not be sent the local admin token.
+    with_file("shared.toml", "token print --json").error_json(2);
+}
