@@ -2,14 +2,12 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 
 use clap_markdown::MarkdownOptions;
 use pulldown_cmark::{Event, Parser, Tag, TagEnd};
-use rustix::process::{Pid, Signal, kill_process_group};
 
-use crate::harness::{Cluster, Running, Sandbox, needs, repository};
+use crate::harness::{Cluster, Sandbox, needs, repository};
 
 fn read(path: &str) -> String {
     fs::read_to_string(repository().join(path)).unwrap()
@@ -117,94 +115,6 @@ fn links_lead_somewhere() {
     }
     assert!(checked > 100, "the pages were not understood");
     assert!(broken.is_empty(), "{}", broken.join("\n"));
-}
-
-/// The example's whole pipeline, which ends with the test.
-struct Runner(Running);
-
-impl Drop for Runner {
-    fn drop(&mut self) {
-        let _ = kill_process_group(Pid::from_child(&self.0.child), Signal::KILL);
-    }
-}
-
-#[test]
-fn the_ci_runner_tests_each_land_once_across_restarts() {
-    let cluster = Cluster::with("--replicas 1");
-    let start = || {
-        let mut runner = cluster.command(repository().join("docs/examples/ci-runner"));
-        Runner(Running::start(
-            runner.args(["ci", "grep -q good app/code", "app/"]).process_group(0),
-        ))
-    };
-    cluster.write("ci/tested", "0");
-    let runner = start();
-    cluster.land("Good", &[("app/code", "good")]);
-    assert_eq!(runner.0.next_line(), "1 passed");
-    cluster.stop("cache-1", Signal::KILL);
-    cluster.land("Bad", &[("app/code", "bad")]);
-    assert_eq!(runner.0.next_line(), "2 failed");
-    drop(runner);
-    cluster.land("Elsewhere", &[("other", "text")]);
-    cluster.land("Fixed", &[("app/code", "good again")]);
-    let runner = start();
-    assert_eq!([runner.0.next_line(), runner.0.next_line()], ["3 failed", "4 passed"]);
-}
-
-#[test]
-fn an_agent_proposes_a_draft_that_ci_tests_and_an_owner_approves() {
-    let cluster = Cluster::small();
-    let policy = "owners = [\"owner\"]\napprovals = 1\n[check.test]\nby = \"ci\"\n";
-    cluster.land("Start", &[("app/POLICY", policy), ("app/code", "good\n")]);
-    let [agent, ci, owner] = ["agent", "ci", "owner"].map(|name| {
-        let made = cluster.run(&format!("token create --name {name} --role land --json")).json();
-        made["token"].as_str().unwrap().to_owned()
-    });
-    let start_runner = || {
-        let mut runner = cluster.command(repository().join("docs/examples/draft-runner"));
-        runner.args(["ci", "test", "grep -q good app/code", "app/"]).env("TRUNKLINE_TOKEN", &ci);
-        Runner(Running::start(runner.process_group(0)))
-    };
-    let propose = |text: &str| {
-        let script = repository().join("docs/examples/propose");
-        let propose = format!("TRUNKLINE_TOKEN={agent} {} 'fix #1' app/code Fix", script.display());
-        cluster.shell(&format!("echo {text} | {propose}")).ok()
-    };
-    let runner = start_runner();
-    assert_eq!([propose("bad"), runner.0.next_line()], ["d1\n", "d1 fail"]);
-    cluster.stop("cache-1", Signal::KILL);
-    cluster.restart();
-    assert_eq!([propose("good again"), runner.0.next_line()], ["d2\n", "d2 pass"]);
-    assert_eq!(cluster.run("head").ok(), "1\n");
-    cluster.run(&format!("review d2 --approve --token {owner}")).ok();
-    crate::harness::wait_until("the draft lands", || {
-        cluster.run("cat app/code").ok() == "good again\n"
-    });
-}
-
-#[test]
-fn racing_curl_scripts_each_land_their_line_once() {
-    let cluster = Cluster::with("--replicas 1 --caches 1 --tls");
-    let script = repository().join("docs/examples/append-line");
-    let start =
-        |n| Running::start(cluster.command(&script).args(["a b/#1.md", &format!("line {n}")]));
-    let writers: Vec<_> = (0..6).map(start).collect();
-    let mut expected: Vec<_> = writers.iter().map(Running::next_line).zip(0..).collect();
-    expected.sort();
-    let lines: String = expected.iter().map(|(_, n)| format!("line {n}\n")).collect();
-    assert_eq!(cluster.run("cat 'a b/#1.md'").ok(), lines);
-    assert_eq!(cluster.run("head").ok(), "6\n");
-}
-
-#[test]
-fn the_curl_script_keeps_a_files_mode_and_bytes() {
-    let cluster = Cluster::small();
-    let old = serde_json::json!([{"path": "bin/run", "base64": "/wo=", "mode": "exec"}]);
-    cluster.land_changes("Start", old);
-    let mut script = cluster.command(repository().join("docs/examples/append-line"));
-    assert_eq!(cluster.finish(script.args(["bin/run", "more"])).ok(), "2\n");
-    assert_eq!(cluster.run("cat bin/run").output.stdout, b"\xff\nmore\n");
-    assert_eq!(cluster.run("cat bin/run --json").json()["mode"], "exec");
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod command_line;
 mod containers;
 mod deep_paths;
 mod documents;
+mod example_scripts;
 mod fairness;
 mod folder_store;
 mod garage;

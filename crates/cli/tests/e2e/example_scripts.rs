@@ -1,0 +1,222 @@
+//! The scripts in `docs/examples`, which users copy and run with nobody watching.
+
+use std::io::{self, Read};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::thread;
+
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde_json::json;
+
+use crate::harness::{Cluster, Running, repository, wait_until};
+use crate::review::Person;
+
+fn example(cluster: &Cluster, name: &str) -> Command {
+    cluster.command(repository().join("docs/examples").join(name))
+}
+
+/// The example's whole pipeline, which ends with the test.
+struct Runner(Running);
+
+impl Runner {
+    fn start(command: &mut Command) -> Self {
+        Runner(Running::start(command.process_group(0)))
+    }
+
+    fn expect_failure(&mut self) {
+        wait_until("the runner exits", || self.0.child.try_wait().unwrap().is_some());
+        assert!(!self.0.child.wait().unwrap().success());
+    }
+}
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        let _ = kill_process_group(Pid::from_child(&self.0.child), Signal::KILL);
+    }
+}
+
+#[test]
+fn the_ci_runner_tests_each_land_once_across_restarts() {
+    let cluster = Cluster::with("--replicas 1");
+    let start = || {
+        let mut runner = cluster.command(repository().join("docs/examples/ci-runner"));
+        Runner(Running::start(
+            runner.args(["ci", "grep -q good app/code", "app/"]).process_group(0),
+        ))
+    };
+    cluster.write("ci/tested", "0");
+    let runner = start();
+    cluster.land("Good", &[("app/code", "good")]);
+    assert_eq!(runner.0.next_line(), "1 passed");
+    cluster.stop("cache-1", Signal::KILL);
+    cluster.land("Bad", &[("app/code", "bad")]);
+    assert_eq!(runner.0.next_line(), "2 failed");
+    drop(runner);
+    cluster.land("Elsewhere", &[("other", "text")]);
+    cluster.land("Fixed", &[("app/code", "good again")]);
+    let runner = start();
+    assert_eq!([runner.0.next_line(), runner.0.next_line()], ["3 failed", "4 passed"]);
+}
+
+#[test]
+fn an_agent_proposes_a_draft_that_ci_tests_and_an_owner_approves() {
+    let cluster = Cluster::small();
+    let policy = "owners = [\"owner\"]\napprovals = 1\n[check.test]\nby = \"ci\"\n";
+    cluster.land("Start", &[("app/POLICY", policy), ("app/code", "good\n")]);
+    let [agent, ci, owner] = ["agent", "ci", "owner"].map(|name| {
+        let made = cluster.run(&format!("token create --name {name} --role land --json")).json();
+        made["token"].as_str().unwrap().to_owned()
+    });
+    let start_runner = || {
+        let mut runner = cluster.command(repository().join("docs/examples/draft-runner"));
+        runner.args(["ci", "test", "grep -q good app/code", "app/"]).env("TRUNKLINE_TOKEN", &ci);
+        Runner(Running::start(runner.process_group(0)))
+    };
+    let propose = |text: &str| {
+        let script = repository().join("docs/examples/propose");
+        let propose = format!("TRUNKLINE_TOKEN={agent} {} 'fix #1' app/code Fix", script.display());
+        cluster.shell(&format!("echo {text} | {propose}")).ok()
+    };
+    let runner = start_runner();
+    assert_eq!([propose("bad"), runner.0.next_line()], ["d1\n", "d1 fail"]);
+    cluster.stop("cache-1", Signal::KILL);
+    cluster.restart();
+    assert_eq!([propose("good again"), runner.0.next_line()], ["d2\n", "d2 pass"]);
+    assert_eq!(cluster.run("head").ok(), "1\n");
+    cluster.run(&format!("review d2 --approve --token {owner}")).ok();
+    wait_until("the draft lands", || cluster.run("cat app/code").ok() == "good again\n");
+}
+
+#[test]
+fn racing_curl_scripts_each_land_their_line_once() {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --tls");
+    let script = repository().join("docs/examples/append-line");
+    let start =
+        |n| Running::start(cluster.command(&script).args(["a b/#1.md", &format!("line {n}")]));
+    let writers: Vec<_> = (0..6).map(start).collect();
+    let mut expected: Vec<_> = writers.iter().map(Running::next_line).zip(0..).collect();
+    expected.sort();
+    let lines: String = expected.iter().map(|(_, n)| format!("line {n}\n")).collect();
+    assert_eq!(cluster.run("cat 'a b/#1.md'").ok(), lines);
+    assert_eq!(cluster.run("head").ok(), "6\n");
+}
+
+#[test]
+fn the_curl_script_keeps_a_files_mode_and_bytes() {
+    let cluster = Cluster::small();
+    let old = json!([{"path": "bin/run", "base64": "/wo=", "mode": "exec"}]);
+    cluster.land_changes("Start", old);
+    let mut script = cluster.command(repository().join("docs/examples/append-line"));
+    assert_eq!(cluster.finish(script.args(["bin/run", "more"])).ok(), "2\n");
+    assert_eq!(cluster.run("cat bin/run").output.stdout, b"\xff\nmore\n");
+    assert_eq!(cluster.run("cat bin/run --json").json()["mode"], "exec");
+}
+
+/// Relays connections to a node, and breaks each after 20,000 bytes of answers. Gives its URL.
+fn link_that_breaks_downloads(node_url: &str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let node = node_url.trim_start_matches("http://").to_owned();
+    let relay = |from: TcpStream, mut to: TcpStream, byte_count| {
+        thread::spawn(move || {
+            let _ = io::copy(&mut from.take(byte_count), &mut to);
+            let _ = to.shutdown(Shutdown::Both);
+        })
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let server = TcpStream::connect(&node).unwrap();
+            relay(client.try_clone().unwrap(), server.try_clone().unwrap(), u64::MAX);
+            relay(server, client, 20_000);
+        }
+    });
+    url
+}
+
+#[test]
+fn the_curl_script_lands_nothing_after_a_broken_download() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("NEWS.md", &"An entry\n".repeat(5_000))]);
+    cluster.write("home/.curlrc", "retry-delay = 1\n");
+    let mut script = example(&cluster, "append-line");
+    script.env("TRUNKLINE_URL", link_that_breaks_downloads(&cluster.node("cache-1").url));
+    assert_eq!(cluster.finish(script.args(["NEWS.md", "One more"])).code(), 1);
+    assert_eq!(cluster.run("head").ok(), "1\n");
+}
+
+#[test]
+fn a_proposal_keeps_the_files_mode() {
+    let cluster = Cluster::small();
+    let executable = json!({"path": "bin/run", "text": "old", "mode": "exec"});
+    let link = json!({"path": "link", "text": "bin/run", "mode": "symlink"});
+    cluster.land_changes("Start", json!([executable, link]));
+    let propose = |id, path| cluster.finish(example(&cluster, "propose").args([id, path, "Fix"]));
+    for (id, path, mode) in [("edit", "bin/run", "exec"), ("add", "new/file", "file")] {
+        propose(id, path).ok();
+        assert_eq!(cluster.run(&format!("cat {path} --json")).json()["mode"], mode);
+    }
+    assert_eq!(propose("retarget", "link").code(), 1);
+}
+
+#[test]
+fn the_ci_runner_exits_when_a_checkout_fails_for_good() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("app/code", "good")]);
+    cluster.write("ci/tested", "0");
+    cluster.write("not-a-folder", "");
+    let mut command = example(&cluster, "ci-runner");
+    command.env("TRUNKLINE_CACHE_DIR", cluster.path("not-a-folder"));
+    Runner::start(command.args(["ci", "true", "app/"])).expect_failure();
+    assert_eq!(cluster.read("ci/tested"), "0");
+}
+
+fn start_draft_runner(cluster: &Cluster, job: &str) -> Runner {
+    let mut command = example(cluster, "draft-runner");
+    command.env("TRUNKLINE_TOKEN", Person::named(cluster, "ci").token);
+    Runner::start(command.args(["ci", "test", job, "app/"]))
+}
+
+const POLICY_WITH_CHECK: (&str, &str) = ("app/POLICY", "[check.test]\nby = 'ci'\n");
+
+#[test]
+fn the_draft_runner_repeats_a_job_whose_result_it_could_not_report() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[POLICY_WITH_CHECK]);
+    let job = "touch ../../started; until [ -e ../../go ]; do sleep 0.05; done";
+    let mut runner = start_draft_runner(&cluster, job);
+    Person::admin(&cluster).save("fix", &[("app/code", "new")]);
+    wait_until("the job starts", || cluster.path("started").exists());
+    cluster.run("token revoke ci").ok();
+    cluster.write("go", "");
+    runner.expect_failure();
+    assert_eq!(start_draft_runner(&cluster, job).0.next_line(), "d1 pass");
+}
+
+#[test]
+fn the_draft_runner_goes_on_with_another_cache_and_exits_without_a_token() {
+    let cluster = Cluster::with("--replicas 1");
+    cluster.land("Start", &[POLICY_WITH_CHECK]);
+    let mut runner = start_draft_runner(&cluster, "true");
+    cluster.stop("cache-1", Signal::TERM);
+    Person::admin(&cluster).save("fix", &[("app/code", "new")]);
+    assert_eq!(runner.0.next_line(), "d1 pass");
+    cluster.run("token revoke ci").ok();
+    runner.expect_failure();
+}
+
+#[test]
+fn the_runners_refuse_the_state_of_another_trunk() {
+    let (old, restored) = (Cluster::small(), Cluster::small());
+    let runners =
+        [("ci-runner", &["true"][..], "1 passed"), ("draft-runner", &["test", "true"], "d1 pass")];
+    old.land("Start", &[("app/POLICY", "[check.test]\nby = 'admin'\n")]);
+    Person::admin(&old).save("fix", &[("app/code", "new")]);
+    old.write("ci-runner/tested", "0");
+    for (name, arguments, first_line) in runners {
+        let start =
+            |cluster| Runner::start(example(cluster, name).arg(old.path(name)).args(arguments));
+        assert_eq!(start(&old).0.next_line(), first_line);
+        start(&restored).expect_failure();
+    }
+}

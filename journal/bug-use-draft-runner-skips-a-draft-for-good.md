@@ -1,0 +1,15 @@
+# `draft-runner` skipped a draft whose result it could not report
+
+Tier 3. Cases: `use-draft-runner-skips-a-draft-for-good`.
+
+**How it showed.** The runner's token was revoked during a job. After a restart with a new token, the draft never got its check.
+
+**Cause.** The script recorded an event as handled whatever its commands had returned.
+
+**Fix.** The script moves on only after a reported result, or if the version can never get one. Any other failure ends it.
+
+**Test.** `the_draft_runner_repeats_a_job_whose_result_it_could_not_report` in `crates/cli/tests/e2e/example_scripts.rs`. It failed without the fix.
+
+**Attempt to break it.** None yet.
+
+**Cost.** None.
