@@ -2,7 +2,7 @@
 
 use console::style;
 use trunkline_model::{Actor, ChangeId, DraftState, DraftVersion, VersionNumber};
-use trunkline_protocol::{Draft, DraftAction, Error, ErrorCode, Need};
+use trunkline_protocol::{Draft, DraftAction, Error, ErrorCode, Need, NewChangeset};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
@@ -11,6 +11,17 @@ use crate::working_copy::CurrentWorkingCopy;
 
 /// A shorter start of a change id is more likely a mistake than a name.
 const ID_PREFIX_BYTES_MIN: usize = 4;
+/// `status` and `log` show this much of a local commit's id.
+pub const SHORT_ID_BYTES: usize = 8;
+
+/// Whose versions a draft's id may stand for, when the user has named no version.
+#[derive(Clone, Copy)]
+pub enum TrustedVersions {
+    /// Any version, if one person has saved them all.
+    OfOnePerson,
+    /// Only a draft's first version and its rebases, because the user vouches for the files.
+    FirstOnly,
+}
 
 /// The argument that names a draft, where the newest local commit may stand in for it.
 #[derive(clap::Args)]
@@ -39,6 +50,8 @@ impl DraftArg {
                 .hint("`trunkline draft list` shows the open drafts, and `trunkline draft save` makes one")
         };
         let current = CurrentWorkingCopy::here(context).map_err(|_| usage())?;
+        // Another cluster gives the same numbers to other versions.
+        current.host.client()?;
         let working_copy = current.open()?;
         if let Some(version) = working_copy.origin().draft {
             return NamedDraft::of_version(context, version);
@@ -52,28 +65,28 @@ impl DraftArg {
 impl NamedDraft {
     /// Reads a draft by a version, by its id, or by the start of a local commit's id.
     ///
-    /// A version comes first. Otherwise anyone could name a draft `d7`, and receive the votes that
-    /// are meant for that version.
+    /// A name such as `d7` always means the version. Otherwise anyone could name a draft `d7`, and
+    /// receive the votes that are meant for that version.
     pub fn find(context: &Context, name: &str) -> Result<Self> {
         let is_missing = |found: &Result<Self>| {
             found.as_ref().is_err_and(|it| it.code() == Some(ErrorCode::NotFound))
         };
-        if let Ok(version) = name.parse() {
-            let found = Self::of_version(context, version);
-            if !is_missing(&found) {
-                return found;
+        let local_id = local_commit_id(context, name)?;
+        let found = match name.parse() {
+            Ok(version) => Self::of_version(context, version),
+            Err(_) => Self::of_id(context, ChangeId::new(name).map_err(CommandError::usage)?),
+        };
+        match local_id {
+            Some(id) if is_missing(&found) => Self::of_id(context, id),
+            // Anyone can save a draft whose whole id is the start of this user's commit.
+            Some(id) if found.as_ref().is_ok_and(|it| it.draft.id != id) => {
+                Err(ambiguous(name, "a draft's id", &id))
             }
-        }
-        let found = Self::of_id(context, ChangeId::new(name).map_err(CommandError::usage)?);
-        if !is_missing(&found) {
-            return found;
-        }
-        match local_commit_id(context, name) {
-            Some(id) => Self::of_id(context, id),
-            None => Err(CommandError::from(Error::not_found(format!(
+            None if is_missing(&found) => Err(CommandError::from(Error::not_found(format!(
                 "there is no draft or version {name:?}"
             )))
             .hint("`trunkline draft list` shows the open drafts")),
+            _ => found,
         }
     }
 
@@ -93,18 +106,90 @@ impl NamedDraft {
         named.unwrap_or(self.draft.newest())
     }
 
+    /// Fails if the user has named no version, and the newest may not be the one that they mean.
+    pub fn require_known_version(&self, trusted: TrustedVersions) -> Result {
+        match self.named_version {
+            Some(_) => Ok(()),
+            None => refuse_replaced(&self.draft, self.version().number, trusted),
+        }
+    }
+
+    /// Like [`Self::require_known_version`], and also for the drafts that would land beneath this
+    /// one. A rebase brings in their newest versions, whoever has saved those.
+    pub fn require_known_stack(&self, context: &Context, trusted: TrustedVersions) -> Result {
+        self.require_known_version(trusted)?;
+        let mut parent = self.version().parent.filter(|_| self.named_version.is_none());
+        while let Some(number) = parent {
+            let lower = Self::of_version(context, number)?;
+            if lower.draft.seq.is_some() {
+                break;
+            }
+            refuse_replaced(&lower.draft, self.version().number, trusted)?;
+            parent = lower.version().parent;
+        }
+        Ok(())
+    }
+
     /// Changes the draft's records, and gives the draft after that.
     pub fn update(&self, context: &Context, action: DraftAction) -> Result<Draft> {
         Ok(context.block_on(context.client()?.update_draft(self.draft.id.clone(), action))?)
     }
 }
 
-fn local_commit_id(context: &Context, start: &str) -> Option<ChangeId> {
-    let current =
-        CurrentWorkingCopy::here(context).ok().filter(|_| start.len() >= ID_PREFIX_BYTES_MIN)?;
-    let working_copy = current.open().ok()?;
-    let mut ids = working_copy.stack().into_iter().map(|commit| &commit.change_id);
-    ids.rfind(|id| id.as_str().starts_with(start)).cloned()
+/// `top` is the version that the user would have to name.
+fn refuse_replaced(draft: &Draft, top: VersionNumber, trusted: TrustedVersions) -> Result {
+    let mut saved = draft.versions.iter().filter(|version| version.rebase_of.is_none());
+    let first_author = saved.next().map(|version| version.actor.person());
+    let replacement = saved.rfind(|version| match trusted {
+        TrustedVersions::OfOnePerson => Some(version.actor.person()) != first_author,
+        TrustedVersions::FirstOnly => true,
+    });
+    let Some(DraftVersion { number, actor, .. }) = replacement else { return Ok(()) };
+    let message = format!(
+        "{} has saved {number} of the draft {:?}, so the id does not say which files you mean",
+        actor_text(actor),
+        draft.id.as_str()
+    );
+    Err(CommandError::from(Error::new(ErrorCode::Stale, message))
+        .hint(format!("read `trunkline draft diff {top}`, and give {top} in place of the id")))
+}
+
+fn local_commit_id(context: &Context, start: &str) -> Result<Option<ChangeId>> {
+    let is_version = start.parse::<VersionNumber>().is_ok();
+    if start.len() < if is_version { SHORT_ID_BYTES } else { ID_PREFIX_BYTES_MIN } {
+        return Ok(None);
+    }
+    let Ok(current) = CurrentWorkingCopy::here(context) else { return Ok(None) };
+    let working_copy = current.open()?;
+    let stack = working_copy.stack();
+    let Some(index) = find_commit(&stack, start)? else { return Ok(None) };
+    // A restored cluster may hold other versions under the same id.
+    current.host.client()?;
+    Ok(Some(stack[index].change_id.clone()))
+}
+
+/// The place of the one local commit whose id starts with `start`. A version such as `d7` names no commit.
+pub fn find_commit(stack: &[&NewChangeset], start: &str) -> Result<Option<usize>> {
+    let id = |index: usize| &stack[index].change_id;
+    let matches = Vec::from_iter((0..stack.len()).filter(|at| id(*at).as_str().starts_with(start)));
+    match (start.parse::<VersionNumber>(), &matches[..]) {
+        (Ok(_), [index, ..]) if start.len() >= SHORT_ID_BYTES && id(*index).as_str() != start => {
+            Err(ambiguous(start, "a version", id(*index)))
+        }
+        (Ok(_), _) | (_, []) => Ok(None),
+        (_, [index]) => Ok(Some(*index)),
+        (_, [.., last]) => match matches.iter().find(|at| id(**at).as_str() == start) {
+            Some(exact) => Ok(Some(*exact)),
+            None => Err(ambiguous(start, "the start of an older commit's id", id(*last))),
+        },
+    }
+}
+
+fn ambiguous(name: &str, other_meaning: &str, commit: &ChangeId) -> CommandError {
+    CommandError::usage(format!(
+        "{name:?} is both {other_meaning} and the start of a local commit's id"
+    ))
+    .hint(format!("the commit's whole id is {:?}", commit.as_str()))
 }
 
 /// A version's number and the first line of its message.

@@ -3,15 +3,15 @@ use trunkline_model::{Comment, RepoPath, Vote};
 use trunkline_protocol::{DraftAction, NewReview};
 
 use crate::context::Context;
-use crate::drafts::{NamedDraft, readiness};
+use crate::drafts::{NamedDraft, TrustedVersions, readiness};
 use crate::error::{CommandError, Result};
 use crate::working_copy::path_text;
 
 /// Vote or comment on a draft
 ///
 /// An approval covers the files of one version, and lapses for each file that changes afterwards.
-/// Name the version that you have read, such as `d7`. With the draft's id, you vote on whichever
-/// version is the newest. A block holds for every version until you vote again.
+/// Name the version that you have read, such as `d7`. The draft's id stands for the newest
+/// version, but not in an approval of a draft that was saved more than once. A block holds for every version until you vote again.
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("vote")))]
 #[command(group(ArgGroup::new("action").required(true).multiple(true)))]
@@ -50,6 +50,9 @@ fn file_line(text: &str) -> Result<(RepoPath, u32), String> {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let named = NamedDraft::find(context, &args.id)?;
+    if args.approve {
+        named.require_known_version(TrustedVersions::FirstOnly)?;
+    }
     let version = named.version().number;
     let (vote, verb) = match args {
         Args { approve: true, .. } => (Some(Vote::Approve), "Approved"),

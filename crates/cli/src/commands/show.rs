@@ -10,14 +10,13 @@ use trunkline_working_copy::{
 
 use super::diff::{Detail, print_stored};
 use crate::context::Context;
+use crate::drafts::{SHORT_ID_BYTES, find_commit};
 use crate::error::{CommandError, Result};
 use crate::flags::resolve_number;
 use crate::render::{self, harmless, named, summary_json};
 use crate::ui::Ui;
 use crate::working_copy::{CurrentWorkingCopy, NodeHost, commit_json, path_text};
 
-/// A shorter run of digits is a trunk number, even if a local commit's id starts with it.
-const ID_DIGITS_MIN: usize = 8;
 /// Git abbreviates an id to no fewer digits than this by default.
 const GIT_ID_DIGITS: std::ops::RangeInclusive<usize> = 7..=40;
 
@@ -35,7 +34,8 @@ pub struct Args {
 
 pub fn run(context: &Context, Args { which, patch }: Args) -> Result {
     let seq = which.as_ref().and_then(|text| text.parse::<Seq>().ok());
-    let may_be_local = seq.is_none() || which.as_ref().is_some_and(|it| it.len() >= ID_DIGITS_MIN);
+    // A shorter run of digits is a trunk number, even if a local commit's id starts with it.
+    let may_be_local = seq.is_none() || which.as_ref().is_some_and(|it| it.len() >= SHORT_ID_BYTES);
     let current = match (may_be_local.then(|| CurrentWorkingCopy::here(context)), &which) {
         (None | Some(Err(_)), Some(name)) => {
             return show_land(context, find_land(context, name)?, patch);
@@ -45,11 +45,18 @@ pub fn run(context: &Context, Args { which, patch }: Args) -> Result {
     };
     let working_copy = current.open()?;
     let stack = working_copy.stack();
-    let start = which.as_deref().unwrap_or_default();
-    let Some(index) = stack.iter().rposition(|it| it.change_id.as_str().starts_with(start)) else {
+    let index = match &which {
+        Some(start) => find_commit(&stack, start)?,
+        None => stack.len().checked_sub(1),
+    };
+    let Some(index) = index else {
         working_copy.unlock()?;
-        let seq = which.map_or(Ok(working_copy.origin().base), |name| find_land(context, &name));
-        return show_land(context, seq?, patch);
+        let seq = match which {
+            Some(name) => find_land(context, &name)?,
+            // Another cluster gives the base's number to another land.
+            None => current.host.client().map(|_| working_copy.origin().base)?,
+        };
+        return show_land(context, seq, patch);
     };
     let (commit, edits) = (stack[index], patch.then(|| working_copy.edits_of(index)).transpose()?);
     working_copy.unlock()?;

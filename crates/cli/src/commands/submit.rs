@@ -4,7 +4,7 @@ use trunkline_model::{ChangeId, DraftEventKind, Selection, Seq, VersionNumber};
 use trunkline_protocol::{DraftAction, ErrorCode, NeedKind, SubmitRequest, Submitted};
 
 use crate::context::Context;
-use crate::drafts::{DraftArg, need_lines};
+use crate::drafts::{DraftArg, TrustedVersions, need_lines};
 use crate::error::{CommandError, Result};
 use crate::render::count;
 use crate::working_copy::CurrentWorkingCopy;
@@ -17,7 +17,8 @@ const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
 /// If the draft does not meet the policy yet, the command lists what is missing and exits with
 /// code 1. It exits with code 3 if the draft conflicts with the trunk, or has a newer version than
 /// the one that you name. If you name no draft, it also exits with code 3 if another working copy has
-/// saved one of your drafts. Afterwards, `trunkline pull` removes the landed commits from your stack.
+/// saved one of your drafts. You must name the version, and not the id, if several people have saved the
+/// draft, or to override the policy for a draft that was saved more than once. Afterwards, `trunkline pull` removes the landed commits from your stack.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -44,7 +45,13 @@ pub fn run(context: &Context, args: Args) -> Result {
         let draft = named.update(context, DraftAction::CancelSubmit)?;
         return ui.result(&draft, format_args!("{version} will not land by itself."));
     }
-    if args.draft.id.is_none() && named.draft.seq.is_none() {
+    if args.draft.id.is_some() {
+        let trusted = match args.override_reason {
+            Some(_) => TrustedVersions::FirstOnly,
+            None => TrustedVersions::OfOnePerson,
+        };
+        named.require_known_stack(context, trusted)?;
+    } else if named.draft.seq.is_none() {
         require_own_stack(context, version)?;
     }
     let wait = args.wait || args.follow;

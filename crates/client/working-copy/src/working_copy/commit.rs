@@ -299,9 +299,11 @@ impl WorkingCopy<'_> {
     }
 }
 
+/// No id starts with `d`, so that its start never reads as a version such as `d4`.
 pub(super) fn new_change_id() -> ChangeId {
-    ChangeId::new(format!("{:032x}", rand::random::<u128>()))
-        .expect("32 bytes are within the limit")
+    let mut ids = std::iter::repeat_with(|| format!("{:032x}", rand::random::<u128>()));
+    let id = ids.find(|id| !id.starts_with('d')).expect("the ids never end");
+    ChangeId::new(id).expect("32 bytes are within the limit")
 }
 
 /// Fails if very large new files that are not selected by name come with other changes.

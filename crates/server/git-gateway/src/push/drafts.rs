@@ -41,10 +41,12 @@ impl PushInProgress<'_> {
             objects: self.send_contents(self.payer.client.stage_draft(), commits).await?,
         };
         let mut text = String::new();
-        for (id, version) in ids.iter().zip(self.payer.client.save_drafts(request).await?) {
+        let versions = self.payer.client.save_drafts(request).await?;
+        for (id, version) in ids.iter().zip(&versions) {
             let _ = writeln!(text, "Saved the draft {id} as version {version}.");
         }
-        let top = ids.last().expect("the chain has a commit");
+        let top =
+            versions.last().ok_or_else(|| Error::unavailable("the replica named no version"))?;
         Ok(format!("{text}Once it is approved, land it with `trunkline submit {top}`.\n"))
     }
 

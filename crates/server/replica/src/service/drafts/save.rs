@@ -77,6 +77,7 @@ pub(super) async fn save(
         // A save that is sure to be refused must stage nothing.
         for (changeset, replaced) in stack.iter().zip(&replaced) {
             let id = &changeset.change_id;
+            refuse_id_like_version(live, id)?;
             if DraftReceipt::read(live, id, &own_context.caller().actor(), retry_id)
                 .map_err(disk_error)?
                 .is_none()
@@ -124,6 +125,14 @@ fn validate(replica: &Replica, context: &RequestContext, stack: &[NewChangeset])
         return Err(Error::too_large(format!("a draft's message may have {kib} KiB; shorten it")));
     }
     validate_stack(stack, &context.caller().grant, &replica.limits)
+}
+
+/// Commands take a name such as `d7` for a version, so they could not name a new draft with that id.
+fn refuse_id_like_version(live: &LiveState, id: &ChangeId) -> Result<()> {
+    if id.as_str().parse::<VersionNumber>().is_ok() && newest_of(live, id)?.is_none() {
+        return Err(Error::invalid(format!("{id} is the name of a version; choose another id")));
+    }
+    Ok(())
 }
 
 /// The saved versions on which a stack is built.

@@ -1,0 +1,95 @@
+//! A command acts on the draft and the version that its user has named, or else it refuses.
+
+use serde_json::json;
+
+use super::Person;
+use crate::harness::Cluster;
+
+#[test]
+fn a_name_like_d1_means_the_version_in_every_command() {
+    let cluster = Cluster::small();
+    let admin = Person::admin(&cluster);
+    admin.save("colleague", &[("theirs", "1")]);
+    admin.save("d1234567c0ffee", &[("mine", "1")]);
+    cluster.shell("trunkline checkout w; cd w; trunkline draft take d2").ok();
+
+    let refusal = cluster.run_in("w", "show d1 --json").error_json(2);
+    assert_eq!(refusal["message"], "d1 is a version of a draft");
+    // An older commit's whole short id may read as a version, and then it names neither.
+    for command in ["show", "submit", "draft abandon"] {
+        let refusal = cluster.run_in("w", &format!("{command} d1234567 --json")).error_json(2);
+        assert!(refusal["message"].as_str().unwrap().contains("both"), "{refusal}");
+    }
+    assert!(cluster.run_in("w", "show d1234567c").ok().contains("Local commit d1234567c0ffee"));
+    admin.save_with("d1", &[("other", "1")], json!({})).refused(400, "invalid");
+}
+
+#[test]
+fn a_strangers_draft_cannot_take_the_short_id_of_a_local_commit() {
+    let cluster = Cluster::small();
+    let mallory = Person::named(&cluster, "mallory");
+    cluster.shell("trunkline checkout w; cd w; echo fix > a; trunkline draft save -m Fix").ok();
+    let id = mallory.list("").remove(0);
+    mallory.save(&id[..8], &[("a", "evil")]);
+
+    let submit = |name: &str| cluster.run_in("w", &format!("submit {name} --override Now --json"));
+    submit(&id[..8]).error_json(2);
+    assert_eq!(mallory.head(), 0);
+    submit(&id[..9]).json();
+    assert_eq!(cluster.run("cat a").ok(), "fix\n");
+}
+
+#[test]
+fn a_drafts_id_does_not_stand_for_a_version_that_a_stranger_has_put_in() {
+    let cluster = Cluster::small();
+    let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
+    let submit = |name: &str| cluster.run(&format!("submit {name} --json --token {}", ada.token));
+    ada.save("fix", &[("a", "fix")]);
+    mallory.save("fix", &[("a", "evil")]);
+    assert_eq!(submit("fix").error_json(3)["error"], "stale");
+
+    // A rebase brings in the stranger's version of a parent.
+    let lower = ada.save("lower", &[("b", "fix")]);
+    ada.save_with("upper", &[("c", "fix")], json!({"parent": lower})).ok();
+    mallory.save("lower", &[("b", "evil")]);
+    mallory.act("upper", "rebase", json!({})).ok();
+    assert_eq!(submit("upper").error_json(3)["error"], "stale");
+    assert_eq!(ada.head(), 0);
+
+    ada.save("alone", &[("d", "1")]);
+    ada.save("alone", &[("d", "2")]);
+    submit("alone").json();
+    submit(&ada.save("fix", &[("a", "fix")])).json();
+}
+
+#[test]
+fn an_approval_or_an_override_needs_the_version_once_the_author_has_saved_another() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("POLICY", "owners = ['admin']")]);
+    let mallory = Person::named(&cluster, "mallory");
+    mallory.save("typo", &[("a", "harmless")]);
+    cluster.run("review typo --approve").ok();
+    let version = mallory.save("typo", &[("a", "evil")]);
+    for command in ["review typo --approve", "submit typo --override Now"] {
+        assert_eq!(cluster.run(&format!("{command} --json")).error_json(3)["error"], "stale");
+    }
+    cluster.run("review typo --block").ok();
+    cluster.run(&format!("review {version} --approve")).ok();
+}
+
+#[test]
+fn a_working_copy_takes_no_subject_from_another_cluster() {
+    let clusters = [Cluster::small(), Cluster::small()];
+    for cluster in &clusters {
+        cluster.land("Start", &[("a", "1")]);
+        Person::admin(cluster).save("work", &[("a", "2")]);
+    }
+    let [own, other] = &clusters;
+    own.shell("trunkline checkout trunk; trunkline checkout draft --at d1").ok();
+    for (folder, command) in [("trunk", "show"), ("draft", "submit"), ("draft", "draft abandon")] {
+        let mut command = other.trunkline(&format!("{command} --json"));
+        let refusal = other.finish(command.current_dir(own.path(folder))).error_json(1);
+        assert_eq!(refusal["error"], "wrong_trunk");
+    }
+    assert_eq!(Person::admin(other).draft("work")["state"], "open");
+}
