@@ -92,12 +92,15 @@ impl Client {
     }
 
     /// Every event of every draft from `from` on, with none missed or repeated, across the failures
-    /// of nodes. Without `from`, the feed starts with the next event to come.
+    /// of nodes. Without `from`, the feed starts with the next event to come. It ends with
+    /// `wrong_trunk` if a loss of data is accepted meanwhile.
     pub fn draft_feed(&self, from: Option<EventNumber>) -> Stream<DraftEvent> {
-        let batches = stream::try_unfold((self.clone(), from), |(client, from)| async move {
-            let DraftEvents { events, next, .. } = client.draft_events(from).await?;
-            Ok::<_, Error>(Some((stream::iter(events).map(Ok), (client, Some(next)))))
-        });
+        let batches =
+            stream::try_unfold((self.clone(), from, None), |(client, from, era)| async move {
+                let batch = client.draft_events(from).await?;
+                let position = (client, Some(batch.next), batch.era_after(era)?);
+                Ok::<_, Error>(Some((stream::iter(batch.events).map(Ok), position)))
+            });
         batches.try_flatten().boxed()
     }
 

@@ -114,6 +114,11 @@ impl RepoPath {
         self.0.is_empty()
     }
 
+    /// Whether a file at this path sets its folder's policy.
+    pub fn is_policy_file(&self) -> bool {
+        matches!(self.as_bytes().strip_suffix(b"POLICY"), Some([] | [.., b'/']))
+    }
+
     /// The elements, from the top. The root has none.
     pub fn elements(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
         self.0.split(|&byte| byte == b'/').filter(|element| !element.is_empty())

@@ -384,4 +384,25 @@ pub struct DraftEvents {
     /// The week by which versions expire. It is set only in the answer to a request without a start.
     #[n(2)]
     pub week: Option<u64>,
+    /// How many losses of data have been accepted. An older node leaves it out.
+    #[n(3)]
+    pub era: Option<u64>,
+}
+
+impl DraftEvents {
+    /// Checks that these events continue a feed that was last read in the era `known`. Returns the
+    /// era by which to check the next answer.
+    ///
+    /// After a loss of data the numbers of the lost events are given out again, so a reader that
+    /// went on from its old number would skip events.
+    pub fn era_after(&self, known: Option<u64>) -> crate::Result<Option<u64>> {
+        if known.is_some() && self.era > known {
+            return Err(crate::Error::new(
+                crate::ErrorCode::WrongTrunk,
+                "a loss of data was accepted, so the newest events of drafts may be gone and their \
+                 numbers used again; list the open drafts, and start a new watch",
+            ));
+        }
+        Ok(known.or(self.era))
+    }
 }

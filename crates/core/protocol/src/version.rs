@@ -22,7 +22,8 @@ impl VersionRange {
     /// This program's range. Versions 1 to 3 had positional encodings.
     pub const SUPPORTED: VersionRange = VersionRange { oldest: 4, newest: 5 };
 
-    /// The version that added a land's `unchanged` and `override_reason`, and a token's `acts_for`.
+    /// The version that added `POLICY` files, a land's `unchanged`, `override_reason` and Git commit,
+    /// and a token's `acts_for`.
     pub const REVIEW: u32 = 5;
 
     /// Refuses a caller whose [`VERSION_HEADER`](crate::wire::VERSION_HEADER) does not overlap this

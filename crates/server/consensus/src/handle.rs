@@ -186,6 +186,12 @@ impl Consensus {
         Ok(guard::era(applied.as_ref().map_or(0, term_of)))
     }
 
+    /// The [era](Self::era) of this replica's term, without asking a quorum. It is at least that of
+    /// every command which the local machine has applied.
+    pub fn known_era(&self) -> Result<u64, Error> {
+        Ok(guard::era(self.node.session()?.disk.log.term_and_committed().0))
+    }
+
     /// Stops the replica, and returns once it has let go of its log and machine.
     pub async fn shutdown(&self) {
         self.node.stop.cancel();

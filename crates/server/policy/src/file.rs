@@ -9,10 +9,7 @@ use crate::limits::{CHECKS_MAX, NAME_BYTES_MAX, NAMES_MAX};
 
 /// The folder that `path` governs, if `path` names a `POLICY` file.
 pub fn policy_folder(path: &RepoPath) -> Option<RepoPath> {
-    match path.as_bytes().strip_suffix(b"POLICY")? {
-        [] | [.., b'/'] => path.parent(),
-        _ => None,
-    }
+    path.is_policy_file().then(|| path.parent())?
 }
 
 /// What is wrong with a `POLICY` file.

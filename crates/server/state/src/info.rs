@@ -163,4 +163,10 @@ pub struct DraftTotals {
     /// The newest event of any draft.
     #[n(1)]
     pub last_event: EventNumber,
+    /// The log's era when the newest version was saved, if a loss of data was accepted before that.
+    #[n(2)]
+    pub era: Option<u64>,
+    /// Set from the end of a restore until the next save.
+    #[n(3)]
+    pub is_restored: Option<bool>,
 }

@@ -2,6 +2,7 @@
 
 mod drafts;
 mod hostile;
+mod lost_data;
 mod names;
 mod policies;
 mod waiting;

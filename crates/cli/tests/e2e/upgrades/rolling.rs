@@ -139,6 +139,32 @@ fn a_file_named_policy_from_before_the_upgrade_binds_only_once_it_lands_again() 
     assert!(old.shell(&cluster, script).contains("1 approval from an owner"));
 }
 
+/// Runs a script with the new command on an old cluster, and checks that nothing lands.
+fn expect_old_servers_to_refuse(script: &str) {
+    let Some(old) = Version::oldest() else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1");
+    let said = Version::newest().shell(&cluster, &format!("{script} 2>&1 || true"));
+    assert!(said.contains("upgrade trunkline on the server"), "{said}");
+    assert_eq!(cluster.run("head").ok(), "0\n");
+}
+
+#[test]
+fn an_old_node_is_not_given_a_policy_that_it_would_land_as_an_ordinary_file() {
+    expect_old_servers_to_refuse(
+        "trunkline checkout work >&2; cd work; echo \"owners = ['olga']\" > POLICY
+        trunkline land -m Guard",
+    );
+}
+
+#[test]
+fn an_old_node_is_not_given_an_import_whose_commits_it_would_drop() {
+    expect_old_servers_to_refuse(
+        "export GIT_{AUTHOR,COMMITTER}_{NAME,EMAIL}=ada
+        git init -q source; cd source; echo 1 > a; git add a; git commit -qm First
+        trunkline import git .",
+    );
+}
+
 fn client_works_with(client: &Version, server: &Version) {
     let cluster = server.start_cluster("--replicas 1 --caches 1");
     cluster.land("First", &[("a", "one\n"), ("b", "two\n")]);

@@ -12,9 +12,9 @@ use super::{Call, Frame, Wire};
 use crate::land::object_bytes;
 use crate::{
     AdminReply, AdminRequest, Blame, BlameRequest, Draft, DraftEvents, DraftPage, DraftQuery,
-    DraftUpdate, Freshness, LandRequest, LogRequest, Manifest, ManifestRequest, ObjectRequester,
-    PackedObject, PathRevision, Result, SaveRequest, Status, SubmitRequest, Submitted, Summary,
-    VersionRange,
+    DraftUpdate, Freshness, LandRequest, LogRequest, Manifest, ManifestRequest, NewChangeset,
+    ObjectRequester, PackedObject, PathRevision, Result, SaveRequest, Status, SubmitRequest,
+    Submitted, Summary, VersionRange,
 };
 
 /// The most objects that one call may ask for.
@@ -182,7 +182,15 @@ fn admin_version(request: &AdminRequest) -> u32 {
 }
 
 fn land_version(request: &LandRequest) -> u32 {
-    let is_plain = request.unchanged.is_empty() && request.override_reason.is_none();
+    // An older node would land a `POLICY` file that binds nobody, and would drop an imported commit,
+    // whose id would then change for good. A pushed commit may get a new id in any case.
+    let needs_review = |changeset: &NewChangeset| {
+        (changeset.is_imported() && changeset.git_commit.is_some())
+            || changeset.changes.iter().any(|change| change.path.is_policy_file())
+    };
+    let is_plain = request.unchanged.is_empty()
+        && request.override_reason.is_none()
+        && !request.stack.iter().any(needs_review);
     if is_plain { VersionRange::SUPPORTED.oldest } else { VersionRange::REVIEW }
 }
 

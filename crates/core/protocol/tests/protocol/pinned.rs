@@ -293,8 +293,18 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         message("DraftOverlay", DraftOverlay::new(base, changes.clone())),
         message("DraftOverlayCall", DraftOverlayCall(number)),
         message("DraftChangesReply", Page { items: changes, next: Some(path()) }),
-        message("DraftEvents", DraftEvents { events: events.into(), next: 2, week: None }),
-        message("DraftEvents with a week", DraftEvents { events: vec![], next: 2, week: Some(3) }),
+        message(
+            "DraftEvents",
+            DraftEvents { events: events.into(), next: 2, week: None, era: None },
+        ),
+        message(
+            "DraftEvents with a week",
+            DraftEvents { events: vec![], next: 2, week: Some(3), era: None },
+        ),
+        message(
+            "DraftEvents with an era",
+            DraftEvents { events: vec![], next: 2, week: None, era: Some(1) },
+        ),
         message("DraftEventsCall", DraftEventsCall(Some(1))),
         message("DraftPage", DraftPage { drafts: vec![summary], next: Some(number) }),
         message("DraftQuery", query),

@@ -13,7 +13,8 @@ use http::{HeaderMap, StatusCode, Uri};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
-    ChangeId, CheckResult, Comment, DraftState, RepoPath, RetryId, Seq, VersionNumber, Vote, codec,
+    ChangeId, CheckResult, Comment, DraftState, EventNumber, RepoPath, RetryId, Seq, VersionNumber,
+    Vote, codec,
 };
 use trunkline_protocol::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, NewReview, Result,
@@ -416,7 +417,10 @@ struct WatchQuery {
 ///
 /// Server-sent events with none missed or repeated. Each `data` is a `DraftEvent`, and its `id` is
 /// the event's number. An event with `run` asks CI to run that check at the revision `at`. When the
-/// stream ends, ask again from the next number.
+/// stream ends, ask again with the last `id` in `Last-Event-ID`.
+///
+/// If a loss of data has been accepted since the last event, the stream ends with `wrong_trunk`. From
+/// then on an `id` also counts those losses, as in `7-1`.
 #[utoipa::path(get, path = "/v1/drafts/watch", params(WatchQuery),
     responses((status = 200, description = "Events without end", content_type = "text/event-stream")))]
 pub(super) async fn watch_drafts(
@@ -425,26 +429,43 @@ pub(super) async fn watch_drafts(
     uri: Uri,
     headers: HeaderMap,
 ) -> ApiResult {
-    let from = match (watch::last_event_id(&headers)?, url::query::<WatchQuery>(&uri)?.from) {
-        (Some(last_seen), _) => last_seen.saturating_add(1),
-        (None, Some(from)) => from,
-        (None, None) => app.service.draft_events(repo.context(), None).await?.next,
+    let (from, era) = match (last_event(&headers)?, url::query::<WatchQuery>(&uri)?.from) {
+        (Some((last_seen, era)), _) => (last_seen.saturating_add(1), Some(era)),
+        (None, Some(from)) => (from, None),
+        (None, None) => {
+            let DraftEvents { next, era, .. } =
+                app.service.draft_events(repo.context(), None).await?;
+            (next, era)
+        }
     };
-    let batches = stream::try_unfold((app, repo.clone(), from), |(app, repo, from)| async move {
-        let DraftEvents { events, next, .. } =
-            app.service.draft_events(repo.context(), Some(from)).await?;
+    let start = (app, repo.clone(), from, era);
+    let batches = stream::try_unfold(start, |(app, repo, from, era)| async move {
+        let batch = app.service.draft_events(repo.context(), Some(from)).await?;
+        let (era, DraftEvents { events, next, .. }) = (batch.era_after(era)?, batch);
         // A reader that stalls holds the batch, and one of its events as JSON, which may be six times as long.
         let sizes = events.iter().map(codec::encoded_len);
         let bytes = sizes.clone().sum::<usize>() + 6 * sizes.max().unwrap_or(0);
         let memory = repo.context().budget.try_reserve(bytes)?;
         let events = stream::iter(events).map(move |event| {
             let _charged = &memory;
-            Ok(event)
+            Ok(Event::default().data(to_json(&event)).id(event_id(event.number, era)))
         });
-        Ok::<_, Error>(Some((events, (app, repo, next))))
+        Ok::<_, Error>(Some((events, (app, repo, next, era))))
     });
-    let events = batches
-        .try_flatten()
-        .map_ok(|event| Event::default().data(to_json(&event)).id(event.number.to_string()));
-    Ok(watch::event_stream(&repo, repo.while_authorized(events.boxed())))
+    Ok(watch::event_stream(&repo, repo.while_authorized(batches.try_flatten().boxed())))
+}
+
+fn event_id(number: EventNumber, era: Option<u64>) -> String {
+    match era {
+        None | Some(0) => number.to_string(),
+        Some(era) => format!("{number}-{era}"),
+    }
+}
+
+/// The number and the era of the last event that a watcher has seen, if it is reconnecting.
+fn last_event(headers: &HeaderMap) -> Result<Option<(EventNumber, u64)>> {
+    watch::last_event_id(headers, |id| {
+        let (number, era) = id.split_once('-').unwrap_or((id, "0"));
+        Some((number.parse().ok()?, era.parse().ok()?))
+    })
 }

@@ -42,7 +42,10 @@ pub(super) async fn watch(
     uri: Uri,
     headers: HeaderMap,
 ) -> ApiResult {
-    let from = match (last_event_id(&headers)?, url::query::<WatchQuery>(&uri)?.from) {
+    let from = match (
+        last_event_id(&headers, |id| id.parse().ok())?,
+        url::query::<WatchQuery>(&uri)?.from,
+    ) {
         (Some(last_seen), _) => Seq(last_seen).next(),
         (None, Some(from)) => Seq(from.max(1)),
         (None, None) => repo.head(Seq::ZERO, Freshness::Known).await?.next(),
@@ -58,11 +61,14 @@ pub(super) async fn watch(
     Ok(event_stream(&repo, events.boxed()))
 }
 
-/// The number of the last event that a browser has seen, if it is reconnecting.
-pub(super) fn last_event_id(headers: &HeaderMap) -> Result<Option<u64>> {
+/// The id of the last event that a browser has seen, if it is reconnecting.
+pub(super) fn last_event_id<T>(
+    headers: &HeaderMap,
+    parse: impl FnOnce(&str) -> Option<T>,
+) -> Result<Option<T>> {
     let parse = |id: &HeaderValue| {
-        let number = id.to_str().ok().and_then(|id| id.parse().ok());
-        number.ok_or_else(|| Error::invalid("`Last-Event-ID` must be the number of an event"))
+        let id = id.to_str().ok().and_then(parse);
+        id.ok_or_else(|| Error::invalid("`Last-Event-ID` must be the `id` of an event"))
     };
     headers.get("last-event-id").map(parse).transpose()
 }

@@ -219,6 +219,11 @@ impl Replica {
         confirmed.map_err(|cause| log_error(cause).with_seq(self.state.info().head))
     }
 
+    /// How many losses of data have been accepted, as far as this replica knows.
+    fn known_era(&self) -> Result<u64> {
+        self.log.known_era().map_err(log_error)
+    }
+
     /// Waits briefly until the cluster's feature level allows drafts and policies.
     async fn reach_drafts_level(&self) -> Result<()> {
         self.reach_feature_level(DRAFTS_FEATURE_LEVEL).await.map(drop)

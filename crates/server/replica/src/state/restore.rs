@@ -5,7 +5,8 @@ use std::io::{self, ErrorKind};
 use trunkline_consensus::Machine;
 use trunkline_model::{Changeset, Extensions};
 use trunkline_state::{
-    Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem, Proposal, TICKS_PER_WEEK,
+    Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem, Proposal, STRICT_RULES_FEATURE_LEVEL,
+    StateInfo, TICKS_PER_WEEK,
 };
 
 use super::State;
@@ -32,6 +33,11 @@ impl State {
                     self.restore_command(Command::RestoreDraftEvent(entry))?
                 }
             }
+        }
+        // A new trunk starts from an empty history, and has given out no number before.
+        if self.info() != StateInfo::default() {
+            self.restore_command(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL))?;
+            self.restore_command(Command::FinishRestore)?;
         }
         Ok(())
     }

@@ -199,6 +199,9 @@ pub enum Command {
     /// Repeats an event of a draft from a backup. It is applied directly, and never enters the log.
     #[n(22)]
     RestoreDraftEvent(#[n(0)] Box<crate::DraftHistoryEntry>),
+    /// Ends a restore. It is applied directly, and never enters the log.
+    #[n(23)]
+    FinishRestore,
     /// Adds a token to the list, and removes a few tokens that had expired when it was created. The
     /// list grants nothing. A duplicate writes the same row again.
     #[n(30)]
@@ -402,6 +405,7 @@ impl Command {
             Command::Tick(_) | Command::BlobsStored(_) | Command::RestoreDraftEvent(_) => {
                 STAGING_FEATURE_LEVEL
             }
+            Command::FinishRestore => STRICT_RULES_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
         }
     }

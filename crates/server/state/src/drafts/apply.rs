@@ -8,6 +8,7 @@ use trunkline_model::{
 };
 
 use super::DraftRecord;
+use super::numbering::next_version;
 use super::rows::{
     IndexRow, VersionRow, event_key, page_key, read_draft_event, receipt_key, record_key,
     state_key, version_key, waiting_key,
@@ -68,7 +69,11 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
         let mut edit = Edit::begin(state, record, actor, time);
         match (kind, new_version) {
             (DraftEventKind::Saved | DraftEventKind::Rebased, Some(new)) => {
-                edit.save(NewVersion::new(None, new, &changes, Vec::new()));
+                // The recorded numbers have a gap wherever the old cluster lost data.
+                if version <= edit.state.info.drafts.unwrap_or_default().last_version {
+                    return Err(wrong());
+                }
+                edit.save(NewVersion::new(None, new, &changes, Vec::new()), version);
             }
             (
                 DraftEventKind::Saved | DraftEventKind::Rebased | DraftEventKind::Landed { .. },
@@ -218,7 +223,10 @@ impl<'a, 'b> Edit<'a, 'b> {
 
     fn perform(&mut self, operation: DraftOperation) {
         match operation {
-            DraftOperation::Save(new) => self.save(*new),
+            DraftOperation::Save(new) => {
+                let number = next_version(&mut self.state.info, new.era, self.time);
+                self.save(*new, number);
+            }
             DraftOperation::Review { version, vote, comments, resolutions, .. } => {
                 for comment in comments {
                     self.emit(version, DraftEventKind::Commented(comment));
@@ -267,12 +275,12 @@ impl<'a, 'b> Edit<'a, 'b> {
         self.record.revision += 1;
     }
 
-    fn save(&mut self, NewVersion { mut version, pages, page_ends, checks, .. }: NewVersion) {
+    fn save(&mut self, new: NewVersion, number: VersionNumber) {
+        let NewVersion { mut version, pages, page_ends, checks, .. } = new;
         self.cancel_wait("the draft has a new version");
-        let totals = self.state.info.drafts.get_or_insert_default();
-        totals.last_version.0 += 1;
-        version.number = totals.last_version;
-        let (number, is_rebase) = (version.number, version.rebase_of.is_some());
+        self.state.info.drafts.get_or_insert_default().last_version = number;
+        version.number = number;
+        let is_rebase = version.rebase_of.is_some();
 
         let record = &mut self.record;
         // A clean rebase adds nothing of the caller's own, so the caller may still approve.

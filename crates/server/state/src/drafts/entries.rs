@@ -16,7 +16,13 @@ impl NewVersion {
         assert_eq!(version.change_count, changes.len() as u64);
         let sizes = changes.iter().map(|change| codec::encoded_len(change) as u64);
         let (pages, page_ends) = paginate(changes, sizes, |it| &it.change.path);
-        NewVersion { previous, version, pages, page_ends, checks }
+        NewVersion { previous, version, pages, page_ends, checks, era: None }
+    }
+
+    /// Notes the log's era. The first save of a new era skips the numbers that may have been lost.
+    #[must_use]
+    pub fn in_era(self, era: u64) -> Self {
+        NewVersion { era: (era > 0).then_some(era), ..self }
     }
 }
 

@@ -7,7 +7,8 @@ use trunkline_model::{
 };
 use trunkline_state::{
     Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, DraftRecord, ENTRY_BYTES,
-    EntryHeader, NewVersion, Outcome, PolicyEdit, Proposal, Refusal, Reply, policies_in_force,
+    EntryHeader, NewVersion, Outcome, PolicyEdit, Proposal, Refusal, Reply,
+    STRICT_RULES_FEATURE_LEVEL, policies_in_force,
 };
 
 use crate::support::{Trunk, changes, header, path, proposal, token};
@@ -201,4 +202,24 @@ fn a_flood_of_comments_keeps_neither_an_author_from_saving_nor_an_owner_from_blo
     act(&mut trunk, "olga", "1", review(Some(Vote::Block), 0, true)).unwrap();
     flood(&mut trunk, "olga", true);
     act(&mut trunk, "olga", "2", review(Some(Vote::Withdraw), 0, true)).unwrap();
+}
+
+#[test]
+fn the_first_save_of_an_era_skips_ahead_once_the_feature_level_allows_it() {
+    let mut trunk = raised();
+    let mut newest = None;
+    let mut save_in_era = |trunk: &mut Trunk, era: u64| {
+        let DraftOperation::Save(new) = save(newest) else { unreachable!() };
+        let operation = DraftOperation::Save(Box::new(new.in_era(era)));
+        act(trunk, "ada", &format!("after {newest:?}"), operation).unwrap();
+        newest = Some(record(trunk).newest().0);
+        newest.unwrap()
+    };
+    assert_eq!([0, 1].map(|era| save_in_era(&mut trunk, era)), [1, 2]);
+    trunk.command(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL)).unwrap();
+    let numbers = [0, 1, 1, 0, 1, 2].map(|era| save_in_era(&mut trunk, era));
+    assert_eq!(
+        numbers,
+        [3, 1_000_000_004, 1_000_000_005, 1_000_000_006, 1_000_000_007, 2_000_000_008]
+    );
 }

@@ -243,6 +243,7 @@ pub(super) async fn events(
             events: Vec::new(),
             next: replica.state.info().last_draft_event() + 1,
             week: Some(replica.state.info().week()),
+            era: Some(replica.known_era()?),
         });
     };
     let Ok(info) =
@@ -251,9 +252,10 @@ pub(super) async fn events(
     else {
         // A replica that is cut off must fail, so that its follower moves to another.
         replica.confirm().await?;
-        return Ok(DraftEvents { events: Vec::new(), next: from, week: None });
+        let era = Some(replica.known_era()?);
+        return Ok(DraftEvents { events: Vec::new(), next: from, week: None, era });
     };
-    let read = move |_: &Replica, live: &LiveState| {
+    let read = move |replica: &Replica, live: &LiveState| {
         let (mut events, mut bytes) = (Vec::new(), 0);
         for number in from..=info.last_draft_event().min(from + EVENTS_AT_ONCE - 1) {
             let event = read_draft_event(live, number).map_err(disk_error)?;
@@ -263,7 +265,9 @@ pub(super) async fn events(
                 break;
             }
         }
-        Ok(DraftEvents { next: from + events.len() as u64, events, week: None })
+        // The era is read last, so that no event in the answer is from a later one.
+        let era = Some(replica.known_era()?);
+        Ok(DraftEvents { next: from + events.len() as u64, events, week: None, era })
     };
     replica.compute(&context.budget, read).await
 }

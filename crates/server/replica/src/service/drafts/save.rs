@@ -387,8 +387,8 @@ impl Unsaved<'_> {
             let checks = checks.map(|(name, _)| name.to_string()).collect();
             Ok(NewVersion::new(previous.map(|it| it.version.number), version, &changes, checks))
         };
-        let operation =
-            DraftOperation::Save(Box::new(replica.compute(&context.budget, prepare).await?));
+        let new = replica.compute(&context.budget, prepare).await?;
+        let operation = DraftOperation::Save(Box::new(new.in_era(replica.known_era()?)));
         match record(replica, context, id, retry_id, operation).await? {
             Ok(receipt) => {
                 Ok(Some(Parent { number: receipt.version, week: Some(self.stack_week()) }))

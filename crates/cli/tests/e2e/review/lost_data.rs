@@ -1,0 +1,107 @@
+//! Drafts after `cluster accept-data-loss` or a restore has lost the newest of them.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::Person;
+use crate::backups::destroy_and_restore;
+use crate::harness::{Cluster, Running, wait_until};
+
+/// Lands a policy, and then stops `replica-1`, which will never hear of what follows.
+fn stop_the_survivor(cluster: &Cluster) {
+    let seq = cluster.land("Policy", &[("lib/POLICY", "owners = ['olga']")]);
+    wait_until("the survivor has the newest feature level and the land", || {
+        let status = cluster.run("cluster status --dir cluster --json").json();
+        let survivor = &status["nodes"][0];
+        survivor["feature_level"] == survivor["supported_feature_level"]
+            && survivor["head"] == json!(seq)
+    });
+    cluster.stop("replica-1", Signal::TERM);
+}
+
+fn accept_the_loss(cluster: &Cluster) -> Running {
+    ["replica-2", "replica-3"].into_iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    let survivor = cluster.node("replica-1");
+    let (program, arguments) = survivor.command.split_first().unwrap();
+    let running = Running::start(cluster.command(program).args(arguments));
+    let command = format!("cluster accept-data-loss --yes --url {}", survivor.url);
+    wait_until("the loss is accepted", || cluster.run(&command).code() == 0);
+    running
+}
+
+/// Saves other files under the id of a lost draft, and returns the version.
+#[track_caller]
+fn expect_late_approval_to_miss(cluster: &Cluster, lost: &str) -> String {
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(cluster, name));
+    let new = ada.save("fix", &[("lib/a", &format!("not seen in {lost}"))]);
+    let approval = olga.act("fix", "review", json!({"version": lost, "vote": "approve"}));
+    assert_ne!(approval.0, 200, "{lost} was approved in place of {new}");
+    assert_eq!(ada.submit("fix").needs(), ["approval of lib/a from olga"]);
+    new
+}
+
+#[test]
+fn the_number_of_a_lost_version_is_not_given_to_other_files() {
+    let cluster = Cluster::with("--caches 1");
+    stop_the_survivor(&cluster);
+    let lost = Person::admin(&cluster).save("fix", &[("lib/a", "seen")]);
+    let _survivor = accept_the_loss(&cluster);
+    expect_late_approval_to_miss(&cluster, &lost);
+}
+
+#[test]
+fn a_restored_cluster_skips_the_versions_that_its_backup_lacks_and_can_be_restored_in_turn() {
+    let cluster = Cluster::small();
+    cluster.land("Policy", &[("lib/POLICY", "owners = ['olga']")]);
+    cluster.run("backup early").ok();
+    let lost = Person::admin(&cluster).save("fix", &[("lib/a", "seen")]);
+
+    let cluster = destroy_and_restore(cluster, "early");
+    let after_restore = expect_late_approval_to_miss(&cluster, &lost);
+    cluster.run("backup late").ok();
+
+    let cluster = destroy_and_restore(cluster, "late");
+    assert_eq!(cluster.run(&format!("cat lib/a --at {after_restore}")).ok(), "not seen in d1");
+}
+
+#[test]
+fn a_watch_of_drafts_ends_at_a_loss_whether_it_is_open_or_resumed() {
+    let cluster = Cluster::with("--caches 1");
+    stop_the_survivor(&cluster);
+    let admin = Person::admin(&cluster);
+    admin.save("lost", &[("a", "1")]);
+    let watch = |arguments: &[&str]| {
+        let mut curl = cluster.command("curl");
+        curl.args(["--silent", "--no-buffer", "--noproxy", "*", "--oauth2-bearer", &admin.token]);
+        Running::start(
+            curl.args(arguments).arg(cluster.node("cache-1").url + "/v1/drafts/watch?from=1"),
+        )
+    };
+    // Gives the next event's id, or else the error that ends the stream.
+    let next = |watch: &Running| loop {
+        let line = watch.next_line();
+        if line.starts_with("id: ") || line.starts_with(": {") {
+            return line;
+        }
+    };
+    let start = |arguments: &[&str]| {
+        let mut started = None;
+        wait_until("the cache reaches a replica", || {
+            let watch = watch(arguments);
+            started =
+                Some((next(&watch), watch)).filter(|it| !it.0.contains(r#""retryable":true"#));
+            started.is_some()
+        });
+        started.unwrap()
+    };
+    let (first, open) = start(&[]);
+    assert_eq!(first, "id: 1");
+
+    let _survivor = accept_the_loss(&cluster);
+    admin.save("first", &[("a", "2")]);
+    admin.save("second", &[("a", "3")]);
+    assert!(next(&open).starts_with(": {"), "the open watch skipped a save");
+    assert!(start(&["--header", "Last-Event-ID: 1"]).0.contains("wrong_trunk"));
+    assert_eq!(start(&[]).0, "id: 1-1");
+    assert_eq!(start(&["--header", "Last-Event-ID: 1-1"]).0, "id: 2-1");
+}
