@@ -52,7 +52,9 @@ pub fn run(context: &Context, args: Args) -> Result {
     };
     current.note_followed(&working_copy);
     current.note_displaced(working_copy.just_displaced());
-    let Some(PullOutcome { seq, file_count, landed_draft_count, unresolved }) = outcome? else {
+    let Some(PullOutcome { seq, file_count, landed_draft_count, landed_copy_count, unresolved }) =
+        outcome?
+    else {
         let seq = working_copy.origin().base;
         let text = format!(
             "At trunk {seq}; the pull is {}.",
@@ -60,14 +62,14 @@ pub fn run(context: &Context, args: Args) -> Result {
         );
         return context.ui.result(&json!({"seq": seq}), text);
     };
-    if landed_draft_count > 0 {
-        let (commits, verb) = (
-            count(landed_draft_count, "commit"),
-            if landed_draft_count == 1 { "has" } else { "have" },
-        );
-        context
-            .ui
-            .note(format_args!("{commits} {verb} landed through review, and left your stack."));
+    for (landed_count, way) in
+        [(landed_draft_count, "through review"), (landed_copy_count, "from another working copy")]
+    {
+        if landed_count > 0 {
+            let (commits, verb) =
+                (count(landed_count, "commit"), if landed_count == 1 { "has" } else { "have" });
+            context.ui.note(format_args!("{commits} {verb} landed {way}, and left your stack."));
+        }
     }
     current.note_newly_ignored(&working_copy)?;
     if !unresolved.is_empty() {

@@ -100,9 +100,18 @@ pub fn run(context: &Context, args: Args) -> Result {
 fn require_own_stack(context: &Context, version: VersionNumber) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
     let mut working_copy = current.open()?;
-    let newest = working_copy.stack().pop().and_then(|commit| working_copy.draft_status(commit));
-    if newest.is_some_and(|status| !status.is_saved) {
-        return Err(CommandError::failed("the newest commit has changed since it was saved")
+    working_copy.refresh_drafts()?;
+    let mut stack = working_copy.stack();
+    let is_unsaved = |commit| working_copy.draft_status(commit).is_none_or(|it| !it.is_saved);
+    let unsaved = match stack.pop().is_some_and(is_unsaved) {
+        true => Some("the newest commit"),
+        false => stack
+            .into_iter()
+            .any(|it| !it.changes.is_empty() && is_unsaved(it))
+            .then_some("an older commit"),
+    };
+    if let Some(commit) = unsaved {
+        return Err(CommandError::failed(format!("{commit} has changed since it was saved"))
             .hint(format!("run `trunkline draft save` first, or land the saved version with `trunkline submit {version}`")));
     }
     working_copy.refuse_if_saved_elsewhere()?;

@@ -129,15 +129,14 @@ impl<'a> CurrentWorkingCopy<'a> {
             LandStatus::Unanswered | LandStatus::Acknowledged(_)
         ) {
             let why = "an earlier `land` was cut short, and must be settled with the trunk first";
-            self.context.ui.note(
-                match working_copy
-                    .settle_land()
-                    .map_err(|error| CommandError::from(error).hint(why))?
-                {
-                    Some(seq) => format!("The land that was cut short has landed as {seq}."),
-                    None => "The land that was cut short has not landed.".to_owned(),
-                },
-            );
+            self.context.ui.note(match working_copy.settle_land() {
+                Ok(Some(seq)) => format!("The land that was cut short has landed as {seq}."),
+                Ok(None) => "The land that was cut short has not landed.".to_owned(),
+                Err(refused @ WorkingCopyError::ResentLandRefused(_)) => {
+                    format!("warning: {}", harmless(&refused.to_string()))
+                }
+                Err(error) => return Err(CommandError::from(error).hint(why)),
+            });
         }
         Ok(working_copy)
     }

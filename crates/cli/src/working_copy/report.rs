@@ -106,6 +106,11 @@ impl From<Error> for CommandError {
         let message = error.to_string();
         let hint = match error {
             Error::Trunk(error) => return error.into(),
+            Error::ResentLandRefused(refusal) => {
+                return CommandError::from(refusal).hint(
+                    "the land that was cut short had `--unchanged`; pass that again when you land",
+                );
+            }
             Error::Host(cause) => {
                 return cause.downcast().map_or_else(CommandError::failed, |ours| *ours);
             }

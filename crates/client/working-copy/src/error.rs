@@ -28,6 +28,9 @@ pub enum Error {
     /// The trunk refused, or could not be reached.
     #[error(transparent)]
     Trunk(#[from] trunkline_protocol::Error),
+    /// A land with `unchanged` paths, which an earlier command left unanswered, has been refused.
+    #[error("the land that was cut short has been refused: {0}")]
+    ResentLandRefused(trunkline_protocol::Error),
     /// The host failed for a reason of its own.
     #[error(transparent)]
     Host(Box<dyn std::error::Error + Send + Sync>),

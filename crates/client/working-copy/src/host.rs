@@ -72,6 +72,10 @@ pub trait WorkingCopyHost: Sync {
     fn stage(&self, objects: &mut dyn Iterator<Item = Result<Object>>)
     -> Result<Vec<PackedObject>>;
 
+    /// Fails unless the cluster can judge policies and `unchanged` paths, which it cannot while one of
+    /// its replicas is too old. Once the cluster can, it always can.
+    fn require_policies(&self) -> Result<()>;
+
     /// Lands a stack, and gives the number of its last changeset.
     fn land(&self, request: LandRequest) -> Result<Seq>;
 

@@ -93,3 +93,19 @@ fn a_lost_land_that_its_working_copy_has_not_moved_past_lands_again() {
     assert_eq!(cluster.shell("cat work/a work/b").ok(), "mine\nnew\n");
     assert_eq!(cluster.run_in("work", "land --json").json()["seq"], 3);
 }
+
+#[test]
+fn a_lost_version_of_a_draft_is_not_taken_for_the_one_that_lands() {
+    let cluster = Cluster::with("--caches 1");
+    elsewhere(&cluster, "echo kept > a");
+    Kind::Plain.make(&cluster, "work");
+    cluster.shell("cd work; echo older > a; trunkline draft save -m Fix").ok();
+    wait_until("the survivor has it", || cluster.get("replica-1", "/v1/file/d1/a").status == 200);
+    cluster.stop("replica-1", Signal::TERM);
+    cluster.shell("cd work; echo newer > a; trunkline draft save").ok();
+    let _survivor = lose_later_lands(&cluster);
+
+    assert_eq!(cluster.run_in("work", "submit").code(), 1);
+    cluster.shell("cd work; trunkline submit d1; trunkline pull; trunkline land").ok();
+    assert_eq!(cluster.run("cat a").ok(), "newer\n");
+}

@@ -6,6 +6,7 @@ mod habits;
 mod history;
 mod ignoring;
 mod interrupted;
+mod landed;
 mod lost_lands;
 mod merging;
 mod model;

@@ -6,6 +6,7 @@
 //! older versions refuse only those working copies in which the field is in use.
 
 mod base;
+mod drafts;
 pub(crate) mod file;
 mod version_6;
 
@@ -17,8 +18,8 @@ use std::path::{Path, PathBuf};
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Change, ChangeId, Changes, ChangesetId, ContentId, FileChange, FileEntry, RepoPath, Revision,
-    Selection, Seq, TrunkId, VersionNumber, codec, net_changes,
+    Change, ChangeId, ChangesetId, ContentId, FileChange, FileEntry, RepoPath, Revision, Selection,
+    Seq, TrunkId, VersionNumber, codec, net_changes,
 };
 use trunkline_protocol::NewChangeset;
 
@@ -28,6 +29,8 @@ use crate::error::{Error, Result, WithPath, display_path};
 use crate::files::{FileEdit, Rename};
 use crate::host::WorkingCopyHost;
 use crate::lock::is_released;
+
+pub(crate) use self::drafts::SavedDraft;
 
 const STATE_FILE: &str = "state";
 
@@ -70,26 +73,6 @@ pub(crate) struct State {
     /// Set only while a land with conditions is unanswered, so that it is sent again with them.
     #[n(12)]
     pub(crate) land_conditions: Option<LandConditions>,
-}
-
-/// What the working copy knows of the draft that has a commit's change id.
-#[derive(Debug, Clone, Default, Encode, Decode)]
-pub(crate) struct SavedDraft {
-    /// The version that this working copy last saved or took.
-    #[n(0)]
-    pub(crate) saved: Option<SavedVersion>,
-    /// The files of a later save that has not been answered.
-    #[n(1)]
-    pub(crate) unanswered: Option<Changes>,
-}
-
-#[derive(Debug, Clone, Encode, Decode)]
-pub(crate) struct SavedVersion {
-    #[n(0)]
-    pub(crate) number: VersionNumber,
-    /// The commit as it was then, or as later pulls have replayed it without conflict.
-    #[n(1)]
-    pub(crate) commit: NewChangeset,
 }
 
 /// What a land asks of the trunk, beside its commits.

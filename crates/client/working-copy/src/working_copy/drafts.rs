@@ -1,22 +1,18 @@
-//! Saving the stack as drafts, taking a stack of drafts, and dropping commits that landed as drafts.
+//! Saving the stack as drafts, and taking a stack of drafts.
 //!
 //! A draft has its commit's change id. For each commit that it has sent, the state keeps the version
 //! that the commit became, and the commit as it was then. That serves two purposes. A save does not
 //! replace a version that someone else has saved since. And when the draft has landed, a pull can tell
-//! what the commit has gained since the save, and keeps exactly that.
+//! what the commit has gained since the save, and keeps exactly that (see `landed`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{
-    Change, ChangeId, DraftVersion, FileChange, Revision, Selection, Seq, VersionNumber,
-    net_changes,
-};
+use trunkline_model::{ChangeId, FileChange, Revision, Selection, Seq, VersionNumber};
 use trunkline_protocol::{Draft, NewChangeset, SaveRequest, new_retry_id};
 
 use super::WorkingCopy;
-use super::commit::new_change_id;
 use crate::error::{Error, Result};
-use crate::state::{LandStatus, Plan, SavedDraft, SavedVersion};
+use crate::state::{LandStatus, Plan, SavedDraft};
 
 /// How to save the stack as drafts.
 #[derive(Debug, Clone, Copy, Default)]
@@ -49,17 +45,6 @@ pub struct DraftStatus {
     pub is_saved: bool,
 }
 
-/// The oldest commits of the stack, which have landed as drafts.
-pub(super) struct LandedDrafts {
-    pub(super) count: usize,
-    /// What those commits did to the base when they were last saved.
-    pub(super) changes: Vec<FileChange>,
-    /// The commits that lead from there to the tip.
-    pub(super) remaining: Vec<NewChangeset>,
-    /// The first of those, if it holds what the landed commits have gained since their last save.
-    pub(super) unsaved_id: Option<ChangeId>,
-}
-
 impl WorkingCopy<'_> {
     /// In a working copy of a draft's version, the draft's changes belong to no commit. A land would
     /// leave them out where the user has not edited, and bring them along where the user has.
@@ -69,16 +54,19 @@ impl WorkingCopy<'_> {
 
     /// How a commit relates to its draft, if the commit has been saved as one.
     pub fn draft_status(&self, commit: &NewChangeset) -> Option<DraftStatus> {
-        let saved = self.saved_version(&commit.change_id)?;
-        Some(DraftStatus { version: saved.number, is_saved: saved.commit == *commit })
+        let record = self.draft_record(&commit.change_id)?;
+        let has_message =
+            record.saved.as_ref().is_some_and(|it| it.commit.message == commit.message);
+        let is_saved = has_message && record.has_files_of(commit);
+        Some(DraftStatus { version: record.own_number()?, is_saved })
     }
 
-    fn saved_version(&self, id: &ChangeId) -> Option<&SavedVersion> {
-        self.state.drafts.as_ref()?.get(id)?.saved.as_ref()
+    pub(super) fn draft_record(&self, id: &ChangeId) -> Option<&SavedDraft> {
+        self.state.drafts.as_ref()?.get(id)
     }
 
     fn was_sent(&self, commit: &NewChangeset) -> bool {
-        self.state.drafts.as_ref().is_some_and(|drafts| drafts.contains_key(&commit.change_id))
+        self.draft_record(&commit.change_id).is_some()
     }
 
     /// Saves each commit as a version of the draft with its change id.
@@ -147,10 +135,16 @@ impl WorkingCopy<'_> {
     }
 
     fn record_versions(&mut self, drafts: &[(NewChangeset, VersionNumber)]) {
-        for (commit, number) in drafts.iter().cloned() {
-            let entry = self.draft_entry(&commit.change_id);
-            *entry = SavedDraft { saved: Some(SavedVersion { number, commit }), unanswered: None };
+        let base = self.state.origin.base;
+        for (commit, number) in drafts {
+            self.draft_entry(&commit.change_id).record(*number, commit.clone(), base);
         }
+    }
+
+    /// Asks the cluster what has become of the stack's drafts. [`Self::draft_status`] then knows of the
+    /// versions that were lost, and of those that a killed save has made.
+    pub fn refresh_drafts(&mut self) -> Result<()> {
+        self.state.stack.clone().iter().try_for_each(|commit| self.refresh_draft(commit).map(drop))
     }
 
     /// Fails if one of the stack's drafts has been saved from another working copy since.
@@ -166,7 +160,8 @@ impl WorkingCopy<'_> {
             let Some(draft) = self.refresh_draft(&commit)? else { continue };
             let newest = draft.newest();
             // The server refuses to save a landed draft, and says so.
-            if !self.has_saved_newest(&draft) && !is_forced && draft.seq.is_none() {
+            if !self.draft_entry(&draft.id).owns_newest(&draft) && !is_forced && draft.seq.is_none()
+            {
                 return Err(Error::SavedElsewhere(Box::new(newest.clone())));
             }
             replaces.push(newest.number);
@@ -174,100 +169,37 @@ impl WorkingCopy<'_> {
         Ok(replaces)
     }
 
-    /// Whether a draft's newest version is this working copy's own, or the server's rebase of it.
-    fn has_saved_newest(&self, draft: &Draft) -> bool {
-        let (newest, own) = (draft.newest(), self.saved_version(&draft.id));
-        own.is_some_and(|own| newest.rebase_of.unwrap_or(newest.number) <= own.number)
-    }
-
-    /// The saved changes that the draft's land as `seq` stands for.
-    ///
-    /// Anyone may save another version and land it. A file that such a version left out has not
-    /// landed, so the working copy must keep its change.
-    fn landed_part(&self, draft: &Draft, seq: Seq) -> Result<Vec<Change>> {
-        let saved = self.saved_version(&draft.id).into_iter();
-        let mut changes = Vec::from_iter(saved.flat_map(|it| it.commit.changes.iter()).cloned());
-        if !self.has_saved_newest(draft) {
-            let paths = changes.iter().map(|change| change.path.clone()).collect();
-            let landed = self.host.manifest(seq, Seq(seq.0.saturating_sub(1)), &paths)?.items;
-            changes
-                .retain(|change| landed.binary_search_by(|it| it.path.cmp(&change.path)).is_ok());
-        }
-        Ok(changes)
-    }
-
-    /// Reads the draft of a commit that has been sent, and finds out whether an unanswered save arrived.
-    fn refresh_draft(&mut self, commit: &NewChangeset) -> Result<Option<Draft>> {
+    /// Reads the draft of a commit that has been sent, and brings the commit's record up to date.
+    pub(super) fn refresh_draft(&mut self, commit: &NewChangeset) -> Result<Option<Draft>> {
         if !self.was_sent(commit) {
             return Ok(None);
         }
-        let Some(draft) = self.host.draft(&commit.change_id)? else { return Ok(None) };
-        let SavedDraft { saved, unanswered } = self.draft_entry(&commit.change_id).clone();
-        if let Some(changes) = unanswered {
-            let (known, digest) = (saved.map(|saved| saved.number), changes.digest());
-            let is_it = |it: &&DraftVersion| Some(it.number) > known && it.digest == digest;
-            if let Some(DraftVersion { number, message, .. }) = draft.versions.iter().find(is_it) {
-                let sent = NewChangeset { changes, message: message.clone(), ..commit.clone() };
-                self.record_versions(&[(sent, *number)]);
-            }
+        let (draft, base) = (self.host.draft(&commit.change_id)?, self.state.origin.base);
+        let record = self.draft_entry(&commit.change_id);
+        let before = record.clone();
+        record.forget_lost_versions(draft.as_ref(), base);
+        if let Some(draft) = &draft {
+            record.adopt_unanswered(commit, draft);
         }
-        Ok(Some(draft))
-    }
-
-    /// Finds the commits that have landed as drafts, up to the number `head`.
-    pub(super) fn find_landed_drafts(&mut self, head: Seq) -> Result<Option<LandedDrafts>> {
-        let (stack, mut landed_changes) = (self.state.stack.clone(), BTreeMap::new());
-        for commit in &stack {
-            if let Some(draft) = self.refresh_draft(commit)?
-                && let Some(seq) = draft.seq.filter(|seq| *seq <= head)
-            {
-                landed_changes.insert(&commit.change_id, self.landed_part(&draft, seq)?);
-            }
+        if *record != before {
+            self.save()?;
         }
-        if landed_changes.is_empty() {
-            return Ok(None);
-        }
-        let has_landed = |commit: &NewChangeset| landed_changes.contains_key(&commit.change_id);
-        let oldest = stack.iter().take_while(|it| has_landed(it) || it.changes.is_empty());
-        let (landed, later) = stack.split_at(oldest.count());
-        let saved = landed.iter().filter_map(|commit| landed_changes.get(&commit.change_id));
-        let changes = net_changes(saved.flatten());
-
-        // What these commits have gained since they were saved has not landed, and becomes a commit.
-        let local = net_changes(landed.iter().flat_map(|commit| commit.changes.iter()));
-        let paths = BTreeSet::from_iter(changes.iter().chain(&local).map(|it| it.path.clone()));
-        let base = self.base_at(&paths)?;
-        let (as_saved, as_now) = (base.clone().with(changes.clone()), base.with(local));
-        let outcomes = paths.into_iter().map(|path| FileChange { file: as_now.get(&path), path });
-        let mut unsaved = as_saved.edits_by(outcomes);
-        unsaved.retain(|edit| edit.old != edit.new);
-        let mut remaining = Vec::new();
-        if let Some(newest) = landed.last().filter(|_| !unsaved.is_empty()) {
-            let changes = self.changes_of(unsaved)?;
-            remaining.push(NewChangeset { change_id: new_change_id(), changes, ..newest.clone() });
-        }
-        let unsaved_id = remaining.first().map(|commit| commit.change_id.clone());
-        // Another working copy may have landed a later draft without those beneath it. That commit
-        // is replayed like any other, but its change id is used up.
-        remaining.extend(later.iter().map(|commit| match has_landed(commit) {
-            true => NewChangeset { change_id: new_change_id(), ..commit.clone() },
-            false => commit.clone(),
-        }));
-        let count = landed.iter().filter(|it| has_landed(it)).count();
-        Ok(Some(LandedDrafts { count, changes, remaining, unsaved_id }))
+        Ok(draft)
     }
 
     /// Keeps the commits that were saved, and that a pull has `replayed` without conflict, counting as
     /// saved. Call this before the replayed commits replace the stack.
     pub(super) fn follow_replay_of_saved_commits(&mut self, replayed: &[NewChangeset]) {
         // A commit above an unsaved one may hold that commit's edits in a file that both touch.
-        let is_saved =
-            |commit: &&NewChangeset| self.draft_status(commit).is_some_and(|it| it.is_saved);
+        let is_saved = |commit: &&NewChangeset| {
+            self.draft_record(&commit.change_id).is_some_and(|it| it.has_files_of(commit))
+        };
         let saved = self.state.commits_to_land().take_while(is_saved);
         let saved_ids = BTreeSet::from_iter(saved.map(|commit| commit.change_id.clone()));
+        let base = Some(self.state.origin.base);
         for commit in replayed.iter().filter(|commit| saved_ids.contains(&commit.change_id)) {
             if let Some(saved) = &mut self.draft_entry(&commit.change_id).saved {
-                saved.commit = commit.clone();
+                (saved.commit.changes, saved.base) = (commit.changes.clone(), base);
             }
         }
     }
@@ -285,9 +217,11 @@ impl WorkingCopy<'_> {
         self.refuse_unsaved_work()?;
         if !self.state.stack.is_empty() {
             self.replace_stack(&[])?;
+            self.finish_resolving()?;
         }
         if base != self.state.origin.base {
             self.move_base(base)?;
+            self.finish_resolving()?;
         }
         let changes = || drafts.iter().flat_map(|(commit, _)| commit.changes.iter());
         self.select(&changes().map(|change| change.path.clone()).collect())?;
@@ -297,7 +231,8 @@ impl WorkingCopy<'_> {
         self.finish_resolving().map(drop)
     }
 
-    fn refuse_unsaved_work(&self) -> Result<()> {
+    fn refuse_unsaved_work(&mut self) -> Result<()> {
+        self.refresh_drafts()?;
         let statuses = self.state.commits_to_land().map(|commit| self.draft_status(commit));
         let saved: Option<Vec<_>> = statuses.map(|it| it.filter(|it| it.is_saved)).collect();
         let Some(saved) = saved else { return Err(Error::UnsavedWork) };

@@ -13,6 +13,7 @@ use trunkline_protocol::{ErrorCode, Freshness, LandRequest, PackedObject};
 use super::WorkingCopy;
 use crate::error::{Error, Result};
 use crate::parallel;
+use crate::state::file::{encode, read_cache};
 use crate::state::{LandConditions, LandStatus};
 
 /// The outcome of a land that the trunk accepted.
@@ -71,9 +72,26 @@ impl WorkingCopy<'_> {
         // An unanswered land freezes the stack. If the trunk cannot be reached at all, it is better
         // to find out before that, so that local work can go on.
         self.host.head(self.state.origin.base, Freshness::Known)?;
+        // The same goes for a cluster that cannot judge this land until its upgrade is finished.
+        let mut changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
+        if !conditions.unchanged.is_empty() || changes.any(|it| is_policy_file(&it.path)) {
+            self.require_policies()?;
+        }
         let seq = self.upload_and_send(&conditions)?;
         let base_move = self.move_base(seq).map(|pulled| pulled.unresolved);
         Ok(LandOutcome { seq, commit_count, base_move })
+    }
+
+    /// Fails unless the trunk can judge policies and `unchanged` paths. A trunk never loses that
+    /// ability, so it is asked only until it has said yes.
+    fn require_policies(&self) -> Result<()> {
+        let (record, trunk) = (self.disk.state_folder().join("policies"), self.state.origin.trunk);
+        if read_cache(&record) != Some(trunk) {
+            self.host.require_policies()?;
+            // Without the record, the next land merely asks again.
+            let _ = std::fs::write(record, encode(&trunk));
+        }
+        Ok(())
     }
 
     /// An upload leaves out the contents that the replicas hold from an earlier upload, and those can
@@ -100,6 +118,8 @@ impl WorkingCopy<'_> {
     }
 
     /// Finishes a land that an earlier command left unfinished, and gives its number if it landed.
+    /// Fails with [`Error::ResentLandRefused`] if a land with `unchanged` paths is refused, so that
+    /// the caller does not land the stack without that condition.
     pub fn settle_land(&mut self) -> Result<Option<Seq>> {
         let seq = match self.state.land_status {
             LandStatus::Idle | LandStatus::Finished(_) => return Ok(None),
@@ -111,10 +131,17 @@ impl WorkingCopy<'_> {
                 let Some(seq) = found else { return self.save().map(|()| None) };
                 seq
             }
-            LandStatus::Unanswered => match self.send(self.stage(&self.local_objects()?)?) {
-                Err(_) if self.state.land_status == LandStatus::Idle => return Ok(None),
-                sent => sent?,
-            },
+            LandStatus::Unanswered => {
+                let conditions = self.state.land_conditions.as_ref();
+                let is_conditional = conditions.is_some_and(|it| !it.unchanged.is_empty());
+                match self.send(self.stage(&self.local_objects()?)?) {
+                    Err(Error::Trunk(refusal)) if self.state.land_status == LandStatus::Idle => {
+                        let refused = Error::ResentLandRefused(refusal);
+                        return if is_conditional { Err(refused) } else { Ok(None) };
+                    }
+                    sent => sent?,
+                }
+            }
         };
         self.move_base(seq)?;
         Ok(Some(seq))
@@ -134,6 +161,8 @@ impl WorkingCopy<'_> {
             unchanged,
             override_reason,
         }) {
+            // The trunk recognises the change ids, but later lands may have undone their changes.
+            Ok(seq) if seq <= base => Err(landed_before_base(seq)),
             Ok(seq) => Ok(seq),
             Err(Error::Trunk(refusal)) if !refusal.is_retryable() => self.confirm(refusal)?,
             Err(unanswered) => return Err(unanswered),
@@ -158,10 +187,20 @@ impl WorkingCopy<'_> {
         Ok(self.find_stack()?.ok_or(refusal))
     }
 
-    /// The number that the stack has landed as.
+    /// The number that the stack has landed as. A commit keeps its change id when it is amended, so the
+    /// lands must have the commits' files too.
     fn find_stack(&self) -> Result<Option<Seq>> {
-        let last = self.state.commits_to_land().last().ok_or(Error::NoCommit)?;
-        self.host.find_change(&last.change_id)
+        let commits = Vec::from_iter(self.state.commits_to_land());
+        let last = commits.last().ok_or(Error::NoCommit)?;
+        let Some(seq) = self.host.find_change(&last.change_id)? else { return Ok(None) };
+        let mut after_base = (self.state.origin.base.0 + 1..=seq.0).map(Seq);
+        for commit in commits.into_iter().rev() {
+            match after_base.next_back() {
+                Some(land) if self.host.changes(land)?[..] == commit.changes[..] => {}
+                _ => return Ok(None),
+            }
+        }
+        Ok(Some(seq))
     }
 
     /// The objects of the stack's contents that have not landed.
@@ -191,4 +230,13 @@ impl WorkingCopy<'_> {
         };
         parallel::stream(ids, read, upload)
     }
+}
+
+fn landed_before_base(seq: Seq) -> trunkline_protocol::Error {
+    let message = format!("this commit's change id landed as {seq}, which its base includes");
+    trunkline_protocol::Error::new(ErrorCode::ChangeIdReused, message).with_seq(seq)
+}
+
+fn is_policy_file(path: &RepoPath) -> bool {
+    path.elements().next_back() == Some(b"POLICY")
 }

@@ -7,6 +7,7 @@ mod conflicts;
 mod drafts;
 mod history;
 mod land;
+mod landed;
 mod plan;
 mod power_cut;
 mod pull;
@@ -121,6 +122,11 @@ pub fn reattach(root: &Path, trunk: TrunkId, host: &dyn WorkingCopyHost) -> Resu
     state.origin.trunk = trunk;
     if let Some(before) = &mut state.before_pull {
         before.origin.trunk = trunk;
+    }
+    // The backup may lack versions of drafts, and `status` does not ask the cluster.
+    let before_pull = state.before_pull.iter_mut().flat_map(|before| &mut before.drafts);
+    for (id, record) in state.drafts.iter_mut().chain(before_pull).flatten() {
+        record.forget_lost_versions(host.draft(id)?.as_ref(), base);
     }
     state.save(&disk.state_folder())
 }

@@ -9,7 +9,7 @@ use trunkline_model::{Change, FileChange, FileEntry, RepoPath, Selection, Seq, n
 use trunkline_protocol::{Freshness, Manifest, NewChangeset};
 
 use super::WorkingCopy;
-use super::drafts::LandedDrafts;
+use super::landed::LandedCommits;
 use super::plan::FoundFiles;
 use crate::disk::folders_above;
 use crate::error::{Error, Result, UnfinishedPull};
@@ -30,6 +30,8 @@ pub struct PullOutcome {
     pub file_count: usize,
     /// How many local commits the pull has dropped, because they have landed as drafts.
     pub landed_draft_count: usize,
+    /// How many more it has dropped, because a copy of this working copy has landed them.
+    pub landed_copy_count: usize,
     /// Files that did not merge.
     pub unresolved: Vec<RepoPath>,
 }
@@ -76,8 +78,8 @@ impl WorkingCopy<'_> {
         if seq > head {
             return Err(Error::BeyondHead { seq, head });
         }
+        let landed = self.find_landed_commits(seq)?;
         if seq != self.state.origin.base {
-            let landed = self.find_landed_drafts(seq)?;
             self.move_base_past(seq, landed)
         } else {
             self.state.origin.confirm_base(self.host)?;
@@ -182,7 +184,7 @@ impl WorkingCopy<'_> {
         self.move_base_past(to, None)
     }
 
-    fn move_base_past(&mut self, to: Seq, landed: Option<LandedDrafts>) -> Result<PullOutcome> {
+    fn move_base_past(&mut self, to: Seq, landed: Option<LandedCommits>) -> Result<PullOutcome> {
         let from = self.state.origin.clone();
         let manifest = match from.layout {
             Layout::Checkout => self.selected_changes(to)?,
@@ -203,14 +205,16 @@ impl WorkingCopy<'_> {
         from.check_base(manifest.since_id)?;
         (self.state.origin.base, self.state.origin.base_id) = (to, manifest.at_id);
         let file_count = manifest.items.len();
-        let landed_draft_count = landed.as_ref().map_or(0, |it| it.count);
+        let (landed_draft_count, landed_copy_count) =
+            landed.as_ref().map_or((0, 0), |it| (it.draft_count, it.copy_count));
         self.change_base(from, manifest.items, landed)?;
         if self.state.rebase.is_none() && !self.state.newly_ignored.is_empty() {
             // Of the files that were at risk, only those that the new rules hide stay on the list.
             self.state.newly_ignored = self.newly_ignored()?.into_iter().collect();
             self.save()?;
         }
-        Ok(PullOutcome { seq: to, file_count, landed_draft_count, unresolved: self.unresolved()? })
+        let unresolved = self.unresolved()?;
+        Ok(PullOutcome { seq: to, file_count, landed_draft_count, landed_copy_count, unresolved })
     }
 
     /// Applies `changes` to the base, and rebases the local work. The caller has already changed the
@@ -219,7 +223,7 @@ impl WorkingCopy<'_> {
         &mut self,
         from: Origin,
         mut changes: Vec<FileChange>,
-        landed: Option<LandedDrafts>,
+        landed: Option<LandedCommits>,
     ) -> Result<()> {
         assert!(self.state.before_pull.is_none(), "an unfinished pull is continued first");
         let (replay, local) = self.replay_onto(from.base, &changes, landed)?;
@@ -264,7 +268,7 @@ impl WorkingCopy<'_> {
         &self,
         old_base: Seq,
         changes: &[FileChange],
-        landed: Option<LandedDrafts>,
+        landed: Option<LandedCommits>,
     ) -> Result<(Replay, LocalFindings)> {
         let unsaved_id = landed.as_ref().and_then(|it| it.unsaved_id.clone());
         let committed = self.state.stack_changes();
@@ -284,7 +288,7 @@ impl WorkingCopy<'_> {
             }
             waiting.clear();
             committed_paths.clear();
-        } else if let Some(LandedDrafts { changes, remaining, .. }) = landed {
+        } else if let Some(LandedCommits { changes, remaining, .. }) = landed {
             incoming = past_landed_changes(incoming, &changes, &old_files);
             (old_files, waiting) = (old_files.with(changes), remaining);
             let changes = waiting.iter().flat_map(|commit| commit.changes.iter());

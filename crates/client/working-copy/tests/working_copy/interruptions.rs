@@ -1,7 +1,7 @@
 //! Commands whose trunk stops answering at each of their calls in turn.
 
 use trunkline_model::Seq;
-use trunkline_working_copy::{Error, Result, WorkingCopy};
+use trunkline_working_copy::{Error, LandConditions, LandStatus, Result, WorkingCopy};
 
 use crate::sandbox::{Sandbox, Texts, numbers};
 
@@ -110,4 +110,53 @@ fn a_land_whose_upload_has_expired_uploads_once_more() {
     assert_eq!(sandbox.trunk.history().uploads_to_lose, 1);
     assert_eq!(sandbox.open().land(None).unwrap().seq, Seq(2));
     assert_eq!(sandbox.trunk.texts_at(Seq(2))["list"], "new");
+}
+
+/// A commit of `app`, and the condition that `lib` is unchanged.
+fn relying_on_lib() -> (Sandbox, LandConditions) {
+    let sandbox = Sandbox::new(&[("app", "old"), ("lib", "old")]);
+    sandbox.write("app", "new");
+    sandbox.commit("Edit");
+    (sandbox, LandConditions { unchanged: vec!["lib".parse().unwrap()], override_reason: None })
+}
+
+#[test]
+fn a_resent_land_that_fails_its_conditions_is_not_sent_again_without_them() {
+    let unanswered = |calls| {
+        let (sandbox, conditions) = relying_on_lib();
+        sandbox.trunk.land_texts(&[("lib", Some("new"), None)]);
+        sandbox.trunk.history().calls_left = Some(calls);
+        sandbox.open().land_with(None, conditions).unwrap_err();
+        let status = sandbox.open().land_status();
+        (status == LandStatus::Unanswered).then_some(sandbox)
+    };
+    let sandbox = (0..9).find_map(unanswered).unwrap();
+    sandbox.trunk.history().calls_left = None;
+    assert!(sandbox.open().land(None).is_err());
+    assert_eq!(sandbox.trunk.history().head(), Seq(2));
+    assert_eq!(sandbox.open().land_status(), LandStatus::Idle);
+}
+
+#[test]
+fn a_land_that_a_half_upgraded_cluster_cannot_judge_does_not_freeze_the_stack() {
+    let (sandbox, conditions) = relying_on_lib();
+    sandbox.trunk.history().is_half_upgraded = true;
+    sandbox.open().land_with(None, conditions).unwrap_err();
+    sandbox.write("app", "newer");
+    assert_eq!(sandbox.open().land(Some("More")).unwrap().seq, Seq(3));
+}
+
+#[test]
+fn a_commit_whose_id_landed_before_its_base_lands_only_under_a_new_id() {
+    let (sandbox, _) = relying_on_lib();
+    sandbox.trunk.land_texts(&[("app", Some("new"), None)]);
+    sandbox.trunk.land_texts(&[("app", Some("old"), None)]);
+    sandbox.open().pull().unwrap();
+    // An older version left this state when it pulled past a land of the commit, and its backout.
+    let id = sandbox.open().stack()[0].change_id.clone();
+    sandbox.trunk.history().lands[1].0.header.change_id = id;
+
+    assert!(sandbox.open().land(None).is_err());
+    sandbox.open().pull().unwrap();
+    assert_eq!(sandbox.open().land(None).unwrap().seq, Seq(4));
 }

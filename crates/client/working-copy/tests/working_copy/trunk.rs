@@ -9,8 +9,8 @@ use trunkline_model::{
     RepoPath, Revision, Selection, Seq, Timestamp, VersionNumber, pack_content,
 };
 use trunkline_protocol::{
-    Draft, Error, Freshness, LandRequest, Manifest, NewChangeset, PackedObject, PathRevision,
-    SaveRequest, Summary,
+    Draft, Error, ErrorCode, Freshness, LandRequest, Manifest, NewChangeset, PackedObject,
+    PathRevision, SaveRequest, Summary,
 };
 use trunkline_working_copy::{ChangedPaths, Result, WorkingCopyHost};
 
@@ -26,6 +26,8 @@ pub struct History {
     pub calls_left: Option<usize>,
     /// This many more uploads expire before their land arrives.
     pub uploads_to_lose: usize,
+    /// Whether an old replica keeps the cluster from judging a land's conditions.
+    pub is_half_upgraded: bool,
 }
 
 impl MemoryTrunk {
@@ -90,6 +92,11 @@ impl History {
         let changes = self.lands[..seq.0 as usize].iter().flat_map(|(_, changes)| changes.iter());
         let newest = BTreeMap::from_iter(changes.map(|change| (change.path.clone(), change.file)));
         newest.into_iter().filter_map(|(path, file)| Some((path, file?))).collect()
+    }
+
+    fn require_upgrade(&self) -> Result<()> {
+        let refusal = || Error::unavailable("this needs feature level 2").into();
+        (!self.is_half_upgraded).then_some(()).ok_or_else(refusal)
     }
 
     fn store(&mut self, object: &Object) {
@@ -215,8 +222,14 @@ impl WorkingCopyHost for MemoryTrunk {
         objects.map(|object| object.map(PackedObject::from)).collect()
     }
 
-    fn land(&self, LandRequest { base, stack, objects, .. }: LandRequest) -> Result<Seq> {
+    fn land(
+        &self,
+        LandRequest { base, stack, objects, unchanged, .. }: LandRequest,
+    ) -> Result<Seq> {
         let mut history = self.call()?;
+        if !unchanged.is_empty() {
+            history.require_upgrade()?;
+        }
         if history.find(&stack[0].change_id).is_none() {
             let ours = Selection::from_iter(
                 stack.iter().flat_map(|it| it.changes.iter()).map(|it| it.path.clone()),
@@ -224,6 +237,9 @@ impl WorkingCopyHost for MemoryTrunk {
             for (summary, changes) in &history.lands[base.0 as usize..] {
                 if let Some(theirs) = changes.iter().find(|change| ours.overlaps(&change.path)) {
                     return Err(Error::conflict([(theirs.path.clone(), summary.seq)]).into());
+                }
+                if changes.iter().any(|change| unchanged.contains(&change.path)) {
+                    return Err(Error::new(ErrorCode::Stale, "a path has changed").into());
                 }
             }
             objects.into_iter().for_each(|object| history.store(&object.verify().unwrap()));
@@ -236,6 +252,10 @@ impl WorkingCopyHost for MemoryTrunk {
         drop(history);
         // The answer counts as a call of its own, so that it can be lost after the land.
         Ok(self.call()?.find(&stack[stack.len() - 1].change_id).unwrap())
+    }
+
+    fn require_policies(&self) -> Result<()> {
+        self.call()?.require_upgrade()
     }
 
     fn find_change(&self, id: &ChangeId) -> Result<Option<Seq>> {

@@ -1,0 +1,144 @@
+//! A commit counts as landed or as saved only as far as the server has its files.
+
+use super::interrupted::{at_every_point, was_killed};
+use super::{ELSEWHERE, Kind};
+use crate::backups::destroy_and_restore;
+use crate::harness::{Cluster, needs};
+
+const TWO_FILES: &str = "seq 1 20 > a; echo b > b";
+
+/// Runs commands in `work`, all of which must succeed, and gives their output.
+#[track_caller]
+fn in_work(cluster: &Cluster, commands: &str) -> String {
+    cluster.shell(&format!("{ELSEWHERE}\nset -e; cd work; {commands}")).ok()
+}
+
+fn commit_count(cluster: &Cluster) -> usize {
+    cluster.run_in("work", "status --json").json()["commits"].as_array().unwrap().len()
+}
+
+#[test]
+fn a_refused_land_of_a_commit_that_was_amended_after_its_draft_landed_fails() {
+    let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+    let token = cluster.run("token create --name ada --role land --path a --json").json();
+    in_work(&cluster, "echo reviewed > a; trunkline draft save -m Change; trunkline submit d1");
+    in_work(&cluster, "echo more > b; trunkline commit --amend");
+    let land = format!("cd work; TRUNKLINE_TOKEN={} trunkline land", token["token"]);
+    assert_eq!(cluster.shell(&land).code(), 1);
+    assert_eq!(cluster.run("release work").code(), 1);
+    in_work(&cluster, "trunkline pull; trunkline land");
+    assert_eq!(cluster.run("cat b").ok(), "more\n");
+}
+
+#[test]
+fn a_version_that_a_restore_has_lost_does_not_count_as_saved() {
+    let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+    in_work(&cluster, "echo first > a; echo mistake > c; trunkline draft save -m Mine");
+    cluster.run("backup safe").ok();
+    in_work(&cluster, "echo second | tee a > b; rm c; trunkline draft save");
+    let cluster = destroy_and_restore(cluster, "safe");
+
+    let status = in_work(&cluster, "trunkline pull --reattach; trunkline status");
+    assert!(status.contains("changed since d1"), "{status}");
+    assert_eq!(cluster.run_in("work", "submit").code(), 1);
+    in_work(&cluster, "trunkline submit d1; trunkline pull; trunkline land");
+    let landed = "trunkline ls; trunkline cat a; trunkline cat b";
+    assert_eq!(cluster.shell(landed).ok(), "a\nb\nsecond\nsecond\n");
+}
+
+#[test]
+fn a_take_keeps_a_commit_whose_draft_a_restore_has_lost() {
+    let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+    cluster.run("backup safe").ok();
+    in_work(&cluster, "echo mine > c; trunkline draft save -m Mine");
+    let cluster = destroy_and_restore(cluster, "safe");
+    in_work(&cluster, "trunkline pull --reattach");
+    cluster.shell("trunkline checkout other; cd other; echo 2 > b; trunkline draft save -m B").ok();
+
+    assert!(!in_work(&cluster, "trunkline status").contains("saved as"));
+    assert_eq!(cluster.run_in("work", "draft take d1").code(), 1);
+    in_work(&cluster, "trunkline draft save; trunkline submit");
+    assert_eq!(cluster.run("cat c").ok(), "mine\n");
+}
+
+#[test]
+fn a_submit_never_lands_a_killed_save_that_the_user_has_undone() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let (cluster, mut round) = (Kind::Plain.in_new_cluster(TWO_FILES), 0);
+    at_every_point(|killer| {
+        round += 1;
+        in_work(&cluster, &format!("echo good {round} > a; trunkline draft save -m Change"));
+        cluster.write("work/a", "mistake\n");
+        let was_killed = was_killed(&cluster, killer, "draft save");
+        in_work(&cluster, &format!("echo good {round} > a; trunkline commit --amend"));
+        in_work(&cluster, "trunkline submit || { trunkline draft save; trunkline submit; }");
+        assert_eq!(cluster.run("cat a").ok(), format!("good {round}\n"), "{killer}");
+        in_work(&cluster, "trunkline pull");
+        was_killed
+    });
+}
+
+#[test]
+fn a_pull_drops_what_a_copy_of_the_working_copy_has_landed_and_keeps_the_rest() {
+    let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+    in_work(&cluster, "echo feature > a; trunkline commit -m Feature");
+    let copy = "cp -a work copy; cd copy; trunkline land; trunkline backout 2; trunkline land";
+    cluster.shell(copy).ok();
+    in_work(&cluster, "echo more > b; trunkline commit --amend; trunkline pull; trunkline land");
+    assert_eq!(cluster.shell("trunkline cat a | wc -l; trunkline cat b").ok(), "20\nmore\n");
+}
+
+#[test]
+fn a_pull_keeps_a_copy_of_a_file_that_landed_with_other_content() {
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster(TWO_FILES);
+        in_work(
+            &cluster,
+            "sed -i s/^2$/two/ a; echo mine | tee b > c; trunkline draft save -m Mine",
+        );
+        let replace = "trunkline checkout other; cd other; trunkline draft take d1
+            sed -i s/^9$/nine/ a; echo theirs > b; rm c; trunkline draft save; trunkline submit";
+        cluster.shell(replace).ok();
+        let pull = cluster.run_in("work", "pull").to_string();
+        assert!(pull.contains("kept in .trunkline/displaced/2"), "{kind:?}: {pull}");
+        let files = in_work(&cluster, "cat b c; cd .trunkline/displaced/2/*; grep . *  /dev/null");
+        assert_eq!(files, "theirs\nmine\nb:mine\n", "{kind:?}");
+        assert_eq!(commit_count(&cluster), 1, "{kind:?}");
+    }
+}
+
+#[test]
+fn what_earlier_pulls_merged_into_an_amended_commit_is_not_taken_for_its_own_work() {
+    let amendments = [
+        ("trunkline commit --amend -m Better", "two\n"),
+        ("sed -i s/^10$/ten/ a; trunkline commit --amend", "two\nten\n"),
+        ("sed -i s/two/2/ a; trunkline commit --amend", ""),
+    ];
+    for (amend, words) in amendments {
+        let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+        in_work(&cluster, "sed -i s/^2$/two/ a; echo mine > b; trunkline draft save -m Mine");
+        in_work(&cluster, amend);
+        in_work(
+            &cluster,
+            "elsewhere 'sed -i s/^18$/bad/ a'; trunkline pull; elsewhere 'sed -i s/bad/18/ a'
+            trunkline draft rebase d1; trunkline submit d2
+            trunkline pull; echo next > c; trunkline land -m Next",
+        );
+        assert_eq!(cluster.shell("trunkline cat a | sed '/[0-9]/d'").ok(), words, "{amend}");
+    }
+}
+
+#[test]
+fn a_take_reports_a_conflict_in_the_move_to_its_base() {
+    let cluster = Kind::Plain.in_new_cluster("mkdir app; echo config > app/.gitignore; echo 1 > a");
+    cluster.shell("trunkline checkout sparse app; echo mine > sparse/app/config").ok();
+    in_work(
+        &cluster,
+        "echo theirs > app/config; trunkline track app/config; trunkline land -m Config
+        echo 2 > a; trunkline draft save -m Change",
+    );
+    let refusal = cluster.run_in("sparse", "draft take d1 --json").error_json(3);
+    assert_eq!(refusal["paths"][0], "app/config");
+}

@@ -1,0 +1,118 @@
+//! What a working copy remembers of the drafts that its commits were saved as.
+//!
+//! A restore or an accepted loss of data can take versions away, and their numbers may be given out
+//! again. A record therefore counts only while the draft has the same files under the same number.
+
+use minicbor::{Decode, Encode};
+use trunkline_model::{Changes, ChangesDigest, DraftVersion, Seq, VersionNumber};
+use trunkline_protocol::{Draft, NewChangeset};
+
+/// What the working copy knows of the draft that has a commit's change id.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct SavedDraft {
+    /// The version that this working copy last saved or took, unless the cluster has lost it.
+    #[n(0)]
+    pub(crate) saved: Option<SavedVersion>,
+    /// The files of a later save that has not been answered.
+    #[n(1)]
+    pub(crate) unanswered: Option<Changes>,
+    /// Every version that this working copy has saved or taken, oldest first. A record from commit
+    /// a0f6f1e has none.
+    #[n(2)]
+    held: Option<Vec<HeldVersion>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct SavedVersion {
+    #[n(0)]
+    pub(crate) number: VersionNumber,
+    /// The commit as it was then, or as later pulls have replayed it without conflict.
+    #[n(1)]
+    pub(crate) commit: NewChangeset,
+    /// The base that `commit` is written against.
+    #[n(2)]
+    pub(crate) base: Option<Seq>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+struct HeldVersion {
+    #[n(0)]
+    number: VersionNumber,
+    /// Of the file list as the server stored it. A pull never changes this.
+    #[n(1)]
+    digest: ChangesDigest,
+}
+
+impl HeldVersion {
+    fn find_in(self, versions: &[DraftVersion]) -> Option<&DraftVersion> {
+        versions.iter().find(|it| (it.number, it.digest) == (self.number, self.digest))
+    }
+}
+
+impl SavedDraft {
+    /// Notes that `commit`, written against `base`, is the version `number`.
+    pub(crate) fn record(&mut self, number: VersionNumber, commit: NewChangeset, base: Seq) {
+        let held = self.held.get_or_insert_default();
+        held.retain(|it| it.number != number);
+        held.push(HeldVersion { number, digest: commit.changes.digest() });
+        self.saved = Some(SavedVersion { number, commit, base: Some(base) });
+        self.unanswered = None;
+    }
+
+    /// The newest version that this working copy has saved or taken, and that is not known to be lost.
+    pub(crate) fn own_number(&self) -> Option<VersionNumber> {
+        let last_held = || Some(self.held.as_ref()?.last()?.number);
+        self.saved.as_ref().map(|saved| saved.number).or_else(last_held)
+    }
+
+    /// Whether this working copy's last save holds the files of `commit`, whether or not an
+    /// unanswered save has arrived.
+    pub(crate) fn has_files_of(&self, commit: &NewChangeset) -> bool {
+        self.saved.as_ref().is_some_and(|saved| saved.commit.changes == commit.changes)
+            && self.unanswered.as_ref().is_none_or(|sent| *sent == commit.changes)
+    }
+
+    /// Whether the draft's newest version is this working copy's own, or the server's rebase of it.
+    /// Call [`Self::forget_lost_versions`] first.
+    pub(crate) fn owns_newest(&self, draft: &Draft) -> bool {
+        let (newest, own) = (draft.newest(), self.own_number());
+        own.is_some_and(|own| newest.rebase_of.unwrap_or(newest.number) <= own)
+    }
+
+    /// Forgets the versions that `draft` does not have. `base` is the working copy's base.
+    pub(crate) fn forget_lost_versions(&mut self, draft: Option<&Draft>, base: Seq) {
+        let versions = draft.map_or(&[][..], |draft| &draft.versions);
+        if self.held.is_none() {
+            self.upgrade(versions, base);
+        }
+        let held = self.held.get_or_insert_default();
+        held.retain(|it| it.find_in(versions).is_some());
+        self.saved.take_if(|saved| held.iter().all(|it| it.number != saved.number));
+    }
+
+    /// Completes a record that has no digest.
+    fn upgrade(&mut self, versions: &[DraftVersion], base: Seq) {
+        let Some(saved) = self.saved.take() else { return };
+        let Some(version) = versions.iter().find(|it| it.number == saved.number) else { return };
+        if version.digest == saved.commit.changes.digest() {
+            self.saved = Some(SavedVersion { base: Some(version.base), ..saved });
+        } else if version.base == base {
+            return;
+        }
+        // If the files differ, a pull has probably replayed the commit. The next save may replace the
+        // version then, but nothing proves that the version holds the commit.
+        self.held = Some(vec![HeldVersion { number: version.number, digest: version.digest }]);
+    }
+
+    /// Records the version that an unanswered save of `commit` has made, if the save has arrived.
+    pub(crate) fn adopt_unanswered(&mut self, commit: &NewChangeset, draft: &Draft) {
+        let Some(changes) = self.unanswered.clone() else { return };
+        let (known, digest) = (self.own_number(), changes.digest());
+        let is_it = |it: &&DraftVersion| Some(it.number) > known && it.digest == digest;
+        if let Some(DraftVersion { number, message, base, .. }) = draft.versions.iter().find(is_it)
+        {
+            let sent = NewChangeset { changes, message: message.clone(), ..commit.clone() };
+            self.record(*number, sent, *base);
+        }
+    }
+}

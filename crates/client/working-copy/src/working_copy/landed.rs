@@ -1,0 +1,240 @@
+//! Finding out, for a pull, how much of the stack has landed without this working copy.
+//!
+//! A commit's change id lands when its draft is submitted, or when a copy of the working copy lands
+//! it. The id says nothing about the files: the commit may have been amended since, and anyone may
+//! have saved another version. So the land is read, and compared with the commit path by path.
+//!
+//! The part that has landed is laid over the base, and the rest of the commit is replayed from there.
+//! A change that is not sure to have landed stays in the commit, and meets the trunk in an ordinary
+//! merge. If the land has other content than ours, our version is also copied to `displaced`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trunkline_model::{
+    Change, ChangeId, Changes, FileChange, FileEntry, Mode, RepoPath, Seq, net_changes,
+};
+use trunkline_protocol::{Draft, NewChangeset};
+
+use super::WorkingCopy;
+use super::commit::new_change_id;
+use crate::contents::displaced_folder;
+use crate::error::Result;
+use crate::merge::{Labels, Merged, Versions};
+use crate::rebase::short_id;
+
+/// The oldest commits of the stack, whose change ids have landed.
+pub(super) struct LandedCommits {
+    /// How many of them have landed as this working copy's drafts.
+    pub(super) draft_count: usize,
+    /// How many of them another working copy has landed.
+    pub(super) copy_count: usize,
+    /// The part of those commits that has landed, as changes to the base.
+    pub(super) changes: Vec<FileChange>,
+    /// The commits that lead from there to the tip.
+    pub(super) remaining: Vec<NewChangeset>,
+    /// The first of those, if it holds the part of the landed commits that has not landed.
+    pub(super) unsaved_id: Option<ChangeId>,
+}
+
+/// Where a commit's change id has landed.
+struct Land {
+    seq: Seq,
+    /// The commit's draft, if this working copy has saved or taken it.
+    draft: Option<Draft>,
+}
+
+/// A file, or its absence, for each path that a changeset touches.
+type Outcomes = BTreeMap<RepoPath, Option<FileEntry>>;
+
+/// How a commit compares with the land of its change id.
+#[derive(Default)]
+struct Comparison {
+    landed: Outcomes,
+    /// The commit's files, at the paths where the land has something else.
+    replaced: Vec<(RepoPath, FileEntry)>,
+}
+
+impl WorkingCopy<'_> {
+    /// Finds the commits whose change ids have landed after the base, up to the number `to`.
+    pub(super) fn find_landed_commits(&mut self, to: Seq) -> Result<Option<LandedCommits>> {
+        let lands = self.find_lands(to)?;
+        if lands.is_empty() {
+            return Ok(None);
+        }
+        // The comparison needs the base's files at all paths of the commits.
+        let selection = &self.state.origin.selection;
+        if !self.state.stack_changes().iter().all(|change| selection.covers(&change.path)) {
+            self.select_committed_paths()?;
+        }
+        let stack = self.state.stack.clone();
+        let has_landed = |commit: &NewChangeset| lands.contains_key(&commit.change_id);
+        let oldest = stack.iter().take_while(|it| has_landed(it) || it.changes.is_empty());
+        let (landed, later) = stack.split_at(oldest.count());
+        let (mut outcomes, mut draft_count, mut copy_count) = (Outcomes::new(), 0, 0);
+        for commit in landed {
+            let Some(land) = lands.get(&commit.change_id) else { continue };
+            let comparison = self.compare_with_land(commit, land, &outcomes, to)?;
+            outcomes.extend(comparison.landed);
+            for (path, file) in comparison.replaced {
+                self.just_displaced = Some(displaced_folder(&self.disk, to));
+                self.contents.copy_displaced(&self.disk, to, &short_id(commit), &path, file)?;
+            }
+            *(if land.draft.is_some() { &mut draft_count } else { &mut copy_count }) += 1;
+        }
+        let changes = Vec::from_iter(as_changes(&outcomes));
+
+        let mut remaining = Vec::from_iter(self.commit_of_the_rest(landed, &changes)?);
+        let unsaved_id = remaining.first().map(|commit| commit.change_id.clone());
+        // Another working copy may have landed a later draft without those beneath it. That commit
+        // is replayed like any other, but its change id is used up.
+        remaining.extend(later.iter().map(|commit| match has_landed(commit) {
+            true => NewChangeset { change_id: new_change_id(), ..commit.clone() },
+            false => commit.clone(),
+        }));
+        Ok(Some(LandedCommits { draft_count, copy_count, changes, remaining, unsaved_id }))
+    }
+
+    /// Looks up each commit's change id. A commit whose id landed at or before the base has been
+    /// merged with that land already, so it only gets a new id.
+    fn find_lands(&mut self, to: Seq) -> Result<BTreeMap<ChangeId, Land>> {
+        let mut lands = BTreeMap::new();
+        for (index, commit) in self.state.stack.clone().into_iter().enumerate() {
+            let draft = self.refresh_draft(&commit)?;
+            let seq = match &draft {
+                Some(draft) => draft.seq,
+                None => self.host.find_change(&commit.change_id)?,
+            };
+            match seq {
+                Some(seq) if seq <= self.state.origin.base => {
+                    self.state.stack[index].change_id = new_change_id();
+                    self.save()?;
+                }
+                Some(seq) if seq <= to => drop(lands.insert(commit.change_id, Land { seq, draft })),
+                _ => {}
+            }
+        }
+        Ok(lands)
+    }
+
+    /// `beneath` is the part of the older commits that has landed.
+    fn compare_with_land(
+        &self,
+        commit: &NewChangeset,
+        Land { seq, draft }: &Land,
+        beneath: &Outcomes,
+        to: Seq,
+    ) -> Result<Comparison> {
+        let land = Changes::new(self.host.changes(*seq)?)?;
+        let record = self.draft_record(&commit.change_id);
+        let is_own_land = record.zip(draft.as_ref()).is_some_and(|(record, draft)| {
+            record.owns_newest(draft) && draft.newest().digest == land.digest()
+        });
+        let version = record.and_then(|record| record.saved.as_ref());
+        let saved = version.map(|it| outcomes_of(&it.commit.changes)).unwrap_or_default();
+        let (ours, theirs) = (outcomes_of(&commit.changes), outcomes_of(&land));
+        // An amendment may have taken a path out of the commit, which undoes the landed change.
+        let undone = saved.keys().chain(theirs.keys().filter(|_| is_own_land));
+        let undone = undone.filter(|path| self.state.origin.selection.covers(path));
+        let paths = BTreeSet::from_iter(ours.keys().chain(undone).cloned());
+        let parent = self.base_at(&paths)?.with(as_changes(beneath));
+        let current = self.still_on_the_base(&saved, version.and_then(|it| it.base), to)?;
+        let before = match paths.iter().all(|path| current.contains_key(path)) {
+            true => Outcomes::new(),
+            false => self.files_before(*seq, &paths)?,
+        };
+
+        let mut comparison = Comparison::default();
+        for path in paths {
+            let (ancestor, our_file) = (parent.get(&path), ours.get(&path).copied());
+            let (landed, is_replaced) = match (current.get(&path), theirs.get(&path).copied()) {
+                // The server's rebase leaves out a change that another land has made already.
+                (Some(&saved), None) if is_own_land => (Some(saved), false),
+                (_, None) => (None, false),
+                // A clean rebase has other content too, but merging our change adds nothing to it.
+                (Some(&saved), Some(after)) => {
+                    (Some(saved), self.merge_cleanly(ancestor, saved, after)? != Some(after))
+                }
+                (None, Some(after)) if Some(after) == our_file => (our_file, false),
+                // No saved file fits the base, so the land's own change is moved there.
+                (None, Some(after)) => {
+                    let before = before.get(&path).copied().unwrap_or(after);
+                    let moved = self.merge_cleanly(before, after, ancestor)?;
+                    let is_ours = is_own_land || saved.get(&path) == Some(&after);
+                    let landed = moved.filter(|moved| is_ours || Some(*moved) == our_file);
+                    (landed, landed.is_none())
+                }
+            };
+            let replaced = our_file.flatten().filter(|it| is_replaced && it.mode != Mode::Gitlink);
+            comparison.replaced.extend(replaced.map(|file| (path.clone(), file)));
+            comparison.landed.extend(landed.map(|file| (path, file)));
+        }
+        Ok(comparison)
+    }
+
+    /// Those of the `saved` files whose paths have not changed between `written_on` and the base. The
+    /// others lack what pulls have merged into the commit since, which would pass for the user's work.
+    fn still_on_the_base(
+        &self,
+        saved: &Outcomes,
+        written_on: Option<Seq>,
+        to: Seq,
+    ) -> Result<Outcomes> {
+        let (base, mut current) = (self.state.origin.base, saved.clone());
+        // A restored trunk may end before `written_on`.
+        let Some(written_on) = written_on.filter(|it| *it <= to) else {
+            return Ok(Outcomes::new());
+        };
+        if written_on != base {
+            let paths = saved.keys().cloned().collect();
+            for change in self.host.manifest(base, written_on, &paths)?.items {
+                current.remove(&change.path);
+            }
+        }
+        Ok(current)
+    }
+
+    /// What was at those of `paths` that the land `seq` changed, just before that land.
+    fn files_before(&self, seq: Seq, paths: &BTreeSet<RepoPath>) -> Result<Outcomes> {
+        let paths = paths.iter().cloned().collect();
+        let before = self.host.manifest(Seq(seq.0.saturating_sub(1)), seq, &paths)?.items;
+        Ok(before.into_iter().map(|change| (change.path, change.file)).collect())
+    }
+
+    /// The merged file or its absence, or `None` if the versions conflict.
+    fn merge_cleanly(
+        &self,
+        ancestor: Option<FileEntry>,
+        ours: Option<FileEntry>,
+        theirs: Option<FileEntry>,
+    ) -> Result<Option<Option<FileEntry>>> {
+        Ok(match self.merger().merge(Versions { ancestor, ours, theirs }, Labels::default)? {
+            Merged::Clean(file) => Some(file),
+            Merged::Markers(_) | Merged::Impossible => None,
+        })
+    }
+
+    /// A commit of what `commits` do beyond their `landed` part, if they do anything more.
+    fn commit_of_the_rest(
+        &self,
+        commits: &[NewChangeset],
+        landed: &[FileChange],
+    ) -> Result<Option<NewChangeset>> {
+        let local = net_changes(commits.iter().flat_map(|commit| commit.changes.iter()));
+        let paths = BTreeSet::from_iter(landed.iter().chain(&local).map(|it| it.path.clone()));
+        let base = self.base_at(&paths)?;
+        let (as_landed, as_now) = (base.clone().with(landed.to_vec()), base.with(local));
+        let outcomes = paths.into_iter().map(|path| FileChange { file: as_now.get(&path), path });
+        let rest = as_landed.edits_by(outcomes);
+        let Some(newest) = commits.last().filter(|_| !rest.is_empty()) else { return Ok(None) };
+        let changes = self.changes_of(rest)?;
+        Ok(Some(NewChangeset { change_id: new_change_id(), changes, ..newest.clone() }))
+    }
+}
+
+fn outcomes_of(changes: &[Change]) -> Outcomes {
+    changes.iter().map(|change| (change.path.clone(), change.file)).collect()
+}
+
+fn as_changes(outcomes: &Outcomes) -> impl Iterator<Item = FileChange> {
+    outcomes.iter().map(|(path, file)| FileChange { path: path.clone(), file: *file })
+}
