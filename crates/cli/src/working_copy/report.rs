@@ -193,6 +193,11 @@ impl From<Error> for CommandError {
             Error::OnlyEmptyCommits => {
                 "add to the newest with `trunkline commit --amend`, or `trunkline drop` it"
             }
+            Error::LinkConflict(_) => {
+                "links cannot be merged: abort the pull if it has stopped, and `trunkline drop` that commit, which keeps its other changes as edits"
+            }
+            Error::RenamedOntoAnother(_) => "back out the rename first, or undo the land by hand",
+            Error::WorkingCopyInTheWay(_) => "move or release that working copy, and try again",
             Error::NotInBase { .. } => "`trunkline pull` brings in newer lands",
             Error::LostGoingBack(..) => "to look at that number, run `trunkline mount DIR --at N`",
             Error::NotSelected(_) => "`trunkline paths` lists them",

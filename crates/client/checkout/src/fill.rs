@@ -42,10 +42,11 @@ impl Target {
                 (Method::Plain, unsynced)
             }
         };
-        self.keep()?;
+        // Without its state, the edits that a user has synced could not be told from the other files.
         if !is_volatile {
-            supplier.sync_soon(unsynced);
+            unsynced.sync().at(root)?;
         }
+        self.keep()?;
         Ok(used)
     }
 

@@ -71,6 +71,9 @@ pub(crate) fn prepare(root: &Path, origin: &Origin, files: &Listing) -> io::Resu
     let files = files.iter().map(|(path, file)| (path, file));
     let mut unsynced = trunkline_working_copy::create(&upper, origin.clone(), files)?;
     unsynced.0.insert(0, record);
+    for folder in [&layers, &root.join(STATE_FOLDER), root] {
+        unsynced.0.push(File::open(folder)?);
+    }
     Ok(unsynced)
 }
 

@@ -3,8 +3,6 @@
 use std::io::Read;
 use std::os::fd::BorrowedFd;
 
-use trunkline_working_copy::Unsynced;
-
 use crate::{Durability, Result};
 
 /// What one checkout needs from the daemon, which knows the checkout's files already.
@@ -23,7 +21,4 @@ pub trait Supplier {
     fn check_not_interrupted(&mut self) -> Result<()> {
         Ok(())
     }
-
-    /// Has these files synced, without making the job wait for the disk.
-    fn sync_soon(&mut self, unsynced: Unsynced);
 }

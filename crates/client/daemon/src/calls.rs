@@ -189,7 +189,8 @@ messages! {
         /// Set in the last reply only.
         #[n(1)] end: Option<FetchedBytes>,
     }
-    /// Syncs the files whose descriptors come with the call. The reply does not wait for that.
+    /// Syncs the files whose descriptors come with the call. The reply does not wait for that. Only
+    /// older commands send this call.
     SyncFiles {}
     /// Unmounts the overlay whose root's descriptor comes with the call. It does nothing unless
     /// that is an overlay that a daemon attached there for the caller.

@@ -175,6 +175,7 @@ impl Mount {
             return Ok(());
         }
         block_in_place(|| self.bypasses().end_where_files_come(changes))?;
+        block_in_place(|| self.write_back_mapped_pages(changes));
         let (source, old_view) = (self.server.source(), self.view());
         let base =
             save_base(&self.server.upper, &source, source.client.view(seq).await?, id).await?;
@@ -203,6 +204,19 @@ impl Mount {
 
     fn bypasses(&self) -> Bypasses<'_> {
         Bypasses { server: &self.server, notifier: &self.notifier }
+    }
+
+    /// Has the kernel send what programs have written to these files through memory maps. Until then
+    /// such a file counts as untouched, and a move of the base would give its name to another inode.
+    fn write_back_mapped_pages(&self, changes: &[FileChange]) {
+        let tree = self.server.tree.lock();
+        let known =
+            Vec::from_iter(changes.iter().filter_map(|it| tree.inodes.at(disk_path(&it.path))));
+        // The writes need the tree's lock.
+        drop(tree);
+        for cause in known.into_iter().filter_map(|it| self.notifier.inval_inode(it, 0, 0).err()) {
+            tracing::warn!(%cause, "the kernel refused to write back a file of a mount");
+        }
     }
 
     /// The kernel waits for operations in the folders concerned, so no lock may be held here.

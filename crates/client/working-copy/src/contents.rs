@@ -230,6 +230,8 @@ impl<'a> ContentStore<'a> {
         path: &RepoPath,
         file: FileEntry,
     ) -> Result<()> {
+        // A change id is any text, and may be a stranger's, so it must not be able to spell a path.
+        let commit = commit.replace(|it: char| !it.is_ascii_alphanumeric() && it != '-', "_");
         let file = FileEntry { mode: Mode::File, ..file };
         self.prepare(disk)?;
         let staged = self.stage_all(disk, &[file])?;

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{Cursor, Read, Write};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -24,7 +24,7 @@ use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, Name, RepoPath, identify_content};
 
 use crate::error::{DESCRIPTORS, Result, WithPath};
-use crate::parallel;
+use crate::{mount_table, parallel};
 
 /// The folder at a working copy's root that holds its own state.
 pub const STATE_FOLDER: &str = ".trunkline";
@@ -66,6 +66,7 @@ const FUSE_MAGIC: fs::FsWord = 0x6573_5546;
 const FOLDER: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 
 const OVERLAYFS_MAGIC: fs::FsWord = 0x794C_7630;
+const TMPFS_MAGIC: fs::FsWord = 0x0102_1994;
 
 const EACH_FILE_COUNT_MAX: usize = 512;
 /// Fewer files than this are always synced one by one, which is quick enough.
@@ -97,6 +98,13 @@ impl Disk {
     /// Whether the root is a FUSE mount whose server still answers.
     pub(crate) fn is_live_fuse_mount(&self) -> bool {
         self.is_of_kind(FUSE_MAGIC)
+    }
+
+    /// Whether a sync makes the pages of a file clean. It does not on a tmpfs, which has no disk, nor on
+    /// a volatile overlay, which ignores it.
+    pub(crate) fn sync_cleans_pages(&self) -> bool {
+        let is_volatile = || mount_table::is_volatile(self.root.as_fd()).unwrap_or(true);
+        !(self.is_of_kind(TMPFS_MAGIC) || self.is_of_kind(OVERLAYFS_MAGIC) && is_volatile())
     }
 
     fn is_of_kind(&self, magic: fs::FsWord) -> bool {

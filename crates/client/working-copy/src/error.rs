@@ -133,6 +133,15 @@ pub enum Error {
     /// A submodule link cannot be merged.
     #[error("the submodule link {0} has been changed again since")]
     LinkChanged(RepoPath),
+    /// A local commit and the trunk have changed a submodule link in different ways.
+    #[error("one of your commits and the trunk have both changed the submodule link {0}")]
+    LinkConflict(RepoPath),
+    /// A backout would have to change one file in two ways.
+    #[error("a file of that land has been renamed to {0:?}, which the land changed too")]
+    RenamedOntoAnother(RepoPath),
+    /// A tracked file would lie inside the working copy at this path, whose files would then land.
+    #[error("a tracked file belongs in {}, where there is another working copy", .0.display())]
+    WorkingCopyInTheWay(PathBuf),
     /// A number that the working copy does not hold.
     #[error("{seq} is not among the lands that this working copy holds, which are 1 to {base}")]
     NotInBase {

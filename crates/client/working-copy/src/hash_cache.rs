@@ -4,6 +4,9 @@
 //! a ctime, so an edit can hide only if it falls in the same clock tick as the previous edit. To rule
 //! that out, the file system's clock is read before the files are, and an entry is stored only if its
 //! ctime is older than that reading.
+//!
+//! A write through a shared memory map changes the ctime only if its page is clean. So a file is synced
+//! before it is read for the cache. Where a sync cleans no page, nothing is cached.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -15,7 +18,7 @@ use bytes::{Buf, Bytes};
 use trunkline_model::{BLOB_BYTES_MAX, ContentId, FileEntry, RepoPath, identify_content};
 
 use crate::contents::ContentStore;
-use crate::disk::{Disk, Stat};
+use crate::disk::{Disk, Stat, SyncMethod};
 use crate::error::Result;
 use crate::parallel;
 use crate::state::file::{encode, read_cache};
@@ -34,7 +37,8 @@ const OPENING_BYTES: u64 = 8 << 10;
 /// is.
 pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<Option<FileEntry>>> {
     let path = disk.state_folder().join(HASHES_FILE);
-    let known: CachedHashes = read_cache(&path).unwrap_or_default();
+    let may_cache = !files.is_empty() && disk.sync_cleans_pages();
+    let known: CachedHashes = may_cache.then(|| read_cache(&path)).flatten().unwrap_or_default();
     let recall = |(path, stat): &(RepoPath, Stat)| {
         known
             .get(path)
@@ -42,10 +46,12 @@ pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<Op
             .filter(|(_, entry)| entry.mode == stat.mode)
             .map(|(_, entry)| *entry)
     };
-    let unknown = files.iter().filter(|file| recall(file).is_none());
-    let cost_bytes: u64 = unknown.map(|(_, stat)| stat.size + OPENING_BYTES).sum();
+    let unknown = Vec::from_iter(files.iter().filter(|file| recall(file).is_none()));
+    let cost_bytes: u64 = unknown.iter().map(|(_, stat)| stat.size + OPENING_BYTES).sum();
     // Failures are ignored, so that `status` works in a folder that cannot be written.
-    let next = (cost_bytes >= WORTH_KEEPING_BYTES).then(|| NextCache::start(&path).ok()).flatten();
+    let is_worth_it = may_cache && cost_bytes >= WORTH_KEEPING_BYTES;
+    let next = is_worth_it.then(|| NextCache::start(&path).ok()).flatten();
+    let next = next.filter(|_| clean_pages(disk, &unknown).is_ok());
 
     let entries = parallel::map(files, 64, |file| match recall(file) {
         Some(entry) => Ok(Some(entry)),
@@ -58,6 +64,18 @@ pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<Op
         let _ = next.finish(&path, files, &entries);
     }
     Ok(entries)
+}
+
+/// Makes the next write to any of these files change its ctime, even through a memory map.
+fn clean_pages(disk: &Disk, files: &[&(RepoPath, Stat)]) -> Result<()> {
+    // A mount changes the ctime whenever the kernel sends it a page, which it does at each `munmap`.
+    if disk.is_live_fuse_mount() {
+        return Ok(());
+    }
+    match disk.sync_method_for(files.len()) {
+        SyncMethod::AllAtOnce => disk.sync_all(),
+        SyncMethod::EachFile => parallel::map(files, 8, |(path, _)| disk.sync_file(path)).map(drop),
+    }
 }
 
 fn stat_key(stat: &Stat) -> StatKey {

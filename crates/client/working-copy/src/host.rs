@@ -104,7 +104,8 @@ pub trait WorkingCopyHost: Sync {
     /// file.
     fn landed_files(&self, paths: Vec<RepoPath>) -> Result<Vec<Option<FileEntry>>>;
 
-    /// For a mount: durably marks these paths as touched, without changing what they show.
+    /// For a mount: durably marks these paths as touched, without changing what they show. A path
+    /// that is absent stays absent, with all that is beneath it.
     fn pin_in_mount(&self, paths: Vec<RepoPath>) -> Result<()>;
 
     /// For a mount: shows `base` from now on, at every path that is not touched. `changes` holds

@@ -2,8 +2,11 @@
 
 use std::ffi::OsString;
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, StatxFlags, statx};
 
 /// One line of the mount table.
 pub struct Mounted {
@@ -24,6 +27,16 @@ pub fn mounts_within(root: &Path) -> io::Result<Vec<Mounted>> {
         place.starts_with(root).then(|| Mounted { place, kind: kind.into(), source: source.into() })
     };
     Ok(std::fs::read("/proc/self/mounts")?.split(|byte| *byte == b'\n').filter_map(parse).collect())
+}
+
+/// Whether `folder` lies on an overlay that ignores `fsync`.
+pub(crate) fn is_volatile(folder: BorrowedFd<'_>) -> io::Result<bool> {
+    let id = statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?.stx_mnt_id;
+    let (table, start) = (std::fs::read("/proc/self/mountinfo")?, format!("{id} "));
+    let table = String::from_utf8_lossy(&table);
+    let line =
+        table.lines().find(|line| line.starts_with(&start)).ok_or(io::ErrorKind::NotFound)?;
+    Ok(line.split([' ', ',']).any(|option| ["volatile", "fsync=volatile"].contains(&option)))
 }
 
 /// White space and backslashes are written as a backslash and three octal digits.

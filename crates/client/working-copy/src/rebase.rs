@@ -470,9 +470,12 @@ pub(crate) fn moved_with(path: &RepoPath, from: &RepoPath, to: &RepoPath) -> Res
     Ok(RepoPath::new([to.as_bytes(), &path.as_bytes()[from.as_bytes().len()..]].concat())?)
 }
 
-/// The start of a local commit's change id, by which people name the commit.
+/// The start of a local commit's change id, by which people name the commit. Control characters are
+/// escaped, because the id of a draft may be a stranger's.
 pub fn short_id(commit: &NewChangeset) -> String {
-    commit.change_id.as_str().chars().take(8).collect()
+    let escape =
+        |it: char| if it.is_control() { it.escape_default().collect() } else { it.to_string() };
+    commit.change_id.as_str().chars().take(8).map(escape).collect()
 }
 
 fn subject(message: &str) -> String {
@@ -481,6 +484,25 @@ fn subject(message: &str) -> String {
 
 /// For each file that a land deleted, the name that the land gave it, if any.
 type Deletions = HashMap<RepoPath, Option<RepoPath>>;
+
+/// The names that the files at `paths` in the land `since` have now, where the lands up to `at` or the
+/// local commits of `stack` have renamed them.
+pub(crate) fn later_names<'p>(
+    host: &dyn WorkingCopyHost,
+    paths: impl Iterator<Item = &'p RepoPath>,
+    (since, at): (Seq, Seq),
+    stack: &[NewChangeset],
+) -> Result<BTreeMap<RepoPath, RepoPath>> {
+    let local = Vec::from_iter(stack.iter().map(|commit| deletions(&commit.changes)));
+    let (mut lands, mut names) = (HashMap::new(), BTreeMap::new());
+    for path in paths {
+        let landed = landed_name(host, &mut lands, path, (since, at))?.unwrap_or(path.clone());
+        let follow = |name, commit: &Deletions| commit.get(&name).cloned().unwrap_or(Some(name));
+        let name = local.iter().try_fold(landed, follow).filter(|name| name != path);
+        names.extend(name.map(|name| (path.clone(), name)));
+    }
+    Ok(names)
+}
 
 /// Where the lands after `since`, up to `at`, have moved the file at `path`, if it still exists.
 fn landed_name(

@@ -13,8 +13,8 @@ use super::{Kind, elsewhere, kill_daemon};
 use crate::harness::{Cluster, needs, wait_until};
 
 /// Every lasting effect of a command is one of these calls, or comes just before one.
-pub(super) const CALLS: [&str; 7] =
-    ["fsync", "fdatasync", "rename", "renameat", "unlinkat", "mkdirat", "sendmsg"];
+pub(super) const CALLS: [&str; 8] =
+    ["fsync", "fdatasync", "rename", "renameat", "renameat2", "unlinkat", "mkdirat", "sendmsg"];
 
 /// A command prefix that kills a process just before it makes `call` for the `count`th time.
 pub(super) fn killer(call: &str, count: u32) -> String {

@@ -8,6 +8,7 @@ mod ignoring;
 mod interrupted;
 mod landed;
 mod lost_lands;
+mod mapped;
 mod merging;
 mod model;
 mod mount;
@@ -15,6 +16,7 @@ mod neighbours;
 mod nothing_lost;
 mod power;
 mod programs;
+mod pulling;
 mod races;
 mod random;
 mod rebasing;
@@ -88,6 +90,18 @@ elsewhere() (
 /// Has a colleague run these shell commands and land the result.
 fn elsewhere(cluster: &Cluster, commands: &str) {
     cluster.shell(&format!("{ELSEWHERE}\nelsewhere {}", shlex::try_quote(commands).unwrap())).ok();
+}
+
+/// What `script` prints in the folder `work`. It must succeed. In it, `code COMMAND` runs a command
+/// of `trunkline` and prints only its exit code, and `quietly COMMAND` runs one that must succeed.
+#[track_caller]
+fn printed(cluster: &Cluster, script: &str) -> String {
+    let helpers = r#"
+        code() { trunkline "$@" > "$top/said" 2>&1 && echo 0 || echo $?; }
+        quietly() { trunkline "$@" > "$top/said" 2>&1 || { cat "$top/said" >&2; false; }; }"#;
+    masked(
+        &cluster.shell(&format!("{ELSEWHERE}{helpers}\nexport LC_ALL=C; cd work\n{script}")).ok(),
+    )
 }
 
 /// Runs each line of `script` in one shell in `folder`, and gives what a terminal would show.

@@ -3,7 +3,7 @@
 
 use insta::assert_snapshot;
 
-use super::{ELSEWHERE, Kind, elsewhere, masked};
+use super::{ELSEWHERE, Kind, elsewhere, masked, printed};
 use crate::harness::{Cluster, needs};
 
 /// For a mount namespace. `reboot` drops all that has not been synced, checks that it has, and
@@ -184,4 +184,46 @@ fn a_checkout_whose_state_never_reached_the_disk_says_that_its_files_did_not_eit
     Released disk/job.
     a:old b:old c:old d/1:old d/2:old e/1:old p:old
     ");
+}
+
+#[test]
+fn a_checkout_has_its_state_on_the_disk_when_it_returns() {
+    // The node cache is stopped, so that only the command itself can have synced anything.
+    let script = "cd $top; trunkline release disk/work > /dev/null; trunkline daemon stop > /dev/null
+        strace -f -y -qq -o calls -e trace=fsync -b execve trunkline checkout disk/work --method plain > /dev/null
+        grep -c 'work/.trunkline/state>' calls
+        echo mine > disk/work/new; sync disk/work/new disk/work
+        reboot; come_back; trunkline status > /dev/null 2>&1; trunkline land -m After";
+    let shown = needs::programs(&["strace"]).then(|| with_power_cuts(Kind::Plain, script));
+    if let Some(shown) = shown.flatten() {
+        assert_eq!(
+            shown,
+            "1\nLanded as 2.\na:old b:old c:old d/1:old d/2:old e/1:old new:mine p:old\n"
+        );
+    }
+}
+
+/// Makes the marker of a plain checkout name another boot, and waits until the clock has moved on.
+const IMITATE_REBOOT: &str = "ln -sfn another-boot .trunkline/unsynced
+    until touch ../now; [ -n \"$(find ../now -newer .trunkline/unsynced)\" ]; do :; done";
+
+#[test]
+fn a_damaged_file_that_is_edited_before_the_first_command_becomes_a_conflict() {
+    let cluster = Kind::Plain.in_new_cluster("seq 2000 | tee zeroed short > whole");
+    let script = format!(
+        "dd if=/dev/zero of=zeroed bs=512 seek=2 count=2 conv=notrunc status=none; truncate -s 1024 short
+        {IMITATE_REBOOT}
+        echo mine | tee -a zeroed short >> whole
+        code land -m Edits; grep '^  ' ../said; tail -qn1 zeroed whole"
+    );
+    assert_eq!(printed(&cluster, &script), "3\n  short\n  zeroed\nmine\nmine\n");
+}
+
+/// Otherwise the next command would merge a torn file as if it were an edit.
+#[test]
+fn a_pull_records_no_plan_while_the_files_are_unsynced() {
+    let cluster = Kind::Plain.in_new_cluster("echo old > a");
+    let script = "elsewhere 'echo new > a'; ls .trunkline | grep -c unsynced
+        quietly pull; ls .trunkline | grep -c unsynced || true";
+    assert_eq!(printed(&cluster, script), "1\n0\n");
 }

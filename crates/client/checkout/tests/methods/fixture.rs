@@ -19,7 +19,7 @@ use trunkline_checkout::{
 use trunkline_model::{Mode, ObjectId, RepoPath, Selection, Seq, TrunkId, pack_content};
 use trunkline_node_cache::{CachedContents, NodeCache, Upstream};
 use trunkline_protocol::{PackedObject, Stream};
-use trunkline_working_copy::{Layout, Origin, Unsynced};
+use trunkline_working_copy::{Layout, Origin};
 
 const TRUNK: TrunkId = TrunkId([1; 16]);
 
@@ -212,8 +212,6 @@ impl Supplier for InProcess {
         Handle::current().block_on(send)?.unwrap();
         Ok(&mut self.bytes)
     }
-
-    fn sync_soon(&mut self, _: Unsynced) {}
 }
 
 impl Drop for Machine {

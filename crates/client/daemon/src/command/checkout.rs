@@ -15,14 +15,13 @@ use trunkline_model::{
     FileChange, RepoPath, Revision, RevisionName, Selection, Seq, VersionNumber,
 };
 use trunkline_protocol::ErrorCode;
-use trunkline_working_copy::{Layout, Origin, Unsynced};
+use trunkline_working_copy::{Layout, Origin};
 
 use super::{Connection, DaemonClient, real_path};
 use crate::calls::{
     AttachOverlay, BeginCheckout, Call, CheckoutListing, ContentsPiece, DetachOverlay, FetchLayers,
-    GetCluster, GetDraftBase, SendContents, StopMount, SyncFiles,
+    GetCluster, GetDraftBase, SendContents, StopMount,
 };
-use crate::limits::DESCRIPTORS_IN_CALL_MAX;
 use crate::{Failure, Resources, Result};
 
 /// A finished checkout.
@@ -69,7 +68,7 @@ impl DaemonClient {
             let signals;
             let target = Target::claim(folder)?;
             signals = DeferredSignals::new()?;
-            let mut session = Session::new(connection, Some(signals.pending.as_fd()), is_on_fuse);
+            let mut session = Session::new(connection, Some(signals.pending.as_fd()));
             let (origin, files, is_overlay) = session.listing(call)?;
             let (revision, absent) = (origin.revision(), absent(selection, &files));
             let method = target.fill(&origin, &files, method, is_overlay, &mut session)?;
@@ -124,7 +123,7 @@ impl DaemonClient {
                 begin(Some(saved.base), saved.draft, &saved.selection, Method::Overlay),
             );
             connection.send(&call, &[])?;
-            let mut session = Session::new(connection, None, false);
+            let mut session = Session::new(connection, None);
             if session.listing(call)?.0.base_id != saved.base_id {
                 return refuse("a land that the trunk has lost");
             }
@@ -217,20 +216,15 @@ impl Drop for DeferredSignals {
 struct Session<'a> {
     connection: &'a mut Connection,
     interrupt: Option<BorrowedFd<'a>>,
-    is_on_fuse: bool,
     fetched_bytes: u64,
     unread: Bytes,
     has_all_contents: bool,
 }
 
 impl<'a> Session<'a> {
-    fn new(
-        connection: &'a mut Connection,
-        interrupt: Option<BorrowedFd<'a>>,
-        is_on_fuse: bool,
-    ) -> Self {
+    fn new(connection: &'a mut Connection, interrupt: Option<BorrowedFd<'a>>) -> Self {
         let (fetched_bytes, unread, has_all_contents) = Default::default();
-        Session { connection, interrupt, is_on_fuse, fetched_bytes, unread, has_all_contents }
+        Session { connection, interrupt, fetched_bytes, unread, has_all_contents }
     }
 
     fn receive<C: Call>(&mut self) -> Result<C::Reply> {
@@ -296,14 +290,6 @@ impl Supplier for Session<'_> {
         match poll(&mut pending, Some(&Timespec::default())) {
             Ok(1) => Err(Failure::Lost.into()),
             _ => Ok(()),
-        }
-    }
-
-    fn sync_soon(&mut self, unsynced: Unsynced) {
-        let files = Vec::from_iter(unsynced.0.iter().map(AsFd::as_fd));
-        let mut hand_over = |files| self.connection.call(&SyncFiles {}, files).is_ok();
-        if self.is_on_fuse || !files.chunks(DESCRIPTORS_IN_CALL_MAX).all(&mut hand_over) {
-            let _ = unsynced.sync();
         }
     }
 }

@@ -55,13 +55,16 @@ impl MergedTree {
     }
 
     /// Makes `path` count as touched without a visible change, so that a move of the base leaves the
-    /// path alone. A file of the base gets a stub. If the base has nothing there, the first missing
-    /// folder or file on the way gets a whiteout.
+    /// path alone. A file of the base gets a stub. If the base has nothing there, the path gets a
+    /// whiteout. Its missing folders get none, since the next base may have many other files in them.
     pub fn pin(&mut self, fetched: &Fetched, path: &RepoPath) -> Attempt<()> {
         let (mut reached, mut end) = (INodeNo::ROOT, PathBuf::new());
         for name in path.elements().map(OsStr::from_bytes) {
             end.push(name);
-            let Some(child) = self.child(fetched, reached, name)? else { break };
+            let Some(child) = self.child(fetched, reached, name)? else {
+                end = upper_path(path.as_bytes()).to_owned();
+                break;
+            };
             reached = child;
             if !self.is_folder(child)? {
                 break;

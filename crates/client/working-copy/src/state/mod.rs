@@ -245,7 +245,7 @@ pub(crate) struct RebasedPath {
     pub(crate) trunk_path: Option<RepoPath>,
 }
 
-/// The files that must be synced before a new working copy can survive a power cut.
+/// The files and folders that must be synced before a new working copy can survive a power cut.
 pub struct Unsynced(pub Vec<File>);
 
 impl Unsynced {
@@ -272,7 +272,7 @@ pub fn create<'a>(
     let (base, list) = BaseFiles::of(files);
     let list = write(base.first_list(&folder).expect("a new base has its first list"), list)?;
     let state = write(folder.join(STATE_FILE), file::encode(&State::new(origin, base)))?;
-    Ok(Unsynced(vec![list, state]))
+    Ok(Unsynced(vec![list, state, File::open(&folder)?, File::open(root)?]))
 }
 
 /// Keeps a Git repository around the working copy from adding, stashing or cleaning the state.

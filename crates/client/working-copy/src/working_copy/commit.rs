@@ -14,7 +14,7 @@ use crate::error::{Error, Result, WithPath};
 use crate::files::{FileEdit, FileList};
 use crate::host::{WorkingCopyHost, edits_between};
 use crate::limits::NEW_FILE_BYTES_MAX;
-use crate::rebase::short_id;
+use crate::rebase::{later_names, short_id};
 use crate::state::{LandStatus, OpenWhile, Plan};
 use crate::{parallel, renames};
 
@@ -98,6 +98,8 @@ impl WorkingCopy<'_> {
             self.finish_resolving()?;
         }
         let commit = self.state.stack.pop().ok_or(Error::NoCommit)?;
+        let deleted = commit.changes.iter().filter(|it| it.file.is_none());
+        self.refuse_inside_other_working_copies(deleted.map(|it| &it.path))?;
         let written = commit.changes.iter().filter_map(|it| Some((&it.path, it.file?)));
         let written = Vec::from_iter(written.filter(|(_, file)| file.mode != Mode::Gitlink));
         self.force_track_ignored(written.iter().map(|(path, _)| *path))?;
@@ -264,14 +266,11 @@ impl WorkingCopy<'_> {
             return Err(Error::NotInBase { seq, base });
         }
         self.state.origin.confirm_base(self.host)?;
-        let steps = edits_between(self.host, seq, Seq(seq.0 - 1), &Selection::everything())?;
-        let paths = steps.iter().map(|step| step.path.clone()).collect();
-        let edited = self.edits(&paths)?;
-        if !edited.is_empty() {
-            return Err(Error::LocalChanges(edited.into_iter().map(|edit| edit.path).collect()));
+        let mut steps = edits_between(self.host, seq, Seq(seq.0 - 1), &Selection::everything())?;
+        let mut paths = self.select_unedited(&steps)?;
+        if self.follow_later_renames(seq, &mut steps, &paths)? {
+            paths = self.select_unedited(&steps)?;
         }
-        self.select(&paths)?;
-        self.finish_resolving()?;
         let links = self.link_edits(&steps, &paths)?;
         let restored = steps.iter().filter(|step| step.new.is_some());
         self.state.force_tracked.extend(restored.map(|step| step.path.clone()));
@@ -282,6 +281,46 @@ impl WorkingCopy<'_> {
         let edits: BTreeMap<_, _> = edits.map(|edit| (edit.path.clone(), edit)).collect();
         let is_committed = self.commit_edits(message, edits.into_values().collect())?;
         self.state.stack.last().filter(|_| is_committed).ok_or(Error::NothingChanged)
+    }
+
+    /// Adds the steps' paths to a checkout, and gives them. Fails if one has an uncommitted edit.
+    fn select_unedited(&mut self, steps: &[FileEdit]) -> Result<Selection> {
+        let paths = steps.iter().map(|step| step.path.clone()).collect();
+        let edited = self.edits(&paths)?;
+        if !edited.is_empty() {
+            return Err(Error::LocalChanges(edited.into_iter().map(|edit| edit.path).collect()));
+        }
+        self.select(&paths)?;
+        self.finish_resolving().map(|_| paths)
+    }
+
+    /// Moves each step that undoes a part of the land `seq` to the name that its file has now, and
+    /// says whether any has moved.
+    fn follow_later_renames(
+        &self,
+        seq: Seq,
+        steps: &mut [FileEdit],
+        paths: &Selection,
+    ) -> Result<bool> {
+        let tip = self.tip(paths)?;
+        let changed = steps.iter().filter(|it| it.old.is_some() && tip.get(&it.path) != it.old);
+        let (changed, lands) = (changed.map(|step| &step.path), (seq, self.state.origin.base));
+        let mut names = later_names(self.host, changed, lands, &self.state.stack)?;
+        // A rename of the land that has been undone already needs no following.
+        let step_at =
+            |path: &_| steps.binary_search_by(|it| it.path.cmp(path)).map(|at| &steps[at]);
+        names.retain(|from, to| {
+            !(step_at(from).is_ok_and(|it| it.new.is_none())
+                && step_at(to).is_ok_and(|it| it.old.is_none()))
+        });
+        for step in steps.iter_mut() {
+            step.path = names.get(&step.path).unwrap_or(&step.path).clone();
+        }
+        steps.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        match steps.windows(2).find(|pair| pair[0].path == pair[1].path) {
+            Some(pair) => Err(Error::RenamedOntoAnother(pair[0].path.clone())),
+            None => Ok(!names.is_empty()),
+        }
     }
 
     /// The steps that change submodule links. A scan cannot find these, because a link's folder

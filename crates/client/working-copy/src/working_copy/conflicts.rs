@@ -66,6 +66,17 @@ impl WorkingCopy<'_> {
         Ok(self.open_conflicts()?.into_keys().collect())
     }
 
+    /// The conflicts to report after a replay. A replay that has stopped always has some, even if the
+    /// files have changed since, because the user has not yet been told of them.
+    pub(super) fn conflicts_just_met(&self) -> Result<Vec<RepoPath>> {
+        let open = self.unresolved()?;
+        if open.is_empty() && self.state.rebase.is_some() {
+            let paths = BTreeSet::from_iter(self.state.conflicts.iter().map(|it| it.path.clone()));
+            return Ok(Vec::from_iter(paths));
+        }
+        Ok(open)
+    }
+
     pub(super) fn open_conflicts(&self) -> Result<BTreeMap<RepoPath, ConflictKind>> {
         let mut open_conflicts = BTreeMap::new();
         for conflict in &self.state.conflicts {
@@ -118,6 +129,10 @@ impl WorkingCopy<'_> {
             match self.state.rebase.clone() {
                 Some(rebase) => self.resume_rebase(rebase)?,
                 None => self.save()?,
+            }
+            if self.state.rebase.is_some() {
+                let pull = self.unfinished_pull().map(Box::new);
+                return Err(Error::Unresolved(self.conflicts_just_met()?, pull));
             }
         }
         Ok(was_needed)

@@ -5,9 +5,9 @@
 //! has met an edit by the user. It merges that edit, and is saved again as a step from what it found to
 //! the result of the merge. So running a plan twice does no harm, and loses no edit made in between.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use trunkline_model::{FileEntry, Mode, RepoPath, Selection};
+use trunkline_model::{FileChange, FileEntry, Mode, RepoPath, Selection};
 
 use super::WorkingCopy;
 use crate::disk::{DiskEntry, Stat, SyncMethod, folders_above};
@@ -35,9 +35,51 @@ impl WorkingCopy<'_> {
     pub(super) fn apply(&mut self, plan: Plan) -> Result<()> {
         let due = plan.steps.iter().filter(|step| step.old != step.new);
         self.contents.prefetch(due.filter_map(|step| step.new))?;
+        self.prepare_plan(&plan)?;
         self.state.plan = Some(plan);
         self.save()?;
         self.carry_out_plan(&FoundFiles::new())
+    }
+
+    /// Does what must come before a plan is saved. A failure here has changed nothing.
+    pub(super) fn prepare_plan(&self, plan: &Plan) -> Result<()> {
+        let due = plan.steps.iter().filter(|step| step.old != step.new).map(|step| &step.path);
+        let conflicts = self.state.conflicts.iter().filter(|it| it.commit.is_some());
+        self.refuse_inside_other_working_copies(due.clone().chain(conflicts.map(|it| &it.path)))?;
+        // After a power cut, the plan would merge a torn file as if it were an edit.
+        if due.count() > 0 { self.sync_checkout() } else { Ok(()) }
+    }
+
+    /// Fails if one of these paths lies inside another working copy. A scan enters every folder that
+    /// holds a tracked file, so it would take all the files of that working copy for new ones.
+    pub(super) fn refuse_inside_other_working_copies<'p>(
+        &self,
+        paths: impl Iterator<Item = &'p RepoPath>,
+    ) -> Result<()> {
+        let is_other = |folder: &RepoPath| !folder.is_root() && self.disk.is_working_copy(folder);
+        match folders_above(paths).into_iter().find(is_other) {
+            Some(folder) => Err(Error::WorkingCopyInTheWay(self.disk.display_path(&folder))),
+            None => Ok(()),
+        }
+    }
+
+    /// Makes a mount keep what it shows at the steps' paths when its base moves by `changes`, so that
+    /// each step then finds what it would find in a checkout. Call this before the move is saved.
+    pub(super) fn pin_steps(&self, steps: &[FileEdit], changes: &[FileChange]) -> Result<()> {
+        let changed = BTreeSet::from_iter(changes.iter().map(|change| &change.path));
+        let mut pinned = BTreeSet::new();
+        for step in steps.iter().filter(|step| changed.contains(&step.path)) {
+            let mut path = step.path.clone();
+            // A folder that the user has removed must not come back, unless a step adds a file to it.
+            let is_addition = step.old.is_none() && step.new.is_some();
+            while let Some(folder) = path.parent().filter(|_| !is_addition)
+                && self.disk.stat(&folder)?.is_none()
+            {
+                path = folder;
+            }
+            pinned.insert(path);
+        }
+        if pinned.is_empty() { Ok(()) } else { self.host.pin_in_mount(Vec::from_iter(pinned)) }
     }
 
     pub(super) fn carry_out_plan(&mut self, known: &FoundFiles) -> Result<()> {
@@ -63,7 +105,7 @@ impl WorkingCopy<'_> {
         Err(Error::Busy)
     }
 
-    /// Moves the mount, and gives `steps` adjusted to what the mount then shows.
+    /// Moves the mount, and gives `steps` with those that late edits have made necessary.
     fn move_mount(
         &self,
         MountMove { from, mut changes }: MountMove,
@@ -71,21 +113,12 @@ impl WorkingCopy<'_> {
     ) -> Result<Vec<FileEdit>> {
         self.host.move_mount(self.state.origin.base, self.state.origin.base_id, changes.clone())?;
         let touched = self.touched_in_mount()?;
+        changes.retain(|change| steps.binary_search_by(|it| it.path.cmp(&change.path)).is_err());
         // The trunk may have deleted the last file of a folder in which we had deleted the others.
         let deleted = changes.iter().filter(|it| it.file.is_none()).map(|it| &it.path);
         for folder in folders_above(deleted).iter().rev().filter(|it| touched.overlaps(it)) {
             self.disk.remove_empty_folder(folder)?;
         }
-        changes.retain(|change| {
-            let Ok(at) = steps.binary_search_by(|step| step.path.cmp(&change.path)) else {
-                return true;
-            };
-            // Where it is not touched, the mount now shows the new base.
-            if !touched.overlaps(&change.path) {
-                steps[at].old = change.file;
-            }
-            false
-        });
         // A file that was edited just before the move has no step yet, and still needs the trunk's
         // change.
         let late: Vec<_> =
@@ -113,7 +146,7 @@ impl WorkingCopy<'_> {
         let written = FileList::of_manifest(steps.iter().map(FileEdit::outcome).collect());
         let found = self.find_all(steps, known)?;
         let (mut due, mut replanned) = (Vec::new(), false);
-        for (step, (seen, ours)) in steps.iter_mut().zip(found) {
+        for (step, (seen, mut ours)) in steps.iter_mut().zip(found) {
             if ours != step.old && ours != step.new {
                 replanned = true;
                 if ours.is_some() && step.old.is_some() && step.new.is_none() {
@@ -124,11 +157,10 @@ impl WorkingCopy<'_> {
                 let new = if written.obstructs(&step.path) {
                     ours
                 } else {
-                    self.merge_or_note_conflict(
-                        step,
-                        self.store_working_file(&step.path, ours)?,
-                        label,
-                    )?
+                    // The file may have changed again. The next merge starts from the step's old
+                    // version, so that must be the version that is stored.
+                    ours = self.store_working_file(&step.path, ours)?;
+                    self.merge_or_note_conflict(step, ours, label)?
                 };
                 (step.old, step.new) = (ours, new);
             }

@@ -4,6 +4,8 @@
 //! were written. The first command in a later boot looks at the files that differ from the tip. A file
 //! that is torn, and has not been modified since the checkout, is written again. A difference that the
 //! user may have made, such as a missing file, becomes a conflict, and lands only if they resolve it.
+//! So does an edit that may have been made to a torn file. A plan is saved only after the checkout has
+//! been synced, so no plan meets a torn file.
 //!
 //! A volatile overlay ignores every `fsync`, including ours. It may have lost the files of a pull while
 //! keeping the state, so there every file is checked. An old version that shows through from the lower
@@ -14,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
-use trunkline_model::{Mode, RepoPath, Selection};
+use trunkline_model::{Mode, RepoPath, Selection, identify_content};
 
 use super::WorkingCopy;
 use crate::disk::{DiskEntry, STATE_FOLDER, Stat, sync_path};
@@ -62,6 +64,13 @@ fn boot_id() -> io::Result<PathBuf> {
     Ok(fs::read_to_string(BOOT_ID)?.trim().into())
 }
 
+/// When this boot began, rounded down. If that is unknown, every file counts as changed since.
+fn boot_time_ns() -> i128 {
+    let counters = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let seconds = counters.lines().find_map(|line| line.strip_prefix("btime ")?.parse().ok());
+    seconds.unwrap_or(0_i128) * 1_000_000_000
+}
+
 impl WorkingCopy<'_> {
     pub(super) fn recover_from_power_cut(&mut self) -> Result<PowerCutRecovery> {
         let (mark, mut recovered) =
@@ -82,9 +91,10 @@ impl WorkingCopy<'_> {
                 continue;
             }
             match self.disk.stat(&edit.path)?.filter(|_| !is_untrusted) {
-                Some(DiskEntry::File(stat)) if !self.looks_torn(&edit, stat, written_ns)? => {}
+                Some(DiskEntry::File(stat)) if !self.may_be_torn(&edit, stat, written_ns)? => {}
                 Some(DiskEntry::File(stat))
-                    if edit.old.is_some() && stat.ctime_ns <= written_ns =>
+                    if edit.old.is_some_and(|old| stat.size <= old.size)
+                        && stat.ctime_ns <= written_ns =>
                 {
                     recovered.repaired.push(edit.path.clone());
                     repairs.push(edit.reversed());
@@ -115,7 +125,16 @@ impl WorkingCopy<'_> {
     pub(super) fn sync_checkout_if_cheap(&self) -> Result<()> {
         let written = self.disk.state_folder().join(MARK).symlink_metadata();
         let age = written.and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
-        if age > Some(WRITTEN_BACK_AFTER) { self.remove_mark() } else { Ok(()) }
+        if age > Some(WRITTEN_BACK_AFTER) { self.sync_checkout() } else { Ok(()) }
+    }
+
+    /// Syncs a checkout that was written in this boot, and removes its marker. The marker of another
+    /// boot stays until the files have been examined.
+    pub(super) fn sync_checkout(&self) -> Result<()> {
+        match fs::read_link(self.disk.state_folder().join(MARK)) {
+            Ok(boot) if boot == boot_id().at(BOOT_ID)? => self.remove_mark(),
+            _ => Ok(()),
+        }
     }
 
     fn remove_mark(&self) -> Result<()> {
@@ -125,9 +144,9 @@ impl WorkingCopy<'_> {
         sync_path(&folder)
     }
 
-    /// Whether the file ends early at a sector boundary, or has a sector of zeros that may have
-    /// been lost.
-    fn looks_torn(&self, edit: &FileEdit, stat: Stat, written_ns: i128) -> Result<bool> {
+    /// Whether the file ends early at a sector boundary, has a sector of zeros that may have been
+    /// lost, or has been edited since the boot in a way that could hide either.
+    fn may_be_torn(&self, edit: &FileEdit, stat: Stat, written_ns: i128) -> Result<bool> {
         // The full size of a file that was moved since the checkout is unknown, but its mtime still
         // shows that it was not edited.
         let whole_bytes = match edit.old {
@@ -141,8 +160,21 @@ impl WorkingCopy<'_> {
         if stat.size < whole_bytes && stat.size.is_multiple_of(SECTOR_BYTES) {
             return Ok(true);
         }
-        if stat.mode == Mode::Symlink || stat.size > whole_bytes || stat.mtime_ns > written_ns {
+        if stat.mode == Mode::Symlink {
             return Ok(false);
+        }
+        let is_edited = stat.size > whole_bytes || stat.mtime_ns > written_ns;
+        if let Some(old) = edit.old.filter(|_| is_edited) {
+            let start = io::Read::take(self.disk.reader(&edit.path, stat.mode)?, old.size);
+            let start =
+                identify_content(start, stat.mode).at(self.disk.display_path(&edit.path))?;
+            if start.content == old.content {
+                return Ok(false);
+            }
+            // A file that was cut short and then edited looks like any other edited file.
+            if stat.ctime_ns > written_ns.max(boot_time_ns()) {
+                return Ok(true);
+            }
         }
         let mut reader = io::BufReader::new(self.disk.reader(&edit.path, stat.mode)?);
         let mut sector = [0; SECTOR_BYTES as usize];

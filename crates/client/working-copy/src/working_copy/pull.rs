@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use trunkline_model::{Change, FileChange, FileEntry, RepoPath, Selection, Seq, net_changes};
+use trunkline_model::{Change, FileChange, FileEntry, Mode, RepoPath, Selection, Seq, net_changes};
 use trunkline_protocol::{Freshness, Manifest, NewChangeset};
 
 use super::WorkingCopy;
@@ -189,14 +189,6 @@ impl WorkingCopy<'_> {
         let manifest = match from.layout {
             Layout::Checkout => self.selected_changes(to)?,
             Layout::Mount => {
-                if landed.is_some() || matches!(self.state.land_status, LandStatus::Acknowledged(_))
-                {
-                    // Where the user has undone a commit, the mount equals its base and may count
-                    // as untouched. Unless those paths are pinned, the mount would show the landed
-                    // files there.
-                    let landed = self.state.stack_changes().into_iter().map(|change| change.path);
-                    self.host.pin_in_mount(landed.collect())?;
-                }
                 let manifest = self.host.touched_since(to, from.base)?;
                 self.note_files_at_risk_of_being_ignored(&manifest.items)?;
                 manifest
@@ -213,7 +205,7 @@ impl WorkingCopy<'_> {
             self.state.newly_ignored = self.newly_ignored()?.into_iter().collect();
             self.save()?;
         }
-        let unresolved = self.unresolved()?;
+        let unresolved = self.conflicts_just_met()?;
         Ok(PullOutcome { seq: to, file_count, landed_draft_count, landed_copy_count, unresolved })
     }
 
@@ -254,12 +246,7 @@ impl WorkingCopy<'_> {
             &replay.stack[..replay.stack.len() - usize::from(replay.is_stopped)],
         );
         let plan = self.record_replay(replay)?;
-        self.switch_base(from, changes, plan, &local.found)?;
-        // A conflict that no file can show, as in a submodule link, leaves nothing to wait for.
-        if self.state.rebase.is_some() && self.unresolved()?.is_empty() {
-            self.finish_resolving()?;
-        }
-        Ok(())
+        self.switch_base(from, changes, plan, &local.found)
     }
 
     /// Replays the local work on the base that differs by `changes` from the one at `old_base`.
@@ -310,7 +297,9 @@ impl WorkingCopy<'_> {
 
         // Where the trunk agrees with a commit no step is due, but the user may have edited the file.
         let changed = incoming.iter().filter(|edit| edit.old != edit.new);
-        let changed = BTreeSet::from_iter(changed.map(|edit| &edit.path));
+        let mut changed = BTreeSet::from_iter(changed.map(|edit| &edit.path));
+        // An edit that stayed in a conflicted file would pass for the resolution.
+        changed.extend(unmerged.iter().map(|it| &it.path));
         let mut steps = steps_to(&files, &rebase, &unmerged);
         steps.retain(|step| step.old != step.new || changed.contains(&step.path));
         // The working files are read while the trunk's files are fetched, since both take a while.
@@ -455,8 +444,10 @@ impl WorkingCopy<'_> {
         mut plan: Plan,
         found: &FoundFiles,
     ) -> Result<()> {
+        self.prepare_plan(&plan)?;
         let mut listed = changes;
         if from.layout == Layout::Mount {
+            self.pin_steps(&plan.steps, &listed)?;
             plan.mount_move = Some(MountMove { from, changes: std::mem::take(&mut listed) });
         } else {
             plan.steps.retain(|step| step.old != step.new);
@@ -489,7 +480,7 @@ impl WorkingCopy<'_> {
     pub fn widen(&mut self, paths: &Selection) -> Result<Vec<RepoPath>> {
         self.prepare_to_reselect()?;
         self.select(paths)?;
-        self.unresolved()
+        self.conflicts_just_met()
     }
 
     /// Removes some of a checkout's paths, and their files, unless those hold local work.
@@ -590,6 +581,11 @@ impl Replay {
             let written = changes.into_iter().filter(|it| it.file.is_some()).map(|it| it.path);
             untracked
                 .extend(written.filter(|path| old_tip[path].is_some() && new_tip[path].is_none()));
+        }
+        // No working file can hold a link, so its conflict could be neither shown nor resolved.
+        let is_link = |it: &&Unmerged| it.file.is_some_and(|file| file.mode == Mode::Gitlink);
+        if let Some(link) = unmerged.iter().find(is_link) {
+            return Err(Error::LinkConflict(link.ours.path.clone()));
         }
         Ok(Replay {
             rebase,

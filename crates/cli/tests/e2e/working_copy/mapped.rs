@@ -1,0 +1,72 @@
+//! Writes through a shared memory map, of which the file system hears late or never.
+
+use super::{Kind, elsewhere, printed};
+use crate::harness::{Cluster, needs};
+
+/// A command that maps the file `data` as `m`, closes its descriptors, and runs these statements.
+/// In them, `run` runs a shell command.
+fn while_mapped(statements: &str) -> String {
+    let program = format!(
+        "import mmap, os, subprocess
+run = lambda command: subprocess.run(command, shell=True, check=True, stdout=subprocess.DEVNULL)
+m = mmap.mmap(os.open('data', os.O_RDWR), 0)
+os.closerange(3, 100)
+{statements}"
+    );
+    format!("python3 -c {}", shlex::try_quote(&program).unwrap())
+}
+
+/// Large enough for its hash to be cached.
+const LARGE_FILE: &str = "seq 100000 > data";
+/// The hash of a file is cached only once the clock has moved past its last change.
+const STATUS: &str =
+    "run('until touch $HOME/now; [ $HOME/now -nt data ]; do :; done; trunkline status')";
+
+#[test]
+fn a_second_write_to_a_mapped_page_is_not_hidden_by_a_cached_hash() {
+    if !needs::programs(&["python3"]) {
+        return;
+    }
+    let write = while_mapped(&format!("m[:1] = b'1'; {STATUS}; m[:1] = b'X'"));
+    let script = format!("{write}; quietly land -m Mapped; trunkline cat data | sed -n 1p");
+    let volatile = needs::overlays().then_some("trunkline checkout --method volatile");
+    for command in Kind::all().into_iter().map(Kind::command).chain(volatile) {
+        let cluster = Cluster::small();
+        elsewhere(&cluster, LARGE_FILE);
+        cluster.shell(&format!("{command} work")).ok();
+        assert_eq!(printed(&cluster, &format!("HOME=$top; {script}")), "X\n", "{command}");
+    }
+}
+
+/// There, a write to a page that was first read changes no time at all.
+#[test]
+fn a_mapped_write_on_a_tmpfs_is_not_hidden_by_a_cached_hash() {
+    if !needs::programs(&["python3"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster(LARGE_FILE);
+    let write = while_mapped(&format!("m[:1]; {STATUS}; m[:1] = b'X'"));
+    let script = format!(
+        "HOME=$(mktemp -dp /dev/shm); trap 'rm -r $HOME' EXIT
+        quietly checkout $HOME/work --method plain; cd $HOME/work
+        {write}; quietly land -m Mapped; trunkline cat data | sed -n 1p"
+    );
+    assert_eq!(printed(&cluster, &script), "X\n");
+}
+
+#[test]
+fn a_pull_merges_a_write_to_a_file_that_is_still_mapped() {
+    if !needs::programs(&["python3"]) {
+        return;
+    }
+    // Starting a program would write the page back, so the shell starts the pull.
+    let write = while_mapped("m[:1] = b'X'; print(flush=True); input()");
+    let script = format!(
+        "elsewhere 'sed -i s/9/nine/ data'; coproc {{ {write}; }}
+        read <&${{COPROC[0]}}; quietly pull; echo >&${{COPROC[1]}}; wait; xargs < data"
+    );
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster("seq 9 > data");
+        assert_eq!(printed(&cluster, &script), "X 2 3 4 5 6 7 8 nine\n", "{kind:?}");
+    }
+}
