@@ -35,7 +35,7 @@ impl From<ClusterError> for CommandError {
             ClusterError::NoCluster(_) => {
                 failed.hint("pass the `--dir` that `trunkline up` or `trunkline init` was given")
             }
-            ClusterError::ClusterExists(_) => failed.hint("restore into a new folder"),
+            ClusterError::ClusterExists(_) | ClusterError::LeftoverOfCluster(_) => failed.hint("restore into a new folder"),
             ClusterError::NotABackupFolder(_) => {
                 failed.hint("name a new or empty folder, or an earlier backup")
             }

@@ -120,6 +120,7 @@ impl Host {
         let (replica, _tasks) = {
             let _inside = runtime.enter();
             Replica::start(ReplicaComponents {
+                git_gateways: Vec::new(),
                 name: self.config.me.name.clone(),
                 limits: self.limits,
                 background: Default::default(),

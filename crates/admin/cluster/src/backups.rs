@@ -90,6 +90,10 @@ pub async fn restore(
         bucket => bucket.clone(),
     })?;
     check_is_no_backup(&target).await?;
+    // A backup holds no revocations, so the earlier cluster's key would make every old token valid.
+    if let Some(leftover) = ClusterFolder::find_leftover(dir)? {
+        return Err(ClusterError::LeftoverOfCluster(leftover));
+    }
     let restored = RestoredHistory::in_folder(dir);
     let history = restored.begin(store)?;
     let mut writer = BufWriter::new(history.as_file());

@@ -10,12 +10,19 @@ use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use trunkline_auth::NodeKind;
+use trunkline_auth::{NodeKind, make_private_folder};
 use trunkline_backup::{empty_history, read_history};
 
 use crate::files::{ignore_not_found, read_node_config, replace_file};
 use crate::folder::{ClusterFolder, NodeFolder, RestoredHistory};
 use crate::store_file::resolve_store_paths;
+
+/// A replica's data is built in this subfolder of its data folder, which may be a mount point.
+const BUILDING: &str = "bootstrap-building";
+/// The subfolder gets this name once it is complete. Its entries then move up.
+const BUILT: &str = "bootstrap-built";
+/// A replica whose data folder has no log counts as empty, so the log moves up last.
+const LOG: &str = "log";
 
 /// The bootstrap file of the replica with this configuration file.
 fn bootstrap_file(config_file: &Path) -> PathBuf {
@@ -51,53 +58,72 @@ pub(crate) fn remove_bootstrap_files(cluster: &ClusterFolder) -> io::Result<()> 
         .try_for_each(|node| ignore_not_found(fs::remove_file(bootstrap_file(&node.config()))))
 }
 
-/// Whether the replica has a bootstrap file and no data.
+/// Whether the replica has a bootstrap file, and no data but that of an interrupted bootstrap.
 pub fn needs_bootstrap(config_file: &Path, data_dir: &Path) -> bool {
-    let is_data = |entry: fs::DirEntry| entry.file_name() != "lost+found";
+    let is_data = |entry: fs::DirEntry| {
+        !["lost+found", BUILDING].map(Some).contains(&entry.file_name().to_str())
+    };
+    let is_half_moved = data_dir.join(BUILT).join(LOG).exists() && !data_dir.join(LOG).exists();
     bootstrap_file(config_file).exists()
-        && !fs::read_dir(data_dir).into_iter().flatten().flatten().any(is_data)
+        && (is_half_moved || !fs::read_dir(data_dir).into_iter().flatten().flatten().any(is_data))
 }
 
-/// Creates the data of the replica with this configuration file.
+/// Creates the data of the replica with this configuration file. It can be repeated if it is interrupted.
 pub async fn bootstrap(config_file: &Path) -> Result<()> {
     let config_file = &std::path::absolute(config_file)?;
     let mut config: trunkline_node::ReplicaConfig = read_node_config(config_file)?;
     let folder = config_file.parent().context("the configuration is not a file")?;
     let data_dir = folder.join(&config.data_dir);
-    ensure!(
-        needs_bootstrap(config_file, &data_dir),
-        "{} has been bootstrapped already, or is not one of the first replicas. Just start it: on \
-         an empty disk it joins the others",
-        config.name
-    );
-    // A new data folder is built under another name and then renamed, so it is never half made.
-    // A folder that exists may be a mount point, and is used in place.
-    let mut temporary =
-        (!data_dir.exists()).then(|| tempfile::tempdir_in(folder_above(&data_dir)?));
-    let temporary =
-        temporary.take().transpose().with_context(|| format!("cannot create {data_dir:?}"))?;
-    config.data_dir =
-        temporary.as_ref().map_or(data_dir.clone(), |temporary| temporary.path().to_owned());
-    config.signing_key = folder.join(&config.signing_key);
-    resolve_store_paths(&mut config.store, config_file)?;
-    let history =
-        File::open(bootstrap_file(config_file)).map(BufReader::new).and_then(read_history);
-    let history = history.context("cannot read the bootstrap file")?;
-    let created = trunkline_node::create_replica(&config, history).await;
-    if let Err(trunkline_node::ReplicaError::AlreadyBootstrapped(_)) = created {
-        // Without the file, the next `up` starts the replica on an empty disk, and it rejoins.
-        fs::remove_file(bootstrap_file(config_file)).ok();
+    let require_empty = || {
+        ensure!(
+            needs_bootstrap(config_file, &data_dir),
+            "{} has been bootstrapped already, or is not one of the first replicas. Just start it: on \
+             an empty disk it joins the others",
+            config.name
+        );
+        Ok(())
+    };
+    require_empty()?;
+    make_private_folder(&data_dir).with_context(|| format!("cannot create {data_dir:?}"))?;
+    // A second bootstrap would take this one's subfolder for a leftover.
+    let lock = File::open(&data_dir)?;
+    lock.try_lock().with_context(|| format!("another process is using {data_dir:?}"))?;
+    require_empty()?;
+    if !data_dir.join(BUILT).exists() {
+        config.data_dir = data_dir.join(BUILDING);
+        config.signing_key = folder.join(&config.signing_key);
+        resolve_store_paths(&mut config.store, config_file)?;
+        build(&config, &bootstrap_file(config_file)).await?;
+        fs::rename(&config.data_dir, data_dir.join(BUILT))?;
     }
-    created?;
-    if let Some(temporary) = temporary {
-        fs::rename(temporary.keep(), &data_dir)?;
-        File::open(folder_above(&data_dir)?)?.sync_all()?;
-    }
+    move_up(&data_dir).with_context(|| format!("cannot finish {data_dir:?}"))?;
     fs::remove_file(bootstrap_file(config_file)).context("cannot remove the bootstrap file")?;
     Ok(File::open(folder)?.sync_all()?)
 }
 
-fn folder_above(path: &Path) -> io::Result<&Path> {
-    let folder = path.parent().unwrap_or(path);
-    fs::create_dir_all(folder).map(|()| folder)
+async fn build(config: &trunkline_node::ReplicaConfig, bootstrap_file: &Path) -> Result<()> {
+    ignore_not_found(fs::remove_dir_all(&config.data_dir))?;
+    let history = File::open(bootstrap_file).map(BufReader::new).and_then(read_history);
+    let history = history.context("cannot read the bootstrap file")?;
+    let created = trunkline_node::create_replica(config, history).await;
+    if let Err(trunkline_node::ReplicaError::AlreadyBootstrapped(_)) = created {
+        // Without the file, the next `up` starts the replica on an empty disk, and it rejoins.
+        fs::remove_file(bootstrap_file).ok();
+    }
+    Ok(created?)
+}
+
+fn move_up(data_dir: &Path) -> io::Result<()> {
+    let built = data_dir.join(BUILT);
+    let names = fs::read_dir(&built)?.map(|entry| Ok(entry?.file_name()));
+    let mut names = names.collect::<io::Result<Vec<_>>>()?;
+    names.sort_by_key(|name| name == LOG);
+    for name in names {
+        // After a power cut, no entry may have moved before an earlier one.
+        File::open(data_dir)?.sync_all()?;
+        fs::rename(built.join(&name), data_dir.join(&name))?;
+    }
+    fs::remove_dir(built)?;
+    File::open(data_dir)?.sync_all()?;
+    File::open(data_dir.parent().unwrap_or(data_dir))?.sync_all()
 }

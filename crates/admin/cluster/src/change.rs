@@ -63,6 +63,32 @@ pub struct NewNode {
 }
 
 impl ClusterChange {
+    /// The name of the node that the change adds.
+    pub(crate) fn added_name(&self) -> Option<&str> {
+        match self {
+            ClusterChange::AddReplica { node, .. }
+            | ClusterChange::AddCache { node, .. }
+            | ClusterChange::AddGitGateway { node, .. } => Some(&node.name),
+            _ => None,
+        }
+    }
+
+    /// Whether the change is one of the replicas, which a majority of them must be up for.
+    pub(crate) fn needs_running_replicas(&self) -> bool {
+        use ClusterChange::{AddReplica, RemoveReplica, ReplaceReplica};
+        matches!(self, AddReplica { .. } | RemoveReplica(_) | ReplaceReplica { .. })
+    }
+
+    /// The name of the node that the change removes.
+    pub(crate) fn removed_name(&self) -> Option<&str> {
+        match self {
+            ClusterChange::RemoveReplica(name)
+            | ClusterChange::RemoveCache(name)
+            | ClusterChange::RemoveGitGateway(name) => Some(name),
+            _ => None,
+        }
+    }
+
     /// The cluster's description after this change. Nothing is written.
     pub(crate) fn apply_to(&self, cluster: &ClusterFolder) -> Result<ClusterDescription> {
         let mut description = cluster.description.clone();
@@ -104,7 +130,13 @@ impl ClusterChange {
             }
             ClusterChange::RemoveCache(name) => {
                 let index = caches.iter().position(|cache| cache.name == *name);
-                caches.remove(index.ok_or_else(|| unknown("cache", name))?);
+                let index = index.ok_or_else(|| unknown("cache", name))?;
+                let first_region = caches[0].region.clone();
+                caches.remove(index);
+                // The first cache's region is the default for clients, gateways and other regions.
+                if let Some(next) = caches.iter().position(|cache| cache.region == first_region) {
+                    caches[..=next].rotate_right(1);
+                }
             }
             ClusterChange::ReplaceReplica { name, host } => {
                 let replica = replicas.iter_mut().find(|replica| replica.name == *name);

@@ -190,6 +190,11 @@ impl Host {
         SocketAddr::new(address, port)
     }
 
+    fn is_well_formed(&self) -> bool {
+        let is_name_part = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
+        self.0.parse::<IpAddr>().is_ok() || !self.0.is_empty() && self.0.chars().all(is_name_part)
+    }
+
     pub(crate) fn is_loopback(&self) -> bool {
         self.listen_address(0).ip().is_loopback()
     }
@@ -215,6 +220,11 @@ impl ClusterDescription {
             let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
             ensure!(is_plain && !is_reserved, "{name:?} cannot name a node; try one like cache-1");
             ensure!(names.insert(name), "two nodes are called {name}; give each its own name");
+            ensure!(
+                host.is_well_formed(),
+                "{:?} cannot be the host of {name}; give a host name or an IP address, with no port",
+                host.0
+            );
             ensure!(self.tls || host.is_loopback(), "{name} is not on loopback; set `tls = true`");
             for port in ports {
                 let is_free = port != 0 && addresses.insert((host, port));

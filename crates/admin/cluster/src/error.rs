@@ -18,6 +18,9 @@ pub enum ClusterError {
     /// The folder for a restored cluster holds a cluster already.
     #[error("{} holds a cluster already", .0.display())]
     ClusterExists(PathBuf),
+    /// The folder for a restored cluster holds this part of an earlier cluster.
+    #[error("{} is left from an earlier cluster", .0.display())]
+    LeftoverOfCluster(PathBuf),
     /// The folder for a new backup holds files that are not a backup.
     #[error("{} holds other files", .0.display())]
     NotABackupFolder(PathBuf),

@@ -33,7 +33,7 @@ pub use description::{
 pub use error::ClusterError;
 pub use files::read_node_config;
 pub use folder::{ClusterFolder, FolderLock, NodeFolder};
-pub use rollout::Rollout;
+pub use rollout::{Rollout, RolloutReport};
 pub use status::{ClusterStatus, NodeStatus};
 pub use store_file::read_store;
 pub use survey::{SurveyedNode, survey};

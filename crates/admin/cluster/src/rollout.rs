@@ -4,15 +4,16 @@
 //! are listed for the operator.
 
 use std::collections::HashMap;
-use std::{fmt, fs, io};
+use std::path::PathBuf;
+use std::{fmt, fs};
 
+use futures::future::join_all;
 use trunkline_auth::NodeKind;
 use trunkline_protocol::AdminRequest;
 
 use crate::bootstrap::remove_bootstrap_files;
 use crate::change::ClusterChange;
 use crate::error::{ClusterError, Result};
-use crate::files::ignore_not_found;
 use crate::folder::{ClusterFolder, NodeFolder};
 use crate::local;
 
@@ -27,12 +28,32 @@ enum Step {
 pub struct Rollout {
     cluster: ClusterFolder,
     steps: Vec<Step>,
+    old_data: Vec<PathBuf>,
+}
+
+/// What the operator must know after a change.
+pub struct RolloutReport {
+    /// The steps that the operator must carry out, in order. A local cluster has none.
+    pub steps_left: Vec<String>,
+    /// The folders that now hold the data of removed or replaced nodes.
+    pub old_data: Vec<PathBuf>,
 }
 
 impl Rollout {
     /// Has the replicas agree to the change, and rewrites the cluster folder. If the change is
-    /// refused, nothing has changed.
+    /// refused, it has had no effect. The steps also finish an earlier change that was interrupted.
     pub async fn prepare(old: ClusterFolder, change: ClusterChange) -> Result<Self> {
+        let unfinished = local::before_unfinished_change(&old)?;
+        let old_data = local::retire_removed_nodes(&old)?;
+        if unfinished.as_ref().is_some_and(|before| is_repeated(&change, before, &old)) {
+            let added = change.added_name().map(|name| named(&old, name));
+            let is_stale = |node: &NodeFolder| {
+                must_restart(&old, node, &change) && Some(&*node.name) != change.added_name()
+            };
+            let restarts = old.nodes().into_iter().filter(is_stale).map(Step::Restart);
+            let steps = added.map(Step::Start).into_iter().chain(restarts).collect();
+            return Ok(Rollout { cluster: old, steps, old_data });
+        }
         let new = ClusterFolder { dir: old.dir.clone(), description: change.apply_to(&old)? };
         let mut steps = match &change {
             ClusterChange::AddReplica { node, .. }
@@ -53,10 +74,14 @@ impl Rollout {
             ClusterChange::RestartAll => {
                 require_ready_replicas(&old, None).await?;
                 let steps = old.nodes().into_iter().map(Step::Restart).collect();
-                return Ok(Rollout { cluster: old, steps });
+                return Ok(Rollout { cluster: old, steps, old_data });
             }
         };
-        remove_bootstrap_files(&old)?;
+        // Until the cluster has started, these files are the only copy of a restored history.
+        let is_running = change.needs_running_replicas() || is_any_replica_ready(&old).await?;
+        if is_running {
+            remove_bootstrap_files(&old)?;
+        }
         let configs = |cluster: &ClusterFolder| -> HashMap<_, _> {
             cluster
                 .nodes()
@@ -65,52 +90,78 @@ impl Rollout {
                 .collect()
         };
         let before = configs(&old);
+        if let Some(name) = change.added_name().filter(|_| is_running) {
+            old.renew_revoked_token(&named(&new, name)).await?;
+        }
+        if local::is_local(&old) {
+            local::begin_change(&old)?;
+        }
         let cluster = ClusterFolder::write(&new.dir, new.description)?;
         let after = configs(&cluster);
-        // Replicas learn of new members from the log. Other nodes read them only at a start.
         let is_stale = |node: &NodeFolder| {
-            node.kind != NodeKind::Replica
-                && before.get(&node.name).is_some_and(|old| *old != after[&node.name])
+            let has_changed = |old| unfinished.is_some() || old != &after[&node.name];
+            must_restart(&cluster, node, &change) && before.get(&node.name).is_some_and(has_changed)
         };
         steps.extend(cluster.nodes().into_iter().filter(is_stale).map(Step::Restart));
         // A cache keeps serving until the others of its region have restarted and own its keys.
         if let ClusterChange::RemoveCache(name) = &change {
             steps.push(Step::Stop(named(&old, name)));
         }
-        Ok(Rollout { cluster, steps })
+        Ok(Rollout { cluster, steps, old_data })
     }
 
     /// Carries out the steps of a local cluster. For any other cluster, returns the steps as
     /// instructions for the operator. `on_progress` gets the steps done and the steps in all.
-    pub async fn carry_out(self, on_progress: &dyn Fn(usize, usize)) -> Result<Vec<String>> {
-        if !local::is_local(&self.cluster) {
-            return Ok(self.steps.iter().map(Step::to_string).collect());
+    pub async fn carry_out(self, on_progress: &dyn Fn(usize, usize)) -> Result<RolloutReport> {
+        let Rollout { cluster, steps, mut old_data } = self;
+        if !local::is_local(&cluster) {
+            let steps_left = steps.iter().map(Step::to_string).collect();
+            return Ok(RolloutReport { steps_left, old_data });
         }
-        for (done, step) in self.steps.iter().enumerate() {
-            on_progress(done, self.steps.len());
-            let outcome = step.carry_out(&self.cluster).await;
-            local::publish(&self.cluster)?;
+        for (done, step) in steps.iter().enumerate() {
+            on_progress(done, steps.len());
+            let outcome = step.carry_out(&cluster, &mut old_data).await;
+            local::publish(&cluster)?;
             outcome?;
         }
-        Ok(Vec::new())
+        local::publish(&cluster)?;
+        local::end_change(&cluster)?;
+        Ok(RolloutReport { steps_left: Vec::new(), old_data })
     }
 }
 
 impl Step {
-    async fn carry_out(&self, cluster: &ClusterFolder) -> Result {
+    async fn carry_out(&self, cluster: &ClusterFolder, old_data: &mut Vec<PathBuf>) -> Result {
+        if let Step::StartEmpty(node) | Step::Stop(node) = self {
+            old_data.extend(local::retire(node)?);
+        }
         match self {
-            Step::Start(node) | Step::Restart(node) => local::restart(cluster, node).await,
-            Step::StartEmpty(node) => {
-                local::stop_nodes(&[node])?;
-                set_data_aside(node)?;
+            Step::Start(node) | Step::StartEmpty(node) | Step::Restart(node) => {
                 local::restart(cluster, node).await
             }
-            Step::Stop(node) => {
-                local::stop_nodes(&[node])?;
-                Ok(set_data_aside(node)?)
-            }
+            Step::Stop(_) => Ok(()),
         }
     }
+}
+
+/// Whether `change` is the one that has turned the description `before` into the description `now`.
+fn is_repeated(change: &ClusterChange, before: &ClusterFolder, now: &ClusterFolder) -> bool {
+    let presence = |name| (before.node(name).is_some(), now.node(name).is_some());
+    change.added_name().map(presence) == Some((false, true))
+        || change.removed_name().map(presence) == Some((true, false))
+}
+
+/// Whether the node must restart to learn of the change. Replicas learn of new members from the log.
+/// They tell clients of the Git gateways only if there is no cache to do so.
+fn must_restart(cluster: &ClusterFolder, node: &NodeFolder, change: &ClusterChange) -> bool {
+    node.kind != NodeKind::Replica
+        || cluster.description.caches.is_empty() && !change.needs_running_replicas()
+}
+
+async fn is_any_replica_ready(cluster: &ClusterFolder) -> Result<bool> {
+    let (client, nodes) = (cluster.client()?, cluster.nodes());
+    let replicas = nodes.iter().filter(|node| node.kind == NodeKind::Replica);
+    Ok(join_all(replicas.map(|node| local::is_ready(&client, node))).await.contains(&true))
 }
 
 impl fmt::Display for Step {
@@ -161,17 +212,5 @@ async fn require_ready_replicas(cluster: &ClusterFolder, replaced: Option<&str>)
 }
 
 fn named(cluster: &ClusterFolder, name: &str) -> NodeFolder {
-    cluster
-        .nodes()
-        .into_iter()
-        .find(|node| node.name == name)
-        .expect("the change names one of its nodes")
-}
-
-/// Renames the node's data folder to `NAME.old`, in place of any earlier one. A later node of the
-/// same name then starts with an empty disk.
-fn set_data_aside(node: &NodeFolder) -> io::Result<()> {
-    let aside = node.data_dir.with_added_extension("old");
-    ignore_not_found(fs::remove_dir_all(&aside))?;
-    ignore_not_found(fs::rename(&node.data_dir, aside))
+    cluster.node(name).expect("the change names one of its nodes")
 }

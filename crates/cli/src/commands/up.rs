@@ -78,7 +78,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
         if !not_ready.is_empty() {
             context.ui.note(format_args!("Not ready yet: {}.", not_ready.join(", ")));
         }
-        context.ui.result(&manifest, welcome(&cluster, &cluster.web_link()?))?;
+        context.ui.result(&manifest, welcome(&cluster, &cluster.web_link().await?))?;
         context.ui.flush()?;
         if !args.detach {
             context.ui.note("\nUse another terminal for those. Ctrl-C here stops the cluster.");

@@ -431,3 +431,51 @@ fn a_token_in_the_settings_file_beats_that_of_the_local_cluster() {
     // A shared node cache may serve any cluster, so it must not be sent the local admin token.
     with_file("shared.toml", "token print --json").error_json(2);
 }
+
+/// Runs a Python program as the user `nobody`.
+fn python_as_nobody(cluster: &Cluster, program: &str) -> std::process::Command {
+    let mut command = cluster.command("setpriv");
+    command.args(["--reuid=65534", "--regid=65534", "--clear-groups", "/usr/bin/python3", "-uc"]);
+    command.arg(program).current_dir("/");
+    command
+}
+
+#[test]
+fn without_tls_replicas_neither_answer_nor_call_another_user_of_the_machine() {
+    if !needs::root() || !needs::programs(&["setpriv", "/usr/bin/python3"]) {
+        return;
+    }
+    let cluster = Cluster::with("--caches 0 --git-gateways 0");
+    let peer_port = |name: &str| {
+        let config = cluster.read(&format!("cluster/{name}/node.toml"));
+        let config: toml::Table = config.parse().unwrap();
+        config["peer_listen"].as_str().unwrap().rsplit_once(':').unwrap().1.to_owned()
+    };
+    // A replica's own greeting, which its peers accept from this user.
+    cluster.stop("replica-3", Signal::TERM);
+    let port = peer_port("replica-3");
+    let listener = std::net::TcpListener::bind(format!("127.0.0.1:{port}")).unwrap();
+    let mut greeting = vec![0; 4096];
+    let length = std::io::Read::read(&mut listener.accept().unwrap().0, &mut greeting).unwrap();
+    drop(listener);
+    let greet = format!(
+        "import socket
+link = socket.create_connection(('127.0.0.1', {}))
+try: link.sendall(bytes({:?})); print(bool(link.recv(1)))
+except ConnectionError: print(False)",
+        peer_port("replica-1"),
+        &greeting[..length]
+    );
+    assert_eq!(
+        cluster.finish(cluster.command("/usr/bin/python3").args(["-c", &greet])).ok(),
+        "True\n"
+    );
+    assert_eq!(cluster.finish(&mut python_as_nobody(&cluster, &greet)).ok(), "False\n");
+
+    let impersonate = format!(
+        "import socket
+print(socket.create_server(('127.0.0.1', {port})).accept()[0].recv(1))"
+    );
+    let impostor = crate::harness::Running::start(&mut python_as_nobody(&cluster, &impersonate));
+    assert_eq!(impostor.next_line(), "b''");
+}

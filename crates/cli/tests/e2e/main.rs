@@ -5,6 +5,7 @@ mod harness;
 mod access;
 mod backups;
 mod clocks;
+mod cluster_folder;
 mod command_line;
 mod containers;
 mod deep_paths;

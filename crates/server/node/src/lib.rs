@@ -9,9 +9,11 @@
 
 mod bootstrap_record;
 mod git_gateway;
+mod peer_loopback;
 mod peer_tls;
 mod regional_cache;
 mod replica;
+mod socket_owner;
 
 pub use git_gateway::run_git_gateway;
 pub use regional_cache::run_regional_cache;

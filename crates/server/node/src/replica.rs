@@ -26,6 +26,7 @@ use trunkline_state::ENTRY_BYTES;
 use trunkline_store::BlobStore;
 
 use crate::bootstrap_record::{BootstrapRecord, recognise_store};
+use crate::peer_loopback::LoopbackTransport;
 use crate::peer_tls::TlsTransport;
 
 /// The formats of data folder that this version opens. It marks a folder with the newest.
@@ -57,6 +58,9 @@ pub struct ReplicaConfig {
     pub server: ListenConfig,
     /// The blob store.
     pub store: trunkline_store::Config,
+    /// The URLs of the cluster's Git gateways, which it tells to clients.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub git_gateways: Vec<String>,
     /// Its bounds.
     #[serde(default)]
     pub limits: Limits,
@@ -149,6 +153,7 @@ pub async fn run_replica(
     let public_key = key.public();
     let (replica, mut tasks) = Replica::start(ReplicaComponents {
         name: config.name.clone(),
+        git_gateways: config.git_gateways.clone(),
         limits: config.limits,
         background: server.background_priority(),
         entry_bytes: ENTRY_BYTES,
@@ -343,9 +348,12 @@ fn open_transport(config: &ReplicaConfig) -> Result<Arc<dyn Transport>, ReplicaE
         listener.set_nonblocking(true)?;
         tokio::net::TcpListener::from_std(listener)
     };
-    let tcp = TcpTransport::new(listen().map_err(|cause| ReplicaError::PeerPort(address, cause))?);
+    let listener = listen().map_err(|cause| ReplicaError::PeerPort(address, cause))?;
     Ok(match &config.server.tls {
-        Some(files) => Arc::new(TlsTransport::new(tcp, files)?),
-        None => Arc::new(tcp),
+        Some(files) => Arc::new(TlsTransport::new(TcpTransport::new(listener), files)?),
+        None => Arc::new(
+            LoopbackTransport::new(listener)
+                .map_err(|cause| ReplicaError::Config(cause.to_string()))?,
+        ),
     })
 }

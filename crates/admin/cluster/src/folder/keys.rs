@@ -14,8 +14,9 @@ use crate::files::{ignore_not_found, replace_file};
 pub const SIGNING_KEY: &str = "signing.key";
 
 /// The first admin token and the caches' tokens last ten years, as the certificates do.
-const FIRST_TOKENS_LIFETIME_S: u64 = 3653 * 24 * 3600;
-const WEB_TOKEN_LIFETIME_S: u64 = 30 * 24 * 3600;
+pub const FIRST_TOKENS_LIFETIME_S: u64 = 3653 * 24 * 3600;
+pub const WEB_TOKEN_LIFETIME_S: u64 = 30 * 24 * 3600;
+pub const WEB_TOKEN_NAME: &str = "web";
 
 pub struct ClusterKeys {
     folder: PathBuf,
@@ -43,13 +44,19 @@ impl ClusterKeys {
         })
     }
 
-    pub fn admin_token(&self) -> String {
+    pub fn first_admin_token(&self) -> String {
         self.token("admin", Role::Admin, FIRST_TOKENS_LIFETIME_S)
+    }
+
+    /// It has a name of its own, because the name of any earlier token may have been revoked.
+    pub fn further_admin_token(&self) -> String {
+        let name = format!("admin-{:08x}", rand::random::<u32>());
+        self.token(&name, Role::Admin, FIRST_TOKENS_LIFETIME_S)
     }
 
     /// A token for the link that `up` prints. A browser remembers the link, so it may only read.
     pub fn web_token(&self) -> String {
-        self.token("web", Role::Read, WEB_TOKEN_LIFETIME_S)
+        self.token(WEB_TOKEN_NAME, Role::Read, WEB_TOKEN_LIFETIME_S)
     }
 
     /// Copies the signing key into a replica's folder. Each `install_` function returns the name

@@ -16,22 +16,30 @@ mod restored;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use keys::ClusterKeys;
+use anyhow::{Context, Result, bail, ensure};
+use keys::{
+    ClusterKeys, FIRST_TOKENS_LIFETIME_S, SIGNING_KEY, WEB_TOKEN_LIFETIME_S, WEB_TOKEN_NAME,
+};
 pub use nodes::NodeFolder;
 pub(crate) use restored::RestoredHistory;
 use serde::{Deserialize, Serialize};
 use trunkline_client::Client;
+use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, Freshness, Grant, Role};
 
 use crate::bootstrap::write_bootstrap_files;
 use crate::description::ClusterDescription;
 use crate::error::ClusterError;
-use crate::files::replace_file;
+use crate::files::{ignore_not_found, replace_file};
 use crate::store_file::resolve_store_paths;
 
 const DESCRIPTION: &str = "cluster.toml";
 const KEYS: &str = "keys";
+/// Exists from before a new trunk's keys are made until the folder is complete. Keys without it may
+/// have signed a history, and must never start another.
+const NEW_KEYS_MARK: &str = "keys.new";
+const TOKEN_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A complete cluster folder.
 pub struct ClusterFolder {
@@ -103,16 +111,27 @@ impl ClusterFolder {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let cluster = ClusterFolder { dir: dir.canonicalize()?, description };
         // A description without keys is not a cluster yet: an operator may keep the file here.
-        let is_new = !(cluster.dir.join(DESCRIPTION).exists() && cluster.dir.join(KEYS).exists());
+        let new_keys_mark = cluster.dir.join(NEW_KEYS_MARK);
+        let is_complete = cluster.dir.join(DESCRIPTION).exists() && cluster.dir.join(KEYS).exists();
+        if !is_complete && !cluster.dir.join(KEYS).join(SIGNING_KEY).try_exists()? {
+            replace_file(&new_keys_mark, "")?;
+        }
+        let is_new = new_keys_mark.try_exists()?;
         let restored = RestoredHistory::in_folder(&cluster.dir);
         restored.check_store(&cluster.description.store)?;
+        ensure!(
+            is_new || is_complete || !restored.history().exists(),
+            "{dir:?} holds the keys of an earlier cluster; restore into a new folder"
+        );
         let keys = ClusterKeys::open(&cluster.dir.join(KEYS), is_new, cluster.description.tls)?;
         nodes::write_all(&cluster, &keys)?;
         if is_new {
             write_bootstrap_files(&cluster)?;
         }
-        let token =
-            cluster.admin_token().ok().filter(|_| !is_new).unwrap_or_else(|| keys.admin_token());
+        let token = match is_new {
+            true => keys.first_admin_token(),
+            false => cluster.admin_token().unwrap_or_else(|_| keys.further_admin_token()),
+        };
         let settings = AdminSettings {
             url: Some(cluster.description.client_url()),
             token: Some(token),
@@ -120,8 +139,50 @@ impl ClusterFolder {
         };
         replace_file(&cluster.settings_file(), toml::to_string(&settings)?)?;
         replace_file(&cluster.dir.join(DESCRIPTION), toml::to_string(&cluster.description)?)?;
+        ignore_not_found(fs::remove_file(new_keys_mark))?;
+        File::open(&cluster.dir)?.sync_all()?;
         restored.remove()?;
         Ok(cluster)
+    }
+
+    /// The keys or a node's folder that an earlier cluster has left in `dir`, if there are any.
+    pub(crate) fn find_leftover(dir: &Path) -> Result<Option<PathBuf>> {
+        for entry in fs::read_dir(dir)? {
+            let path = entry?.path();
+            if path.ends_with(KEYS) || path.join(nodes::CONFIG).exists() {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The node with this name.
+    pub(crate) fn node(&self, name: &str) -> Option<NodeFolder> {
+        self.nodes().into_iter().find(|node| node.name == name)
+    }
+
+    /// Gives a node that is about to be added a token from the cluster, if its name has been revoked.
+    pub(crate) async fn renew_revoked_token(&self, node: &NodeFolder) -> Result<()> {
+        let Some(name) = nodes::token_name(node.kind, &node.name) else { return Ok(()) };
+        let keys = ClusterKeys::open(&self.dir.join(KEYS), false, false)?;
+        let file = node.folder.join(keys.install_token(&node.folder, &name)?);
+        let token = fs::read_to_string(&file)?;
+        replace_file(&file, self.unless_revoked(token, name, FIRST_TOKENS_LIFETIME_S).await?)
+    }
+
+    /// Gives a read token back, or a new one of that name if the cluster refuses it. A token that is
+    /// signed with this folder's key alone counts as older than every revocation.
+    async fn unless_revoked(&self, token: String, name: String, lifetime_s: u64) -> Result<String> {
+        let client = self.client_with(token.trim())?.with_deadline(TOKEN_CHECK_TIMEOUT);
+        let answer = client.head(Freshness::Confirmed).await;
+        if !answer.is_err_and(|error| error.code == ErrorCode::Unauthenticated) {
+            return Ok(token);
+        }
+        let grant = Grant { name, role: Role::Read, paths: Vec::new(), acts_for: None };
+        match self.client()?.admin(AdminRequest::CreateToken { grant, lifetime_s }).await? {
+            AdminReply::Token(token) => Ok(token),
+            _ => bail!("the cluster answered with no token"),
+        }
     }
 
     /// The replicas, then the caches, then the Git gateways.
@@ -144,8 +205,12 @@ impl ClusterFolder {
 
     /// A link that opens the web view and signs in with a read token. The token is in the URL's
     /// fragment, which browsers never send.
-    pub fn web_link(&self) -> Result<String> {
+    pub async fn web_link(&self) -> Result<String> {
         let token = ClusterKeys::open(&self.dir.join(KEYS), false, false)?.web_token();
+        // The cluster has started even if its admin token is void too, so that is no failure here.
+        let renewed =
+            self.unless_revoked(token.clone(), WEB_TOKEN_NAME.into(), WEB_TOKEN_LIFETIME_S);
+        let token = renewed.await.unwrap_or(token);
         let urls = self.description.client_url();
         Ok(format!("{}/#token={token}", urls.split(',').next().unwrap_or_default()))
     }
@@ -165,8 +230,12 @@ impl ClusterFolder {
 
     /// A client that asks the replicas directly, with the folder's admin token.
     pub fn client(&self) -> Result<Client> {
+        self.client_with(&self.admin_token()?)
+    }
+
+    fn client_with(&self, token: &str) -> Result<Client> {
         let urls = self.description.replica_urls().join(",");
-        let config = trunkline_client::Config::new(&urls, &self.admin_token()?);
+        let config = trunkline_client::Config::new(&urls, token);
         Ok(Client::new(trunkline_client::Config { ca_file: self.ca(), ..config })?)
     }
 

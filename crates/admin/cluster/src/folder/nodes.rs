@@ -14,7 +14,7 @@ use super::keys::{ClusterKeys, SIGNING_KEY, copy_into};
 use crate::description::{CacheDescription, GitGatewayDescription, Host, ReplicaDescription};
 use crate::files::{ignore_not_found, replace_file};
 
-const CONFIG: &str = "node.toml";
+pub(super) const CONFIG: &str = "node.toml";
 const STORE_KEY: &str = "store.key";
 
 /// One node of a [`ClusterFolder`].
@@ -107,6 +107,7 @@ fn write_replica(
             tls: keys.install_certificate(&folder, name, NodeKind::Replica, host)?,
         },
         store: install_store(cluster, &folder)?,
+        git_gateways: cluster.description.git_gateway_urls(None),
         limits: cluster.description.limits,
         admission: cluster.description.admission,
     };
@@ -135,7 +136,7 @@ fn write_cache(
             .map_or_else(Vec::new, |region| cluster.description.region_urls(region)),
         git_gateways: cluster.description.git_gateway_urls(Some(&cache.region)),
         public_key_file: keys.install_public_key(&folder)?,
-        token_file: keys.install_token(&folder, &format!("{}{name}", Grant::CACHE_PREFIX))?,
+        token_file: keys.install_token(&folder, &cache_token_name(name))?,
         memory_bytes: cache.memory_bytes,
         disk_bytes: cache.disk_bytes,
         warm: cache.warm,
@@ -165,7 +166,7 @@ fn write_git_gateway(
         data_dir: data_dir(&gateway.data_dir),
         upstream: cluster.description.upstream_urls(gateway.region.as_deref()),
         public_key_file: keys.install_public_key(&folder)?,
-        token_file: keys.install_token(&folder, &format!("git:{name}"))?,
+        token_file: keys.install_token(&folder, &gateway_token_name(name))?,
         memory_bytes: gateway.memory_bytes,
         warm: gateway.warm,
         fetch: gateway.fetch,
@@ -176,6 +177,23 @@ fn write_git_gateway(
         admission: cluster.description.admission,
     };
     replace_file(&folder.join(CONFIG), toml::to_string(&config)?)
+}
+
+/// The name of a node's own token. A replica has none.
+pub(super) fn token_name(kind: NodeKind, node: &str) -> Option<String> {
+    match kind {
+        NodeKind::Replica => None,
+        NodeKind::Cache => Some(cache_token_name(node)),
+        NodeKind::GitGateway => Some(gateway_token_name(node)),
+    }
+}
+
+fn cache_token_name(cache: &str) -> String {
+    format!("{}{cache}", Grant::CACHE_PREFIX)
+}
+
+fn gateway_token_name(gateway: &str) -> String {
+    format!("git:{gateway}")
 }
 
 fn data_dir(described: &Option<PathBuf>) -> PathBuf {

@@ -4,6 +4,7 @@ mod layout;
 mod ports;
 mod process;
 mod start;
+mod unfinished;
 
 use std::fs;
 use std::path::Path;
@@ -12,11 +13,13 @@ use anyhow::{Context, Result};
 pub use layout::LocalLayout;
 pub(crate) use ports::pick as pick_ports;
 pub use process::claim;
-pub(crate) use process::stop as stop_nodes;
 use serde_json::{Value, json};
 pub use start::{StartedNodes, start};
 pub(crate) use start::{check_startable, is_ready, restart};
 use trunkline_auth::NodeKind;
+pub(crate) use unfinished::{
+    before_unfinished_change, begin_change, end_change, retire, retire_removed_nodes,
+};
 
 use crate::error::ClusterError;
 use crate::files::replace_file;
@@ -80,10 +83,12 @@ pub fn is_running(node: &NodeFolder) -> bool {
 pub fn stop(cluster: &ClusterFolder) -> Result<usize> {
     let nodes = cluster.nodes();
     let mut stopped_count = 0;
+    retire_removed_nodes(cluster)?;
     // The outer tiers stop first, so that the lands which they are forwarding can finish.
     for kind in [NodeKind::GitGateway, NodeKind::Cache, NodeKind::Replica] {
         stopped_count += process::stop(&Vec::from_iter(nodes.iter().filter(|n| n.kind == kind)))?;
     }
+    end_change(cluster)?;
     publish(cluster)?;
     Ok(stopped_count)
 }

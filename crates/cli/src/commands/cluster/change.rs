@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use trunkline_cluster::{ClusterChange, Rollout};
+use trunkline_cluster::{ClusterChange, Rollout, RolloutReport};
 
 use crate::cluster::ClusterDir;
 use crate::context::Context;
@@ -91,17 +91,21 @@ pub async fn run(context: &Context, change: Change) -> Result {
         progress.set_length(all as u64);
         progress.set_position(done as u64);
     };
-    let steps = rollout.carry_out(&show).await?;
+    let RolloutReport { steps_left: steps, old_data } = rollout.carry_out(&show).await?;
     drop(progress);
     let numbered = steps.iter().zip(1..).map(|(step, number)| format!("\n{number}. {step}"));
-    let text = match steps.len() {
+    let mut text = match steps.len() {
         0 => "Done.".to_owned(),
         _ => format!(
             "Now, waiting each time until /healthz says 200:{}",
             String::from_iter(numbered)
         ),
     };
-    context.ui.result(&json!({"steps_left": steps}), text)
+    let old_data = Vec::from_iter(old_data.iter().map(|folder| folder.to_string_lossy()));
+    text.extend(
+        old_data.iter().map(|folder| format!("\nThe node's old data is kept in {folder}.")),
+    );
+    context.ui.result(&json!({"steps_left": steps, "old_data": old_data}), text)
 }
 
 impl Change {

@@ -58,6 +58,7 @@ impl Cluster {
         for (at, Member { name, .. }) in members.iter().enumerate() {
             let tls = authority.issue(name, NodeKind::Replica, &[addresses[0].ip().to_string()]);
             let config = ReplicaConfig {
+                git_gateways: Vec::new(),
                 name: name.clone(),
                 data_dir: folder.path().join(name),
                 signing_key: signing_key.clone(),

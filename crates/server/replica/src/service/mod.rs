@@ -60,6 +60,8 @@ const STORED_BLOBS_CACHE_ENTRIES: usize = 1 << 20;
 pub struct ReplicaComponents {
     /// The replica's name in the cluster.
     pub name: String,
+    /// The URLs of the cluster's Git gateways.
+    pub git_gateways: Vec<String>,
     /// The replica's configured limits.
     pub limits: Limits,
     /// Tells write-behind when to yield to lands.
@@ -86,6 +88,7 @@ pub struct Replica(Arc<ReplicaInner>);
 /// The fields that all clones of a [`Replica`] share.
 pub struct ReplicaInner {
     name: String,
+    git_gateways: Vec<String>,
     pub(crate) limits: Limits,
     entry_bytes: usize,
     key: SigningKey,
@@ -137,6 +140,7 @@ impl Replica {
     fn new(assembly: ReplicaComponents) -> Self {
         let ReplicaComponents {
             name,
+            git_gateways,
             limits,
             background,
             entry_bytes,
@@ -148,6 +152,7 @@ impl Replica {
         } = assembly;
         Replica(Arc::new(ReplicaInner {
             name,
+            git_gateways,
             limits,
             background,
             entry_bytes,
@@ -304,7 +309,7 @@ impl ReadService for Replica {
             replicas: Vec::new(),
             waiting_for,
             version: self.log.software().version.clone(),
-            git_gateways: None,
+            git_gateways: Some(self.git_gateways.clone()),
             feature_levels: Some(FeatureLevels {
                 cluster: self.state.info().feature_level,
                 supported: self.log.software().feature_level,

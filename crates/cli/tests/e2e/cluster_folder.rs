@@ -1,0 +1,188 @@
+//! The cluster folder stays true when a change is mistyped, comes too early or is interrupted.
+
+use std::fs;
+use std::io::Write;
+
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, Running, Sandbox, wait_until};
+
+/// A description of one replica without TLS, whose data folder is `data` in the sandbox.
+fn one_replica(sandbox: &Sandbox, store: &str) -> String {
+    let (port, peer_port, data) = (sandbox.port(20), sandbox.port(21), sandbox.path("data"));
+    format!(
+        "tls = false\nstore.folder = {:?}\nreplicas = [{{ name = 'r', host = '127.0.0.1', \
+         port = {port}, peer_port = {peer_port}, data_dir = {data:?} }}]\n",
+        sandbox.path(store)
+    )
+}
+
+/// Restores a backup of three lands into the folder `admin`, and runs `init` there.
+fn restored_and_not_started() -> Cluster {
+    let cluster = Cluster::small();
+    for text in ["1", "2", "3"] {
+        cluster.land("Edit", &[("a", text)]);
+    }
+    cluster.write("new.toml", one_replica(&cluster, "new-blobs"));
+    cluster.run("backup backup").ok();
+    cluster.run("restore backup --dir admin --store new.toml").ok();
+    cluster.run("init new.toml --dir admin").ok();
+    cluster
+}
+
+fn expect_restored_head(cluster: &Cluster) {
+    cluster.run("cluster bootstrap --config admin/r/node.toml").ok();
+    let _replica =
+        Running::start(&mut cluster.trunkline("serve replica --config admin/r/node.toml"));
+    let head =
+        "unset TRUNKLINE_URL TRUNKLINE_TOKEN; TRUNKLINE_CONFIG=admin/client.toml trunkline head";
+    wait_until("it serves the backup", || cluster.shell(head).stdout() == "3\n");
+}
+
+#[test]
+fn a_change_before_the_first_start_keeps_the_restored_history() {
+    let cluster = restored_and_not_started();
+    let port = cluster.port(22);
+    cluster
+        .run(&format!("cluster add-git-gateway g --host 127.0.0.1 --port {port} --dir admin"))
+        .ok();
+    expect_restored_head(&cluster);
+}
+
+#[test]
+fn a_bootstrap_that_was_killed_can_be_repeated() {
+    let cluster = restored_and_not_started();
+    let file = cluster.path("admin/r/node.bootstrap");
+    let history = fs::read(&file).unwrap();
+    // A pipe that never ends holds the bootstrap in the middle of the history.
+    cluster.shell("mkdir data; rm admin/r/node.bootstrap; mkfifo admin/r/node.bootstrap").ok();
+    let first =
+        Running::start(&mut cluster.trunkline("cluster bootstrap --config admin/r/node.toml"));
+    let mut pipe = fs::File::create(&file).unwrap();
+    pipe.write_all(&history[..history.len() * 3 / 4]).unwrap();
+    wait_until("it has begun", || !cluster.shell("find data -name 'format-*'").stdout().is_empty());
+    drop(first);
+
+    fs::remove_file(&file).unwrap();
+    fs::write(&file, history).unwrap();
+    expect_restored_head(&cluster);
+}
+
+#[test]
+fn the_keys_of_an_earlier_cluster_start_no_second_history() {
+    let cluster = Cluster::small();
+    cluster.run("backup backup").ok();
+    cluster.shell("trunkline down --dir cluster; rm cluster/cluster.toml").ok();
+    let refusal = cluster.run("restore backup --dir cluster --json").error_json(1);
+    assert!(refusal["message"].as_str().unwrap().contains("earlier cluster"), "{refusal}");
+
+    cluster.write("new.toml", one_replica(&cluster, "new-blobs"));
+    cluster.run("init new.toml --dir cluster").ok();
+    assert_eq!(cluster.run("cluster bootstrap --config cluster/r/node.toml").code(), 1);
+}
+
+#[test]
+fn a_host_with_a_port_is_refused() {
+    let sandbox = Sandbox::new();
+    sandbox.write("new.toml", one_replica(&sandbox, "blobs").replace("tls = false", ""));
+    sandbox.run("init new.toml --dir admin").ok();
+    let add =
+        |host| sandbox.run(&format!("cluster add-cache c --host '{host}' --dir admin")).code();
+    assert_eq!(["127.0.0.1:7400", "https://cache", "a,b", "", "::1"].map(add), [2, 2, 2, 2, 0]);
+}
+
+#[test]
+fn the_first_region_stays_first_when_its_caches_are_replaced() {
+    let sandbox = Sandbox::new();
+    let cache = |name: &str, port| {
+        format!(
+            "[[caches]]\nname = '{name}'\nregion = '{name}'\nhost = '127.0.0.1'\nport = {port}\n"
+        )
+    };
+    sandbox.write("new.toml", one_replica(&sandbox, "blobs") + &cache("eu", 1) + &cache("us", 2));
+    sandbox.run("init new.toml --dir admin").ok();
+    sandbox.run("cluster add-cache eu-2 --region eu --host 127.0.0.1 --port 3 --dir admin").ok();
+    sandbox.run("cluster drain-cache eu --dir admin").ok();
+    let far: toml::Table = sandbox.read("admin/us/node.toml").parse().unwrap();
+    assert_eq!(far.get("fills_from"), Some(&vec!["http://127.0.0.1:3"].into()));
+}
+
+/// Kills the change while it waits for a node, which cannot get ready beside a paused replica.
+fn interrupt(cluster: &Cluster, change: &str) {
+    let before = cluster.read("cluster/cluster.toml");
+    cluster.signal("replica-1", Signal::STOP);
+    let running = Running::start(&mut cluster.trunkline(change));
+    wait_until("the description changes", || cluster.read("cluster/cluster.toml") != before);
+    drop(running);
+    cluster.signal("replica-1", Signal::CONT);
+}
+
+#[test]
+fn an_interrupted_change_is_finished_by_the_next_command() {
+    let cluster = Cluster::with("--replicas 1 --caches 3 --git-gateways 0");
+    let is_serving = |url: &str| cluster.shell(&format!("curl -s {url}/healthz")).code() == 0;
+    let [first, second] = ["cache-1", "cache-2"].map(|name| cluster.node(name).url);
+
+    let add = format!("cluster add-cache cache-4 --port {} --dir cluster", cluster.port(20));
+    let drain = "cluster drain-cache cache-1 --dir cluster";
+    for change in [&add, drain] {
+        let old_pid = cluster.node("cache-3").pid;
+        interrupt(&cluster, change);
+        cluster.run(change).ok();
+        assert_ne!(cluster.node("cache-3").pid, old_pid, "it must learn its region's new caches");
+    }
+    assert!(!is_serving(&first));
+
+    interrupt(&cluster, "cluster drain-cache cache-2 --dir cluster");
+    cluster.run("down --dir cluster").ok();
+    assert!(!is_serving(&second));
+}
+
+#[test]
+fn a_removal_deletes_no_earlier_copy_of_the_data() {
+    let cluster = Cluster::with("--replicas 1 --git-gateways 0");
+    cluster.write("cluster/cache-2/data.old/copy", "kept by hand");
+    let drained = cluster.run("cluster drain-cache cache-2 --dir cluster").ok();
+    assert_eq!(cluster.read("cluster/cache-2/data.old/copy"), "kept by hand");
+    assert!(drained.contains("cache-2/data.old-2"), "{drained}");
+}
+
+#[test]
+fn the_owner_of_the_folder_gets_an_admin_token_after_revoking_the_last() {
+    let cluster = Cluster::small();
+    cluster.run("token revoke admin").ok();
+    cluster.shell("rm cluster/client.toml; trunkline init cluster/cluster.toml --dir cluster").ok();
+    let cluster = cluster.start_again("");
+    cluster.run("token create --name next --role admin").ok();
+}
+
+#[test]
+fn a_cache_that_returns_under_a_revoked_name_gets_a_valid_token() {
+    let cluster = Cluster::with("--replicas 1 --git-gateways 0");
+    cluster.run("cluster drain-cache cache-2 --dir cluster").ok();
+    cluster.run("token revoke cache:cache-2").ok();
+    cluster
+        .run(&format!("cluster add-cache cache-2 --port {} --dir cluster", cluster.port(20)))
+        .ok();
+    cluster.run(&format!("head --token {}", cluster.read("cluster/cache-2/token"))).ok();
+}
+
+#[test]
+fn the_link_to_the_web_view_works_after_an_earlier_link_was_revoked() {
+    let cluster = Cluster::small();
+    cluster.run("token revoke web").ok();
+    let printed = cluster.run("up --detach --dir cluster").ok();
+    let token = printed.split_once("#token=").unwrap().1.split_whitespace().next().unwrap();
+    cluster.run(&format!("head --token {token} --url {}", cluster.node("replica-1").url)).ok();
+}
+
+#[test]
+fn a_cluster_without_caches_knows_its_git_gateways() {
+    let cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
+    cluster.land("First", &[("a", "1")]);
+    cluster
+        .run(&format!("cluster add-git-gateway g --port {} --dir cluster", cluster.port(20)))
+        .ok();
+    let id = cluster.shell("git ls-remote $(trunkline git-url) main | cut -f1").ok();
+    assert_eq!(cluster.run(&format!("show {id} --json")).json()["seq"], 1);
+}
