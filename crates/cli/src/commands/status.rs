@@ -35,7 +35,11 @@ pub fn run(context: &Context, args: Args) -> Result {
         working_copy.status(&current.select_known(&working_copy, &args.paths)?)?;
     let (base, revision) = (working_copy.origin().base, working_copy.origin().revision());
     let draft = |commit: &NewChangeset| working_copy.draft_status(commit);
-    current.note_displaced(working_copy.displaced());
+    let displaced = working_copy.displaced();
+    for folder in working_copy.sole_copies()? {
+        current.note_displaced((folder.parent() != displaced.as_deref()).then_some(folder));
+    }
+    current.note_displaced(displaced);
     current.note_newly_ignored(&working_copy)?;
     if lacks_rules {
         ui.note("warning: a `.gitignore` cannot be fetched, so ignored files may show as added");

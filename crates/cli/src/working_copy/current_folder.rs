@@ -4,6 +4,7 @@
 //! old name may belong to another working copy by now, and the folders above may belong to one
 //! that lay around it.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -16,6 +17,24 @@ pub(super) fn current_folder() -> Result<&'static Path> {
     static FOUND: OnceLock<Option<PathBuf>> = OnceLock::new();
     let found = FOUND.get_or_init(|| std::env::current_dir().ok());
     found.as_deref().ok_or_else(lost)
+}
+
+/// The refusal for a current folder that a mount has covered since the shell entered it. What the
+/// user sees and edits there is not what the folder's path leads to.
+pub(super) fn check_not_covered() -> Result {
+    static IS_COVERED: OnceLock<bool> = OnceLock::new();
+    let here = current_folder()?;
+    let identity = |path: &Path| path.metadata().map(|folder| (folder.dev(), folder.ino()));
+    let compare = || match (identity(Path::new(".")), identity(here)) {
+        (Ok(entered), Ok(shown)) => entered != shown,
+        (Ok(_), Err(cause)) => cause.kind() == std::io::ErrorKind::NotFound,
+        (Err(_), _) => false,
+    };
+    if !IS_COVERED.get_or_init(compare) {
+        return Ok(());
+    }
+    let message = "the current folder lies beneath a mount that was made after it was entered";
+    Err(CommandError::from(Error::unavailable(message)).hint("enter it again with `cd \"$PWD\"`"))
 }
 
 fn lost() -> CommandError {

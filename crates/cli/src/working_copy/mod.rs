@@ -15,7 +15,7 @@ use trunkline_working_copy::{
     Error as WorkingCopyError, LandStatus, Layout, PowerCutRecovery, WorkingCopy,
 };
 
-use self::current_folder::current_folder;
+use self::current_folder::{check_not_covered, current_folder};
 use self::report::NEWLY_IGNORED_HINT;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
@@ -56,7 +56,11 @@ impl<'a> CurrentWorkingCopy<'a> {
         {
             return Err(Failure::from(trunkline_checkout::Error::Dormant(root.to_owned())).into());
         }
-        CurrentWorkingCopy::at(context, root)
+        // This is found out before the command itself can mount the folder again. It is reported
+        // afterwards, because by then a mount shows the edits that were made beneath it.
+        let uncovered = check_not_covered();
+        let current = CurrentWorkingCopy::at(context, root);
+        uncovered.and(current)
     }
 
     /// Like [`Self::here`], for a command that also works outside a working copy.

@@ -137,6 +137,9 @@ impl From<Error> for CommandError {
                     .hint("otherwise commit them by name first: `trunkline commit -m MESSAGE PATH...`");
             }
             Error::UnlandedWork(_) => "see it with `trunkline status`; land it, or pass --force",
+            Error::HoldsSoleCopies(_) => {
+                "it may exist nowhere else; copy what you need and remove that folder, or pass --force"
+            }
             Error::HoldsWorkingCopy(_) => "release that one first, or pass --force",
             Error::HoldsGitRepository(_) => {
                 "it may hold commits that exist nowhere else; move or remove it, or pass --force"

@@ -175,20 +175,30 @@ fn a_checkout_outlives_its_daemon_and_is_undone_if_it_is_interrupted() {
         });
         child
     };
-    for signal in [Signal::TERM, Signal::HUP] {
+    for (signal, saves_file) in [(Signal::TERM, false), (Signal::HUP, false), (Signal::TERM, true)]
+    {
         let mut interrupted = start("new/interrupted");
+        if saves_file {
+            cluster.write("new/interrupted/thesis", "work");
+        }
         wait_until("the command is ready for signals", || {
             let status = fs::read_to_string(format!("/proc/{}/status", interrupted.id())).unwrap();
             !status.contains("SigBlk:\t0000000000000000")
         });
         kill_process(Pid::from_child(&interrupted), signal).unwrap();
         assert_eq!(interrupted.wait().unwrap().signal(), Some(signal.as_raw()));
-        assert!(!cluster.path("new").exists());
+        match saves_file {
+            true => assert_eq!(cluster.shell("ls -A new/interrupted").ok(), "thesis\n"),
+            false => assert!(!cluster.path("new").exists()),
+        }
     }
-    // Nothing can clean up after SIGKILL, but what it leaves counts as no work.
+    // Nothing can clean up after SIGKILL. A release then removes only what the checkout wrote.
     let mut killed = start("killed");
     killed.kill().unwrap();
     killed.wait().unwrap();
+    cluster.write("killed/thesis", "work");
+    assert_eq!(cluster.run("release killed").code(), 1);
+    fs::remove_file(cluster.path("killed/thesis")).unwrap();
     cluster.run("release killed").ok();
     assert!(!cluster.path("killed").exists());
 
@@ -263,6 +273,7 @@ fn the_cache_keeps_to_its_limit_and_its_daemon_ends_with_it() {
 
 #[test]
 fn local_work_comes_back_after_a_reboot_that_lost_the_cache() {
+    crate::harness::hide_mounts_from_other_tests();
     let cluster = cluster_with_files();
     let method = cluster.run("checkout work --json").json()["method"].clone();
     cluster.write("work/committed", "first");
@@ -430,4 +441,93 @@ fn the_daemon_does_no_work_inside_its_own_mounts() {
     );
     let expected = "plain\nexit 1\none inside the other\nfile 1\nReleased outer/inner.\n";
     assert_eq!(cluster.shell(&script).ok(), expected);
+}
+
+#[test]
+fn files_beneath_an_overlay_are_neither_hidden_by_a_resume_nor_deleted_by_a_release() {
+    if !needs::root() {
+        return;
+    }
+    crate::harness::hide_mounts_from_other_tests();
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("notes", "old")]);
+    cluster.shell("trunkline checkout work --method overlay; umount work").ok();
+    cluster.write("work/notes", "saved");
+    let refusal = cluster.run("checkout --resume work");
+    assert!(refusal.code() == 1 && refusal.to_string().contains("work/notes"), "{refusal}");
+
+    let stays_beneath = "cd work; rm notes; trunkline checkout --resume $PWD; echo saved > README";
+    cluster.shell(stays_beneath).ok();
+    for _ in 0..2 {
+        let refusal = cluster.run("release work");
+        assert!(refusal.code() == 1 && refusal.to_string().contains("work/README"), "{refusal}");
+        assert_eq!(cluster.read("work/README"), "saved\n");
+    }
+    cluster.shell("mv work/README .; trunkline release work; test ! -e work").ok();
+}
+
+#[test]
+fn a_checkout_that_is_mounted_in_another_namespace_is_not_resumed() {
+    if !(needs::root() && needs::programs(&["unshare"])) {
+        return;
+    }
+    crate::harness::hide_mounts_from_other_tests();
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("file", "old\n")]);
+    let script = "trunkline checkout work --method overlay >&2
+        unshare --mount sh -c 'umount work; trunkline checkout --resume work; echo exit $?'
+        echo new >> work/file; cat work/file";
+    assert_eq!(cluster.shell(script).ok(), "exit 75\nold\nnew\n");
+}
+
+#[test]
+fn a_full_disk_never_gives_a_read_only_overlay() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("file", "old\n")]);
+    cluster.shell("mkdir disk").ok();
+    for inodes in 8.. {
+        let script = format!(
+            "mount -t tmpfs -o nr_inodes={inodes} disk disk
+            trunkline checkout disk/job --method overlay >&2 && echo made || true
+            mount -o remount,nr_inodes=1000 disk
+            if [ -e disk/job ]; then echo new > disk/job/file; trunkline release --force disk/job >&2; fi
+            umount --lazy disk"
+        );
+        if cluster.shell(&script).ok() == "made\n" {
+            break;
+        }
+        assert!(inodes < 100, "no checkout succeeds");
+    }
+}
+
+#[test]
+fn a_job_without_privileges_needs_no_threads_few_descriptors_and_no_writable_folders() {
+    if !(needs::root() && needs::programs(&["prlimit", "setpriv"])) {
+        return;
+    }
+    let cluster = cluster_with_files();
+    cluster.land("Deep", &[(&("d/".repeat(300) + "file"), "deep"), ("d/d/sibling", "near")]);
+    // A limit on processes counts all of a user's, so no other test may use this one.
+    let script =
+        "chmod 755 .; mkdir job; cp $(command -v trunkline) job; chown -R 401000 job; cd job
+        export TRUNKLINE_CACHE_DIR=$PWD/../cache-job TRUNKLINE_CHECKOUT_METHOD=plain
+        mkdir $TRUNKLINE_CACHE_DIR; chown 401000 $TRUNKLINE_CACHE_DIR
+        job() { setpriv --reuid 401000 --regid 401000 --clear-groups prlimit \"$@\" >&2; }
+        job --nofile=200 ./trunkline checkout deep
+        cat deep/d/d/sibling; job --nofile=200 ./trunkline release deep
+        job --nofile=200 --nproc=1 ./trunkline checkout single src
+        chmod -R a-w single; job ./trunkline release --force single; ls";
+    assert_eq!(cluster.shell(script).ok(), "neartrunkline\n");
+}
+
+#[test]
+fn a_plain_checkout_reports_the_bytes_of_a_last_file_that_fills_whole_messages() {
+    let cluster = Cluster::small();
+    let make = "trunkline checkout work; cd work; head -c $((4 << 17)) /dev/urandom > large
+        trunkline land -m Large; trunkline daemon stop; rm -r ../cache";
+    cluster.shell(make).ok();
+    assert!(fetched_bytes(&cluster, "job --method plain") > 4 << 17);
 }

@@ -5,7 +5,9 @@ use std::io::Read;
 use trunkline_working_copy::{Origin, Unsynced};
 
 use crate::error::At;
-use crate::{Durability, Error, Listing, Method, Result, Supplier, Target, layers, plain};
+use crate::{
+    Durability, Error, Listing, Method, Result, Supplier, Target, layers, plain, unfinished,
+};
 
 impl Target {
     /// Makes the folder a working copy that holds `files`, and says by which method. `has_layers`
@@ -37,6 +39,7 @@ impl Target {
             Some(filled) => filled,
             None => {
                 let unsynced = self.write_files(origin, files, supplier.contents()?)?;
+                supplier.finish_contents()?;
                 // Writing goes on long after the last contents have arrived.
                 supplier.check_not_interrupted()?;
                 (Method::Plain, unsynced)
@@ -63,6 +66,7 @@ impl Target {
         contents: &mut dyn Read,
     ) -> Result<Unsynced> {
         let root = self.root();
+        unfinished::record(root, files).at(root)?;
         plain::write(self, files, contents)?;
         trunkline_working_copy::mark_unsynced(root).at(root)?;
         let files = files.iter().map(|(path, file)| (path, file));

@@ -16,8 +16,9 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::mount::{OpenTreeFlags, open_tree};
@@ -25,16 +26,14 @@ use trunkline_working_copy::{ChangedPaths, Origin, STATE_FOLDER, Unsynced, Worki
 
 use crate::attach::{has_readable_marks, is_overlay};
 use crate::error::At;
-use crate::layout::{LAYERS, WORK, is_dormant, upper};
+use crate::layout::{LAYERS, README, README_TEXT, WORK, is_dormant, upper};
 use crate::overlay::path_of;
-use crate::{Durability, Listing, Result, Supplier, remove};
+use crate::{Durability, Error, Listing, Result, Supplier, remove};
 
 const ORIGIN: &str = "origin";
-const README: &str = "\
-This is a Trunkline checkout that is not mounted, as happens at a reboot. Nothing is lost.
-To bring it back, run `trunkline checkout --resume` with this folder, and enter the folder anew.
-Files that were changed here can also be read in .trunkline/layers/upper.
-";
+/// The kernel frees an overlay a moment after its last user has gone, as when a container has ended.
+const IN_USE_WAIT_MAX: Duration = Duration::from_secs(5);
+const IN_USE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The root of the overlay that is mounted exactly at `root`, if there is one.
 pub(crate) fn open_if_mounted(root: &Path) -> Option<OwnedFd> {
@@ -65,7 +64,8 @@ pub(crate) fn prepare(root: &Path, origin: &Origin, files: &Listing) -> io::Resu
     let hidden = root.metadata()?;
     let _ = std::os::unix::fs::chown(&upper, Some(hidden.uid()), Some(hidden.gid()));
     fs::set_permissions(&upper, hidden.permissions())?;
-    fs::write(root.join("README"), README)?;
+    let mut readme = File::create_new(root.join(README))?;
+    readme.write_all(README_TEXT.as_bytes())?;
     let mut record = File::create(layers.join(ORIGIN))?;
     record.write_all(&trunkline_model::codec::encode(origin))?;
     let files = files.iter().map(|(path, file)| (path, file));
@@ -78,8 +78,23 @@ pub(crate) fn prepare(root: &Path, origin: &Origin, files: &Listing) -> io::Resu
 }
 
 pub(crate) fn undo_prepare(root: &Path) -> io::Result<()> {
-    remove::tree(&root.join(LAYERS))?;
-    fs::remove_file(root.join("README"))
+    remove::written_files(root)?;
+    remove::tree(&root.join(LAYERS))
+}
+
+/// Fails if the user has saved anything in `root`, which an overlay would hide.
+fn refuse_to_hide_files(root: &Path) -> Result<()> {
+    // A power cut may have left the file empty.
+    let is_unchanged = |text: Vec<u8>| README_TEXT.as_bytes().starts_with(&text);
+    let mut hidden = Vec::new();
+    for entry in fs::read_dir(root).at(root)? {
+        let entry = entry.at(root)?;
+        let is_ours = entry.file_name() == STATE_FOLDER
+            || entry.file_name() == README && fs::read(entry.path()).is_ok_and(is_unchanged);
+        hidden.extend((!is_ours).then(|| entry.path()));
+    }
+    hidden.sort_unstable();
+    if hidden.is_empty() { Ok(()) } else { Err(Error::WouldHide(hidden)) }
 }
 
 /// Has the supplier mount an overlay on the prepared folder `root`.
@@ -90,6 +105,7 @@ pub(crate) fn mount(
     supplier: &mut impl Supplier,
 ) -> Result<()> {
     supplier.wait_for_layers()?;
+    refuse_to_hide_files(root)?;
     match supplier.attach(open_folder(root).at(root)?.as_fd(), lock.as_fd(), durability) {
         // The daemon has died between mounting and saying so, and the mount now hides the layers.
         Err(_) if !is_dormant(root) && open_if_mounted(root).is_some() => Ok(()),
@@ -134,15 +150,33 @@ impl DormantCheckout {
 
     /// Mounts it again, with all its local work. The supplier has the files of [`Self::origin`].
     pub fn resume(self, supplier: &mut impl Supplier) -> Result<()> {
+        self.wait_until_unused(supplier)?;
         // The work folder holds only scraps, and the mark with which a volatile overlay bars the next.
         let work = self.root.join(LAYERS).join(WORK);
         // An earlier resume may have been killed between removing that folder and making it again.
-        fs::create_dir_all(&work).and_then(|()| remove::make_writable(&work)).at(&work)?;
+        fs::create_dir_all(&work).at(&work)?;
+        // Overlayfs gives its own folders no permissions.
+        for folder in ["work", "work/incompat"] {
+            let _ = fs::set_permissions(work.join(folder), fs::Permissions::from_mode(0o700));
+        }
         if work.join("work/incompat/volatile").exists() {
             trunkline_working_copy::mark_untrusted(&upper(&self.root))?;
         }
-        fs::remove_dir_all(&work).and_then(|()| fs::create_dir(&work)).at(&work)?;
+        remove::tree(&work).and_then(|()| fs::create_dir(&work)).at(&work)?;
         mount(&self.root, &self.lock, Durability::Synced, supplier)
+    }
+
+    /// The checkout only looks dormant if it is mounted in another mount namespace.
+    fn wait_until_unused(&self, supplier: &mut impl Supplier) -> Result<()> {
+        let root = open_folder(&self.root).at(&self.root)?;
+        let deadline = Instant::now() + IN_USE_WAIT_MAX;
+        while supplier.is_in_use(root.as_fd())? {
+            if Instant::now() >= deadline {
+                return Err(Error::InUse(self.root.clone()));
+            }
+            std::thread::sleep(IN_USE_POLL_INTERVAL);
+        }
+        Ok(())
     }
 }
 

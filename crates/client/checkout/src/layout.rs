@@ -2,11 +2,20 @@
 
 use std::path::{Path, PathBuf};
 
+use trunkline_model::{FileEntry, Mode, RepoPath, pack_content};
 use trunkline_working_copy::RELEASED_MARKER;
 
 pub(crate) const LAYERS: &str = ".trunkline/layers";
 pub(crate) const UPPER: &str = "upper";
 pub(crate) const WORK: &str = "work";
+
+/// The only file beneath an overlay, apart from the state folder.
+pub(crate) const README: &str = "README";
+pub(crate) const README_TEXT: &str = "\
+This is a Trunkline checkout that is not mounted, as happens at a reboot. Nothing is lost.
+To bring it back, run `trunkline checkout --resume` with this folder, and enter the folder anew.
+Files that were changed here can also be read in .trunkline/layers/upper.
+";
 
 /// In the state folder while a checkout is being made, so that one cut short can be released.
 pub(crate) const UNFINISHED: &str = "unfinished";
@@ -22,4 +31,10 @@ pub fn is_dormant(root: &Path) -> bool {
 /// The upper folder of the dormant checkout at `root`.
 pub(crate) fn upper(root: &Path) -> PathBuf {
     root.join(LAYERS).join(UPPER)
+}
+
+/// What a checkout writes beneath its overlay.
+pub(crate) fn readme_listing() -> Vec<(RepoPath, FileEntry)> {
+    let path = RepoPath::new(README.as_bytes()).expect("it is a valid name");
+    vec![(path, pack_content(README_TEXT.as_bytes(), Mode::File).0)]
 }

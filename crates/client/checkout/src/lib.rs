@@ -27,7 +27,9 @@ mod plain;
 mod release;
 mod remove;
 mod supplier;
+mod sweep;
 mod target;
+mod unfinished;
 
 use std::sync::Arc;
 
@@ -40,7 +42,7 @@ pub use layout::is_dormant;
 pub use method::Method;
 pub use overlay::LowerLayers;
 pub use plain::{PINNED_BYTES_MAX, send_contents};
-pub use release::release;
+pub use release::{release, remove_state_only};
 pub use supplier::Supplier;
 pub use target::{Target, check_no_mounts_within, is_vacant};
 

@@ -12,24 +12,24 @@ use crate::target::{self, refuse_mounts};
 use crate::{Error, Result, layers};
 
 /// Removes a working copy. Without `force`, it must have been abandoned half made, or marked by
-/// [`WorkingCopy::release`](trunkline_working_copy::WorkingCopy::release).
+/// [`WorkingCopy::release`](trunkline_working_copy::WorkingCopy::release). What the user has saved
+/// since is then kept, and named in the error.
 ///
 /// If an overlay is mounted at `path`, `detach` is given its root. It does nothing if that is not a
 /// checkout's overlay, but a volume that holds the working copy.
 pub fn release(
     path: &Path,
-    mut force: bool,
+    force: bool,
     detach: impl FnOnce(BorrowedFd) -> Result<()>,
 ) -> Result<()> {
     let mut lock = WorkingCopyLock::acquire(path)?;
     if let Some(overlay) = layers::open_if_mounted(path)
-        && may_remove(path, force)
+        && (force || is_released(path))
     {
         // The mark goes into the upper folder, where it keeps `resume` out once the lock has ended.
         // There is no lock and no mark if the user has removed the state folder, as `rm -rf` does.
-        lock.as_ref().map(WorkingCopyLock::mark_released).transpose()?;
-        // Asked under the lock, since another release could otherwise have removed the mark by now.
-        force |= !is_released(path);
+        // An overlay that has become read-only takes no mark either, and must go all the same.
+        let _ = lock.as_ref().map(WorkingCopyLock::mark_released);
         drop(lock);
         detach(overlay.as_fd())?;
         drop(overlay);
@@ -51,8 +51,19 @@ pub fn release(
         false => return Err(trunkline_working_copy::Error::UnlandedWork(root).into()),
         true => refuse_mounts(&root, mounts_within(&root).at(&root)?)?,
     }
+    if !force && target::is_abandoned(&root) {
+        target::clear_abandoned(&root)?;
+        return remove::empty_root(&root).at(&root);
+    }
     lock.mark_released()?;
-    remove::working_copy(&root).at(&root)
+    remove::working_copy(&root, force)
+}
+
+/// Undoes [`Target::fill_with_state_only`](crate::Target::fill_with_state_only). The root stays,
+/// with whatever the user has saved in it.
+pub fn remove_state_only(root: &Path) -> Result<()> {
+    let Some(_lock) = WorkingCopyLock::acquire(root)? else { return Ok(()) };
+    remove::state_folder(root).at(root)
 }
 
 fn may_remove(root: &Path, force: bool) -> bool {

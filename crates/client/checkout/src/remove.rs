@@ -1,21 +1,62 @@
-//! Removing folders, whatever a job has left in them.
+//! Removing working copies and unfinished checkouts, in an order that can be cut short and repeated.
+//!
+//! Unless a removal is forced, it takes only what is known to be of no value, and names the rest.
 
-use std::fs::{self, Permissions};
-use std::io;
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use trunkline_working_copy::{RELEASED_MARKER, STATE_FOLDER, is_released};
+use trunkline_working_copy::{RELEASED_MARKER, STATE_FOLDER, checked_at, is_released};
 
-use crate::layout::{LAYERS, MARKER_FILES};
+use crate::error::At;
+use crate::layout::{LAYERS, MARKER_FILES, UPPER, is_dormant, readme_listing};
+use crate::sweep::{Removable, sweep};
+use crate::{Error, Result, unfinished};
 
 /// Removes a working copy that has been marked as released, or the layers of one. A root that someone
 /// else has mounted, such as a volume, is left empty.
-pub(crate) fn working_copy(root: &Path) -> io::Result<()> {
+pub(crate) fn working_copy(root: &Path, force: bool) -> Result<()> {
     // Layers that have lost some of their files must not be mounted again.
     let _ = fs::rename(root.join(LAYERS), root.join(STATE_FOLDER).join(RELEASED_MARKER));
-    contents(root)?;
-    empty_root(root)
+    let kept = match force {
+        true => sweep(root, Removable::Everything, &[STATE_FOLDER]),
+        false => checked_files(root),
+    };
+    finish(root, kept.at(root)?)?;
+    empty_root(root).at(root)
+}
+
+/// Removes the files that have not changed since `release` looked for work, and gives the others.
+fn checked_files(root: &Path) -> io::Result<Vec<PathBuf>> {
+    let marker = root.join(STATE_FOLDER).join(RELEASED_MARKER);
+    let layers = if is_dormant(root) { root.join(LAYERS) } else { marker };
+    if !layers.is_dir() {
+        return sweep(root, Removable::UnchangedSince(checked_at(root)?), &[STATE_FOLDER]);
+    }
+    // No check has seen what lay beneath the overlay.
+    let mut kept = sweep(root, Removable::Written(&readme_listing()), &[STATE_FOLDER])?;
+    let upper = layers.join(UPPER);
+    if upper.is_dir() {
+        let time = checked_at(&upper).or_else(|_| checked_at(root))?;
+        kept.extend(sweep(&upper, Removable::UnchangedSince(time), &[STATE_FOLDER])?);
+    }
+    Ok(kept)
+}
+
+/// Removes the files that an unfinished checkout has written, and gives the paths of all others.
+pub(crate) fn written_files(root: &Path) -> io::Result<Vec<PathBuf>> {
+    // The files must not be landed as deletions while they disappear.
+    match fs::remove_file(root.join(STATE_FOLDER).join("state")) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
+        other => other?,
+    }
+    let written = if is_dormant(root) { readme_listing() } else { unfinished::files(root) };
+    sweep(root, Removable::Written(&written), &[STATE_FOLDER])
+}
+
+/// Removes the state folder if no file had to be `kept`. Otherwise it stays, so that the removal
+/// can be repeated or forced.
+pub(crate) fn finish(root: &Path, kept: Vec<PathBuf>) -> Result<()> {
+    if kept.is_empty() { state_folder(root).at(root) } else { Err(Error::Kept(kept)) }
 }
 
 /// Whether a removal of the working copy at `root` is under way, or was cut short.
@@ -43,7 +84,7 @@ pub(crate) fn root_without_files(root: &Path, is_locked: bool) -> io::Result<()>
 }
 
 /// The lock has gone with the state folder, so another job may have claimed or removed the root.
-fn empty_root(root: &Path) -> io::Result<()> {
+pub(crate) fn empty_root(root: &Path) -> io::Result<()> {
     use io::ErrorKind::{DirectoryNotEmpty, NotFound, ResourceBusy};
     match fs::remove_dir(root) {
         Err(error) if matches!(error.kind(), ResourceBusy | NotFound) => Ok(()),
@@ -54,51 +95,15 @@ fn empty_root(root: &Path) -> io::Result<()> {
     }
 }
 
-/// Empties a working copy's root. What shows that it is one goes last, so a removal that is cut short
-/// can be run again.
-pub(crate) fn contents(root: &Path) -> io::Result<()> {
+/// What shows that the folder is a working copy goes last, so a removal that is cut short can be run
+/// again.
+pub(crate) fn state_folder(root: &Path) -> io::Result<()> {
     let state = root.join(STATE_FOLDER);
-    all_but(root, &[STATE_FOLDER])?;
-    if state.symlink_metadata()?.is_dir() {
-        // What cannot go now, for want of permission, goes with the folder.
-        let _ = all_but(&state, &MARKER_FILES);
-    }
+    sweep(&state, Removable::Everything, &MARKER_FILES)?;
     tree(&state)
 }
 
-fn all_but(folder: &Path, kept: &[&str]) -> io::Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        match entry.file_type()?.is_dir() {
-            _ if kept.iter().any(|name| entry.file_name() == *name) => {}
-            true => tree(&entry.path())?,
-            false => fs::remove_file(entry.path())?,
-        }
-    }
-    Ok(())
-}
-
 pub(crate) fn tree(folder: &Path) -> io::Result<()> {
-    match fs::remove_dir_all(folder) {
-        // Some build tools leave folders that nobody may write to.
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-            make_writable(folder)?;
-            fs::remove_dir_all(folder)
-        }
-        other => other,
-    }
-}
-
-pub(crate) fn make_writable(top: &Path) -> io::Result<()> {
-    let mut folders = vec![top.to_owned()];
-    while let Some(folder) = folders.pop() {
-        fs::set_permissions(&folder, Permissions::from_mode(0o700))?;
-        for entry in fs::read_dir(&folder)? {
-            let entry = entry?;
-            if entry.file_type()?.is_dir() {
-                folders.push(entry.path());
-            }
-        }
-    }
-    Ok(())
+    sweep(folder, Removable::Everything, &[])?;
+    fs::remove_dir(folder)
 }

@@ -7,10 +7,10 @@ use std::{fs, io};
 
 use rustix::fs::AtFlags;
 use trunkline_model::RepoPath;
-use trunkline_working_copy::{Mounted, STATE_FOLDER, WorkingCopyLock, mounts_within};
+use trunkline_working_copy::{Mounted, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within};
 
 use crate::error::At;
-use crate::layout::{MARKER_FILES, UNFINISHED, is_dormant};
+use crate::layout::{MARKER_FILES, UNFINISHED, is_dormant, upper};
 use crate::{Error, Result, layers, remove};
 
 /// A claim is tried again only if the folder was removed or cleared during the attempt.
@@ -25,7 +25,7 @@ pub struct Target {
     made: Vec<PathBuf>,
     /// The state folder. It is kept open because mounting an overlay hides its path.
     state: Option<fs::File>,
-    is_ours_to_empty: bool,
+    is_unfinished: bool,
     /// Held until the checkout is finished or undone.
     lock: Option<WorkingCopyLock>,
 }
@@ -47,8 +47,8 @@ pub(crate) fn working_copy_at(path: &Path) -> Result<PathBuf> {
     path.canonicalize().at(path)
 }
 
-/// Whether `root` holds a checkout whose command was killed before the checkout became usable. Such
-/// a checkout cannot contain any work. The caller must hold the working copy's lock.
+/// Whether `root` holds a checkout whose command was killed before the checkout became usable. It
+/// has no commits, but the user may have saved files in it. The caller must hold the working copy's lock.
 pub(crate) fn is_abandoned(root: &Path) -> bool {
     let state = root.join(STATE_FOLDER);
     // The marker is removed just after the checkout becomes usable, so it can be left over.
@@ -56,7 +56,14 @@ pub(crate) fn is_abandoned(root: &Path) -> bool {
         true => layers::may_hold_work(root),
         false => state.join("state").metadata().is_ok_and(|file| file.len() > 0),
     };
-    state.join(UNFINISHED).exists() && !was_usable()
+    let was_released = || is_released(root) || is_released(&upper(root));
+    state.join(UNFINISHED).exists() && !was_usable() && !was_released()
+}
+
+/// Empties the real path `root` of an abandoned checkout, and fails if it holds anything else.
+pub(crate) fn clear_abandoned(root: &Path) -> Result<()> {
+    check_no_mounts_within(root)?;
+    remove::finish(root, remove::written_files(root).at(root)?)
 }
 
 impl Target {
@@ -79,13 +86,8 @@ impl Target {
     fn try_claim(path: &Path) -> Result<Option<Self>> {
         let is_missing = |folder: &&Path| folder.symlink_metadata().is_err();
         let made: Vec<_> = path.ancestors().take_while(is_missing).map(Path::to_owned).collect();
-        let mut target = Target {
-            root: path.to_owned(),
-            made,
-            state: None,
-            is_ours_to_empty: false,
-            lock: None,
-        };
+        let mut target =
+            Target { root: path.to_owned(), made, state: None, is_unfinished: false, lock: None };
         if !target.made.is_empty() {
             fs::create_dir_all(path).at(path)?;
         }
@@ -108,13 +110,12 @@ impl Target {
         let Some(lock) = WorkingCopyLock::acquire(path)? else { return Ok(None) };
         target.root = path.canonicalize().at(path)?;
         if is_abandoned(path) {
-            check_no_mounts_within(&target.root)?;
-            return remove::contents(&target.root).at(path).map(|()| None);
+            return clear_abandoned(&target.root).map(|()| None);
         }
         if !remove::holds_no_files(path) {
             return Err(occupied());
         }
-        (target.is_ours_to_empty, target.lock) = (true, Some(lock));
+        (target.is_unfinished, target.lock) = (true, Some(lock));
         fs::File::create(state.join(UNFINISHED)).at(path)?;
         target.state = Some(fs::File::open(&state).at(path)?);
         Ok(Some(target))
@@ -139,19 +140,20 @@ impl Target {
         if let Some(state) = &self.state {
             rustix::fs::unlinkat(state, UNFINISHED, AtFlags::empty()).at(&self.root)?;
         }
-        self.is_ours_to_empty = false;
+        self.is_unfinished = false;
         Ok(())
     }
 }
 
 impl Drop for Target {
     fn drop(&mut self) {
-        if self.is_ours_to_empty
-            && let Err(cause) = remove::contents(&self.root)
+        let undo = |root| remove::written_files(root).and_then(|_| remove::state_folder(root));
+        if self.is_unfinished
+            && let Err(cause) = undo(&self.root)
         {
             tracing::warn!(root = %self.root.display(), %cause, "cannot undo a checkout");
         }
-        // A folder that is not empty stays: it holds a finished checkout, ours or another's.
+        // A folder that is not empty stays: it holds a finished checkout, or the user's files.
         self.made.iter().for_each(|folder| drop(fs::remove_dir(folder)));
     }
 }

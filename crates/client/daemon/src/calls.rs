@@ -78,6 +78,7 @@ calls! {
     13: SendContents => ContentsPiece;
     14: SyncFiles => Done;
     15: DetachOverlay => Done;
+    16: ProbeOverlay => OverlayUse;
 
     20: GetHead => Head;
     29: GetDraftBase => Head;
@@ -195,6 +196,13 @@ messages! {
     /// Unmounts the overlay whose root's descriptor comes with the call. It does nothing unless
     /// that is an overlay that a daemon attached there for the caller.
     DetachOverlay {}
+    /// Asks about the unmounted checkout whose root's descriptor comes with the call.
+    ProbeOverlay {}
+    /// The outcome of [`ProbeOverlay`].
+    OverlayUse {
+        /// Whether an overlay in any mount namespace still writes to the checkout's layers.
+        #[n(0)] is_in_use: bool,
+    }
 
     /// Asks for the head, on behalf of a working copy.
     GetHead {

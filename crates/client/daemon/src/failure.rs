@@ -51,6 +51,14 @@ impl From<CheckoutError> for Failure {
             Supplier(cause) => {
                 return cause.downcast().map_or_else(|other| Failure::local(other, ""), |it| *it);
             }
+            InUse(_) => {
+                let message = format!("{error}; try again once that has ended");
+                return trunkline_protocol::Error::unavailable(message).into();
+            }
+            Kept(_) => {
+                "move them elsewhere and run the command again; `trunkline release --force` deletes them"
+            }
+            WouldHide(_) => "move them elsewhere, run the command again, and then move them back",
             Occupied(_) => "name a new folder, or `trunkline release` the one that is there",
             NotAWorkingCopy(_) => "name the folder that was given to `checkout` or `mount`",
             HoldsMount(_) => "unmount or release that first",

@@ -159,7 +159,9 @@ impl Filesystem for FuseAdapter {
         let to = if loopback::has_sent(request) { SetAttr::default() } else { to };
         self.server.serve(
             reply,
-            move |tree, fetched, _| tree.set_attributes(fetched, number, &to),
+            move |tree, fetched, _| {
+                tree.change_inode(number, |tree| tree.set_attributes(fetched, number, &to))
+            },
             reply_attributes,
         );
     }
@@ -327,7 +329,10 @@ impl Filesystem for FuseAdapter {
         self.server.serve(
             reply,
             move |tree, fetched, _| {
-                Ok(rustix::fs::fallocate(tree.writable(fetched, number)?, mode, offset, length)?)
+                tree.change_inode(number, |tree| {
+                    let file = tree.writable(fetched, number)?;
+                    Ok(rustix::fs::fallocate(file, mode, offset, length)?)
+                })
             },
             reply_done,
         );

@@ -22,7 +22,7 @@ use crate::bypass::Bypasses;
 use crate::error::{Error, Result};
 use crate::fuse::FuseAdapter;
 use crate::limits::WATCH_EVENTS_WAIT;
-use crate::mount_point::{NAME, is_mounted};
+use crate::mount_point::{NAME, device_at, is_mounted};
 use crate::server::{MountServer, check_token_periodically};
 use crate::source::TrunkSource;
 use crate::tree::{BaseMove, MergedTree, MountBase, disk_path};
@@ -47,6 +47,8 @@ pub struct Mount {
     notifier: Notifier,
     unmounter: Mutex<SessionUnmounter>,
     draft: Option<VersionNumber>,
+    /// Tells this mount from another that comes to its path when a folder above is renamed.
+    device: Option<Vec<u8>>,
     /// Held from the start of a move of the base until the kernel's cache has been invalidated.
     moving: tokio::sync::Mutex<()>,
 }
@@ -92,8 +94,8 @@ impl Mount {
         let (notifier, unmounter) = (session.notifier(), session.unmount_callable().into());
         std::thread::Builder::new().name("mount".to_owned()).spawn(move || session.run())?;
         tokio::spawn(check_token_periodically(Arc::downgrade(&server)));
-        let mount =
-            Mount { server, replay, notifier, unmounter, draft, moving: Default::default() };
+        let (device, moving) = (device_at(root)?, Default::default());
+        let mount = Mount { server, replay, notifier, unmounter, draft, device, moving };
         block_in_place(|| mount.bypasses().restore())?;
         Ok(mount)
     }
@@ -101,6 +103,24 @@ impl Mount {
     /// Whether the mount has been unmounted, by [`Self::stop`] or by anyone else.
     pub fn is_stopped(&self) -> bool {
         self.server.tree.lock().is_stopped
+    }
+
+    /// Fails if the path at which this mount was started now leads to another mount.
+    pub fn check_not_replaced(&self) -> Result<()> {
+        let is_replaced = device_at(&self.server.root)?.is_some_and(|it| Some(it) != self.device);
+        if is_replaced { Err(Error::MountedElsewhere(self.server.root.clone())) } else { Ok(()) }
+    }
+
+    /// Makes the kernel forget what it knows of the files that a program has changed from beneath
+    /// the mount, as a shell does that was in the folder before the mount came.
+    ///
+    /// The caller must not cancel this future, or the kernel may go on showing old files.
+    pub async fn show_changes_from_beneath(&self) {
+        let _moving = self.moving.lock().await;
+        block_in_place(|| {
+            let changed = self.server.tree.lock().find_changes_from_beneath();
+            self.invalidate(&changed);
+        });
     }
 
     /// Whether a command has marked the working copy as released. This does not enter the mount.
@@ -231,9 +251,9 @@ impl Mount {
                 .filter(io::Result::is_ok)
                 .unwrap_or_else(|| self.notifier.inval_entry(*folder, name))
         });
-        let folders =
-            moved.stale_folders.iter().map(|folder| self.notifier.inval_inode(*folder, 0, 0));
-        for cause in names.chain(folders).filter_map(Result::err) {
+        let inodes = moved.stale_folders.iter().chain(&moved.stale_files);
+        let inodes = inodes.map(|inode| self.notifier.inval_inode(*inode, 0, 0));
+        for cause in names.chain(inodes).filter_map(Result::err) {
             tracing::warn!(%cause, "the kernel refused to forget a part of a mount");
         }
     }

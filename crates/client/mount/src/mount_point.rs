@@ -55,8 +55,13 @@ pub fn is_on_fuse(path: &Path) -> bool {
 
 /// Whether one of our mounts, dead or alive, is at the real path `root`.
 pub fn is_mounted(root: &Path) -> io::Result<bool> {
+    Ok(device_at(root)?.is_some())
+}
+
+/// The device number of the topmost of our mounts at the real path `root`. No mount is accessed.
+pub(crate) fn device_at(root: &Path) -> io::Result<Option<Vec<u8>>> {
     let is_ours = |it: &Mounted| {
         it.place == root && it.source == NAME.as_bytes() && it.kind.starts_with(b"fuse")
     };
-    Ok(mounts_within(root)?.iter().any(is_ours))
+    Ok(mounts_within(root)?.into_iter().rfind(is_ours).map(|it| it.device))
 }

@@ -123,6 +123,10 @@ impl UpperLayer {
         }
     }
 
+    pub fn open_to_read(&self, path: &Path) -> io::Result<File> {
+        Ok(fs::openat(self, path, OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?.into())
+    }
+
     pub fn set_mode(&self, path: &Path, mode: u32) -> io::Result<()> {
         Ok(fs::chmodat(self, or_dot(path), Mode::from_raw_mode(mode), AtFlags::empty())?)
     }

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{OpenOptionsExt, symlink};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use rustix::fs::{AtFlags, CWD, OFlags, linkat};
@@ -300,4 +300,31 @@ impl<'a> ContentStore<'a> {
 /// Holds the versions that left a commit while the working copy was at `base`, or moving to it.
 pub(crate) fn displaced_folder(disk: &Disk, base: Seq) -> PathBuf {
     disk.state_folder().join(format!("displaced/{base}"))
+}
+
+/// A part of the name of a folder of displaced files, if `pull --abort` made it.
+pub(crate) const ABORTED: &str = "aborted";
+/// A part of the name of a folder of displaced files, if `drop` made it.
+pub(crate) const DROPPED: &str = "dropped";
+
+/// The folders of displaced files that an abort or a drop has made, and that are not empty.
+pub(crate) fn sole_copy_folders(disk: &Disk) -> Result<Vec<PathBuf>> {
+    let list = |folder: &Path| match fs::read_dir(folder) {
+        Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(Vec::new())
+        }
+        other => other.and_then(|all| all.map(|it| Ok(it?.path())).collect()).at(folder),
+    };
+    let mut folders = Vec::new();
+    for base in list(&disk.state_folder().join("displaced"))? {
+        for folder in list(&base)? {
+            let name = folder.file_name().unwrap_or_default().to_string_lossy();
+            let is_sole = name.contains(ABORTED) || name.contains(DROPPED);
+            if is_sole && !list(&folder)?.is_empty() {
+                folders.push(folder);
+            }
+        }
+    }
+    folders.sort_unstable();
+    Ok(folders)
 }

@@ -49,6 +49,9 @@ pub enum Error {
     /// Releasing would also remove this `.git` folder.
     #[error("there is a Git repository at {}", .0.display())]
     HoldsGitRepository(PathBuf),
+    /// Releasing would remove this folder of displaced files, which exist nowhere else.
+    #[error("{} holds work that `pull --abort` or `drop` has set aside", .0.display())]
+    HoldsSoleCopies(PathBuf),
     /// Releasing would remove new files that no `.gitignore` names.
     #[error("these files have not landed, and only your global ignore file hides them")]
     GloballyIgnored(Vec<RepoPath>),

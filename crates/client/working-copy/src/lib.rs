@@ -47,7 +47,7 @@ pub use error::{Error, Result, UnfinishedPull};
 pub use files::{FileEdit, Rename};
 pub use host::{ChangedPaths, WorkingCopyHost, edits_between};
 pub use limits::TEXT_BYTES_MAX;
-pub use lock::{RELEASED_MARKER, WorkingCopyLock, is_released};
+pub use lock::{FileTime, RELEASED_MARKER, WorkingCopyLock, checked_at, is_released};
 pub use mount_table::{Mounted, mounts_within};
 pub use patch::{patch, rename_patch};
 pub use rebase::short_id;

@@ -19,7 +19,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_NOW, futimens};
 use rustix::io::Errno;
 
 use crate::disk::STATE_FOLDER;
@@ -29,7 +29,15 @@ use crate::limits::LOCK_WAIT_MAX;
 /// The name that the state file takes when the removal of its working copy begins.
 pub const RELEASED_MARKER: &str = "released";
 
+/// An empty file in the state folder, whose mtime is the start of the last check for unlanded work.
+const CHECKED_MARKER: &str = "checked";
+
+/// No file system has coarser times.
+const CLOCK_TICK_MAX: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A time by the clock of a file system, in seconds and nanoseconds.
+pub type FileTime = (i64, i64);
 
 /// Exclusive access to one working copy, until this is dropped.
 #[derive(Debug)]
@@ -86,9 +94,43 @@ impl WorkingCopyLock {
     /// Makes the folder stop being a working copy, so that no command can land its files as they
     /// disappear. Does nothing if there is no state file.
     pub fn mark_released(&self) -> Result<()> {
+        self.make_writable();
         match rustix::fs::renameat(&self.folder, "state", &self.folder, RELEASED_MARKER) {
             Err(Errno::NOENT) => Ok(()),
             other => other.at(&self.path),
+        }
+    }
+
+    /// Records the time at which a check for unlanded work begins. See [`checked_at`].
+    pub(crate) fn mark_check_start(&self) -> Result<()> {
+        self.make_writable();
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let marker = rustix::fs::openat(&self.folder, CHECKED_MARKER, flags, 0o600.into());
+        let marker = File::from(marker.at(&self.path)?);
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let touch = || {
+            futimens(&marker, &Timestamps { last_access: now, last_modification: now })?;
+            marker.metadata()?.modified()
+        };
+        // The file system's clock must tick first, so that every earlier change has an earlier time.
+        let (before, deadline) = (touch().at(&self.path)?, Instant::now() + CLOCK_TICK_MAX);
+        while touch().at(&self.path)? <= before && Instant::now() < deadline {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Takes back [`Self::mark_check_start`], after a check that has found work.
+    pub(crate) fn unmark_check_start(&self) {
+        let _ = rustix::fs::unlinkat(&self.folder, CHECKED_MARKER, AtFlags::empty());
+    }
+
+    /// A job may have made its whole checkout read-only. Only the owner can undo that.
+    fn make_writable(&self) {
+        if let Some(mode) = self.folder.metadata().ok().map(|it| it.mode())
+            && mode & 0o200 == 0
+        {
+            let _ = rustix::fs::fchmod(&self.folder, (mode | 0o200).into());
         }
     }
 
@@ -115,4 +157,12 @@ impl Drop for WorkingCopyLock {
 pub fn is_released(root: &Path) -> bool {
     let marker = root.join(STATE_FOLDER).join(RELEASED_MARKER).symlink_metadata();
     marker.is_ok_and(|marker| [0, rustix::process::geteuid().as_raw()].contains(&marker.uid()))
+}
+
+/// The time from which a change in the released working copy at `root` may be work that no check has
+/// seen. A release that was forced, or begun by an older version, has only the time of its mark.
+pub fn checked_at(root: &Path) -> io::Result<FileTime> {
+    let marker = |name| root.join(STATE_FOLDER).join(name).symlink_metadata();
+    let checked = marker(CHECKED_MARKER).map(|it| (it.mtime(), it.mtime_nsec()));
+    checked.or_else(|_| marker(RELEASED_MARKER).map(|it| (it.ctime(), it.ctime_nsec())))
 }

@@ -16,17 +16,23 @@ pub struct Mounted {
     pub kind: Vec<u8>,
     /// The device, or the name that the mount was given.
     pub source: Vec<u8>,
+    /// The file system's device number, which no other has while it exists.
+    pub device: Vec<u8>,
 }
 
 /// The mounts at or beneath the real path `root`, including dead ones. No mount is accessed.
 pub fn mounts_within(root: &Path) -> io::Result<Vec<Mounted>> {
     let parse = |line: &[u8]| {
         let mut fields = line.split(|byte| *byte == b' ');
-        let (source, place, kind) = (fields.next()?, fields.next()?, fields.next()?);
+        let (device, place) = (fields.nth(2)?.into(), fields.nth(1)?);
         let place = PathBuf::from(OsString::from_vec(unescape(place)?));
-        place.starts_with(root).then(|| Mounted { place, kind: kind.into(), source: source.into() })
+        fields.find(|field| *field == b"-")?;
+        let (kind, source) = (fields.next()?, fields.next()?);
+        let is_within = place.starts_with(root);
+        is_within.then(|| Mounted { place, kind: kind.into(), source: source.into(), device })
     };
-    Ok(std::fs::read("/proc/self/mounts")?.split(|byte| *byte == b'\n').filter_map(parse).collect())
+    let table = std::fs::read("/proc/self/mountinfo")?;
+    Ok(table.split(|byte| *byte == b'\n').filter_map(parse).collect())
 }
 
 /// Whether `folder` lies on an overlay that ignores `fsync`.

@@ -1,7 +1,8 @@
-//! Spreads file operations over a few threads.
+//! Spreads file operations over a few threads. Where the system refuses a thread, the calling thread
+//! does that share of the work.
 
 use std::panic::resume_unwind;
-use std::sync::mpsc;
+use std::sync::{Mutex, PoisonError, mpsc};
 use std::thread;
 
 use crate::error::Result;
@@ -24,10 +25,11 @@ pub(crate) fn map<T: Sync, U: Send>(
         return run(items);
     }
     thread::scope(|scope| {
-        let threads: Vec<_> = items.chunks(share).map(|items| scope.spawn(|| run(items))).collect();
+        let start = |items| thread::Builder::new().spawn_scoped(scope, move || run(items));
+        let threads: Vec<_> = items.chunks(share).map(|items| (start(items), items)).collect();
         let mut all = Vec::with_capacity(items.len());
-        for thread in threads {
-            all.extend(thread.join().unwrap_or_else(|panic| resume_unwind(panic))?);
+        for (thread, items) in threads {
+            all.extend(thread.map_or_else(|_| run(items), finish)?);
         }
         Ok(all)
     })
@@ -44,13 +46,18 @@ pub(crate) fn stream<T: Sync, U: Send, V>(
     thread::scope(|scope| {
         let (sender, results) = mpsc::sync_channel(THREADS_MAX);
         let senders = std::iter::repeat_n(sender, THREADS_MAX.min(batches.len()));
+        let mut left_over = Vec::new();
         for (first, sender) in senders.enumerate() {
-            let mut own = batches.clone().skip(first).step_by(THREADS_MAX);
+            let share = batches.clone().skip(first).step_by(THREADS_MAX);
+            let mut own = share.clone();
             let send =
                 move |batch: &[T]| sender.send(Vec::from_iter(batch.iter().map(work))).is_ok();
-            scope.spawn(move || own.all(send));
+            if thread::Builder::new().spawn_scoped(scope, move || own.all(send)).is_err() {
+                left_over.push(share);
+            }
         }
-        consume(&mut results.into_iter().flatten())
+        let left_over = left_over.into_iter().flatten().flatten().map(work);
+        consume(&mut results.into_iter().flatten().chain(left_over))
     })
 }
 
@@ -59,8 +66,17 @@ pub(crate) fn join<T: Send, U>(
     background: impl FnOnce() -> T + Send,
     foreground: impl FnOnce() -> U,
 ) -> (T, U) {
+    let waiting = Mutex::new(Some(background));
+    let run = || {
+        let background = waiting.lock().unwrap_or_else(PoisonError::into_inner).take();
+        background.expect("only one thread runs it")()
+    };
     thread::scope(|scope| {
-        let (background, foreground) = (scope.spawn(background), foreground());
-        (background.join().unwrap_or_else(|panic| resume_unwind(panic)), foreground)
+        let (thread, foreground) = (thread::Builder::new().spawn_scoped(scope, run), foreground());
+        (thread.map_or_else(|_| run(), finish), foreground)
     })
+}
+
+fn finish<T>(thread: thread::ScopedJoinHandle<'_, T>) -> T {
+    thread.join().unwrap_or_else(|panic| resume_unwind(panic))
 }

@@ -37,6 +37,19 @@ pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
+/// Gives this thread, and all that it starts, a mount namespace of its own if it may have one.
+///
+/// A test that imitates a reboot by unmounting needs that. Another test's new namespace would
+/// otherwise get a copy of the mount, and keep it in use.
+#[expect(unsafe_code, reason = "unsharing is unsafe for descriptor tables, which stay shared here")]
+pub fn hide_mounts_from_other_tests() {
+    use rustix::mount::{MountPropagationFlags as Flags, mount_change};
+    // SAFETY: only the mounts, the root, the current folder and the umask become private.
+    if unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }.is_ok() {
+        mount_change("/", Flags::PRIVATE | Flags::REC).unwrap();
+    }
+}
+
 /// Shows a figure that is of interest, and that no test may assert.
 pub fn note(line: String) {
     std::io::Write::write_all(&mut std::io::stderr(), (line + "\n").as_bytes()).unwrap();

@@ -256,6 +256,7 @@ fn a_mount_keeps_every_synced_edit_while_its_daemon_is_killed() {
 
 #[test]
 fn an_overlay_comes_back_with_what_was_pulled_and_committed() {
+    crate::harness::hide_mounts_from_other_tests();
     if !needs::root() {
         return;
     }

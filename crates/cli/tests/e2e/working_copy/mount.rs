@@ -375,3 +375,42 @@ fn moving_files_and_landing_that_fetches_none_of_them() {
     cluster.shell("cd work; trunkline land -m Again; cd ..; trunkline checkout landed").ok();
     cluster.shell("diff -r --no-dereference -x .trunkline model landed").ok();
 }
+
+#[test]
+fn edits_from_beneath_a_mount_are_seen_and_commands_from_there_are_refused() {
+    if !needs::fuse() {
+        return;
+    }
+    let first_land = "mkdir d; echo old | tee appended replaced covered d/file";
+    let cluster = super::Kind::Mount.in_new_cluster(first_land);
+    let script = r#"echo before | tee work/{appended,replaced,removed} >&2; trunkline daemon stop >&2
+        cd work; trunkline status >&2
+        (cd "$PWD"; ls . d; cat appended replaced covered removed; test ! -e new) >&2
+        echo work >> appended; echo work > next; mv next replaced; rm removed
+        mkdir d; echo work | tee covered new d/new >&2
+        trunkline land -m Beneath || echo exit $?
+        cd "$PWD"; grep -r . * | sort | xargs; trunkline land -m Above >&2; trunkline cat appended"#;
+    assert_eq!(
+        cluster.shell(script).ok(),
+        "exit 75\nappended:before appended:work covered:work d/file:old d/new:work new:work \
+         replaced:work\nbefore\nwork\n"
+    );
+}
+
+#[test]
+fn a_mount_is_not_taken_for_the_one_whose_path_it_has_come_to() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("file", "old")]);
+    let swap = "mkdir a b; trunkline mount a/work; trunkline mount b/work; echo edit > b/work/file
+        mv a c; mv b a";
+    cluster.shell(swap).ok();
+    for refusal in [cluster.run_in("a/work", "status"), cluster.run("release a/work")] {
+        assert!(refusal.code() == 1 && refusal.to_string().contains("daemon stop"), "{refusal}");
+    }
+    cluster.run("daemon stop").ok();
+    assert!(cluster.run("release a/work").to_string().contains("has not landed"));
+    assert_eq!(cluster.read("a/work/file"), "edit\n");
+}

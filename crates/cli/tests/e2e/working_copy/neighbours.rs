@@ -248,6 +248,7 @@ fn commands_that_mount_one_folder_at_once_get_one_mount() {
 
 #[test]
 fn commands_that_resume_one_overlay_at_once_get_one_mount() {
+    crate::harness::hide_mounts_from_other_tests();
     if !needs::root() {
         return;
     }

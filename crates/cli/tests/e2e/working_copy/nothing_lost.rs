@@ -293,8 +293,8 @@ fn reverting_a_conflict_and_dropping_a_commit_keep_what_was_committed() {
     Versions that have left your commits are kept in .trunkline/displaced/2.
     Dropped <id> Ours (1 file). The files are as they were.
     $ grep -rI 'precious\|dear' . | sort
+    ./.trunkline/displaced/2/<id>-dropped/new:dear
     ./.trunkline/displaced/2/<id>/list:precious
-    ./.trunkline/displaced/2/<id>/new:dear
     ");
 }
 

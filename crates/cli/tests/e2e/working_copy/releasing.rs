@@ -5,6 +5,7 @@ use std::process::{Child, Output, Stdio};
 
 use insta::assert_snapshot;
 
+use super::interrupted::killer;
 use super::{Kind, elsewhere, in_every_kind, kill_daemon, transcript};
 use crate::harness::{Cluster, needs, wait_until};
 
@@ -87,13 +88,16 @@ fn a_release_never_destroys_a_commit_that_comes_between_its_steps() {
             };
             let is_free =
                 File::open(cluster.path("work/.trunkline")).is_ok_and(|it| it.try_lock().is_ok());
-            let commit = "cd work; echo 1 > file; trunkline commit -m Between";
-            let is_committed = is_free && cluster.shell(commit).code() == 0;
+            let is_saved = is_free && cluster.shell("echo precious > work/file").code() == 0;
+            let commit = "cd work; trunkline commit -m Between";
+            let is_committed = is_saved && cluster.shell(commit).code() == 0;
             let is_released = release.finish().status.success();
-            assert_ne!(is_committed, is_released, "{kind:?}, step {count}");
+            assert_ne!(is_saved, is_released, "{kind:?}, step {count}");
             if is_committed {
                 assert!(cluster.run_in("work", "status").ok().contains("Between"));
-                cluster.run("release --force work").ok();
+            }
+            if is_saved {
+                cluster.shell("grep -rq precious work; trunkline release --force work").ok();
             }
         }
     }
@@ -203,7 +207,7 @@ fn a_checkout_can_be_run_again_at_once_after_it_was_killed() {
         let mut first = cluster.trunkline(&format!("checkout {job} --at 2")).spawn().unwrap();
         let claim = cluster.path(&job).join(".trunkline/unfinished");
         wait_until("the folder is claimed", || claim.exists());
-        (0..2000).for_each(|n| cluster.write(&format!("{job}/half/{n}"), ""));
+        (0..2000).for_each(|n| cluster.write(&format!("{job}/.trunkline/half/{n}"), ""));
         if kills_daemon {
             cluster.shell(&format!("kill -STOP {}", first.id())).ok();
             kill_daemon(&cluster);
@@ -211,7 +215,7 @@ fn a_checkout_can_be_run_again_at_once_after_it_was_killed() {
         first.kill().unwrap();
         first.wait().unwrap();
         assert_eq!(cluster.run(&format!("checkout {job} --json")).json()["files"], 10);
-        assert!(!claim.exists() && !cluster.path(&job).join("half").exists());
+        assert!(!claim.exists() && !cluster.path(&job).join(".trunkline/half").exists());
     }
 }
 
@@ -263,4 +267,100 @@ fn release_keeps_a_git_repository_and_files_that_only_the_users_own_rules_hide()
     $ rm src/.env; cd ..; trunkline release work
     Released work.
     ");
+}
+
+#[test]
+fn cleaning_up_after_a_killed_checkout_removes_only_what_it_wrote() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "mkdir d e; seq 9000 | tee d/cut d/edited d/shortened e/whole > empty");
+    // The command has written all files, and is killed before it writes its state.
+    let checkout = format!("{} trunkline checkout work", killer("?symlink,symlinkat", 1));
+    for command in ["checkout", "release"] {
+        assert_ne!(cluster.shell(&format!("{checkout} || exit")).code(), 0);
+        let changes = "cd work; truncate -s 8192 d/cut; : > empty; sed -i s/5/6/ d/edited
+            echo mine | tee d/shortened > thesis; mkdir -p project/.git/refs";
+        cluster.shell(changes).ok();
+        let refusal = cluster.run(&format!("{command} work"));
+        assert!(refusal.code() == 1 && refusal.to_string().contains("work/thesis"), "{refusal}");
+        assert_eq!(
+            cluster.shell("cd work; find * | sort | xargs").ok(),
+            "d d/edited d/shortened project project/.git project/.git/refs thesis\n"
+        );
+        cluster.shell(&format!("rm -r work/*; trunkline {command} work; rm -rf work")).ok();
+    }
+}
+
+#[test]
+fn a_release_never_deletes_a_file_that_is_saved_between_its_steps() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("file", "0\n")]);
+    for kind in Kind::all() {
+        // The second pause falls between the check of the file and its removal.
+        for calls in ["getdents64", "newfstatat -P file"] {
+            for count in 1.. {
+                kind.make(&cluster, "work");
+                let Some(release) = Paused::at(&cluster, calls, count, ".", "release work") else {
+                    assert!(!cluster.path("work").exists());
+                    break;
+                };
+                cluster.shell("echo precious >> work/file").ok();
+                assert!(!release.finish().status.success(), "{kind:?}, {calls} {count}");
+                assert_eq!(cluster.run("release work").code(), 1);
+                cluster
+                    .shell("grep -rq precious work; trunkline release --force work || rm -r work")
+                    .ok();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_release_that_is_run_again_keeps_what_was_saved_or_moved_in_since_it_was_killed() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("mkdir d; touch d/{1..20}");
+    cluster.shell("mkdir -p older/src; touch older/src/main.c").ok();
+    let killed = format!("{} trunkline release work", killer("unlinkat", 2));
+    assert_ne!(cluster.shell(&format!("{killed} || exit")).code(), 0);
+    cluster
+        .shell("test -e work/.trunkline/released; mv older work; touch work/{thesis,older/new}")
+        .ok();
+    assert_eq!(cluster.run("release work").code(), 1);
+    assert_eq!(
+        cluster.shell("cd work; find * -type f | sort | xargs").ok(),
+        "older/new older/src/main.c thesis\n"
+    );
+}
+
+#[test]
+fn release_removes_ignored_files_with_several_names() {
+    let cluster = Kind::Plain.in_new_cluster("echo '*.o' > .gitignore");
+    cluster.shell("touch work/a.o; ln work/a.o work/b.o; trunkline release work").ok();
+}
+
+#[test]
+fn release_keeps_the_work_that_an_abort_or_a_drop_has_set_aside() {
+    let cluster = Kind::Plain.in_new_cluster("echo old > a");
+    elsewhere(&cluster, "echo theirs > a");
+    let conflict = "echo mine > a; trunkline commit -m Mine; echo > z; trunkline commit -m Second
+        trunkline pull || true; echo both > a; echo precious > new; trunkline commit --amend
+        trunkline pull --abort; trunkline pull || true; echo both > a; trunkline land";
+    let drop = "echo precious > a; trunkline commit -m Dropped; echo > a; trunkline drop
+        trunkline revert a; echo > later; trunkline land -m Later";
+    for (script, name) in [(conflict, "aborted"), (drop, "dropped")] {
+        cluster.shell(&format!("cd work; {script}")).ok();
+        assert!(cluster.run_in("work", "status").to_string().contains(name));
+        let refusal = cluster.run("release work");
+        assert!(refusal.code() == 1 && refusal.to_string().contains(name), "{refusal}");
+        cluster.shell(&format!("rm -r work/.trunkline/displaced/*/*{name}")).ok();
+    }
+    // The versions that only met a conflict are still there, and are no reason to refuse.
+    cluster.shell("grep -rq mine work/.trunkline/displaced; trunkline release work").ok();
 }

@@ -6,6 +6,7 @@ use crate::harness::Cluster;
 
 #[test]
 fn local_commits_land_on_the_restored_trunk() {
+    crate::harness::hide_mounts_from_other_tests();
     let cluster = Cluster::small();
     elsewhere(&cluster, "echo 1 > start");
     for kind in Kind::all() {

@@ -134,6 +134,11 @@ impl Overlays {
         Ok(overlay.scaffolding)
     }
 
+    /// Whether the checkout at `root`, which shows no overlay, has one in another mount namespace.
+    pub fn is_in_use(root: &OwnedFd, owner: &Owner) -> Result<bool> {
+        mount::is_in_use(root, owner).map_err(Error::CannotMount)
+    }
+
     /// Unmounts the overlay whose root is `root`, even if it is in use. Does nothing unless it is an
     /// overlay that a daemon attached there for this owner.
     pub fn detach(

@@ -9,6 +9,7 @@ use rustix::fs::{
     self, AtFlags, Mode, OFlags, ResolveFlags, StatVfsMountFlags, StatxAttributes, StatxFlags,
     XattrFlags,
 };
+use rustix::io::Errno;
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, UnmountFlags, fsconfig_create,
     fsconfig_set_fd, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount, unmount,
@@ -92,9 +93,30 @@ pub(super) fn create(
             attributes |= MountAttrFlags::MOUNT_ATTR_NOEXEC;
         }
         let mount = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
+        // Overlayfs reports no error if it cannot make its work folder.
+        if fs::fstatvfs(&mount)?.f_flag.contains(StatVfsMountFlags::RDONLY) {
+            return Err(io::Error::other("it would be read-only, as happens if the disk is full"));
+        }
         let id = mount_id(mount.as_fd())?;
         fs::fsetxattr(&upper, OWNER_ATTRIBUTE, &owner_mark(id, owner), XattrFlags::empty())?;
         Ok(NewOverlay { mount, id, scaffolding: vec![image, root] })
+    })
+}
+
+/// Whether the upper folder beneath `root` is that of an overlay that the kernel has not freed.
+///
+/// With `index=on`, overlayfs refuses such a folder as busy. Its next check refuses a work folder
+/// that is the upper folder, so this never mounts or writes anything.
+pub(super) fn is_in_use(root: &OwnedFd, owner: &Owner) -> io::Result<bool> {
+    in_namespace_of(owner, || {
+        require_ownership(root.as_fd(), owner)?;
+        let upper = open_layer(root, UPPER, owner)?;
+        let context = fsopen("overlay", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        for key in ["lowerdir+", "upperdir", "workdir"] {
+            fsconfig_set_fd(&context, key, &upper)?;
+        }
+        fsconfig_set_string(&context, "index", "on")?;
+        Ok(fsconfig_create(&context) == Err(Errno::BUSY))
     })
 }
 

@@ -16,6 +16,7 @@ use trunkline_model::{FileEntry, RepoPath};
 pub use self::send::{PINNED_BYTES_MAX, send_contents};
 use self::writer::Writer;
 use crate::error::At;
+use crate::sweep::PAGE_BYTES;
 use crate::{Error, Result, Target};
 
 const THREADS_MAX: usize = 8;
@@ -24,6 +25,7 @@ const THREADS_MAX: usize = 8;
 const BATCH_FILES_MAX: usize = 128;
 /// A larger file is written as it arrives, so that it is never in memory as a whole.
 const BATCH_BYTES_MAX: u64 = 2 << 20;
+const COPY_BYTES: u64 = 256 * PAGE_BYTES;
 
 type Files = [(RepoPath, FileEntry)];
 
@@ -39,7 +41,10 @@ pub(crate) fn write(target: &Target, files: &Files, contents: &mut dyn Read) -> 
     std::thread::scope(|scope| {
         let work =
             || write_batches(target, &receiver).inspect_err(|_| drop(receiver.lock().take()));
-        let writers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+        // The system may refuse a thread. Without any, the reading thread writes all files itself.
+        let start = |_| std::thread::Builder::new().spawn_scoped(scope, work).ok();
+        let writers: Vec<_> = (0..threads).map_while(start).collect();
+        let sender = (!writers.is_empty()).then_some(sender);
         let read = read_batches(target, files, contents, sender);
         let written = writers.into_iter().map(|it| it.join().expect("a writer does not panic"));
         written.fold(read, Result::and)
@@ -50,7 +55,7 @@ fn read_batches<'a>(
     target: &Target,
     mut files: &'a Files,
     contents: &mut dyn Read,
-    sender: SyncSender<Batch<'a>>,
+    sender: Option<SyncSender<Batch<'a>>>,
 ) -> Result<()> {
     let mut writer = Writer::new(target.root()).at(target.root())?;
     while let Some((path, first)) = files.first() {
@@ -65,21 +70,29 @@ fn read_batches<'a>(
             }
             (count, bytes) = (count + 1, bytes + file.size);
         }
-        if count == 0 {
-            let copy = |to: &mut dyn io::Write| {
-                let mut file = io::BufReader::with_capacity(1 << 20, contents.take(first.size));
-                let is_whole = io::copy(&mut file, to)? == first.size;
-                is_whole.then_some(()).ok_or(io::ErrorKind::UnexpectedEof.into())
-            };
-            writer.write(path, first.mode, copy).map_err(failed)?;
-        } else {
+        if let Some(sender) = sender.as_ref().filter(|_| count > 0) {
             let mut buffer = vec![0; bytes as usize];
             contents.read_exact(&mut buffer).map_err(failed)?;
             if sender.send((&files[..count], buffer)).is_err() {
                 break;
             }
+        } else {
+            count = 1;
+            writer.write(path, first.mode, |to| copy(contents, to, first.size)).map_err(failed)?;
         }
-        files = &files[count.max(1)..];
+        files = &files[count..];
+    }
+    Ok(())
+}
+
+/// Writes whole pages at a time, by which the undoing of a killed checkout knows a part of a file.
+fn copy(contents: &mut dyn Read, file: &mut dyn io::Write, mut left_bytes: u64) -> io::Result<()> {
+    let mut buffer = vec![0; left_bytes.min(COPY_BYTES) as usize];
+    while left_bytes > 0 {
+        buffer.truncate(left_bytes.min(COPY_BYTES) as usize);
+        contents.read_exact(&mut buffer)?;
+        file.write_all(&buffer)?;
+        left_bytes -= buffer.len() as u64;
     }
     Ok(())
 }

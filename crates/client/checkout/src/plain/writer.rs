@@ -12,10 +12,13 @@ use rustix::fs::{self, OFlags};
 use rustix::io::Errno;
 use trunkline_model::{Mode, RepoPath};
 
+/// Several writers must stay well within the usual limit of 1,024 open files.
+const OPEN_FOLDERS_MAX: usize = 16;
+
 pub(super) struct Writer<'a> {
     root: OwnedFd,
-    /// The folders down to the last file, which the next one mostly shares.
-    folders: Vec<(&'a [u8], OwnedFd)>,
+    /// The folders down to the last file, which the next one mostly shares. Only the deepest are open.
+    folders: Vec<(&'a [u8], Option<OwnedFd>)>,
 }
 
 impl<'a> Writer<'a> {
@@ -32,14 +35,18 @@ impl<'a> Writer<'a> {
     ) -> io::Result<()> {
         let mut elements = path.elements();
         let name = elements.next_back().ok_or(Errno::ISDIR)?;
-        self.enter(elements)?;
-        let folder = self.folders.last().map_or(&self.root, |(_, folder)| folder);
+        self.enter(&Vec::from_iter(elements))?;
+        let folder = self.deepest();
         match mode {
             Mode::File | Mode::Exec => {
                 let permissions = if mode == Mode::Exec { 0o777 } else { 0o666 };
                 let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
                 let file = fs::openat(folder, name, flags, permissions.into())?;
-                fill(&mut File::from(file))
+                // Undoing the checkout could not tell a part of the file from the user's own.
+                let remove = |_: &io::Error| {
+                    let _ = fs::unlinkat(folder, name, fs::AtFlags::empty());
+                };
+                fill(&mut File::from(file)).inspect_err(remove)
             }
             Mode::Symlink => {
                 let mut link = Vec::new();
@@ -50,22 +57,29 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn enter(&mut self, names: impl Iterator<Item = &'a [u8]>) -> io::Result<()> {
-        let mut depth = 0;
-        for name in names {
-            if self.folders.get(depth).is_none_or(|(open, _)| *open != name) {
-                self.folders.truncate(depth);
-                let parent = self.folders.last().map_or(&self.root, |(_, folder)| folder);
-                match fs::mkdirat(parent, name, 0o777.into()) {
-                    Ok(()) | Err(Errno::EXIST) => {}
-                    Err(error) => return Err(error.into()),
-                }
-                let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-                self.folders.push((name, fs::openat(parent, name, flags, fs::Mode::empty())?));
-            }
-            depth += 1;
+    fn deepest(&self) -> &OwnedFd {
+        let Some((_, folder)) = self.folders.last() else { return &self.root };
+        folder.as_ref().expect("the deepest folder is open")
+    }
+
+    fn enter(&mut self, names: &[&'a [u8]]) -> io::Result<()> {
+        let shared = self.folders.iter().zip(names).take_while(|((old, _), new)| old == *new);
+        self.folders.truncate(shared.count());
+        if self.folders.last().is_some_and(|(_, folder)| folder.is_none()) {
+            self.folders.clear();
         }
-        self.folders.truncate(depth);
+        for &name in &names[self.folders.len()..] {
+            match fs::mkdirat(self.deepest(), name, 0o777.into()) {
+                Ok(()) | Err(Errno::EXIST) => {}
+                Err(error) => return Err(error.into()),
+            }
+            let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let folder = fs::openat(self.deepest(), name, flags, fs::Mode::empty())?;
+            if let Some(depth) = self.folders.len().checked_sub(OPEN_FOLDERS_MAX) {
+                self.folders[depth].1 = None;
+            }
+            self.folders.push((name, Some(folder)));
+        }
         Ok(())
     }
 }

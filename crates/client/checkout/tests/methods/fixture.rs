@@ -198,6 +198,10 @@ impl Supplier for InProcess {
         Ok(())
     }
 
+    fn is_in_use(&mut self, root: BorrowedFd) -> Result<bool> {
+        Overlays::is_in_use(&root.try_clone_to_owned().unwrap(), &owner())
+    }
+
     fn attach(&mut self, root: BorrowedFd, _: BorrowedFd, durability: Durability) -> Result<()> {
         let place = MountPoint {
             root: root.try_clone_to_owned().unwrap(),

@@ -11,6 +11,8 @@ use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 
 use fixture::{Machine, Tree, has_changes, read_tree};
+use rustix::mount::{MountPropagationFlags, mount_change};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 use trunkline_checkout::{Error, Method, Target, is_dormant};
 use trunkline_model::Mode;
 
@@ -144,17 +146,23 @@ async fn other_peoples_folders_are_left_alone() {
     let job = machine.path("job");
     let claimed = Target::claim(&job).unwrap();
     let rival = std::thread::spawn(move || Target::claim(&job));
-    fs::write(claimed.root().join("half written"), "").unwrap();
+    fs::write(claimed.root().join(".trunkline/half written"), "").unwrap();
     // No condition shows that the rival is waiting. A slow machine only makes this check lenient.
     std::thread::sleep(std::time::Duration::from_millis(200));
     assert!(!rival.is_finished(), "the rival did not wait for the first claim");
     drop(claimed);
     let second = rival.join().unwrap().expect("it has waited until the first was undone");
-    assert!(!second.root().join("half written").exists());
+    assert!(!second.root().join(".trunkline/half written").exists());
 }
 
 #[tokio::test]
 async fn an_overlay_outlives_its_cache_and_comes_back_with_its_work() {
+    // Another test's new mount namespace would get a copy of the overlay, and keep it in use.
+    #[expect(unsafe_code, reason = "it is unsafe for descriptor tables, which stay shared here")]
+    // SAFETY: only the mounts, the root, the current folder and the umask become private.
+    if unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.is_ok() {
+        mount_change("/", MountPropagationFlags::REC | MountPropagationFlags::PRIVATE).unwrap();
+    }
     let (machine, tree) = (Machine::new(1 << 30), awkward_tree());
     if !machine.methods().await.contains(&Method::Overlay) {
         return;

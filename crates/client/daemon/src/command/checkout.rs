@@ -20,7 +20,7 @@ use trunkline_working_copy::{Layout, Origin};
 use super::{Connection, DaemonClient, real_path};
 use crate::calls::{
     AttachOverlay, BeginCheckout, Call, CheckoutListing, ContentsPiece, DetachOverlay, FetchLayers,
-    GetCluster, GetDraftBase, SendContents, StopMount,
+    GetCluster, GetDraftBase, ProbeOverlay, SendContents, StopMount,
 };
 use crate::{Failure, Resources, Result};
 
@@ -266,6 +266,14 @@ impl Supplier for Session<'_> {
         Ok(())
     }
 
+    fn is_in_use(&mut self, root: BorrowedFd) -> Result<bool, Error> {
+        match self.connection.call(&ProbeOverlay {}, &[root]) {
+            // An older daemon does not know the call.
+            Err(Failure::Local { .. }) => Ok(false),
+            other => Ok(other?.is_in_use),
+        }
+    }
+
     fn attach(
         &mut self,
         root: BorrowedFd,
@@ -282,6 +290,13 @@ impl Supplier for Session<'_> {
     fn contents(&mut self) -> Result<&mut dyn Read, Error> {
         self.connection.send(&SendContents {}, &[])?;
         Ok(self)
+    }
+
+    fn finish_contents(&mut self) -> Result<(), Error> {
+        while !self.has_all_contents {
+            self.receive_piece()?;
+        }
+        Ok(())
     }
 
     fn check_not_interrupted(&mut self) -> Result<(), Error> {

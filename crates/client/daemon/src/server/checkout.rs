@@ -8,7 +8,8 @@ use bytes::Bytes;
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_checkout::{
-    Durability, Ids, Listing, LowerLayers, Method, MountPoint, PINNED_BYTES_MAX, send_contents,
+    Durability, Ids, Listing, LowerLayers, Method, MountPoint, Overlays, PINNED_BYTES_MAX,
+    send_contents,
 };
 use trunkline_model::{FileChange, Seq};
 use trunkline_protocol::{Error, Freshness};
@@ -18,7 +19,7 @@ use super::quota::Permit;
 use super::session::Request;
 use crate::calls::{
     AttachOverlay, BeginCheckout, CheckoutListing, ContentsPiece, DetachOverlay, Done, FetchLayers,
-    FetchedBytes, GetManifest, SendContents, SyncFiles,
+    FetchedBytes, GetManifest, OverlayUse, ProbeOverlay, SendContents, SyncFiles,
 };
 use crate::limits::PIECE_BYTES;
 use crate::{Failure, Result, wire};
@@ -115,6 +116,11 @@ impl Request<'_> {
         *self.checkout = None;
         self.after_reply(move || drop(scaffolding));
         Ok(Done {})
+    }
+
+    pub async fn probe_overlay(&mut self, _: ProbeOverlay) -> Result<OverlayUse> {
+        self.checkout.as_ref().ok_or_else(out_of_order)?;
+        Ok(OverlayUse { is_in_use: Overlays::is_in_use(&self.descriptor()?, &self.peer.owner)? })
     }
 
     pub async fn send_contents(&mut self, _: SendContents) -> Result<ContentsPiece> {

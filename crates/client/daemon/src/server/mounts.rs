@@ -181,7 +181,11 @@ impl Mounts {
             Ok(mount) if mount.is_released() => {
                 return Err(trunkline_checkout::Error::State(Released(root)).into());
             }
-            Ok(mount) => mount.set_source(source).await.map(|()| mount)?,
+            Ok(mount) => {
+                mount.set_source(source).await?;
+                mount.show_changes_from_beneath().await;
+                mount
+            }
             Err(_) => {
                 block_in_place(|| trunkline_mount::detach_if_dead(&root))?;
                 if trunkline_working_copy::origin(&root).is_ok_and(|it| it.layout == Layout::Mount)
@@ -224,9 +228,12 @@ impl Mounts {
             Origin { trunk, base, selection, layout: Layout::Mount, base_id: view.id(), draft };
         block_in_place(|| target.fill_with_state_only(origin))?;
         if let Err(failure) = self.start(root, source, Some(view)).await {
-            block_in_place(|| trunkline_checkout::release(root, true, |_| Ok(())))?;
-            if existed {
-                std::fs::create_dir_all(root)?;
+            block_in_place(|| {
+                trunkline_mount::ensure_unmounted(root)?;
+                Ok::<_, Failure>(trunkline_checkout::remove_state_only(root)?)
+            })?;
+            if !existed {
+                let _ = std::fs::remove_dir(root);
             }
             return Err(failure);
         }
@@ -249,15 +256,20 @@ impl Mounts {
         if serving.get(root).is_some_and(|mount| mount.is_stopped()) {
             serving.remove(root);
         }
-        let unknown = || {
+        let unknown = || -> Failure {
             let message = format!("{} is no longer mounted; run the command again", root.display());
             trunkline_protocol::Error::unavailable(message).into()
         };
-        serving.get(root).cloned().ok_or_else(unknown)
+        let mount = serving.get(root).cloned().ok_or_else(unknown)?;
+        drop(serving);
+        Ok(mount.check_not_replaced().map(|()| mount)?)
     }
 
     /// Uncovers `root` if it is a mount of this daemon or of a dead one. This blocks.
     fn unmount(&self, root: &Path) -> Result<()> {
+        let mount = self.serving.lock().get(root).cloned();
+        // Unmounting goes by the path, and would hit the mount that has taken this one's place.
+        mount.filter(|it| !it.is_stopped()).map(|it| it.check_not_replaced()).transpose()?;
         let mount = self.serving.lock().remove(root);
         match mount {
             Some(mount) => Ok(mount.stop()?),

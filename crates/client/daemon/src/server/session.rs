@@ -189,6 +189,7 @@ impl Request<'_> {
             SendContents => send_contents,
             SyncFiles => sync_files,
             DetachOverlay => detach_overlay,
+            ProbeOverlay => probe_overlay,
             GetHead => get_head,
             GetManifest => get_manifest,
             GetTouchedSince => get_touched_since,

@@ -58,7 +58,7 @@ impl MergedTree {
         })
     }
 
-    fn upper_stat(&self, number: INodeNo) -> io::Result<Option<Stat>> {
+    pub(super) fn upper_stat(&self, number: INodeNo) -> io::Result<Option<Stat>> {
         match self.inodes.get(number)?.orphan.as_ref().or(self.open_files.get(&number)) {
             Some(file) => Ok(Some(fs::fstat(file)?)),
             None => self.inodes.path(number).map_or(Ok(None), |path| self.upper.stat(&path)),

@@ -41,8 +41,10 @@ impl MergedTree {
         offset: u64,
         data: &[u8],
     ) -> Attempt<u32> {
-        self.writable(fetched, number)?.write_all_at(data, offset)?;
-        Ok(data.len() as u32)
+        self.change_inode(number, |tree| {
+            tree.writable(fetched, number)?.write_all_at(data, offset)?;
+            Ok(data.len() as u32)
+        })
     }
 
     pub fn make(
@@ -71,6 +73,9 @@ impl MergedTree {
             }
         };
         self.inodes.link(number, folder, name)?;
+        if self.inodes.get(number)?.stamp.is_none() {
+            self.renew_stamp(number);
+        }
         self.inodes.count_lookup(number);
         Ok(self.attributes(number)?)
     }

@@ -12,6 +12,8 @@ use rustix::fs::FileType;
 use rustix::io::Errno;
 use trunkline_model::FileEntry;
 
+use super::beneath::UpperStamp;
+
 /// Where an inode's data is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Backing {
@@ -40,6 +42,8 @@ pub(crate) struct Inode {
     pub miss_count: u32,
     /// Of a file of the base: how much has been read.
     pub read_bytes: u64,
+    /// Of an inode of the upper layer, once the mount has looked at it.
+    pub stamp: Option<UpperStamp>,
     children: HashMap<OsString, INodeNo>,
     /// How many references the kernel holds.
     lookups: u64,
@@ -81,6 +85,11 @@ impl Inodes {
         numbers.filter_map(|number| self.table.get(number))
     }
 
+    /// The names in a folder that the kernel knows.
+    pub fn child_names(&self, folder: INodeNo) -> Vec<OsString> {
+        self.table.get(&folder).into_iter().flat_map(|it| it.children.keys().cloned()).collect()
+    }
+
     /// The inode at a path, if the kernel knows it.
     pub fn at(&self, path: &Path) -> Option<INodeNo> {
         path.iter().try_fold(INodeNo::ROOT, |folder, name| self.child(folder, name))
@@ -108,6 +117,7 @@ impl Inodes {
             listing: None,
             miss_count: 0,
             read_bytes: 0,
+            stamp: None,
             children: HashMap::new(),
             lookups: 0,
             shared_as: None,

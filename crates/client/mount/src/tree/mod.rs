@@ -4,6 +4,7 @@
 //! lacks a tree node or a file's content ends with an `AttemptError` that names what it needs.
 
 mod attributes;
+mod beneath;
 mod change;
 mod inodes;
 mod list;
@@ -88,6 +89,8 @@ pub(crate) struct MergedTree {
     pub bypassed: HashSet<INodeNo>,
     /// Set once the upper layer may belong to another mount, or be removed. Every operation then fails.
     pub is_stopped: bool,
+    /// When the upper layer was last searched for changes from beneath the mount.
+    compared_at: SystemTime,
     /// The kernel reports no `open`, so files are opened on demand and kept open for a while.
     open_files: HashMap<INodeNo, Arc<File>>,
 }
@@ -119,6 +122,7 @@ impl MergedTree {
             unsynced: UnsyncedFolders::default(),
             bypassed: HashSet::new(),
             is_stopped: false,
+            compared_at: SystemTime::now(),
             open_files: HashMap::new(),
         })
     }
@@ -204,6 +208,7 @@ impl MergedTree {
         }
         Ok(self.inodes.sharing(stat.st_ino).unwrap_or_else(|| {
             let number = self.inodes.add(Backing::Upper(kind_of(stat)), self.base.time);
+            self.inodes.get_mut(number).into_iter().for_each(|it| it.stamp = Some(stat.into()));
             if stat.st_nlink > 1 && kind_of(stat) != FileType::Directory {
                 self.inodes.share(number, stat.st_ino);
             }
@@ -257,8 +262,19 @@ impl MergedTree {
                 let target = fs::readlinkat(&self.upper, self.inodes.path(number)?, Vec::new())?;
                 ReadSource::SymlinkTarget(target.into_bytes())
             }
-            _ => ReadSource::UpperFile(self.file(number)?),
+            _ => ReadSource::UpperFile(self.file_to_read(number)?),
         })
+    }
+
+    /// Opening a read-only file for writing would change its mode for a moment, and so its ctime.
+    /// A release would take that for an edit.
+    fn file_to_read(&mut self, number: INodeNo) -> io::Result<Arc<File>> {
+        let is_open =
+            self.open_files.contains_key(&number) || self.inodes.get(number)?.orphan.is_some();
+        if !is_open && self.upper_stat(number)?.is_some_and(|it| it.st_mode & 0o600 == 0o400) {
+            return Ok(Arc::new(self.upper.open_to_read(&self.inodes.path(number)?)?));
+        }
+        self.file(number)
     }
 
     /// Opens what an `fsync` of the inode must sync. A file of the base needs no sync.

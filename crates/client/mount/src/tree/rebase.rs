@@ -18,13 +18,15 @@ use super::{Fetched, MergedTree, MountBase, backing_of, repo_path};
 use crate::error::Attempt;
 use crate::upper::kind_of;
 
-/// What is left to do after a move of the base.
+/// What is left to do after a move of the base, or after changes from beneath the mount.
 #[derive(Default)]
 pub(crate) struct BaseMove {
     /// The names, each in a folder, for which the kernel may have cached a wrong answer.
     pub stale_names: HashMap<(INodeNo, OsString), StaleName>,
     /// Folders whose entries may differ.
     pub stale_folders: HashSet<INodeNo>,
+    /// Files whose contents or attributes may differ.
+    pub stale_files: Vec<INodeNo>,
     /// Upper files that equalled the new base, and are now read from the base.
     pub dropped_copies: Vec<FileEntry>,
 }
@@ -217,6 +219,7 @@ impl MergedTree {
             self.inodes.unshare(number);
             let inode = self.inodes.get_mut(number)?;
             (inode.backing, inode.orphan, inode.has_stub) = (Backing::BaseFile(file), None, false);
+            inode.stamp = None;
             inode.time = system_time(stat.st_mtime, stat.st_mtime_nsec);
         }
         Ok((kind_of(&stat) == FileType::RegularFile).then_some(file))

@@ -9,6 +9,7 @@ use trunkline_model::{
 use trunkline_protocol::NewChangeset;
 
 use super::WorkingCopy;
+use crate::contents::DROPPED;
 use crate::disk::{DiskEntry, SyncMethod};
 use crate::error::{Error, Result, WithPath};
 use crate::files::{FileEdit, FileList};
@@ -106,7 +107,7 @@ impl WorkingCopy<'_> {
         self.contents.prepare(&self.disk)?;
         for (path, file) in written {
             if self.disk.file(path)? != Some(file) {
-                self.copy_displaced(&short_id(&commit), path, file)?;
+                self.copy_displaced(&format!("{}-{DROPPED}", short_id(&commit)), path, file)?;
             }
         }
         self.save()?;

@@ -20,7 +20,7 @@ use trunkline_model::{FileEntry, GIT_FOLDER, RepoPath, Selection, Seq, TrunkId};
 use trunkline_protocol::{Freshness, NewChangeset};
 
 use self::plan::FoundFiles;
-use crate::contents::{ContentStore, displaced_folder};
+use crate::contents::{ContentStore, displaced_folder, sole_copy_folders};
 use crate::disk::{Disk, STATE_FOLDER, folders_above};
 use crate::error::{Error, Result, display_path};
 use crate::files::{FileEdit, FileList, Rename};
@@ -358,6 +358,12 @@ impl<'a> WorkingCopy<'a> {
             .map(|it| display_path(&it))
     }
 
+    /// The folders, at any base, that hold what `pull --abort` or `drop` took out of the files and the
+    /// commits. Unlike a version that met a conflict, that work has gone into nothing that could land.
+    pub fn sole_copies(&self) -> Result<Vec<PathBuf>> {
+        Ok(sole_copy_folders(&self.disk)?.iter().map(|it| display_path(it)).collect())
+    }
+
     pub(super) fn copy_displaced(
         &mut self,
         commit: &str,
@@ -374,9 +380,18 @@ impl<'a> WorkingCopy<'a> {
         self.just_displaced.as_deref().map(display_path)
     }
 
-    /// Marks the working copy as released, unless removing it would lose work. The node cache then
-    /// removes the files. Checking and marking happen under one lock, so no commit can come between.
+    /// Marks the working copy as released, unless removing it would lose work. Checking and
+    /// marking happen under one lock, so no commit can come between. An editor takes no lock, so the
+    /// removal that follows keeps whatever has changed since the check began.
     pub fn release(self) -> Result<()> {
+        self.lock.mark_check_start()?;
+        self.refuse_to_lose_work().inspect_err(|_| self.lock.unmark_check_start())?;
+        self.lock.mark_released()
+    }
+
+    fn refuse_to_lose_work(&self) -> Result<()> {
+        // This slow search comes first, so that an edit during it leaves the working copy whole.
+        let nested = self.refuse_nested_repositories(&self.host.touched()?);
         // A `.gitignore` names what a build can make again. The user's own rules hide notes and
         // secrets too, so the files that only they hide count as work here.
         let (touched, ignores) = (self.host.touched()?, self.ignores().without_global_rules());
@@ -384,7 +399,7 @@ impl<'a> WorkingCopy<'a> {
         if self.state.has_unlanded_commits() || !found.is_empty() && self.has_unlanded_work()? {
             return Err(Error::UnlandedWork(self.disk.root_path().to_owned()));
         }
-        self.refuse_nested_repositories(&touched)?;
+        nested?;
         if !found.edits.is_empty() {
             let paths = found.edits.into_iter().map(|edit| edit.path);
             return Err(Error::GloballyIgnored(paths.collect()));
@@ -393,7 +408,7 @@ impl<'a> WorkingCopy<'a> {
         if !newly_ignored.is_empty() {
             return Err(Error::NewlyIgnored(newly_ignored));
         }
-        self.lock.mark_released()
+        self.sole_copies()?.pop().map_or(Ok(()), |folder| Err(Error::HoldsSoleCopies(folder)))
     }
 
     /// Fails if the folder holds another working copy or a Git repository. This searches the ignored

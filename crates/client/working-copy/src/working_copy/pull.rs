@@ -11,6 +11,7 @@ use trunkline_protocol::{Freshness, Manifest, NewChangeset};
 use super::WorkingCopy;
 use super::landed::LandedCommits;
 use super::plan::FoundFiles;
+use crate::contents::ABORTED;
 use crate::disk::folders_above;
 use crate::error::{Error, Result, UnfinishedPull};
 use crate::files::{FileEdit, FileList};
@@ -169,7 +170,7 @@ impl WorkingCopy<'_> {
         self.state.origin = before.origin;
         let overwritten = overwritten.into_iter().filter_map(|it| Some((it.path, it.new?)));
         for (path, file) in overwritten.chain(amended) {
-            self.copy_displaced("aborted", &path, file)?;
+            self.copy_displaced(ABORTED, &path, file)?;
         }
         (self.state.stack, self.state.force_tracked) = (before.stack, before.force_tracked);
         (self.state.before_pull, self.state.rebase) = (None, None);

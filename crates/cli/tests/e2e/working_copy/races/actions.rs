@@ -137,10 +137,23 @@ pub struct Action {
     disturbance: Option<Disturbance>,
 }
 
+impl Action {
+    /// The line that it adds to its file.
+    pub fn line(&self) -> Option<&String> {
+        match &self.edit {
+            Some(Edit::Append { line, .. } | Edit::Replace { line, .. }) => Some(line),
+            _ => None,
+        }
+    }
+}
+
 /// What the user was told.
 pub struct Outcome {
     pub action: Action,
     pub is_edit_synced: bool,
+    /// Whether the file's path showed the line once it was synced. If not, the editor wrote to a file
+    /// or folder that had left the working copy.
+    pub is_edit_in_place: bool,
     /// `None` if there was no command, or its folder could not be entered.
     pub output: Option<Output>,
     took: Duration,
@@ -290,12 +303,17 @@ impl User<'_> {
     fn perform(&self, action: Action) -> Outcome {
         sleep(action.delay);
         let is_edit_synced = action.edit.as_ref().is_some_and(|edit| self.edit(edit).is_ok());
+        let is_edit_in_place = is_edit_synced
+            && action.line().is_some_and(|line| {
+                let path = self.root.join(&self.project).join(EDITED_FOLDER).join(&action.file);
+                fs::read_to_string(path).is_ok_and(|text| text.contains(line))
+            });
         let started = Instant::now();
         let command = self.command_line(action.verb, &action.file);
         let output = command.and_then(|(line, is_inside)| {
             finish(self.command(&line, is_inside), action.disturbance)
         });
-        Outcome { action, is_edit_synced, output, took: started.elapsed() }
+        Outcome { action, is_edit_synced, is_edit_in_place, output, took: started.elapsed() }
     }
 
     /// The arguments, and whether the command runs inside the working copy.

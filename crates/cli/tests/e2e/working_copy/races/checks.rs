@@ -205,14 +205,20 @@ impl User<'_> {
     }
 
     fn check_all_has_landed(&mut self, outcomes: &[Outcome; 2], drop_count: usize) {
-        // An editor takes no lock, so a file that is saved during the release may be removed.
-        let racing = outcomes.iter().filter_map(|outcome| match &outcome.action.edit {
-            Some(Edit::Append { line, .. } | Edit::Replace { line, .. }) => Some(line),
-            _ => None,
+        // A release that was cut short must not take the rest of the work when it is run again.
+        self.run_alone(Verb::Release);
+        // A line that was saved during the release has landed, unless the release has kept its file.
+        let is_kept = |it: &Outcome, line: &str| {
+            let mut search = self.cluster.command("grep");
+            search.args(["-rqF", "--include=.trunkline-*", "--include", &it.action.file, line]);
+            search.arg(&self.root).output().unwrap().status.success()
+        };
+        let unlanded = outcomes.iter().filter_map(|it| {
+            it.action.line().filter(|line| !it.is_edit_in_place || is_kept(it, line))
         });
-        let racing = Vec::from_iter(racing);
+        let unlanded = Vec::from_iter(unlanded);
         for (_, line, at) in self.expected.all_lines() {
-            if *at == Progress::Committed || *at == Progress::Written && !racing.contains(&line) {
+            if *at == Progress::Committed || *at == Progress::Written && !unlanded.contains(&line) {
                 *at = Progress::Landed;
             }
         }

@@ -92,6 +92,7 @@ impl Drop for User<'_> {
 
 #[test]
 fn random_pairs_of_commands_edits_and_kills_lose_nothing_and_land_nothing_stray() {
+    crate::harness::hide_mounts_from_other_tests();
     let cores = std::thread::available_parallelism().unwrap().get();
     let rounds = std::env::var("TRUNKLINE_ROUNDS")
         .map_or(ROUNDS_PER_CORE * cores.min(32), |it| it.parse().unwrap());

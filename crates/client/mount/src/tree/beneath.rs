@@ -1,0 +1,149 @@
+//! Noticing the changes that programs make to the upper layer directly, from beneath the mount.
+//!
+//! The kernel caches everything for ever, so it must be told of them. It is told of nothing else,
+//! because a notification waits for the operations that are under way in its file or folder.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use fuser::INodeNo;
+use rustix::fs::{FileType, Stat};
+
+use super::attributes::system_time;
+use super::inodes::Backing;
+use super::rebase::StaleName;
+use super::{BaseMove, MergedTree, repo_path};
+use crate::upper::kind_of;
+
+/// The times of files lag behind the system's clock by at most this much.
+const CLOCK_TICK: Duration = Duration::from_millis(10);
+
+/// What an inode of the upper layer looked like when the mount last read or changed it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct UpperStamp {
+    inode: u64,
+    /// The mode, size and mtime of a regular file. Its ctime also changes with its names.
+    file: Option<(u32, i64, SystemTime)>,
+}
+
+impl From<&Stat> for UpperStamp {
+    fn from(stat: &Stat) -> Self {
+        let file = (stat.st_mode, stat.st_size, system_time(stat.st_mtime, stat.st_mtime_nsec));
+        let file = (kind_of(stat) == FileType::RegularFile).then_some(file);
+        UpperStamp { inode: stat.st_ino, file }
+    }
+}
+
+impl MergedTree {
+    /// Makes a change to an inode, which then does not count as one from beneath.
+    pub fn change_inode<T, E>(
+        &mut self,
+        number: INodeNo,
+        change: impl FnOnce(&mut Self) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let stamp = self.inodes.get(number).ok().and_then(|inode| inode.stamp);
+        let is_current = stamp.is_none() || stamp == self.current_stamp(number);
+        let outcome = change(self);
+        if is_current {
+            self.renew_stamp(number);
+        }
+        outcome
+    }
+
+    pub(super) fn renew_stamp(&mut self, number: INodeNo) {
+        let stamp = self.current_stamp(number);
+        self.inodes.get_mut(number).into_iter().for_each(|inode| inode.stamp = stamp);
+    }
+
+    fn current_stamp(&self, number: INodeNo) -> Option<UpperStamp> {
+        let Backing::Upper(_) = self.inodes.get(number).ok()?.backing else { return None };
+        Some((&self.upper_stat(number).ok()??).into())
+    }
+
+    /// Compares the inodes that the kernel knows with the upper layer, and drops those that are wrong.
+    pub fn find_changes_from_beneath(&mut self) -> BaseMove {
+        let since = std::mem::replace(&mut self.compared_at, SystemTime::now()) - CLOCK_TICK;
+        let (mut changed, mut folders) = (BaseMove::default(), vec![INodeNo::ROOT]);
+        while let Some(folder) = folders.pop().filter(|_| !self.is_stopped) {
+            // A folder that cannot be read fails the scan for changes too.
+            let _ = self.compare_folder(folder, since, &mut changed, &mut folders);
+        }
+        changed
+    }
+
+    fn compare_folder(
+        &mut self,
+        folder: INodeNo,
+        since: SystemTime,
+        changed: &mut BaseMove,
+        folders: &mut Vec<INodeNo>,
+    ) -> io::Result<()> {
+        let path = self.inodes.path(folder)?;
+        let mut names = self.inodes.child_names(folder);
+        if self.has_changed_since(&path, since)? {
+            // The kernel may have cached that a new name does not exist.
+            for (name, _) in self.upper.list(&path)? {
+                let is_unknown = self.inodes.child(folder, &name).is_none();
+                if is_unknown && self.has_changed_since(&path.join(&name), since)? {
+                    names.push(name);
+                }
+            }
+        }
+        for name in names {
+            let (inner, old_inode) = (path.join(&name), self.inodes.child(folder, &name));
+            let Some(repo_path) = repo_path(&inner) else { continue };
+            if old_inode.map_or(Ok(false), |it| self.compare_inode(it, inner, changed, folders))? {
+                continue;
+            }
+            self.inodes.unlink(folder, &name);
+            self.inodes.get_mut(folder)?.listing = None;
+            changed.stale_names.insert((folder, name), StaleName { path: repo_path, old_inode });
+            changed.stale_folders.insert(folder);
+        }
+        Ok(())
+    }
+
+    /// Whether the inode still stands for what is at `path`.
+    fn compare_inode(
+        &mut self,
+        number: INodeNo,
+        path: PathBuf,
+        changed: &mut BaseMove,
+        folders: &mut Vec<INodeNo>,
+    ) -> io::Result<bool> {
+        if self.bypassed.contains(&number) {
+            return Ok(true);
+        }
+        let (found, inode) = (self.upper.stat(&path)?, self.inodes.get_mut(number)?);
+        let Some(stat) = found else {
+            return Ok(!inode.has_stub && !matches!(inode.backing, Backing::Upper(_)));
+        };
+        let (kind, stamp) = (kind_of(&stat), UpperStamp::from(&stat));
+        match inode.backing {
+            Backing::BaseFile(file) => return Ok(self.upper.stub(&path, &stat)? == Some(file)),
+            // A folder keeps its inode, since a shell may be in it.
+            Backing::BaseFolder if kind == FileType::Directory => {
+                inode.backing = Backing::Upper(kind);
+            }
+            backing if backing != Backing::Upper(kind) => return Ok(false),
+            _ => {}
+        }
+        match inode.stamp.replace(stamp) {
+            Some(old) if old.inode != stamp.inode => return Ok(false),
+            Some(old) if old != stamp => changed.stale_files.push(number),
+            _ => {}
+        }
+        folders.extend((kind == FileType::Directory).then_some(number));
+        Ok(true)
+    }
+
+    /// A stub does not count, because only the mount makes those.
+    fn has_changed_since(&self, path: &Path, since: SystemTime) -> io::Result<bool> {
+        let Some(stat) = self.upper.stat(path)? else { return Ok(false) };
+        // Some file systems keep only whole seconds.
+        let rounding = Duration::from_secs((stat.st_ctime_nsec == 0).into());
+        let is_new = system_time(stat.st_ctime, stat.st_ctime_nsec) + rounding >= since;
+        Ok(is_new && self.upper.stub(path, &stat)?.is_none())
+    }
+}
