@@ -17,7 +17,9 @@ pub use error::GitError;
 pub use export::{ExportReport, export};
 #[cfg(any(test, feature = "fuzzing"))]
 pub use import::commit::parse_as_everything;
-pub use import::{CopySearch, ImportOptions, ImportReport, LeftOut, import};
+pub use import::{
+    CopySearch, ImportOptions, ImportReport, ImportWarning, LeftOut, OnWarning, import,
+};
 
 /// Receives the progress of an import or an export. Each call replaces the previous one.
 pub type OnProgress<'a> = &'a (dyn Fn(TransferProgress) + Sync);

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde_json::json;
-use trunkline_git::{CopySearch, ImportOptions, ImportReport, LeftOut};
+use trunkline_git::{CopySearch, ImportOptions, ImportReport, ImportWarning, LeftOut};
 use trunkline_model::RepoPath;
 
 use crate::context::Context;
@@ -54,7 +54,8 @@ enum System {
         /// Leave out and list files that Trunkline refuses, instead of stopping at the first
         ///
         /// Trunkline refuses the name `.trunkline`, names that some file system takes for `.git`,
-        /// a symlink named `.gitmodules`, names over 255 bytes and SHA-256 submodule links.
+        /// a `.gitmodules` or `.gitattributes` that `git fsck` refuses, names over 255 bytes,
+        /// symlinks that cannot be created, and SHA-256 submodule links.
         #[arg(long)]
         skip_invalid_files: bool,
     },
@@ -80,8 +81,10 @@ pub async fn run(context: &Context, args: Args) -> Result {
     // This call has the usual short deadline, so a cluster that is down is reported soon.
     client.status().await?;
     let client = client.with_deadline(RETRY_DEADLINE);
-    let report =
-        trunkline_git::import(&client, &options, &progress_bar(&context.ui, "Importing")).await?;
+    let warn = |warning: &ImportWarning| context.ui.note(warning);
+    let bar = progress_bar(&context.ui, "Importing");
+    let report = trunkline_git::import(&client, &options, &bar, &warn).await?;
+    drop(bar);
 
     let ImportReport { head, commits, split_commits, left_out, .. } = &report;
     let LeftOut { merges, merged_commits, branches, tags, is_shallow, files } = left_out;
@@ -91,6 +94,8 @@ pub async fn run(context: &Context, args: Args) -> Result {
     });
     let json = json!({
         "head": head, "commits": commits, "split_commits": split_commits, "left_out": left_out,
+        "garbled_commits": report.garbled_commits,
+        "warnings": Vec::from_iter(report.warnings.iter().map(ToString::to_string)),
     });
     context.ui.result(&json, describe(&report, &options).join("\n"))
 }
@@ -105,10 +110,8 @@ fn describe(report: &ImportReport, options: &ImportOptions) -> Vec<String> {
         let commits = count(split_commits, "very large commit");
         lines.push(format!("Split {commits} over several numbers."));
     }
-    if let Some(commit) = &report.first_malformed_commit {
-        lines.push(format!(
-            "Git finds commit {commit} malformed, so it and all later commits get new Git ids."
-        ));
+    if report.garbled_commits > 1 {
+        lines.push(format!("In all, {} commits are not in UTF-8.", report.garbled_commits));
     }
     let mut omitted = Vec::new();
     if left_out.merges > 0 {

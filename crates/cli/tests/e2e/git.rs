@@ -1,5 +1,7 @@
 //! Import and export, with Git's own answers as the expected results.
 
+use serde_json::json;
+
 use crate::harness::{Cluster, wait_until};
 
 const GIT: &str =
@@ -108,14 +110,17 @@ fn what_cannot_be_imported_is_named() {
         "git tag v1; git checkout -qb side; touch a; save side
          git checkout -q main; git merge -q --no-ff -m merge side",
     );
-    insta::assert_snapshot!(cluster.run("import git source --skip-invalid-files"), @r#"
+    let filters = vec![("[0-9a-f]{40}", "[ID]")];
+    insta::with_settings!({filters => filters}, { insta::assert_snapshot!(cluster.run("import git source --skip-invalid-files"), @r#"
     Imported 2 commits. The head is 2.
     Left out:
       - the second parents of 1 merge, and 1 commit behind them; each merge holds their file changes
       - 1 other branch
       - 1 tag
       - the invalid file ".trunkline/state"
-    "#);
+    [stderr]
+    Commit [ID] and all later commits get new Git ids, because one of its files is left out.
+    "#); });
 }
 
 #[test]
@@ -231,4 +236,66 @@ fn a_killed_import_into_a_folder_is_finished_by_the_next_while_others_land() {
     cluster.run(import).ok();
     assert_eq!(head(), 3 + 2 + 2000);
     assert_folder_has_the_tree_of(&cluster, "sub", "source");
+}
+
+#[test]
+fn an_import_names_the_first_commit_that_gets_a_new_id_even_if_it_fails_later() {
+    let cluster = Cluster::small();
+    let script = r#"touch a; save first; blob=$(git rev-parse :a); plain=$(git rev-parse HEAD^{tree})
+        tree() { (printf '%s\0' "$1"; printf $(echo $2 | sed 's/../\\x&/g')) | git hash-object -w -t tree --literally --stdin; }
+        add() { git branch $1 $(git commit-tree -p HEAD -m $1 $2); git reset -q --soft $1; }
+        add padded $(tree '040000 d' $plain)
+        add shared $(tree '40000 d' $(tree '100664 a' $blob))
+        add empty $(tree '40000 d' $(git mktree </dev/null))
+        add skipped $(tree '100644 .trunkline' $blob)"#;
+    in_source(&cluster, script);
+    let expect_warning = |branch: &str, flags: &str, code: i32, reason: &str| {
+        let id = cluster.shell(&format!("git -C source rev-parse {branch}")).ok();
+        let run = cluster.run(&format!("import git source {flags}"));
+        let warning =
+            format!("{} and all later commits get new Git ids, because {reason}", id.trim());
+        assert!(run.code() == code && run.to_string().contains(&warning), "{warning} in {run}");
+    };
+    assert_eq!(cluster.run("import git source --ref padded~ --json").json()["warnings"], json!([]));
+    expect_warning("padded", "--ref padded", 0, "one of its trees");
+    expect_warning("shared", "--ref shared --json", 0, "one of its trees");
+    // The invalid file comes only after a whole batch has landed.
+    in_source(
+        &cluster,
+        "git reset -q --soft empty; for n in $(seq 256); do git commit -q --allow-empty -m $n; done
+         git branch -f skipped $(git commit-tree -p HEAD -m skipped skipped^{tree})",
+    );
+    expect_warning("empty", "--ref skipped", 1, "it holds an empty folder");
+    expect_warning("skipped", "--ref skipped --skip-invalid-files", 0, "one of its files");
+}
+
+#[test]
+fn an_import_names_the_first_commit_that_is_not_in_utf_8() {
+    let cluster = Cluster::small();
+    let script = r"save é; git config i18n.commitEncoding EUC-JP; save plain; save $'\xc6\xfc'; save $'\xcb\xdc'";
+    in_source(&cluster, script);
+    let id = cluster.shell("git -C source rev-parse HEAD~").ok();
+    let report = cluster.run("import git source --json").json();
+    assert_eq!(report["garbled_commits"], 2);
+    assert!(report["warnings"][0].as_str().unwrap().contains(id.trim()), "{report}");
+}
+
+#[test]
+fn invalid_symlinks_and_git_files_are_skipped_for_as_long_as_they_are_invalid() {
+    let cluster = Cluster::small();
+    let script = r#"
+        put() { git update-index --add --cacheinfo $1,$(printf "$3" | git hash-object -w --stdin),$2; }
+        put 120000 long %05000d; put 120000 empty ''; put 120000 nul 'a\0b'; put 120000 good a
+        put 100644 .gitattributes %03000d; put 100644 .gitmodules/file x; git commit -qm Invalid
+        put 100644 long repaired; put 120000 good ''; git rm -q --cached empty; git commit -qm Changed
+        git rm -q --cached nul good .gitattributes; git commit -qm Deleted"#;
+    in_source(&cluster, script);
+    assert_eq!(cluster.run("import git source").code(), 1);
+    let report = cluster.run("import git source --ref HEAD~ --skip-invalid-files --json").json();
+    let skipped = [".gitattributes", ".gitmodules/file", "empty", "good", "long", "nul"];
+    assert_eq!(report["left_out"]["files"], json!(skipped));
+    cluster.run("import git source").ok();
+    let files =
+        cluster.shell("trunkline checkout all >&2; ls -A all | grep -v trunkline; cat all/long");
+    assert_eq!(files.ok(), "long\nrepaired");
 }

@@ -4,11 +4,13 @@
 //!   to the same ids, so the bytes that these modules accept and produce can never change. That is
 //!   why they rely on no library's parser.
 //! - [`pack`] writes a pack as a stream, and reads a pushed pack within limits.
+//! - [`fsck`] checks the texts of the files that Git itself reads.
 //! - [`packet`] and [`request`] are the framing and the requests of Git's protocol.
 //!
 //! Every parser here takes hostile input. None of them panics or recurses.
 
 pub mod commit;
+pub mod fsck;
 mod id;
 pub mod pack;
 pub mod packet;

@@ -9,7 +9,7 @@ use crate::id::{Domain, encode};
 use crate::{ChangesDigest, ContentId, RepoPath, encode_as};
 
 /// Linux refuses to create a symlink with a longer target, which would break every checkout.
-const SYMLINK_BYTES_MAX: u64 = 4095;
+pub const SYMLINK_BYTES_MAX: u64 = 4095;
 
 /// What kind of file a path is.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

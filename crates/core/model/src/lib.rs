@@ -30,7 +30,7 @@ mod selection;
 mod tree;
 mod view;
 
-pub use change::{Change, Changes, FileEntry, InvalidChanges, Mode};
+pub use change::{Change, Changes, FileEntry, InvalidChanges, Mode, SYMLINK_BYTES_MAX};
 pub use changeset::{Changeset, Extensions, Header, Timestamp};
 pub use content::{
     Chunk, ChunkList, Content, WrongContent, identify_content, pack_content, pack_content_from,
@@ -42,7 +42,7 @@ pub use draft::{
     DraftEventKind, DraftState, DraftVersion, EventNumber, RetryId, Review, Vote,
 };
 pub use draft_overlay::DraftOverlay;
-pub use git_rules::{GIT_COMMIT_ID_BYTES, is_git_commit_id};
+pub use git_rules::{CheckedByGit, GIT_COMMIT_ID_BYTES, is_git_commit_id};
 pub use id::{
     ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, Seq, TreeId, TrunkId,
 };

@@ -50,6 +50,9 @@ pub(crate) const CONTENT_BATCHES_AT_ONCE: usize = 4;
 pub(crate) const LARGE_FILE_MEMORY_BYTES: u64 = 18 << 20;
 /// The smallest, usual and largest size of the pieces in which a large tree is stored.
 pub(crate) const TREE_PIECE_BYTES: [usize; 3] = [2 << 10, 8 << 10, 32 << 10];
+/// The text of a longer commit is stored once for all repositories. For a shorter one, the second
+/// row would cost about as much as it saves.
+pub(crate) const UNSHARED_COMMIT_BYTES_MAX: usize = 512;
 
 /// A fetch request has 50 bytes for each object that it names, so this allows 300,000 objects.
 pub(crate) const FETCH_REQUEST_BYTES_MAX: usize = 16 << 20;
@@ -65,6 +68,9 @@ pub(crate) const PUSH_COMMITS_MAX: usize = 10_000;
 pub(crate) const PUSH_COMPARED_BYTES_MAX: usize = 1 << 30;
 /// How many of the heads that a token fetched are offered as bases for its pushes.
 pub(crate) const FETCHED_HEADS_MAX: usize = 128;
+/// How many drafts of one token may have the same author, date and subject. A push for review reads
+/// them one after another.
+pub(crate) const DRAFTS_PER_IDENTITY_MAX: u32 = 1000;
 /// How many conflicting paths a refusal lists.
 pub(crate) const CONFLICTS_SHOWN_MAX: usize = 100;
 /// Growing memory is charged in steps of this size.

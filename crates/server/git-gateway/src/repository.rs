@@ -19,7 +19,7 @@ use crate::limits::{
     BACKGROUND_CHECK_INTERVAL, BACKGROUND_INTERVAL, DERIVE_BATCH_BYTES, DERIVE_BATCH_LANDS,
     DERIVE_WAIT, TURN_WAIT,
 };
-use crate::store::{Batch, CommitRecord, RepositoryKey, Store};
+use crate::store::{CommitRecord, RepositoryKey, Store};
 use crate::{GitGateway, Payer};
 
 /// The only branch of every repository.
@@ -273,9 +273,7 @@ impl Repository {
                 files_written: files + changes.iter().filter(|it| it.file.is_some()).count() as u64,
                 bytes: new.bytes.into(),
             };
-            let mut batch = Batch::default();
-            batch.put_commit(self.key, &record, new.original_id);
-            self.store.write(batch)?;
+            self.store.put_commit(self.key, &record, new.original_id)?;
             counter!("trunkline_git_commits_derived_total").increment(1);
             tip = Some(record);
         }

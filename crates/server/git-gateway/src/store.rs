@@ -25,17 +25,19 @@ use trunkline_git_format::tree::GitTree;
 use trunkline_model::{ChangesetId, FileEntry, Mode, Seq, Timestamp, TrunkId, codec};
 use trunkline_protocol::{Error, Result};
 
-use crate::limits::{FETCHED_HEADS_MAX, FOLDER_CHECK_INTERVAL, TREE_PIECE_BYTES};
+use crate::limits::{
+    FETCHED_HEADS_MAX, FOLDER_CHECK_INTERVAL, TREE_PIECE_BYTES, UNSHARED_COMMIT_BYTES_MAX,
+};
 
 /// Part of the database folder's name. Raise it to discard databases with another layout.
-const LAYOUT_VERSION: u32 = 1;
+const LAYOUT_VERSION: u32 = 2;
 const TABLE: usize = 0;
 
 /// The first byte of a key, which says what follows and what the row holds.
 #[derive(Clone, Copy)]
 #[repr(u8)]
 enum Row {
-    /// A repository and a position give a [`CommitRecord`].
+    /// A repository and a position give a [`StoredCommit`].
     Commit = b'c',
     /// A commit id and a repository give a position.
     Position = b'i',
@@ -45,7 +47,7 @@ enum Row {
     Tip = b'h',
     /// A tree id gives a [`StoredTree`].
     Tree = b't',
-    /// A hash gives a piece of a large tree.
+    /// A hash gives a piece of a large tree, or the shared text of a long commit.
     Piece = b'p',
     /// A blob id gives a [`FileEntry`].
     Blob = b'b',
@@ -93,6 +95,19 @@ pub(crate) struct CommitRecord {
     pub(crate) bytes: Bytes,
 }
 
+/// A land has a commit in the repository of every folder above its files. Those commits differ only
+/// in their `tree` and `parent` lines. If each held the message, a reader could multiply the
+/// database's size by asking for nested folders.
+#[derive(Encode, Decode)]
+struct StoredCommit {
+    /// Its bytes lack the shared text.
+    #[n(0)]
+    record: CommitRecord,
+    /// The hash of all that follows the `tree` and `parent` lines, if the commit is long.
+    #[n(1)]
+    shared_text: Option<ByteArray<20>>,
+}
+
 /// A large tree is cut where its content says, so that its versions share most of their pieces.
 /// Otherwise each edit in a folder of 100,000 files would store megabytes.
 #[derive(Encode, Decode)]
@@ -130,21 +145,6 @@ pub(crate) struct Batch(HashMap<Vec<u8>, Vec<u8>>);
 impl Batch {
     fn put(&mut self, key: Vec<u8>, value: &impl Encode<()>) {
         self.0.insert(key, codec::encode(value));
-    }
-
-    /// Adds a repository's newest commit.
-    pub(crate) fn put_commit(
-        &mut self,
-        repository: RepositoryKey,
-        commit: &CommitRecord,
-        replaced: Option<GitId>,
-    ) {
-        self.put(Row::Commit.key(&repository, &commit.position.to_be_bytes()), commit);
-        self.put(Row::Position.key(&commit.id.0, &repository), &commit.position);
-        self.put(Row::Tip.key(&repository, b""), &commit.position);
-        if let Some(replaced) = replaced {
-            self.put(Row::Replaced.key(&replaced.0, &repository), &commit.position);
-        }
     }
 
     /// Records the id that a tree has for this file, or that Git cannot hold the file.
@@ -244,9 +244,53 @@ impl Store {
         position.map(|position| self.commit(repository, position)).transpose()
     }
 
+    /// Adds a repository's newest commit.
+    pub(crate) fn put_commit(
+        &self,
+        repository: RepositoryKey,
+        commit: &CommitRecord,
+        replaced: Option<GitId>,
+    ) -> Result<()> {
+        let mut batch = Batch::default();
+        let mut stored = StoredCommit { record: commit.clone(), shared_text: None };
+        if commit.bytes.len() > UNSHARED_COMMIT_BYTES_MAX {
+            let is_own = |line: &&[u8]| line.starts_with(b"tree ") || line.starts_with(b"parent ");
+            let lines = commit.bytes.split_inclusive(|byte| *byte == b'\n');
+            let text =
+                stored.record.bytes.split_off(lines.take_while(is_own).map(<[u8]>::len).sum());
+            stored.shared_text = Some(self.add_piece(&mut batch, &text)?);
+        }
+        batch.put(Row::Commit.key(&repository, &commit.position.to_be_bytes()), &stored);
+        batch.put(Row::Position.key(&commit.id.0, &repository), &commit.position);
+        batch.put(Row::Tip.key(&repository, b""), &commit.position);
+        if let Some(replaced) = replaced {
+            batch.put(Row::Replaced.key(&replaced.0, &repository), &commit.position);
+        }
+        self.write(batch)
+    }
+
+    /// Adds a piece to the batch unless it is stored already, and gives its hash.
+    fn add_piece(&self, batch: &mut Batch, piece: &[u8]) -> Result<ByteArray<20>> {
+        let hash: [u8; 20] = *blake3::hash(piece).as_bytes().first_chunk().expect("it has 32");
+        let key = Row::Piece.key(&hash, b"");
+        if self.get_bytes(&key)?.is_none() {
+            batch.0.insert(key, piece.to_vec());
+        }
+        Ok(hash.into())
+    }
+
+    fn piece(&self, hash: &ByteArray<20>) -> Result<Bytes> {
+        self.required(self.get_bytes(&Row::Piece.key(&**hash, b""))?)
+    }
+
     /// The commit at a position that has been derived.
     pub(crate) fn commit(&self, repository: RepositoryKey, position: u64) -> Result<CommitRecord> {
-        self.required(self.get(&Row::Commit.key(&repository, &position.to_be_bytes()))?)
+        let stored = self.get(&Row::Commit.key(&repository, &position.to_be_bytes()))?;
+        let StoredCommit { mut record, shared_text } = self.required(stored)?;
+        if let Some(hash) = shared_text {
+            record.bytes = [record.bytes, self.piece(&hash)?].concat().into();
+        }
+        Ok(record)
     }
 
     pub(crate) fn position(&self, repository: RepositoryKey, id: GitId) -> Result<Option<u64>> {
@@ -278,12 +322,29 @@ impl Store {
         let Some(StoredTree { pieces, tail }) = self.get(&Row::Tree.key(&id.0, b""))? else {
             return Ok(None);
         };
-        let piece =
-            |hash: &ByteArray<20>| self.required(self.get_bytes(&Row::Piece.key(&**hash, b""))?);
-        let pieces: Result<Vec<_>> = pieces.iter().map(piece).chain([Ok(tail)]).collect();
+        let pieces: Result<Vec<_>> =
+            pieces.iter().map(|hash| self.piece(hash)).chain([Ok(tail)]).collect();
         let tree = Bytes::from(pieces?.concat());
         self.trees.insert(id, tree.clone());
         Ok(Some(tree))
+    }
+
+    /// The bytes of a stored tree in small pieces, each of which is read when it is needed.
+    pub(crate) fn tree_pieces(
+        self: &Arc<Self>,
+        id: GitId,
+    ) -> impl Iterator<Item = Result<Bytes>> + Send + use<> {
+        let [.., piece_bytes_max] = TREE_PIECE_BYTES;
+        let stored = match self.trees.get(&id).filter(|tree| tree.len() <= piece_bytes_max) {
+            Some(tail) => Ok(StoredTree { pieces: Vec::new(), tail }),
+            None => self.get(&Row::Tree.key(&id.0, b"")).and_then(|row| self.required(row)),
+        };
+        let (pieces, last) = match stored {
+            Ok(StoredTree { pieces, tail }) => (pieces, Ok(tail)),
+            Err(error) => (Vec::new(), Err(error)),
+        };
+        let store = self.clone();
+        pieces.into_iter().map(move |hash| store.piece(&hash)).chain([last])
     }
 
     /// A tree that a commit or another tree names. `None` gives the empty tree.
@@ -300,13 +361,7 @@ impl Store {
             FastCDC::new(&tree, min, mean, max).take_while(|it| tree.len() - it.offset > max)
         {
             end = chunk.offset + chunk.length;
-            let piece = &tree[chunk.offset..end];
-            let hash: [u8; 20] = *blake3::hash(piece).as_bytes().first_chunk().expect("it has 32");
-            let key = Row::Piece.key(&hash, b"");
-            if self.get_bytes(&key)?.is_none() {
-                batch.0.insert(key, piece.to_vec());
-            }
-            pieces.push(hash.into());
+            pieces.push(self.add_piece(&mut batch, &tree[chunk.offset..end])?);
         }
         batch.put(Row::Tree.key(&id.0, b""), &StoredTree { pieces, tail: tree.slice(end..) });
         self.write(batch)?;

@@ -4,18 +4,16 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use trunkline_client::Client;
 use trunkline_git_format::commit::COMMIT_BYTES_MAX;
-use trunkline_model::{
-    Change, Changes, FileEntry, LandCost, Mode, ObjectId, RepoPath, pack_content,
-};
+use trunkline_model::{Change, Changes, FileEntry, LandCost, Mode, ObjectId, Seq, pack_content};
 use trunkline_protocol::{Error, LandRequest, NewChangeset, PackedObject};
 
 use super::commit::{ChangedFile, Commit, CommitReader};
 use super::packers::{Packed, Packers};
 use super::repository::GitId;
-use super::resume::ChangeIds;
+use super::resume::{ChangeIds, Position};
 use super::sources::SourceFinders;
 use super::split::{is_within, split};
-use crate::{GitError, ImportReport, OnProgress, TransferProgress};
+use crate::{GitError, ImportReport, ImportWarning, OnProgress, OnWarning, TransferProgress};
 
 /// A batch is read, packed and held in memory as a whole, so its size is bounded.
 const BATCH_COMMITS_MAX: usize = 256;
@@ -41,26 +39,30 @@ pub(super) struct Batcher<'a> {
     finders: SourceFinders,
     packers: Packers,
     split_commits: u64,
-    first_malformed_commit: Option<String>,
+    /// The trunk number at which this run began.
+    start: Seq,
+    warnings: Vec<ImportWarning>,
+    garbled_commits: u64,
     progress: TransferProgress,
     on_progress: OnProgress<'a>,
+    on_warning: OnWarning<'a>,
 }
 
 impl<'a> Batcher<'a> {
     pub(super) fn new(
         client: &'a Client,
         history: &'a [GitId],
-        (ids, commits_landed): (&'a ChangeIds, usize),
+        (ids, start): (&'a ChangeIds, Position),
         reader: CommitReader,
         finders: SourceFinders,
         packers: Packers,
-        on_progress: OnProgress<'a>,
+        (on_progress, on_warning): (OnProgress<'a>, OnWarning<'a>),
     ) -> Self {
-        let commits = (history.len() - commits_landed) as u64;
+        let commits = (history.len() - start.commits) as u64;
         Batcher {
             client,
             history,
-            commits_read: commits_landed,
+            commits_read: start.commits,
             ids,
             pending: VecDeque::new(),
             inline_objects: Vec::new(),
@@ -69,7 +71,10 @@ impl<'a> Batcher<'a> {
             finders,
             packers,
             split_commits: 0,
-            first_malformed_commit: None,
+            start: start.seq,
+            warnings: Vec::new(),
+            garbled_commits: 0,
+            on_warning,
             progress: TransferProgress { commits, ..TransferProgress::default() },
             on_progress,
         }
@@ -89,10 +94,11 @@ impl<'a> Batcher<'a> {
         Ok(Some(LandRequest { stack, objects, ..Default::default() }))
     }
 
-    /// Adds to the report the commits that were split or malformed, and the skipped files.
+    /// Adds to the report the commits that were split or altered, and the skipped files.
     pub(super) fn finish(self, report: &mut ImportReport) {
         report.split_commits = self.split_commits;
-        report.first_malformed_commit = self.first_malformed_commit;
+        report.garbled_commits = self.garbled_commits;
+        report.warnings = self.warnings;
         report.left_out.files = self.reader.into_skipped();
     }
 
@@ -101,15 +107,34 @@ impl<'a> Batcher<'a> {
         let entries = self.pack_contents(&commits).await?;
         self.progress.commits_done += commits.len() as u64;
         (self.on_progress)(self.progress);
-        for commit in commits {
-            if commit.raw.is_none() && self.ids.prefix.is_root() {
-                self.first_malformed_commit.get_or_insert_with(|| commit.id.to_string());
+        for mut commit in commits {
+            self.warn_about(&commit);
+            for path in std::mem::take(&mut commit.possible_deletions) {
+                let Ok(placed) = self.ids.place(path.clone()) else { continue };
+                if self.client.find_file(self.start, &placed).await?.is_some() {
+                    commit.files.push(ChangedFile::deleted(path));
+                }
             }
             let changesets = changesets_of(commit, &entries, self.ids)?;
             self.split_commits += u64::from(changesets.len() > 1);
             self.pending.extend(changesets);
         }
         Ok(())
+    }
+
+    /// Warns before the commit lands, because a later run no longer reads that commit.
+    fn warn_about(&mut self, commit: &Commit) {
+        let id = || commit.id.to_string();
+        // The commits of an import into a folder always get new ids.
+        let reason = commit.new_id_reason.filter(|_| self.ids.prefix.is_root());
+        let new_ids = reason.map(|reason| ImportWarning::NewIds { commit: id(), reason });
+        let is_first_garbled = commit.is_garbled && self.garbled_commits == 0;
+        self.garbled_commits += u64::from(commit.is_garbled);
+        let garbled = is_first_garbled.then(|| ImportWarning::Garbled { commit: id() });
+        for warning in new_ids.into_iter().chain(garbled) {
+            (self.on_warning)(&warning);
+            self.warnings.push(warning);
+        }
     }
 
     fn read_commits(&mut self) -> Result<Vec<Commit>, GitError> {
@@ -197,15 +222,11 @@ fn changesets_of(
     ids: &ChangeIds,
 ) -> Result<Vec<NewChangeset>, GitError> {
     let Commit { id, authorship, message, raw, files, .. } = commit;
-    let place = |path: RepoPath| match ids.prefix.is_root() {
-        true => Ok(path),
-        false => RepoPath::new([ids.prefix.as_bytes(), b"/", path.as_bytes()].concat()),
-    };
     let change = |file: ChangedFile| {
         Ok::<_, Error>(Change {
             file: file.new.map(|(mode, id)| FileEntry { mode, ..entries[&id] }),
-            path: place(file.path)?,
-            copied_from: file.source.map(place).transpose()?,
+            path: ids.place(file.path)?,
+            copied_from: file.source.map(|source| ids.place(source)).transpose()?,
         })
     };
     let changes = files.into_iter().map(change).collect::<Result<_, _>>();

@@ -1,13 +1,15 @@
 //! One Git commit: who wrote it, and which files it changed against its first parent.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::io::{self, Read};
 
 use trunkline_git_format::commit::GitCommit;
+use trunkline_git_format::fsck::{self, CHECKED_FILE_BYTES_MAX};
 use trunkline_git_format::tree::EntryKind;
-use trunkline_model::{Mode, RepoPath, Timestamp, is_git_commit_id};
+use trunkline_model::{Mode, RepoPath, SYMLINK_BYTES_MAX, Timestamp, is_git_commit_id};
 use trunkline_protocol::Authorship;
 
+use super::fidelity::{self, is_folder_record};
 use super::repository::{GitId, ObjectReader, Repository, TreeDiffer};
 use crate::GitError;
 
@@ -19,6 +21,13 @@ pub(super) struct Commit {
     /// The commit's bytes, or `None` if `git fsck --strict` would refuse them.
     pub(super) raw: Option<Vec<u8>>,
     pub(super) files: Vec<ChangedFile>,
+    /// Files that the commit deletes, whose old versions are invalid and came before this run. An
+    /// older version of Trunkline may have landed them.
+    pub(super) possible_deletions: Vec<RepoPath>,
+    /// Why a Git gateway will give this commit a new id. Only the first such commit has a reason.
+    pub(super) new_id_reason: Option<&'static str>,
+    /// Whether the author or the message is not UTF-8, and so lands with other characters.
+    pub(super) is_garbled: bool,
 }
 
 /// A file's mode, and the id of its blob or of its submodule's commit.
@@ -34,18 +43,27 @@ pub(super) struct ChangedFile {
     pub(super) source: Option<RepoPath>,
 }
 
+impl ChangedFile {
+    pub(super) fn deleted(path: RepoPath) -> Self {
+        ChangedFile { path, new: None, is_added: false, source: None }
+    }
+}
+
 pub(super) struct CommitReader {
     objects: ObjectReader,
     differ: TreeDiffer,
     /// The paths of the invalid files so far, or `None` if an invalid file is an error.
     skipped: Option<BTreeSet<String>>,
+    /// Whether all commits so far keep their Git ids.
+    keeps_ids: bool,
 }
 
 impl CommitReader {
     pub(super) fn new(repository: &Repository, skip_invalid_files: bool) -> io::Result<Self> {
         Ok(CommitReader {
             objects: ObjectReader::new(repository)?,
-            differ: TreeDiffer::new(repository, &["--no-renames"])?,
+            differ: TreeDiffer::new(repository, &["--no-renames", "-t"])?,
+            keeps_ids: true,
             skipped: skip_invalid_files.then(BTreeSet::new),
         })
     }
@@ -57,27 +75,47 @@ impl CommitReader {
     /// Reads a commit. Its files have no sources yet.
     pub(super) fn read(&mut self, id: &GitId, parent: Option<&GitId>) -> Result<Commit, GitError> {
         let (authorship, message, raw) = read_metadata(&mut self.objects, id)?;
+        let is_garbled = fidelity::has_other_encoding(&raw);
         let raw = GitCommit::parse_for_land(&raw, &message).is_ok().then_some(raw);
-        let mut files = Vec::new();
-        for record in self.differ.diff(id, parent)? {
+        let (folders, records): (Vec<_>, Vec<_>) =
+            self.differ.diff(id, parent)?.into_iter().partition(is_folder_record);
+        let (mut files, mut possible_deletions, mut skips_a_file) = (Vec::new(), Vec::new(), false);
+        for record in records {
             let [old, new] = parse_versions(&record.summary)?;
-            let check = |version: &Version| check_file(&record.path, version);
-            // An invalid old version never landed, so there is nothing to replace or delete.
-            let old_path = old.as_ref().and_then(|old| check(old).ok());
-            let (path, new) = match (new.as_ref().map(check).transpose(), &mut self.skipped) {
-                (Ok(Some(path)), _) => (Some(path), new),
-                (Ok(None), _) => (old_path.clone(), None),
+            let shown_path = || String::from_utf8_lossy(&record.path).into_owned();
+            let was_skipped = self.skipped.as_ref().is_some_and(|all| all.contains(&shown_path()));
+            let mut check = |version| check_file(&mut self.objects, &record.path, version);
+            let old_verdict = old.as_ref().map(&mut check).transpose()?;
+            let new_verdict = new.as_ref().map(&mut check).transpose()?;
+            let new_path = match (new_verdict.transpose(), &mut self.skipped) {
+                (Ok(path), _) => path,
                 (Err(_), Some(skipped)) => {
-                    skipped.insert(String::from_utf8_lossy(&record.path).into_owned());
-                    (old_path.clone(), None)
+                    skipped.insert(shown_path());
+                    skips_a_file = true;
+                    None
                 }
                 (Err(reason), None) => {
                     return Err(GitError::InvalidFile { commit: id.to_string(), reason });
                 }
             };
-            let is_added = old_path.is_none();
-            files.extend(path.map(|path| ChangedFile { path, new, is_added, source: None }));
+            let is_added = !matches!(old_verdict, Some(Ok(_)));
+            match (old_verdict, new_path) {
+                (_, Some(path)) => files.push(ChangedFile { path, new, is_added, source: None }),
+                (Some(Ok(path)), None) => files.push(ChangedFile::deleted(path)),
+                (Some(Err(_)), None) if !was_skipped => {
+                    possible_deletions.extend(RepoPath::new(&record.path[..]).ok());
+                }
+                // A version that was skipped never landed, so there is nothing to delete.
+                (_, None) => {}
+            }
         }
+        let new_id_reason = match &raw {
+            _ if !self.keeps_ids => None,
+            None => Some("Git finds it malformed"),
+            Some(_) if skips_a_file => Some("one of its files is left out"),
+            Some(raw) => fidelity::why_id_changes(&mut self.objects, (id, raw), parent, &folders)?,
+        };
+        self.keeps_ids &= new_id_reason.is_none();
         Ok(Commit {
             id: id.clone(),
             first_parent: parent.cloned(),
@@ -85,18 +123,55 @@ impl CommitReader {
             message,
             raw,
             files,
+            possible_deletions,
+            new_id_reason,
+            is_garbled,
         })
     }
 }
 
 /// Gives the path if the trunk accepts this version of a file there, and otherwise the reason.
-fn check_file(path: &[u8], (mode, id): &Version) -> Result<RepoPath, String> {
-    let path = RepoPath::new(path).map_err(|cause| cause.to_string())?;
-    path.check_for_git(*mode).map_err(|cause| cause.to_string())?;
-    if *mode == Mode::Gitlink && !is_git_commit_id(id.0.as_bytes()) {
-        return Err(format!("the submodule link {path:?} does not hold a SHA-1 commit id"));
-    }
-    Ok(path)
+fn check_file(
+    objects: &mut ObjectReader,
+    path: &[u8],
+    (mode, id): &Version,
+) -> io::Result<Result<RepoPath, String>> {
+    let check_name = |path: RepoPath| {
+        path.check_for_git(*mode)?;
+        Ok((path.check_for_fsck(*mode)?, path))
+    };
+    let (checked_as, path) = match RepoPath::new(path).and_then(check_name) {
+        Ok(named) => named,
+        Err(cause) => return Ok(Err(cause.to_string())),
+    };
+    let problem = match (mode, checked_as) {
+        (Mode::Gitlink, _) if !is_git_commit_id(id.0.as_bytes()) => {
+            Some(format!("the submodule link {path:?} does not hold a SHA-1 commit id"))
+        }
+        (Mode::Symlink, _) => {
+            let target = read_start(objects, id, SYMLINK_BYTES_MAX + 1)?;
+            let fits = (1..=SYMLINK_BYTES_MAX).contains(&(target.len() as u64));
+            (!fits || target.contains(&0)).then(|| {
+                format!("the symlink {path:?} needs a target of 1 to {SYMLINK_BYTES_MAX} bytes without NUL")
+            })
+        }
+        (_, Some(kind)) => {
+            let text = read_start(objects, id, CHECKED_FILE_BYTES_MAX + 1)?;
+            let reason = fsck::check_text(kind, &text).err();
+            reason.map(|reason| format!("Git would refuse {path:?}, because {reason}"))
+        }
+        _ => None,
+    };
+    Ok(problem.map_or(Ok(path), Err))
+}
+
+/// The first bytes of an object.
+fn read_start(objects: &mut ObjectReader, id: &GitId, bytes_max: u64) -> io::Result<Vec<u8>> {
+    objects.read(id, |object| {
+        let mut start = Vec::new();
+        object.take(bytes_max).read_to_end(&mut start)?;
+        io::copy(object, &mut io::sink()).map(|_| start)
+    })
 }
 
 /// The author, the time, the message and the bytes of a commit.

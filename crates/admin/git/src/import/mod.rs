@@ -2,6 +2,7 @@
 
 mod batch;
 pub(crate) mod commit;
+mod fidelity;
 mod packers;
 mod prefixed;
 mod repository;
@@ -49,14 +50,40 @@ pub struct ImportReport {
     pub commits: u64,
     /// How many of those commits were too large for one land, and took several numbers.
     pub split_commits: u64,
-    /// The first commit of this run that `git fsck --strict` refuses. A Git gateway gives new ids to
-    /// that commit and to all later ones.
-    pub first_malformed_commit: Option<String>,
+    /// How many of those commits have an author or a message that is not UTF-8.
+    pub garbled_commits: u64,
+    /// What this run could not keep as Git has it. Each kind is listed once, for its first commit.
+    pub warnings: Vec<ImportWarning>,
     /// Where the sources of copied files were looked for.
     pub copy_search: CopySearch,
     /// What the repository holds and the trunk does not.
     pub left_out: LeftOut,
 }
+
+/// Something that an import cannot keep as Git has it.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ImportWarning {
+    /// A Git gateway gives new ids to a commit and to all later ones.
+    #[error("Commit {commit} and all later commits get new Git ids, because {reason}.")]
+    NewIds {
+        /// The id in the repository.
+        commit: String,
+        /// What is special about the commit.
+        reason: &'static str,
+    },
+    /// The trunk holds only UTF-8. Converting a commit would change its Git id.
+    #[error(
+        "Commit {commit} is not in UTF-8, so Trunkline shows its author and message with wrong \
+         characters. Git clients get the original text."
+    )]
+    Garbled {
+        /// The id in the repository.
+        commit: String,
+    },
+}
+
+/// Receives each warning before its commit lands, so that an interrupted import has given it too.
+pub type OnWarning<'a> = &'a (dyn Fn(&ImportWarning) + Sync);
 
 /// The parts of a Git repository that an import does not bring onto the trunk.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -83,6 +110,7 @@ pub async fn import(
     client: &Client,
     options: &ImportOptions,
     on_progress: OnProgress<'_>,
+    on_warning: OnWarning<'_>,
 ) -> Result<ImportReport, GitError> {
     let repository = block_in_place(|| Repository::open(&options.path))?;
     let history = block_in_place(|| repository.first_parents(&options.reference))?;
@@ -104,7 +132,8 @@ pub async fn import(
         head,
         commits,
         split_commits: 0,
-        first_malformed_commit: None,
+        garbled_commits: 0,
+        warnings: Vec::new(),
         copy_search,
         left_out,
     };
@@ -115,8 +144,9 @@ pub async fn import(
     let reader = commit::CommitReader::new(&repository, options.skip_invalid_files)?;
     let finders = sources::SourceFinders::new(&repository, copy_search)?;
     let packers = packers::Packers::new(&repository)?;
-    let (mut base, start) = (start.seq, (&ids, start.commits));
-    let mut batcher = Batcher::new(client, &history, start, reader, finders, packers, on_progress);
+    let (mut base, start) = (start.seq, (&ids, start));
+    let listeners = (on_progress, on_warning);
+    let mut batcher = Batcher::new(client, &history, start, reader, finders, packers, listeners);
     let mut next = batcher.next().await?;
     while let Some(request) = next {
         // `try_join` would cancel this land if a later commit turned out to be invalid.

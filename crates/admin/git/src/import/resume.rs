@@ -2,7 +2,7 @@
 
 use futures::{TryStreamExt, future};
 use trunkline_client::Client;
-use trunkline_model::{ChangeId, Header, RepoPath, Seq};
+use trunkline_model::{ChangeId, Header, InvalidPath, RepoPath, Seq};
 use trunkline_protocol::{Authorship, FeedEvent, NewChangeset};
 
 use super::commit::read_metadata;
@@ -32,6 +32,14 @@ impl ChangeIds {
         let hash = blake3::hash(prefix.as_bytes()).to_hex();
         let suffix = if prefix.is_root() { String::new() } else { format!("@{}", &hash[..32]) };
         ChangeIds { prefix, suffix }
+    }
+
+    /// The path on the trunk of a path in the repository.
+    pub(super) fn place(&self, path: RepoPath) -> Result<RepoPath, InvalidPath> {
+        match self.prefix.is_root() {
+            true => Ok(path),
+            false => RepoPath::new([self.prefix.as_bytes(), b"/", path.as_bytes()].concat()),
+        }
     }
 
     /// The change id of the land that completes a commit.

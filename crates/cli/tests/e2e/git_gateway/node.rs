@@ -201,3 +201,46 @@ fn a_clone_from_before_a_restore_is_refused_and_keeps_its_commits() {
     cluster.in_app(advice).ok();
     assert_eq!(cluster.cat("app/work"), "precious\n");
 }
+
+#[test]
+fn nested_folders_do_not_multiply_the_messages_on_the_gateways_disk() {
+    const FOLDERS: usize = 40;
+    let cluster = small_cluster();
+    let message = cluster.shell("head -c 750000 /dev/urandom | base64 -w 0").ok();
+    cluster.land(&message, &[(&format!("{}file", "a/".repeat(FOLDERS)), "text")]);
+    for depth in 1..=FOLDERS {
+        cluster
+            .shell(&format!("git ls-remote $GIT/trunk.git:/{}.git", vec!["a"; depth].join("/")))
+            .ok();
+    }
+    let script = "git clone -q $GIT/trunk.git:/a/a.git; git -C a log --format=%s";
+    assert!(cluster.shell(script).ok().trim() == message);
+    // A file may have room that nothing was written to, so only bytes that are not zero count.
+    cluster.stop("git-1", Signal::TERM);
+    let written =
+        cluster.shell(r"find cluster/git-1/data -type f -exec cat {} + | tr -d '\0' | wc -c");
+    assert!(written.ok().trim().parse::<usize>().unwrap() < 10 * message.len(), "{written}");
+}
+
+/// A fetch that is not read holds its current part, so no part may be as large as a whole tree.
+#[test]
+fn a_large_tree_is_sent_in_small_parts() {
+    let cluster = small_cluster();
+    let names = cluster.shell("head -c 3000000 /dev/urandom | basenc --base64url -w 240").ok();
+    let write = |name| serde_json::json!({"path": format!("big/{name}"), "text": ""});
+    cluster.land_changes("Many files", names.lines().map(write).collect());
+    let script = r#"git clone -q --bare $GIT/trunk.git:/big.git; tip=$(git -C big.git rev-parse main)
+        printf '0012command=fetch\n00010032want %s\n0009done\n0000' $tip > request
+        curl -sf --raw --http1.1 --data-binary @request -H 'Git-Protocol: version=2' \
+            -H 'Content-Type: application/x-git-upload-pack-request' \
+            $GIT/trunk.git:/big.git/git-upload-pack"#;
+    let response = cluster.shell(script);
+    let (mut rest, mut sizes) = (&response.output.stdout[..], Vec::new());
+    while let Some(end) = rest.iter().position(|byte| *byte == b'\r') {
+        let size = usize::from_str_radix(str::from_utf8(&rest[..end]).unwrap(), 16).unwrap();
+        sizes.push(size);
+        rest = &rest[end + size + 4..];
+    }
+    assert!(sizes.iter().sum::<usize>() > 2 << 20, "{sizes:?}");
+    assert!(sizes.iter().all(|size| *size < 1 << 20), "{sizes:?}");
+}

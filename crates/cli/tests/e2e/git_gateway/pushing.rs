@@ -95,9 +95,9 @@ fn a_push_fills_a_folder_whose_path_was_a_file() {
     assert_eq!(cluster.cat("app/b"), "2\n");
 }
 
-/// A folder's repository would never show such a commit. A rebase would keep it, and land it again.
+/// A rebase would keep such a commit, and land it again.
 #[test]
-fn a_commit_that_changes_nothing_lands_only_through_the_whole_trunk() {
+fn a_commit_that_changes_nothing_is_refused() {
     let cluster = small_cluster();
     cluster.clone_app();
     let push = "git commit -q --allow-empty -m Empty; save a 2; git push";
@@ -105,8 +105,21 @@ fn a_commit_that_changes_nothing_lands_only_through_the_whole_trunk() {
     assert_eq!(cluster.head_seq(), 1);
     cluster.in_app("git rebase -q -f --no-keep-empty; git push").ok();
     cluster.shell("rm -rf app; git clone -q $GIT/trunk.git app").ok();
-    cluster.in_app(push).ok();
-    assert_eq!(cluster.head_seq(), 4);
+    expect_refusal(cluster.in_app(push), "git rebase -f --no-keep-empty");
+    assert_eq!(cluster.head_seq(), 2);
+}
+
+#[test]
+fn a_forced_push_is_told_that_the_commits_which_it_drops_stay() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let ordinary = cluster.in_app("save a 1; git push -q; save secret 1; git push 2>&1").ok();
+    assert!(!ordinary.contains("forced"), "{ordinary}");
+    for script in ["git reset -q --hard HEAD~1", "save b 2"] {
+        let forced = cluster.in_app(&format!("{script}; git push --force 2>&1")).ok();
+        assert!(forced.contains("They stay, even if this push was forced"), "{forced}");
+    }
+    assert_eq!(cluster.cat("app/secret"), "1\n");
 }
 
 #[test]
@@ -255,4 +268,23 @@ fn hostile_and_truncated_packs_land_nothing() {
     expect((commit, Vec::new()), "is not a commit of this repository");
     assert_eq!(cluster.head_seq(), 1);
     assert!(post_push(&cluster, commit, &pack).contains("ok refs/heads/main"));
+}
+
+/// Replacing the bytes that are not UTF-8 triples each message.
+#[test]
+fn a_push_ends_at_the_first_commit_whose_message_exceeds_the_limit_of_a_land() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let mut parent = cluster.in_app("git rev-parse HEAD").ok().trim().to_owned();
+    let (mut objects, mut commits) = (Objects::default(), Vec::new());
+    for number in 0..140 {
+        let blob = objects.add(GitKind::Blob, number.to_string());
+        let tree = objects.tree(&[("100644 x", blob)]);
+        let people = "author A <a> 1 +0000\ncommitter A <a> 1 +0000";
+        let headers = format!("tree {tree}\nparent {parent}\n{people}\n\n");
+        commits.push(objects.add(GitKind::Commit, [headers.as_bytes(), &[0xff; 130_000]].concat()));
+        parent = commits[number].to_string();
+    }
+    let report = post_push(&cluster, commits[139], &objects.pack());
+    assert!(report.contains(&format!("commit {}: the land's paths", commits[129])), "{report}");
 }

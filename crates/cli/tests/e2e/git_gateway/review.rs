@@ -72,3 +72,59 @@ fn a_push_for_review_saves_drafts_that_keep_their_ids_and_land_once_approved() {
     );
     assert_eq!(pulled.ok(), "## main...origin/main\n2\n4\n");
 }
+
+#[test]
+fn a_push_replaces_a_colleagues_version_only_if_it_names_that_version() {
+    let cluster = cluster_with_policy();
+    let [(id, _)] = &push_for_review(&cluster, "save a 1")[..] else { panic!() };
+    cluster.land("Meanwhile", &[("other/c", "later\n")]);
+    assert!(post(&cluster, id, "rebase", json!({}))["error"].is_null());
+    let amend = |text| format!("echo {text} > a; git commit -qa --amend --no-edit");
+    assert_eq!(push_for_review(&cluster, &amend(2))[0].0, *id);
+
+    let changes = json!([{"path": "app/a", "text": "2\n"}, {"path": "app/fix", "text": "fix"}]);
+    let body = json!({"base": 2, "message": "Fixed", "changes": changes}).to_string();
+    let saved =
+        cluster.curl("cache-1", &format!("/v1/draft/{id}"), &["-X", "PUT", "--json", &body]);
+    let theirs = saved.json()["version"].as_str().unwrap().to_owned();
+    let push =
+        |flags: &str| cluster.in_app(&format!("git push {flags} origin HEAD:refs/for/main 2>&1"));
+    cluster.in_app(&amend(3)).ok();
+    for flags in ["", "-o replace=d1"] {
+        expect_refusal(push(flags), &format!("admin has saved version {theirs}"));
+    }
+    let replaced = push(&format!("-o replace={theirs}")).ok();
+    assert!(replaced.contains(&format!("It replaces version {theirs}")), "{replaced}");
+}
+
+const SAME_COMMIT: &str = "export GIT_AUTHOR_DATE='1700000000 +0000'
+    update() { echo $2 > $1; git add -A; git commit -qm Update ${3:-}; }";
+
+#[test]
+fn commits_with_one_subject_and_date_and_no_common_file_get_their_own_drafts() {
+    let cluster = cluster_with_policy();
+    let push = |script: &str| push_for_review(&cluster, &format!("{SAME_COMMIT}; {script}"));
+    let first = push("git checkout -qb one origin/main; update a 1");
+    let second = push("git checkout -qb two origin/main; update b 1");
+    assert_ne!(first[0].0, second[0].0);
+    assert_eq!(push("update b 2 --amend")[0].0, second[0].0);
+    assert_eq!(push("git checkout -q one; update a 2 --amend")[0].0, first[0].0);
+}
+
+#[test]
+fn a_commit_is_not_taken_for_a_draft_that_landed_before_its_base() {
+    let cluster = cluster_with_policy();
+    let push = |script: &str| push_for_review(&cluster, &format!("{SAME_COMMIT}; {script}"));
+    let stack = push("update a 1; update a 2");
+    post(&cluster, &stack[0].0, "review", json!({"version": stack[0].1, "vote": "approve"}));
+    cluster.run(&format!("submit {}", stack[0].1)).ok();
+    let upper = push("git pull -q --rebase; update a 3 --amend");
+    assert_eq!(Vec::from_iter(upper.iter().map(|(id, _)| id)), [&stack[1].0]);
+}
+
+#[test]
+fn a_draft_may_not_hold_a_file_that_git_fsck_refuses() {
+    let cluster = cluster_with_policy();
+    let push = "save .gitattributes $(printf %03000d 1); git push origin HEAD:refs/for/main";
+    expect_refusal(cluster.in_app(push), "line 1 has over 2047 bytes");
+}

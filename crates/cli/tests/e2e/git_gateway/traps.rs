@@ -136,3 +136,26 @@ fn requests_queue_instead_of_being_refused() {
     cluster.shell(pushes).ok();
     assert_eq!(cluster.head_seq(), 13);
 }
+
+#[test]
+fn a_fetch_that_git_would_ignore_for_want_of_an_imported_merge_fails() {
+    let cluster = small_cluster();
+    let merge = "git init -q -b main app; cd app; touch a; git add -A; git commit -qm One
+        git clone -q --mirror . ../before; git checkout -qb side; touch b; git add -A
+        git commit -qm Two; git checkout -q main; git merge -q --no-ff --no-edit side
+        trunkline import git .";
+    cluster.shell(merge).ok();
+    cluster.land("Later", &[("c", "new")]);
+    for version in [0, 2] {
+        let fetch = |before: &str, flags: &str| {
+            cluster.shell(&format!(
+                "rm -rf mirror; cp -r before mirror; cd mirror; {before}
+                 git -c protocol.version={version} fetch -q {flags} $GIT/trunk.git +main:main
+                 git log -1 --format=%s main"
+            ))
+        };
+        expect_refusal(fetch("true", ""), "lacks the imported merge");
+        assert_eq!(fetch("true", "--depth 1").ok(), "Later\n");
+        assert_eq!(fetch("git fetch -q", "").ok(), "Later\n");
+    }
+}

@@ -254,3 +254,16 @@ fn a_backup_through_an_old_cache_does_not_leave_out_the_drafts() {
     assert!(refusal.code() == 1 && refusal.to_string().contains("name the replicas"), "{refusal}");
     cluster.shell(&format!("{at_replica}; trunkline backup safe")).ok();
 }
+
+#[test]
+fn an_import_deletes_a_file_that_an_old_version_landed_and_that_is_refused_now() {
+    let Some(old) = Version::oldest() else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1");
+    let script = "export GIT_{AUTHOR,COMMITTER}_{NAME,EMAIL}=ada; git init -q source; cd source
+        printf %03000d 1 > .gitattributes; git add -A; git commit -qm Add; trunkline import git .
+        git rm -q .gitattributes; git commit -qm Delete";
+    old.shell(&cluster, script);
+    cluster.run("import git source").ok();
+    cluster.run("cat .gitattributes --at 1").ok();
+    assert_ne!(cluster.run("cat .gitattributes --at 2").code(), 0);
+}

@@ -142,13 +142,25 @@ fn answer(
     let selection =
         CommitSelection::new(repository, &wants.commits, &haves, shallows, request.deepen)?;
 
-    let mut opening = Vec::new();
+    // Unless it clones, Git ignores a ref behind a boundary that it did not ask for, and exits 0.
+    let would_be_ignored =
+        request.deepen.is_none() && !selection.new_shallows.is_empty() && !common.is_empty();
+    // A later round may still name a commit after that boundary.
+    let is_ready = !common.is_empty() && !would_be_ignored;
+    let (mut opening, round) = (Vec::new(), Round { common: &common, is_ready });
     let sends_pack = match request.version_0 {
-        Some(client) => negotiate_in_version_0(&mut opening, request, client, &common, &selection),
-        None => negotiate_in_version_2(&mut opening, request, &common, &selection),
+        Some(client) => negotiate_in_version_0(&mut opening, request, client, round, &selection),
+        None => negotiate_in_version_2(&mut opening, request, round, &selection),
     };
     if !sends_pack {
         return Ok(Answer { opening, pack: None });
+    }
+    if would_be_ignored {
+        return Err(Error::invalid(format!(
+            "this repository lacks the imported merge {}, and the trunk has only that merge's first \
+             parent; fetch that commit from the repository that was imported, or fetch with --depth",
+            selection.new_shallows.last().expect("the list is not empty")
+        )));
     }
     if request.wants.is_empty() {
         return Err(Error::invalid("the fetch names no object that it wants"));
@@ -169,6 +181,15 @@ fn answer(
     Ok(Answer { opening, pack: Some(pack) })
 }
 
+/// What one round of the negotiation has found.
+#[derive(Clone, Copy)]
+struct Round<'a> {
+    /// The client's commits that the repository has.
+    common: &'a [GitId],
+    /// Whether the client need not name any more commits.
+    is_ready: bool,
+}
+
 /// Writes all that comes before the pack, and tells whether the pack follows.
 ///
 /// History is a line, and clients name their newest commits first. So the first common commit is
@@ -176,7 +197,7 @@ fn answer(
 fn negotiate_in_version_2(
     out: &mut Vec<u8>,
     request: &Fetch,
-    common: &[GitId],
+    Round { common, is_ready }: Round<'_>,
     selection: &CommitSelection,
 ) -> bool {
     if !request.is_done && (request.waits_for_done || !request.haves.is_empty()) {
@@ -185,7 +206,7 @@ fn negotiate_in_version_2(
         if common.is_empty() {
             put_line(out, "NAK");
         }
-        if common.is_empty() || request.waits_for_done {
+        if !is_ready || request.waits_for_done {
             out.extend(FLUSH);
             return false;
         }
@@ -205,7 +226,7 @@ fn negotiate_in_version_0(
     out: &mut Vec<u8>,
     request: &Fetch,
     client: Version0,
-    common: &[GitId],
+    Round { common, is_ready }: Round<'_>,
     selection: &CommitSelection,
 ) -> bool {
     if request.deepen.is_some() {
@@ -222,7 +243,9 @@ fn negotiate_in_version_0(
         None => put_line(out, "NAK"),
         Some(id) if request.is_done || !client.has_multi_ack => put_line(out, format!("ACK {id}")),
         Some(id) => {
-            put_line(out, format!("ACK {id} ready"));
+            if is_ready {
+                put_line(out, format!("ACK {id} ready"));
+            }
             put_line(out, "NAK");
         }
     }

@@ -53,7 +53,8 @@ impl Wants {
 pub(super) struct PackList {
     /// Positions, newest first.
     pub(super) commits: Vec<u64>,
-    pub(super) trees: Vec<GitId>,
+    /// Each with its size.
+    pub(super) trees: Vec<(GitId, u64)>,
     pub(super) blobs: Vec<FileEntry>,
 }
 
@@ -172,8 +173,9 @@ impl Walk<'_> {
             self.seen.insert(new, level);
             let new_tree = self.store.tree(Some(new))?;
             if earlier_level.is_none() {
-                self.list.trees.push(new);
-                self.count(new_tree.bytes().len() as u64)?;
+                let size_bytes = new_tree.bytes().len() as u64;
+                self.list.trees.push((new, size_bytes));
+                self.count(size_bytes)?;
             }
             if level == self.filter.depth_limit {
                 continue;

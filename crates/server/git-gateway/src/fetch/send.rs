@@ -6,9 +6,9 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use metrics::counter;
 use tokio::sync::mpsc;
-use trunkline_git_format::GitKind;
 use trunkline_git_format::pack::PackWriter;
 use trunkline_git_format::packet::{Band, FLUSH, put_band};
+use trunkline_git_format::{GitId, GitKind};
 use trunkline_model::FileEntry;
 use trunkline_protocol::{Error, Result, Stream};
 
@@ -38,6 +38,32 @@ pub(super) fn pack(
     stream::select(stream::poll_fn(move |task| received.poll_recv(task)), work).boxed()
 }
 
+/// Some bytes of an object.
+struct Piece {
+    /// The object's kind and size, if this is its first piece.
+    begins: Option<(GitKind, u64)>,
+    data: Bytes,
+}
+
+/// Reads commits and trees as they are needed. A tree can have a hundred megabytes, and a client
+/// can stop reading at any time, so no large tree is held as a whole. The iterator blocks.
+fn stored_pieces(
+    repository: Arc<Repository>,
+    commits: Vec<u64>,
+    trees: Vec<(GitId, u64)>,
+) -> impl Iterator<Item = Result<Piece>> + Send {
+    let store = repository.store.clone();
+    let commits = commits.into_iter().map(move |position| {
+        let data = repository.commit(position)?.bytes;
+        Ok(Piece { begins: Some((GitKind::Commit, data.len() as u64)), data })
+    });
+    let trees = trees.into_iter().flat_map(move |(id, size_bytes)| {
+        let mut begins = Some((GitKind::Tree, size_bytes));
+        store.tree_pieces(id).map(move |data| Ok(Piece { begins: begins.take(), data: data? }))
+    });
+    commits.chain(trees)
+}
+
 struct PackSender {
     payer: Payer,
     parts: mpsc::Sender<Result<Bytes>>,
@@ -51,26 +77,23 @@ impl PackSender {
         let mut writer = PackWriter::new(list.len() as u32);
         let PackList { commits, trees, blobs } = list;
 
-        let store = repository.store.clone();
-        let commits =
-            commits.into_iter().map(move |at| Ok((GitKind::Commit, repository.commit(at)?.bytes)));
-        let trees = trees
-            .into_iter()
-            .map(move |id| Ok((GitKind::Tree, store.required(store.find_tree(id)?)?)));
-        let mut stored = commits.chain(trees);
-        while stored.size_hint().0 > 0 {
+        let mut stored = stored_pieces(repository, commits, trees).peekable();
+        let mut has_more = true;
+        while has_more {
             let add_some = move |writer: &mut PackWriter| {
                 let mut bytes = 0;
                 while bytes < CONTENT_BATCH_BYTES / 4
-                    && let Some((kind, object)) =
-                        stored.next().transpose().map_err(|it: Error| it)?
+                    && let Some(Piece { begins, data }) = stored.next().transpose()?
                 {
-                    bytes += object.len() as u64;
-                    writer.add(kind, &object);
+                    bytes += data.len() as u64;
+                    begins
+                        .into_iter()
+                        .for_each(|(kind, size_bytes)| writer.begin(kind, size_bytes));
+                    writer.add_piece(&data);
                 }
-                Ok(stored)
+                Ok((stored.peek().is_some(), stored))
             };
-            (writer, stored) = self.send_part(writer, add_some).await?;
+            (writer, (has_more, stored)) = self.send_part(writer, add_some).await?;
         }
 
         let _memory = self.payer.reserve_for_reading(&blobs).await?;

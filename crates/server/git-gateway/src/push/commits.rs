@@ -19,7 +19,7 @@ use trunkline_protocol::{Error, NewChangeset, Result};
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
 };
-use crate::repository::{Repository, RepositoryName};
+use crate::repository::Repository;
 use crate::store::CommitRecord;
 
 /// The commits of a push that the repository does not have.
@@ -36,9 +36,11 @@ pub(super) struct PushedCommit {
     pub(super) id: GitId,
     /// What stays the same when the commit is amended or rebased.
     pub(super) identity: Vec<u8>,
+    /// Whether the identity is a change id. Any other identity can be equal by chance.
+    pub(super) has_change_id: bool,
     pub(super) changes: Changes,
     raw: Bytes,
-    message: String,
+    pub(super) message: String,
 }
 
 impl PushedCommit {
@@ -53,11 +55,16 @@ impl PushedCommit {
     }
 }
 
-/// Jujutsu's change id, or else Gerrit's, or else the author, the author's date and the subject.
-fn identity(commit: &GitCommit<'_>, message: &str) -> Vec<u8> {
+/// Jujutsu's change id, or else Gerrit's.
+fn change_id<'a>(commit: &'a GitCommit<'_>, message: &'a str) -> Option<&'a [u8]> {
     let trailer = message.lines().rev().find_map(|line| line.strip_prefix("Change-Id: "));
+    commit.header(b"change-id").or(trailer.map(str::as_bytes))
+}
+
+/// The change id, or else the author, the author's date and the subject.
+fn identity(commit: &GitCommit<'_>, message: &str) -> Vec<u8> {
     let subject = message.lines().next().unwrap_or_default();
-    match commit.header(b"change-id").or(trailer.map(str::as_bytes)) {
+    match change_id(commit, message) {
         Some(id) => id.to_vec(),
         None => [commit.author_line(), subject.as_bytes()].concat(),
     }
@@ -112,15 +119,19 @@ pub(super) fn read(
         let in_commit = |error: Error| Error { message: format!("commit {id}: {error}"), ..error };
         let changes = changes.map_err(in_commit)?;
         // A rebase keeps an empty commit that it does not find upstream, so it would land again.
-        if changes.is_empty() && repository.name != RepositoryName::Trunk {
+        if changes.is_empty() {
             return Err(Error::invalid(format!(
-                "commit {id} changes no file, so this folder's history cannot hold it; drop it with \
+                "commit {id} changes no file, so a later rebase and push would land it again; drop it with \
                  `git rebase -f --no-keep-empty`"
             )));
         }
         let message = commit.message().into_owned();
+        // The message is copied several times on its way into the request, and so is the commit.
+        let cost = LandCost { rows: 0, list_bytes: (message.len() + raw.len()) as u64 };
+        reader.charge(cost, cost.memory_bytes()).map_err(in_commit)?;
         commits.push(PushedCommit {
             id,
+            has_change_id: change_id(&commit, &message).is_some(),
             identity: identity(&commit, &message),
             raw: raw.clone(),
             message,
@@ -253,9 +264,13 @@ impl ChangeReader<'_> {
 
     fn count(&mut self, path: &RepoPath) -> Result<()> {
         let cost = LandCost { rows: 1, list_bytes: path.as_bytes().len() as u64 };
+        self.charge(cost, cost.memory_bytes() / 2)
+    }
+
+    fn charge(&mut self, cost: LandCost, memory_bytes: u64) -> Result<()> {
         self.cost = self.cost + cost;
         self.cost.check().map_err(|cause| Error::too_large(cause.to_string()))?;
-        self.memory.add(cost.memory_bytes() as usize / 2)
+        self.memory.add(memory_bytes as usize)
     }
 
     fn tree(&mut self, id: Option<GitId>) -> Result<GitTree> {

@@ -25,9 +25,9 @@ fn is_about_a_landed_id(error: &Error) -> bool {
     matches!(error.code, ErrorCode::ChangeIdReused | ErrorCode::Invalid) && error.seq.is_some()
 }
 
-fn describe(seq: Seq) -> String {
-    format!("Landed as {seq}.\n")
-}
+/// Git does not tell a server that a push is forced, so every push from an older commit gets this.
+const LATER_COMMITS_STAY: &str = "The trunk has later commits than the one that you built on. \
+    They stay, even if this push was forced.\nRun `git pull --rebase` to get them.\n";
 
 /// A push whose pack has been read.
 pub(super) struct PushInProgress<'a> {
@@ -41,8 +41,18 @@ pub(super) struct PushInProgress<'a> {
 impl PushInProgress<'_> {
     /// Lands the chain with the pusher's token, and gives the text for the user.
     pub(super) async fn land(&self) -> Result<String> {
-        if self.chain.commits.is_empty() {
-            return self.without_new_commits().await;
+        let base = self.chain.base.as_ref().map(|base| base.id);
+        let is_on_tip = self.repository.tip().map(|tip| tip.id) == base;
+        let note = if is_on_tip { "" } else { LATER_COMMITS_STAY };
+        let describe = |seq| format!("Landed as {seq}.\n{note}");
+        if let Some(base) = base.filter(|_| self.chain.commits.is_empty()) {
+            // The pushed commit is on the trunk already. Unless it is the newest commit or the
+            // pusher's own, the push asks to take later commits back.
+            return match self.find(base).await? {
+                Some(land) => Ok(describe(land.seq)),
+                None if is_on_tip => Ok("There is nothing new to land.\n".into()),
+                None => Err(forced_push()),
+            };
         }
         self.check_related().await?;
         // A client that pushes again without pulling sends its landed commits again, because they
@@ -137,19 +147,6 @@ impl PushInProgress<'_> {
             landed.push(land);
         }
         Ok(landed)
-    }
-
-    /// The pushed commit is on the trunk already. Unless it is the newest commit or the pusher's own,
-    /// the push asks to take later commits back.
-    async fn without_new_commits(&self) -> Result<String> {
-        let base = self.chain.base.as_ref().expect("a chain has a base or a commit");
-        if self.find(base.id).await?.is_some() {
-            return Ok(describe(base.seq));
-        }
-        match self.repository.tip().is_some_and(|tip| tip.id == base.id) {
-            true => Ok("There is nothing new to land.\n".into()),
-            false => Err(forced_push()),
-        }
     }
 
     /// Lands the commits that follow those which have landed, and gives the last number.

@@ -15,7 +15,7 @@ use metrics::counter;
 use trunkline_git_format::GitId;
 use trunkline_git_format::packet::{Band, FLUSH, put_band, put_line};
 use trunkline_git_format::request::{Push, RefUpdate};
-use trunkline_model::RepoPath;
+use trunkline_model::{RepoPath, VersionNumber};
 use trunkline_protocol::{Caller, Error, ErrorCode, Result, Role};
 
 use self::land::PushInProgress;
@@ -81,6 +81,7 @@ impl GitGateway {
         let outcome = async {
             let update = check_request(&push)?.clone();
             let is_for_review = is_for_review(&update);
+            let replaceable = replaceable_versions(&push.options, is_for_review)?;
             let repository = self.open_current(payer, name).await?;
             let (budget, pack, pushed_to) =
                 (payer.budget.clone(), push.pack.clone(), repository.clone());
@@ -93,7 +94,7 @@ impl GitGateway {
                 caller,
                 chain,
             };
-            if is_for_review { push.save_drafts().await } else { push.land().await }
+            if is_for_review { push.save_drafts(&replaceable).await } else { push.land().await }
         };
         let outcome = outcome.await;
         let verdict = match outcome.as_ref().map_err(|error| error.code) {
@@ -128,10 +129,17 @@ fn check_request(push: &Push) -> Result<&RefUpdate> {
     if update.new == GitId::ZERO {
         return Err(Error::invalid("the trunk cannot be deleted, and no other ref is kept"));
     }
-    match push.options.first() {
-        Some(option) => Err(Error::invalid(format!("there is no push option {option:.40?}"))),
-        None => Ok(update),
-    }
+    Ok(update)
+}
+
+/// Reads the push options. `replace=d7` lets a push for review replace that version of a colleague.
+fn replaceable_versions(options: &[String], is_for_review: bool) -> Result<Vec<VersionNumber>> {
+    let parse = |option: &String| {
+        let version = option.strip_prefix("replace=").filter(|_| is_for_review);
+        let unknown = || Error::invalid(format!("there is no push option {option:.40?}"));
+        version.and_then(|version| version.parse().ok()).ok_or_else(unknown)
+    };
+    options.iter().map(parse).collect()
 }
 
 /// `outcome` holds the text for the user.

@@ -104,6 +104,41 @@ async fn what_git_cannot_check_out_is_refused() {
 }
 
 #[tokio::test]
+async fn what_git_fsck_refuses_cannot_land() {
+    let cluster = Cluster::start(1).await;
+    let client = &cluster.client;
+    let (module, line) = ("[submodule \"x\"]\nurl = -oProxyCommand=evil\n", "x".repeat(3000));
+    let long_text = "*.c text\n".repeat(300_000);
+    let files = [
+        (".gitmodules/file", ""),
+        ("a/.gitattributes/file", ""),
+        (".git\u{ffff}", ""),
+        ("a/.gitmodules", module),
+        ("GITMOD~1", module),
+        (".gitattributes", &line),
+        (".gitattributes", &format!("{long_text}{line}")),
+    ];
+    for (name, text) in files {
+        let land = request("bad", 0, &[(name, text)]);
+        assert_eq!(verdict(client, land).await, Err(Invalid), "{name}");
+    }
+    let (file, objects) = pack_content(b"", Mode::File);
+    let write = Change::write(RepoPath::new(&b".git\xff/config"[..]).unwrap(), file);
+    assert_eq!(verdict(client, land_of("bad", 0, vec![write], objects)).await, Err(Invalid));
+    let link = one_file(".gitattributes", &"a".repeat(40), Mode::Gitlink);
+    assert_eq!(verdict(client, link).await, Err(Invalid));
+
+    // A text is checked under its new name even if it has landed under another.
+    let mut good = request("good", 0, &[(".gitattributes", &*long_text), ("harmless", module)]);
+    client.upload(std::mem::take(&mut good.objects)).await.unwrap();
+    assert_eq!(verdict(client, good).await, Ok(1));
+    let copied =
+        LandRequest { objects: Vec::new(), ..request("bad", 1, &[(".gitmodules", module)]) };
+    let refusal = client.land(copied).await.unwrap_err();
+    assert!(refusal.message.contains("Git would refuse"), "{refusal}");
+}
+
+#[tokio::test]
 async fn messages_authors_and_times_must_fit_in_a_git_commit() {
     let cluster = Cluster::start(1).await;
     let (client, land) = (&cluster.client, one_file("a", "", Mode::File));
@@ -363,6 +398,6 @@ async fn an_import_does_not_take_a_squatted_change_id_for_its_commit() {
         copy_search: None,
         skip_invalid_files: false,
     };
-    let outcome = trunkline_git::import(&cluster.client, &options, &|_| {}).await;
+    let outcome = trunkline_git::import(&cluster.client, &options, &|_| {}, &|_| {}).await;
     assert!(matches!(outcome, Err(GitError::Diverged { agreed: Seq(0), .. })), "{outcome:?}");
 }

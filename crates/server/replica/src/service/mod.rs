@@ -5,6 +5,7 @@ mod check_batches;
 mod contents;
 mod drafts;
 mod feed;
+mod git_files;
 mod history;
 mod land;
 mod objects;

@@ -26,7 +26,7 @@ use trunkline_repo::RequestContext;
 use trunkline_state::{DraftRecord, PolicyEdit, Proposal, find_change};
 
 use super::validate::{validate_conditions, validate_stack};
-use super::{Replica, disk_error, objects};
+use super::{Replica, disk_error, git_files, objects};
 use crate::state::LiveState;
 
 /// A land of up to this many files is judged in less time than a hop to another thread takes.
@@ -122,6 +122,15 @@ impl PolicyGate {
                 // The land may be a retry from before the cluster knew of policies.
                 Err(_) if Box::pin(gate.has_landed_id(replica, &context.budget)).await? => {}
                 Err(error) => return Err(error),
+            }
+        }
+        if git_files::is_needed(&request.stack) {
+            let check = git_files::check(replica, context, &request.stack, &request.objects);
+            // The land may be a retry from before the cluster made these checks.
+            if let Err(error) = Box::pin(check).await
+                && !Box::pin(gate.has_landed_id(replica, &context.budget)).await?
+            {
+                return Err(error);
             }
         }
         if !request.unchanged.is_empty() {

@@ -23,7 +23,7 @@ use super::{
 };
 use crate::service::policy_gate::{read_edits, touched_file};
 use crate::service::validate::validate_stack;
-use crate::service::{Replica, disk_error, staging, views};
+use crate::service::{Replica, disk_error, git_files, staging, views};
 use crate::state::{LiveState, proposal_error, refusal_error};
 
 /// How many checks one save asks CI to run. A submit asks for any others.
@@ -101,6 +101,9 @@ pub(super) async fn save(
         below = &changeset.changes;
     }
     read_edits(replica, context, &stack, &objects).await?;
+    if git_files::is_needed(&stack) {
+        git_files::check(replica, context, &stack, &objects).await?;
+    }
     let week = staging::stage(replica, context, &stack, objects).await?;
 
     let (mut parent, mut numbers) = (beneath.top, Vec::new());
