@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use console::style;
 use serde_json::{Value, json};
 use time::OffsetDateTime;
-use trunkline_model::{Revision, Seq, Timestamp, VersionNumber};
+use trunkline_model::{Revision, Seq, Timestamp, VersionNumber, is_deceptive};
 use trunkline_protocol::Summary;
 
 /// A number with its noun.
@@ -16,13 +16,13 @@ pub fn count(number: impl ToString, noun: &str) -> String {
     format!("{number} {noun}{}", if number == "1" { "" } else { "s" })
 }
 
-/// Escapes control characters, so that text from the repository cannot command a terminal.
+/// Escapes control characters and those that reorder or hide text, so that text from the repository can
+/// neither command a terminal nor mislead its reader.
 pub fn harmless(text: &str) -> Cow<'_, str> {
-    let is_harmful = |c: char| c.is_control() && c != '\t';
-    if !text.contains(is_harmful) {
+    if !text.contains(is_deceptive) {
         return text.into();
     }
-    let escape = |c: char| if is_harmful(c) { c.escape_default().to_string() } else { c.into() };
+    let escape = |c: char| if is_deceptive(c) { c.escape_default().to_string() } else { c.into() };
     text.chars().map(escape).collect::<String>().into()
 }
 

@@ -211,9 +211,27 @@ fn a_cache_whose_own_token_is_revoked_does_not_blame_its_callers() {
     assert_eq!(cluster.post("cache-1", "/v1/land", &land).status, 200);
     cluster.run("token revoke cache:cache-1").ok();
     assert_eq!(cluster.get("cache-1", "/v1/head?fresh=true").status, 503);
-    // This question travels under the caller's own token, so it gets its true answer.
-    assert_eq!(cluster.get("cache-1", "/v1/change/unknown").status, 404);
+    wait_until("the cache stops serving", || cluster.get("cache-1", "/healthz").status == 503);
+    assert_eq!(cluster.get("cache-1", "/v1/change/unknown").status, 503);
     assert_eq!(cluster.post("cache-1", "/v1/land", &land).status, 503);
+}
+
+#[test]
+fn a_node_whose_own_token_is_revoked_serves_no_reader_that_is_revoked_later() {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --git-gateways 1");
+    let reader = create_token(&cluster, "--name leaver --role read");
+    let revoke = |name: &str| {
+        cluster.run(&format!("token revoke {name} --url {}", cluster.node("replica-1").url)).ok()
+    };
+    let tokens = cluster.manifest().nodes.into_iter().rev().filter(|node| node.role != "replica");
+    for node in tokens {
+        wait_until("the node serves", || read_status(&cluster, &node.name, &reader) == 200);
+        revoke(&format!("{}:{}", node.role, node.name));
+        wait_until("the node stops serving", || read_status(&cluster, &node.name, &reader) == 503);
+        assert_eq!(cluster.get(&node.name, "/healthz").status, 503);
+    }
+    revoke("leaver");
+    assert_eq!(read_status(&cluster, "cache-1", &reader), 503);
 }
 
 #[test]

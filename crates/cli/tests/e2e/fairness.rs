@@ -171,6 +171,17 @@ fn a_flood_of_watches_stays_in_its_share_and_starves_nobody() {
     assert!(let_in <= 32_769 && peak_mib < 1024, "{let_in} watches, {peak_mib} MiB");
 }
 
+/// Forwarded all at once, the watches would use up the streams of a connection to the replica.
+#[test]
+fn a_flood_of_watches_of_drafts_takes_only_its_share_of_the_polls_of_a_cache() {
+    let cluster = Cluster::small();
+    let series = r#"trunkline_admission_used{workload="watch",resource="open requests"}"#;
+    flood(&cluster, "/v1/drafts/watch?from=1", 4000, || {
+        let polls = (0..20).map(|_| cluster.metric("replica-1", series)).max().unwrap();
+        assert!(polls < 3000, "{polls} polls wait at the replica");
+    });
+}
+
 #[test]
 fn a_token_that_floods_a_cache_with_lands_does_not_stop_prefetching_for_others() {
     let cluster = Cluster::with("--replicas 1 --caches 1");

@@ -111,7 +111,9 @@ fn a_diff_compares_drafts_and_pages_long_texts() {
     assert_eq!(first_page["changes"].as_array().unwrap().len(), 3);
     let changes = all_pages(&cluster, "cache-1", "/v1/diff/0/2", "changes");
     assert!(
-        changes.len() == 5 && bytes_of(&changes[4], "patch").ends_with(b"Large files differ\n")
+        changes.len() == 5
+            && bytes_of(&changes[4], "patch")
+                .ends_with(b"\nBinary files /dev/null and b/e differ\n")
     );
 
     cluster
@@ -138,4 +140,43 @@ fn a_recursive_listing_has_every_file_once() {
             cluster.run(&format!("ls -R :/{folder} --at 3 --json")).json()["entries"]
         );
     }
+}
+
+#[test]
+fn git_refuses_a_patch_that_lacks_the_lines_of_a_large_or_binary_file() {
+    let (cluster, large) = (Cluster::small(), "a line\n".repeat(400_000));
+    cluster.land("Start", &[("large", &large), ("binary", "\0one")]);
+    cluster.shell("trunkline checkout copy --at 1; git -C copy init -q").ok();
+    let longer = format!("{large}more\n");
+    for (path, text) in [("new", &*large), ("large", &longer), ("binary", "\0two")] {
+        let seq = cluster.land("Change", &[(path, text)]);
+        let changes =
+            all_pages(&cluster, "cache-1", &format!("/v1/diff/{}/{seq}", seq - 1), "changes");
+        // Beside a text file's patch, Git skips whatever it does not understand.
+        let text_patch = b"diff --git a/t b/t\nnew file mode 100644\n--- /dev/null\n+++ b/t\n@@ -0,0 +1 @@\n+t\n";
+        cluster.write("patch", [&bytes_of(&changes[0], "patch")[..], text_patch].concat());
+        let said = cluster.shell("cd copy; git apply --check ../patch 2>&1 || true").ok();
+        assert!(said.contains("cannot apply binary patch"), "{path}: {said}");
+    }
+}
+
+#[test]
+fn the_log_of_a_new_folder_follows_another_folder_only_if_that_is_gone() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("src/main", "1"), ("src/util", "2")]);
+    cluster.land("Edit", &[("src/main", "3")]);
+    let script = "trunkline checkout work; cd work
+        mkdir lib; mv src/util lib; trunkline land -m Split; mv src app; trunkline land -m Rename";
+    cluster.shell(script).ok();
+    for (folder, expected) in [("lib", &[3][..]), ("lib/util", &[3, 1]), ("app", &[4, 3, 2, 1])] {
+        let lands = all_pages(&cluster, "cache-1", &format!("/v1/log/4/{folder}"), "lands");
+        assert_eq!(Vec::from_iter(lands.iter().map(|it| it["seq"].as_u64().unwrap())), expected);
+    }
+}
+
+#[test]
+fn the_command_spells_out_characters_that_reorder_text() {
+    let cluster = Cluster::small();
+    cluster.land("Limit \u{202e}100\u{200f} - 1", &[]);
+    assert!(cluster.run("show 1").ok().contains(r"Limit \u{202e}100\u{200f} - 1"));
 }

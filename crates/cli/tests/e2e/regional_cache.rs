@@ -317,6 +317,18 @@ fn a_new_checkpoint_is_derived_in_the_cache_and_not_fetched() {
 }
 
 #[test]
+fn a_checkpoint_with_very_many_new_folders_is_fetched_and_not_derived() {
+    let cluster = cold("--replicas 1 --caches 1");
+    let checkpoints = |how| cluster.metric("cache-1", &format!("{CHECKPOINTS}{{how=\"{how}\"}}"));
+    wait_until("it has the first tree", || checkpoints("fetched") == 1);
+    // The folders have equal contents, so that the tree has few distinct nodes to fetch.
+    let paths = Vec::from_iter((0..FILES).map(|n| format!("deep/{n}{}", "/d".repeat(100))));
+    cluster.land("Deep", &Vec::from_iter(paths.iter().map(|path| (&**path, "deep"))));
+    wait_until("it has the second", || checkpoints("fetched") + checkpoints("derived") > 1);
+    assert_eq!(checkpoints("derived"), 0);
+}
+
+#[test]
 fn a_cache_that_restarts_without_a_quorum_gives_no_head_that_it_cannot_vouch_for() {
     let cluster = Cluster::with("--replicas 3 --caches 1");
     let head = cluster.land_numbered(0..10);

@@ -14,6 +14,7 @@ use trunkline_protocol::{
 };
 
 use crate::Client;
+use crate::node::ConnectionKind;
 
 impl Client {
     /// Saves a stack of drafts, and gives the newest version of each, in the order of the stack.
@@ -88,7 +89,7 @@ impl Client {
     /// The next events from `from` on, after a wait of up to a second. Without `from`, the answer
     /// comes at once and only tells the number of the next event.
     pub async fn draft_events(&self, from: Option<EventNumber>) -> Result<DraftEvents> {
-        self.with_quorum().call(DraftEventsCall(from)).await
+        self.with_quorum().call_on(ConnectionKind::LongPoll, DraftEventsCall(from)).await
     }
 
     /// Every event of every draft from `from` on, with none missed or repeated, across the failures

@@ -60,6 +60,8 @@ pub(crate) enum ConnectionKind {
     Bulk,
     /// A feed can carry long file lists, and must not wait behind objects.
     Feed,
+    /// For calls that wait at the node. Thousands of them would use up the streams of a connection.
+    LongPoll,
     /// For a large request that writes. It gets a short answer, so downloads never wait behind it.
     Upload,
 }

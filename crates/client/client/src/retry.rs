@@ -108,8 +108,15 @@ impl Client {
 
     /// For calls whose reply can be megabytes long, and would delay the lands behind it.
     pub(crate) async fn call_in_bulk<C: Call<Reply: Wire>>(&self, call: C) -> Result<C::Reply> {
-        self.call_encoded(&EncodedCall::new(&call, RequestId::current())?.on(ConnectionKind::Bulk))
-            .await
+        self.call_on(ConnectionKind::Bulk, call).await
+    }
+
+    pub(crate) async fn call_on<C: Call<Reply: Wire>>(
+        &self,
+        kind: ConnectionKind,
+        call: C,
+    ) -> Result<C::Reply> {
+        self.call_encoded(&EncodedCall::new(&call, RequestId::current())?.on(kind)).await
     }
 
     async fn call_encoded<Reply: Wire>(&self, encoded: &EncodedCall) -> Result<Reply> {

@@ -70,4 +70,14 @@ mod tests {
         assert!(lands[1].is_none());
         assert_eq!([drafts_admitted("ada"), drafts_admitted("bob")], [0, 16]);
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn open_drafts_of_one_caller_leave_room_for_the_drafts_of_others_while_lands_queue() {
+        let node = Admission::new(&Limits { land_requests: 1, ..Limits::default() });
+        let admit = |caller: &str, workload| node.admit(&caller.into(), workload, false).ok();
+        let _slow_saves = [(); 20].map(|()| admit("slow", Workload::Draft).unwrap());
+        let lands = [admit("flood", Workload::Land), admit("flood", Workload::Land)];
+        assert!(lands[1].is_none() && admit("slow", Workload::Draft).is_none());
+        assert!(admit("ada", Workload::Draft).is_some());
+    }
 }

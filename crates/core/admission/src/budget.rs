@@ -21,6 +21,8 @@ const LATE_REFUSAL_WEIGHT: usize = 8;
 const LATE_REFUSAL_CHARGE: Duration = Duration::from_secs(1);
 /// Long enough for the log to apply the largest land.
 const ABANDONED_WRITE_CHARGE: Duration = Duration::from_secs(5);
+/// A fetch begins once one such part of the share fits, which it does beside 60 busy callers.
+const FETCH_PARTS_MAX: usize = 64;
 /// What any open request takes: its task, its stream and its handler's state. It counts only towards
 /// the caller's total, because each pool limits its requests by their number.
 const OPEN_REQUEST_BYTES: usize = 8 << 10;
@@ -84,6 +86,11 @@ impl Budget {
     /// For a node's own background work, which bounds itself. Nothing is refused or cancelled.
     pub fn unlimited() -> Self {
         Budget(None)
+    }
+
+    /// Who is charged. An unlimited budget has the empty name.
+    pub fn caller(&self) -> &CallerName {
+        self.pool(Resource::Requests).1
     }
 
     /// Whose pools the request is charged to. An unlimited budget has none.
@@ -205,10 +212,13 @@ impl Budget {
     }
 
     /// Waits for the right to fetch up to `objects` objects from upstream. The permit's amount says
-    /// how many. It is at most half of the caller's share, so that two requests can overlap.
+    /// how many. It is at most half of the caller's share, so that two requests can overlap. It is
+    /// less while other callers are busy, because a wait for a large amount might then never end.
     pub fn fetches(&self, objects: usize) -> Acquire {
-        let half_share = self.pool(Resource::Fetches).0.share().div_ceil(2);
-        self.acquire(Resource::Fetches, objects.min(half_share))
+        let (pool, caller) = self.pool(Resource::Fetches);
+        let [least, most] =
+            [FETCH_PARTS_MAX, 2].map(|parts| objects.min(pool.share().div_ceil(parts)));
+        pool.acquire_within(caller, least..=most)
     }
 
     /// Counts bytes that are stored before any land has been accepted for them.
@@ -316,6 +326,17 @@ mod tests {
 
     fn admit(node: &Arc<Admission>, caller: &str, workload: Workload) -> Budget {
         node.admit(&caller.into(), workload, caller == "root").unwrap()
+    }
+
+    #[test]
+    fn a_large_fetch_begins_although_other_callers_hold_their_shares() {
+        let node = Admission::new(&Limits::default());
+        let pool = node.pool(Workload::Read, Resource::Fetches);
+        let _busy = ["a", "b"].map(|caller| {
+            Vec::from_iter(std::iter::from_fn(|| pool.try_acquire(&caller.into(), 1)))
+        });
+        let fetch = admit(&node, "ada", Workload::Read).fetches(100_000);
+        assert_eq!(futures::FutureExt::now_or_never(fetch).map(|it| it.amount()), Some(4096));
     }
 
     #[tokio::test(start_paused = true)]

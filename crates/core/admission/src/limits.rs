@@ -10,7 +10,7 @@ const SMALL_LAND_BYTES_MAX: u64 = 256 << 10;
 /// Requests without a token are limited by their connections, so this only has to be large enough.
 const ANONYMOUS_REQUESTS: usize = 1024;
 
-/// How many requests about drafts a node keeps open, from all callers together, while lands queue.
+/// How many requests about drafts one caller may have open while another caller's lands queue.
 pub(crate) const DRAFTS_WHILE_LANDS_QUEUE: usize = 16;
 
 /// A kind of request. Each has its own pools.

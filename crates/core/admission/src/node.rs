@@ -82,12 +82,13 @@ impl Admission {
         }
     }
 
-    /// Drafts give way while lands are queueing. A few still get in, because under a policy a draft
-    /// is the only way to land, and one caller's flood must not stop everyone else's work.
-    fn must_drafts_yield(&self, caller: &str) -> bool {
+    /// Drafts give way while lands are queueing. A few of each caller's still get in, because under a
+    /// policy a draft is the only way to land, and one caller must not stop everyone else's work.
+    fn must_drafts_yield(&self, caller: &CallerName) -> bool {
+        let open = self.pool(Workload::Draft, Resource::Requests);
         self.land_queues.is_any_queueing()
             && (self.land_queues.is_queueing_for(caller)
-                || self.used(Workload::Draft, Resource::Requests) >= DRAFTS_WHILE_LANDS_QUEUE)
+                || open.held_by(caller) >= DRAFTS_WHILE_LANDS_QUEUE)
     }
 
     /// Tells this node's background work when to yield.

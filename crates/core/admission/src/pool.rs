@@ -8,6 +8,7 @@
 //! When something is released, the waiting caller that holds the least is served first.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
@@ -47,7 +48,9 @@ struct Usage {
 }
 
 struct Waiter {
+    /// The least that the waiter takes, and the most that it wants.
     amount: usize,
+    amount_max: usize,
     sender: oneshot::Sender<Permit>,
 }
 
@@ -68,6 +71,13 @@ impl Usage {
             *free -= amount;
         }
         is_granted
+    }
+
+    /// Takes as much within `amounts` as the caller may have, and returns how much that is.
+    fn take_within(&mut self, amounts: RangeInclusive<usize>, free: &mut usize) -> Option<usize> {
+        let allowed = (*free + 1).saturating_sub(self.held) / 2;
+        let amount = allowed.clamp(*amounts.start(), *amounts.end());
+        self.take(amount, free).then_some(amount)
     }
 }
 
@@ -104,8 +114,8 @@ impl State {
         let caller = caller.clone();
         let waiter = self.update(&caller, |usage, free| {
             let (_, waiter) = usage.waiters.pop_first().expect("a queued caller has a waiter");
-            assert!(usage.take(waiter.amount, free), "the amount was found to fit");
-            waiter
+            let amount = usage.take_within(waiter.amount..=waiter.amount_max, free);
+            Waiter { amount: amount.expect("the least amount was found to fit"), ..waiter }
         });
         Some((caller, waiter))
     }
@@ -152,19 +162,32 @@ impl FairPool {
 
     /// Waits until the caller may have `amount`. An amount above the share is never granted.
     pub fn acquire(self: &Arc<Self>, caller: &CallerName, amount: usize) -> Acquire {
+        self.acquire_within(caller, amount..=amount)
+    }
+
+    /// Waits until the caller may have the least of `amounts`, and then takes as much as it may have.
+    ///
+    /// Small amounts can pass a large one for as long as other callers are busy. So work that can be
+    /// split should wait in this way.
+    pub fn acquire_within(
+        self: &Arc<Self>,
+        caller: &CallerName,
+        amounts: RangeInclusive<usize>,
+    ) -> Acquire {
+        let (amount, amount_max) = (*amounts.start(), *amounts.end());
         let mut state = lock(&self.state);
         let ticket = state.next_ticket;
         state.next_ticket += 1;
-        let receiver = state.update(caller, |usage, free| {
-            (!usage.take(amount, free)).then(|| {
+        let taken = state.update(caller, |usage, free| {
+            usage.take_within(amounts, free).ok_or_else(|| {
                 let (sender, receiver) = oneshot::channel();
-                usage.waiters.insert(ticket, Waiter { amount, sender });
+                usage.waiters.insert(ticket, Waiter { amount, amount_max, sender });
                 receiver
             })
         });
-        Acquire(match receiver {
-            None => Progress::Granted(Some(self.permit(caller.clone(), amount))),
-            Some(receiver) => {
+        Acquire(match taken {
+            Ok(amount) => Progress::Granted(Some(self.permit(caller.clone(), amount))),
+            Err(receiver) => {
                 Progress::Queued { pool: self.clone(), caller: caller.clone(), ticket, receiver }
             }
         })
@@ -182,7 +205,7 @@ impl FairPool {
             std::iter::from_fn(|| state.grant_next()).collect()
         };
         // A waiter that has just left drops its permit, which takes the lock again.
-        for (caller, Waiter { amount, sender }) in granted {
+        for (caller, Waiter { amount, sender, .. }) in granted {
             drop(sender.send(self.permit(caller, amount)));
         }
     }

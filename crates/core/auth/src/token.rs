@@ -9,6 +9,7 @@ use std::time::SystemTime;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use minicbor::{Decode, Encode};
+use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use trunkline_model::{Timestamp, TrunkId, codec};
 use trunkline_protocol::{Caller, Error, Grant, Issuer, Result, Revocations, VersionRange};
@@ -17,7 +18,11 @@ use crate::{PublicKey, SigningKey};
 
 const PREFIX: &str = "tl1.";
 /// A token for each of 23,000 writers, with room to spare.
-const REMEMBERED_MAX: usize = 65_536;
+const REMEMBERED_USUAL: usize = 65_536;
+/// A token takes under 1 KiB, or up to 300 KiB if it has thousands of paths.
+const REMEMBERED_BYTES_MAX: u64 = 64 << 20;
+/// What a path takes beside its bytes: its place in the list, and its allocation.
+const PATH_OVERHEAD_BYTES: usize = 64;
 
 /// The header is the length of the trunk id, the trunk id, and this padding. Clients from before
 /// protocol version 4 read the padding as an empty grant. They then reach a server, which tells them
@@ -143,6 +148,13 @@ pub struct VerifiedToken {
 }
 
 impl VerifiedToken {
+    /// About how much memory it takes.
+    pub fn memory_bytes(&self) -> usize {
+        // The names and paths are in the token's text, and once more in decoded form.
+        let Caller { grant, token, .. } = &self.caller;
+        size_of::<Self>() + 2 * token.len() + PATH_OVERHEAD_BYTES * grant.paths.len()
+    }
+
     /// Fails if the token has been revoked.
     pub fn check_revocation(&self, revocations: &Revocations) -> Result<()> {
         if revocations.voids_caller(&self.caller) {
@@ -164,13 +176,23 @@ impl VerifiedToken {
 /// Checks tokens, and remembers good ones so that a request costs no signature check.
 pub struct TokenVerifier {
     key: PublicKey,
-    remembered: Cache<String, Arc<VerifiedToken>>,
+    remembered: Cache<String, Arc<VerifiedToken>, TokenWeight>,
+}
+
+#[derive(Clone)]
+struct TokenWeight;
+
+impl Weighter<String, Arc<VerifiedToken>> for TokenWeight {
+    fn weight(&self, text: &String, token: &Arc<VerifiedToken>) -> u64 {
+        (text.len() + token.memory_bytes()) as u64
+    }
 }
 
 impl TokenVerifier {
     /// A verifier for the tokens that the matching signing key has signed.
     pub fn new(key: PublicKey) -> Self {
-        TokenVerifier { key, remembered: Cache::new(REMEMBERED_MAX) }
+        let remembered = Cache::with_weighter(REMEMBERED_USUAL, REMEMBERED_BYTES_MAX, TokenWeight);
+        TokenVerifier { key, remembered }
     }
 
     /// Checks the signature, the trunk and the expiry, but not whether the token was revoked.
@@ -204,6 +226,22 @@ mod tests {
     use trunkline_protocol::{ErrorCode, Role};
 
     use super::*;
+
+    #[test]
+    fn tokens_with_many_paths_are_remembered_only_up_to_a_size() {
+        const PATHS: usize = 4096;
+        let key = SigningKey::generate(TrunkId([7; 16]));
+        let paths = vec!["t".parse().unwrap(); PATHS];
+        let grant = Grant { name: "ada".into(), role: Role::Land, paths, acts_for: None };
+        let (verifier, fitting) = (
+            TokenVerifier::new(key.public()),
+            REMEMBERED_BYTES_MAX as usize / PATHS / PATH_OVERHEAD_BYTES,
+        );
+        for serial in 0..fitting as u64 + 10 {
+            verifier.verify(&key.sign(&grant, serial, 3600)).unwrap();
+        }
+        assert!(verifier.remembered.len() <= fitting);
+    }
 
     #[test]
     fn a_newer_token_is_honoured_unless_it_needs_a_newer_node() {

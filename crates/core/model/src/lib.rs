@@ -18,6 +18,7 @@ mod changeset;
 pub mod codec;
 mod content;
 mod cost;
+mod deceptive;
 mod draft;
 mod draft_overlay;
 mod git_rules;
@@ -37,6 +38,7 @@ pub use content::{
     pack_content_with,
 };
 pub use cost::{LandCost, LandTooLarge};
+pub use deceptive::is_deceptive;
 pub use draft::{
     Actor, ChangeSinceReview, CheckReport, CheckResult, Comment, DraftChange, DraftEvent,
     DraftEventKind, DraftState, DraftVersion, EventNumber, RetryId, Review, Vote,

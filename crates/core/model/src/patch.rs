@@ -50,16 +50,13 @@ impl FilePatch<'_> {
         let mut patch = self.header();
         match texts {
             _ if self.has_same_content() => {}
-            None => patch.extend(b"Large files differ\n"),
+            None => patch.extend(self.without_lines()),
             Some(texts) if texts.iter().any(|text| text.contains(&0)) => {
-                patch.extend(b"Binary files differ\n");
+                patch.extend(self.without_lines());
             }
             Some([old, new]) if old == new => {}
             Some([old, new]) => {
-                let sides =
-                    [("--- ", "a/", self.from, self.old), ("+++ ", "b/", self.to, self.new)];
-                for (mark, prefix, path, file) in sides {
-                    let name = file.map_or(b"/dev/null".to_vec(), |_| quoted(prefix, path));
+                for (mark, name) in ["--- ", "+++ "].into_iter().zip(self.names()) {
                     // Without the tab, `patch` takes a space for the name's end.
                     let end: &[u8] = if name.contains(&b' ') { b"\t\n" } else { b"\n" };
                     patch.extend([mark.as_bytes(), &name, end].concat());
@@ -68,6 +65,19 @@ impl FilePatch<'_> {
             }
         }
         Ok(patch)
+    }
+
+    /// Git's words for a file that is binary or too large to compare. Git refuses to apply such a patch.
+    /// With other words, or without the `index` line, it would skip the file and report success.
+    fn without_lines(&self) -> Vec<u8> {
+        let [old, new] = self.names();
+        [b"index 0000000..0000000\nBinary files ", &old[..], b" and ", &new, b" differ\n"].concat()
+    }
+
+    fn names(&self) -> [Vec<u8>; 2] {
+        [("a/", self.from, self.old), ("b/", self.to, self.new)].map(|(prefix, path, file)| {
+            file.map_or(b"/dev/null".to_vec(), |_| quoted(prefix, path))
+        })
     }
 
     fn has_same_content(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::TryStreamExt;
 use parking_lot::RwLock;
@@ -24,6 +25,8 @@ pub(crate) struct TrunkFollower {
     /// The newest land that the feed has delivered. It starts at a confirmed head.
     head: watch::Sender<Seq>,
     revocations: RwLock<Option<Arc<Revocations>>>,
+    /// Set while this gateway's own token is refused, so that it hears of no revocation.
+    is_refused: AtomicBool,
     /// Why the feed does not flow, in words for an operator.
     problem: RwLock<Option<String>>,
 }
@@ -42,6 +45,7 @@ impl TrunkFollower {
             recent: RwLock::default(),
             head: watch::Sender::default(),
             revocations: RwLock::default(),
+            is_refused: AtomicBool::new(false),
             problem: RwLock::new(Some("it is starting".into())),
         }
     }
@@ -51,7 +55,7 @@ impl TrunkFollower {
     }
 
     pub(crate) fn revocations(&self) -> Option<Arc<Revocations>> {
-        self.revocations.read().clone()
+        self.revocations.read().clone().filter(|_| !self.is_refused.load(Ordering::Acquire))
     }
 
     pub(crate) fn problem(&self) -> Option<String> {
@@ -105,6 +109,7 @@ impl TrunkFollower {
             } else if last_code.replace(error.code) != Some(error.code) {
                 tracing::warn!(%error, "cannot follow the trunk; retrying");
             }
+            self.is_refused.fetch_or(error.code == ErrorCode::Unauthenticated, Ordering::Release);
             *self.problem.write() = Some(error.message);
             sleep(if error.code.is_retryable() { RETRY_PAUSE } else { 20 * RETRY_PAUSE }).await;
         }
@@ -134,6 +139,7 @@ impl TrunkFollower {
                 FeedEvent::Revocations(received) => {
                     let mut known = self.revocations.write();
                     *known = Some(Arc::new(received.merged_with(known.as_deref())));
+                    self.is_refused.store(false, Ordering::Release);
                     *self.problem.write() = None;
                 }
                 // The feed's source may only lag, or the replicas may have lost lands.

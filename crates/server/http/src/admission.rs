@@ -45,6 +45,8 @@ const WORK_BYTES_PER_S_MIN: usize = 128 << 10;
 const HEADER_OVERHEAD_BYTES: usize = 128;
 /// A smaller response is covered by the limit on open requests. So a verdict is never refused.
 const UNCHARGED_RESPONSE_BYTES_MAX: u64 = 1024;
+/// A request keeps its decoded token alive. A small one is covered by the limit on open requests.
+const UNCHARGED_TOKEN_BYTES_MAX: usize = 8 << 10;
 /// Enough for the longest comment, with every byte percent-encoded.
 const FORM_BYTES_MAX: usize = 256 << 10;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(3);
@@ -165,7 +167,8 @@ async fn receive(
     let headers =
         headers.map(|(name, value)| HEADER_OVERHEAD_BYTES + name.as_str().len() + value.len());
     let url_bytes = head.uri.path_and_query().map_or(0, |url| url.as_str().len());
-    let head_bytes = url_bytes + headers.sum::<usize>();
+    let token_bytes = context.token.memory_bytes().saturating_sub(UNCHARGED_TOKEN_BYTES_MAX);
+    let head_bytes = url_bytes + headers.sum::<usize>() + token_bytes;
     let body = read_body(body, &context.budget, head_bytes, policy.body_bytes_max).await?;
     Ok((context, body))
 }

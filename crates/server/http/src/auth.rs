@@ -57,8 +57,7 @@ impl App {
         }
         let token = token?;
         if !policy.while_recovering {
-            let starting = || Error::unavailable("this node is still starting; try again");
-            token.check_revocation(&*self.service.revocations().ok_or_else(starting)?)?;
+            token.check_revocation(&*self.service.known_revocations()?)?;
         }
         if token.caller.grant.role < policy.role {
             let needed = format!("{:?}", policy.role).to_lowercase();

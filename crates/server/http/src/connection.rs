@@ -107,13 +107,14 @@ impl ConnectionHandler {
     ) -> io::Result<()> {
         let service =
             hyper::service::service_fn(|request| self.respond(request, descriptor, state));
-        let socket = TokioIo::new(MonitoredSocket::new(socket, state.clone()));
+        let socket = TokioIo::new(MonitoredSocket::new(socket, state.clone(), self.app.clone()));
         let (new_streams, mut streams) = (Arc::<NewStreams>::default(), FuturesUnordered::new());
         let http = http_builder(StreamExecutor(state.clone(), new_streams.clone()));
         let mut connection = pin!(http.serve_connection(socket, service));
         let mut closing = pin!(state.closing.cancelled().fuse());
         let mut timer = pin!(sleep_until(state.deadline()));
         poll_fn(|context| {
+            state.start_turn();
             if closing.poll_unpin(context).is_ready() {
                 connection.as_mut().graceful_shutdown();
             }
@@ -181,8 +182,8 @@ impl ConnectionHandler {
         // Lands are limited by their queue, and are woken too seldom to crowd the runtime.
         let is_land = refusal.is_some() || request.extensions().get::<RequestContext>().is_some();
         let throttle = token.filter(|_| !is_land).map(|it| self.app.connections.poll_throttle(&it));
-        if throttle.as_ref().is_some_and(PollThrottle::is_caller_busy) {
-            state.record_busy_caller();
+        if throttle.as_ref().is_some_and(PollThrottle::is_caller_busy) || state.is_anonymous() {
+            state.keep_newest_request_in_task();
         }
         let response = match refusal {
             Some(refusal) => {

@@ -11,14 +11,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use trunkline_admission::Permit;
-use trunkline_auth::VerifiedToken;
+use trunkline_admission::{CallerName, Permit};
+use trunkline_protocol::{Caller, Issuer, Revocations};
 
+use crate::input_buffers::{InputBuffers, READ_BUFFER_BYTES};
 use crate::read_pacer::{ReadPacer, TimeUnread};
 
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
-const HTTP2_PREFACE_START: &[u8] = b"PRI * HTTP/2";
+/// How long a connection may wait for its caller to have memory for its input.
+const MEMORY_WAIT_MAX: Duration = Duration::from_secs(10);
 
 /// Shared by a connection's socket, its task and its requests.
 pub(crate) struct ConnectionState {
@@ -33,8 +35,33 @@ pub(crate) struct ConnectionState {
 /// Who is charged for a connection.
 pub(crate) enum Owner {
     Anonymous,
-    Caller { token: Arc<VerifiedToken>, _connection: Option<Permit> },
+    Caller { token: ShownToken, _connection: Option<Permit> },
     RegionalCache,
+}
+
+/// What a connection keeps of the token that it showed last. A whole token can take 200 KiB.
+pub(crate) struct ShownToken {
+    pub(crate) account: CallerName,
+    name: String,
+    serial: u64,
+    issuer: Option<Issuer>,
+}
+
+impl ShownToken {
+    pub(crate) fn of(caller: &Caller) -> Self {
+        let (name, issuer) = (caller.grant.name.clone(), caller.issuer.clone());
+        ShownToken { account: caller.account().into(), name, serial: caller.serial, issuer }
+    }
+
+    pub(crate) fn is(&self, caller: &Caller) -> bool {
+        (self.serial, &self.name, &self.issuer)
+            == (caller.serial, &caller.grant.name, &caller.issuer)
+    }
+
+    pub(crate) fn is_revoked(&self, revocations: &Revocations) -> bool {
+        revocations.voids(&self.name, self.serial)
+            || self.issuer.as_ref().is_some_and(|it| revocations.voids(&it.name, it.serial))
+    }
 }
 
 /// Where a request of an HTTP/2 connection runs.
@@ -45,16 +72,21 @@ pub(crate) enum StreamPlacement {
     AtOnce,
     /// The streams of one connection share a lock. If a busy caller's thousands of streams were tasks,
     /// they would fill the runtime's queue, and every worker would wait for that lock.
+    ///
+    /// A request without a token also runs here, so that it takes its frames before more are read.
     ConnectionTask,
 }
 
 struct Progress {
-    /// `None` until the first bytes have arrived.
-    is_http2: Option<bool>,
+    input: InputBuffers,
+    /// Since when the connection has waited for memory for its input.
+    memory_wait_began: Option<Instant>,
     open_requests: usize,
     last_progress: Instant,
-    /// When the first byte arrived of an HTTP/1 request whose head is not complete yet.
+    /// When the first byte arrived of a request whose head is not complete yet.
     head_began: Option<Instant>,
+    /// How much has arrived of the next HTTP/1 request's head.
+    head_bytes: usize,
     close_by: Option<Instant>,
     pacer: ReadPacer,
     newest_request: StreamPlacement,
@@ -64,10 +96,12 @@ struct Progress {
 impl ConnectionState {
     pub(crate) fn new(id: u64, closing: CancellationToken) -> Arc<Self> {
         let progress = Mutex::new(Progress {
-            is_http2: None,
+            input: InputBuffers::default(),
+            memory_wait_began: None,
             open_requests: 0,
             last_progress: Instant::now(),
             head_began: None,
+            head_bytes: 0,
             close_by: None,
             pacer: ReadPacer::default(),
             newest_request: StreamPlacement::OwnTask,
@@ -94,19 +128,77 @@ impl ConnectionState {
         self.has_sent_bytes.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn record_read(&self, bytes: &[u8]) {
-        let mut progress = self.progress.lock();
-        self.record_first_bytes();
-        progress.pacer.record_read(bytes.len());
-        let is_http2 =
-            *progress.is_http2.get_or_insert_with(|| bytes.starts_with(HTTP2_PREFACE_START));
-        if !is_http2 && progress.open_requests == 0 {
-            progress.head_began.get_or_insert_with(Instant::now);
+    /// The caller who pays for the connection's input, if there is one.
+    pub(crate) fn account(&self) -> Option<CallerName> {
+        match &*self.owner.lock() {
+            Owner::Caller { token, .. } => Some(token.account.clone()),
+            Owner::Anonymous | Owner::RegionalCache => None,
         }
     }
 
-    pub(crate) fn is_http1(&self) -> bool {
-        self.progress.lock().is_http2 == Some(false)
+    /// Notes that the connection's task has begun to run, and that the handlers have had their turn.
+    pub(crate) fn start_turn(&self) {
+        self.progress.lock().input.start_turn();
+    }
+
+    /// The most that the next read may take from the socket.
+    pub(crate) fn read_bytes_max(&self) -> usize {
+        let is_cache = matches!(*self.owner.lock(), Owner::RegionalCache);
+        let meter = &self.progress.lock().input.meter;
+        if is_cache && meter.is_http2() {
+            return usize::MAX;
+        }
+        // hyper doubles an HTTP/1 connection's buffer whenever a read fills it, and keeps it while the
+        // connection is idle. With thousands of writers that came to more than a cache is given.
+        meter.payload_bytes_left() + READ_BUFFER_BYTES - 1
+    }
+
+    /// Records the first of these bytes as read, and returns their number. The others must wait for
+    /// the next turn, or until the caller has paid for more than `paid_bytes` of memory.
+    pub(crate) fn admit_input(&self, bytes: &[u8], paid_bytes: usize) -> usize {
+        let (is_anonymous, is_cache) = match *self.owner.lock() {
+            Owner::Anonymous => (true, false),
+            Owner::Caller { .. } => (false, false),
+            Owner::RegionalCache => (false, true),
+        };
+        self.record_first_bytes();
+        let progress = &mut *self.progress.lock();
+        let Progress { input, head_began, .. } = progress;
+        let mut count = 0;
+        while count < bytes.len() {
+            let is_unpaid = !is_anonymous && input.extra_bytes() > paid_bytes;
+            if !is_cache && (is_unpaid || input.is_turn_over(is_anonymous)) {
+                break;
+            }
+            let (taken, frame) = input.meter.advance(&bytes[count..]);
+            count += taken;
+            frame.inspect(|frame| input.record_frame(*frame));
+            if input.meter.is_http2() && !input.meter.is_in_header_block() {
+                *head_began = None;
+            } else if input.meter.is_http2() || progress.open_requests == 0 {
+                head_began.get_or_insert_with(Instant::now);
+            }
+        }
+        if input.meter.is_http1() && progress.open_requests == 0 {
+            progress.head_bytes += count;
+            input.record_http1_head(progress.head_bytes);
+        }
+        progress.pacer.record_read(count);
+        count
+    }
+
+    /// The memory that the connection may hold beyond what every connection holds.
+    pub(crate) fn extra_bytes(&self) -> usize {
+        self.progress.lock().input.extra_bytes()
+    }
+
+    pub(crate) fn set_waiting_for_memory(&self, is_waiting: bool) {
+        let began = &mut self.progress.lock().memory_wait_began;
+        *began = is_waiting.then(|| began.unwrap_or_else(Instant::now));
+    }
+
+    pub(crate) fn is_waiting_for_memory(&self) -> bool {
+        self.progress.lock().memory_wait_began.is_some()
     }
 
     pub(crate) fn open_requests(&self) -> usize {
@@ -114,9 +206,12 @@ impl ConnectionState {
     }
 
     pub(crate) fn open_request(self: &Arc<Self>, permit: Option<Permit>) -> OpenRequest {
-        let mut progress = self.progress.lock();
+        let progress = &mut *self.progress.lock();
         progress.open_requests += 1;
-        (progress.last_progress, progress.head_began) = (Instant::now(), None);
+        progress.input.record_open_requests(progress.open_requests);
+        (progress.last_progress, progress.head_bytes) = (Instant::now(), 0);
+        // On HTTP/2, the head of a later request may have begun already.
+        progress.head_began.take_if(|_| !progress.input.meter.is_in_header_block());
         progress.newest_request = StreamPlacement::OwnTask;
         OpenRequest { connection: self.clone(), _permit: permit }
     }
@@ -131,9 +226,11 @@ impl ConnectionState {
 
     /// When the connection is to be ended, if nothing more happens.
     pub(crate) fn deadline(&self) -> Instant {
-        let Progress { head_began, last_progress, close_by, .. } = *self.progress.lock();
+        let Progress { head_began, last_progress, close_by, memory_wait_began, .. } =
+            *self.progress.lock();
         let deadline = head_began.map_or(last_progress + IDLE_TIMEOUT, |at| at + HEAD_TIMEOUT);
-        close_by.map_or(deadline, |close_by| close_by.min(deadline))
+        let others = [close_by, memory_wait_began.map(|at| at + MEMORY_WAIT_MAX)];
+        others.into_iter().flatten().fold(deadline, Instant::min)
     }
 
     /// The end of the pause that must pass before the socket is read again.
@@ -156,11 +253,11 @@ impl ConnectionState {
     pub(crate) fn record_early_refusal(&self) {
         let mut progress = self.progress.lock();
         progress.newest_request = StreamPlacement::AtOnce;
-        progress.is_corked = progress.is_http2 == Some(true);
+        progress.is_corked = progress.input.meter.is_http2();
     }
 
-    /// Notes that the newest request is a read of a caller that has very many requests open.
-    pub(crate) fn record_busy_caller(&self) {
+    /// Has the newest request run in [the connection's task](StreamPlacement::ConnectionTask).
+    pub(crate) fn keep_newest_request_in_task(&self) {
         self.progress.lock().newest_request = StreamPlacement::ConnectionTask;
     }
 

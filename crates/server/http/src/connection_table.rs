@@ -5,10 +5,13 @@
 //! its requests count against that caller. A connection that exceeds a limit here is closed, since
 //! a refusal would be one more thing to hold.
 //!
+//! A caller also pays for the buffers that its connections have grown. A connection whose caller has no
+//! such memory left is not read, and the caller's idle connections are closed to make room.
+//!
 //! Connections that have not shown a valid token share one small budget: a fixed number of
 //! connections, with a few requests on each. An old one is closed to make room for a new one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,11 +19,11 @@ use metrics::counter;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
-use trunkline_admission::{FairPool, Limits};
+use trunkline_admission::{Acquire, CallerName, FairPool, Limits};
 use trunkline_auth::VerifiedToken;
 use trunkline_protocol::Revocations;
 
-use crate::connection_state::{ConnectionState, OpenRequest, Owner};
+use crate::connection_state::{ConnectionState, OpenRequest, Owner, ShownToken};
 use crate::poll_throttle::{POLLS_PER_CORE, PollThrottle};
 
 /// Enough for a browser to load a page.
@@ -36,6 +39,7 @@ pub(crate) struct ConnectionTable {
     anonymous_max: usize,
     connections: Arc<FairPool>,
     caller_connections_max: usize,
+    input_memory: Arc<FairPool>,
     open_requests: Arc<FairPool>,
     polls: Arc<FairPool>,
     entries: Mutex<Entries>,
@@ -69,8 +73,9 @@ impl ConnectionTable {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         ConnectionTable {
             anonymous_max,
-            // Thousands of writers may share a token, so one caller gets most of the connections.
-            connections: FairPool::new(connections_max / 4 * 3),
+            // The pool holds twice this share. The listener's other places stay free for newcomers.
+            connections: FairPool::new(connections_max.saturating_sub(anonymous_max) / 2),
+            input_memory: FairPool::new(limits.total_memory_bytes / 2),
             caller_connections_max: limits.connections,
             open_requests: FairPool::new(limits.requests() + UNREAD_REFUSALS_MAX),
             polls: FairPool::new(POLLS_PER_CORE * cores),
@@ -115,12 +120,16 @@ impl ConnectionTable {
     /// Notes that a connection has shown a valid token.
     pub(crate) fn attribute(&self, connection: &Arc<ConnectionState>, token: &Arc<VerifiedToken>) {
         let mut owner = connection.owner.lock();
+        // A connection stays among those that may be displaced until its caller has paid for it.
+        let mut is_paid = true;
         match &mut *owner {
             Owner::RegionalCache => return,
             // A cache forwards the requests of many callers, and has admitted each of them itself.
             _ if token.caller.grant.is_regional_cache() => *owner = Owner::RegionalCache,
             Owner::Caller { token: known, .. } => {
-                *known = token.clone();
+                if !known.is(&token.caller) {
+                    *known = ShownToken::of(&token.caller);
+                }
                 return;
             }
             Owner::Anonymous => {
@@ -131,14 +140,53 @@ impl ConnectionTable {
                 if permit.is_none() {
                     close(connection, CLOSE_GRACE, "too many connections");
                 }
-                *owner = Owner::Caller { token: token.clone(), _connection: permit };
+                is_paid = permit.is_some() && connection.extra_bytes() == 0;
+                *owner =
+                    Owner::Caller { token: ShownToken::of(&token.caller), _connection: permit };
             }
         }
         drop(owner);
         let mut entries = self.entries.lock();
-        if entries.anonymous.remove(&connection.id).is_some() {
+        if entries.anonymous.contains_key(&connection.id) {
             entries.attributed.insert(connection.id, connection.clone());
         }
+        if is_paid {
+            entries.anonymous.remove(&connection.id);
+        }
+    }
+
+    /// Waits until the caller may have this much more memory for a connection's input.
+    pub(crate) fn charge_input(&self, caller: &CallerName, bytes: usize) -> Acquire {
+        self.input_memory.acquire(caller, bytes)
+    }
+
+    /// Notes that a caller has paid for the buffers of its connection.
+    pub(crate) fn release_anonymous_place(&self, connection: &ConnectionState) {
+        if !connection.closing.is_cancelled() {
+            self.entries.lock().anonymous.remove(&connection.id);
+        }
+    }
+
+    /// Closes the idle connections with grown buffers of each caller that waits for such memory.
+    pub(crate) fn free_input_memory(&self) {
+        if !self.input_memory.has_waiters() {
+            return;
+        }
+        let connections = self.attributed();
+        let waiting = connections.iter().filter(|it| it.is_waiting_for_memory());
+        let callers = HashSet::<CallerName>::from_iter(waiting.filter_map(|it| it.account()));
+        for connection in &connections {
+            if connection.open_requests() == 0
+                && connection.extra_bytes() > 0
+                && connection.account().is_some_and(|caller| callers.contains(&caller))
+            {
+                close(connection, CLOSE_GRACE, "too much memory");
+            }
+        }
+    }
+
+    fn attributed(&self) -> Vec<Arc<ConnectionState>> {
+        self.entries.lock().attributed.values().cloned().collect()
     }
 
     /// Counts a request until its response has been sent. With `None`, the connection is closing.
@@ -146,7 +194,7 @@ impl ConnectionTable {
         let permit = match &*connection.owner.lock() {
             Owner::RegionalCache => Some(None),
             Owner::Caller { token, .. } => {
-                self.open_requests.try_acquire(&token.caller.account().into(), 1).map(Some)
+                self.open_requests.try_acquire(&token.account, 1).map(Some)
             }
             Owner::Anonymous => {
                 (connection.open_requests() < ANONYMOUS_REQUESTS_PER_CONNECTION).then_some(None)
@@ -165,10 +213,9 @@ impl ConnectionTable {
 
     /// Closes the connections of revoked tokens, which frees the responses that they left unread.
     pub(crate) fn close_revoked(&self, revocations: &Revocations) {
-        let connections = Vec::from_iter(self.entries.lock().attributed.values().cloned());
-        for connection in connections {
+        for connection in self.attributed() {
             let is_revoked = matches!(&*connection.owner.lock(),
-                Owner::Caller { token, .. } if token.check_revocation(revocations).is_err());
+                Owner::Caller { token, .. } if token.is_revoked(revocations));
             if is_revoked {
                 close(&connection, CLOSE_GRACE, "revoked");
             }
@@ -179,5 +226,21 @@ impl ConnectionTable {
 fn close(connection: &ConnectionState, grace: Duration, reason: &'static str) {
     if connection.close_within(grace) {
         counter!("trunkline_http_connections_closed_total", "reason" => reason).increment(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn however_many_callers_take_their_shares_the_listener_has_places_left() {
+        let table = ConnectionTable::new(&Limits::default(), 1500);
+        let take_all = |caller: u32| {
+            let (pool, caller) = (&table.connections, caller.to_string().into());
+            std::iter::from_fn(move || pool.try_acquire(&caller, 1))
+        };
+        let permits = Vec::from_iter((0..100).flat_map(take_all));
+        assert!(permits.len() + table.anonymous_max <= 1500);
     }
 }

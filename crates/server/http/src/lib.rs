@@ -4,6 +4,7 @@
 //! (`api`) and the binary routes between tiers (`rpc`). A request passes these steps:
 //!
 //! 1. `listener` accepts its connection, and `connection_table` charges the connection to a caller.
+//!    The `socket` passes on the client's bytes once the caller has paid for their `input_buffers`.
 //! 2. `connection` reads the request. If the request is a land and its caller has too many open,
 //!    `load_shedder` refuses it there, and `read_pacer` slows down a client that asks again at once.
 //! 3. The router picks a route. For a route that needs a token, `auth` checks the token and the role.
@@ -20,6 +21,8 @@ mod auth;
 mod connection;
 mod connection_state;
 mod connection_table;
+mod frame_meter;
+mod input_buffers;
 mod listener;
 mod load_shedder;
 mod poll_throttle;

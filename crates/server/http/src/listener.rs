@@ -28,7 +28,7 @@ use crate::router::router;
 const ACCEPT_BACKLOG: u32 = 65_535;
 const CONNECTIONS_MAX: u64 = 100_000;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
-const REVOCATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// How long requests under way may take to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -156,7 +156,7 @@ impl Server {
             }
         };
         tracing::info!(address = %self.address, "listening");
-        let work = async { tokio::join!(accept_for_ever, close_revoked_connections(&app)) };
+        let work = async { tokio::join!(accept_for_ever, sweep_connections(&app)) };
         shutdown.run_until_cancelled(work).await;
         drop(self.listener);
         tasks.close();
@@ -166,10 +166,12 @@ impl Server {
     }
 }
 
-async fn close_revoked_connections(app: &App) {
+/// Closes the connections of revoked tokens, and idle connections whose memory is needed.
+async fn sweep_connections(app: &App) {
     let mut known = None;
     loop {
-        sleep(REVOCATION_POLL_INTERVAL).await;
+        sleep(SWEEP_INTERVAL).await;
+        app.connections.free_input_memory();
         if let Some(revocations) = app.service.revocations()
             && known.replace(revocations.clone()).is_none_or(|old| !Arc::ptr_eq(&old, &revocations))
         {

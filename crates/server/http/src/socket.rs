@@ -5,31 +5,64 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use trunkline_admission::{Acquire, Permit};
 
+use crate::app::App;
 use crate::connection_state::ConnectionState;
 use crate::read_pacer::wait_out_pause;
 
-/// hyper doubles an HTTP/1 connection's buffer whenever a read fills its 8 KiB, and keeps it while
-/// the connection is idle. With thousands of writers that came to more than a cache is given.
-const HTTP1_READ_BYTES_MAX: usize = (8 << 10) - 1;
 const READ_AHEAD_BYTES: usize = 64 << 10;
 
 /// Reports what it reads to the connection's state, and pauses reads or writes when that says so.
 pub(crate) struct MonitoredSocket<S> {
     socket: S,
     state: Arc<ConnectionState>,
+    app: Arc<App>,
     pause: Option<BoxFuture<'static, ()>>,
     is_write_blocked: bool,
+    /// Bytes that have been read from the socket, and that the state has not admitted yet.
+    held_back: Bytes,
+    /// The caller's memory for the connection's input, and the wait for more.
+    memory: Vec<Permit>,
+    memory_wait: Option<Acquire>,
 }
 
 impl<S> MonitoredSocket<S> {
-    pub(crate) fn new(socket: S, state: Arc<ConnectionState>) -> Self {
-        MonitoredSocket { socket, state, pause: None, is_write_blocked: false }
+    pub(crate) fn new(socket: S, state: Arc<ConnectionState>, app: Arc<App>) -> Self {
+        MonitoredSocket {
+            socket,
+            state,
+            app,
+            pause: None,
+            is_write_blocked: false,
+            held_back: Bytes::new(),
+            memory: Vec::new(),
+            memory_wait: None,
+        }
+    }
+
+    /// Charges the connection's caller for what its input has come to take. Returns the total charge.
+    fn poll_paid_bytes(&mut self, context: &mut Context<'_>) -> Poll<usize> {
+        loop {
+            if let Some(wait) = &mut self.memory_wait {
+                let permit = wait.poll_unpin(context);
+                self.state.set_waiting_for_memory(permit.is_pending());
+                self.memory.push(ready!(permit));
+                self.memory_wait = None;
+                self.app.connections.release_anonymous_place(&self.state);
+            }
+            let paid_bytes = self.memory.iter().map(Permit::amount).sum();
+            let unpaid_bytes = self.state.extra_bytes().saturating_sub(paid_bytes);
+            let Some(caller) = (unpaid_bytes > 0).then(|| self.state.account()).flatten() else {
+                return Poll::Ready(paid_bytes);
+            };
+            self.memory_wait = Some(self.app.connections.charge_input(&caller, unpaid_bytes));
+        }
     }
 
     fn record_write<T>(&mut self, context: &Context<'_>, written: Poll<T>) -> Poll<T> {
@@ -52,6 +85,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for MonitoredSocket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let paid_bytes = ready!(self.poll_paid_bytes(context));
         // Responses would pile up for a client that sends and never reads. The next write that
         // succeeds wakes the task.
         if self.is_write_blocked && self.state.is_anonymous() {
@@ -64,17 +98,25 @@ impl<S: AsyncRead + Unpin> AsyncRead for MonitoredSocket<S> {
             self.pause = None;
             self.state.resume_reads();
         }
-        let before = buffer.filled().len();
-        if self.state.is_http1() {
-            let length = buffer.remaining().min(HTTP1_READ_BYTES_MAX);
+        let MonitoredSocket { socket, state, held_back, .. } = &mut *self;
+        let length = buffer.remaining().min(state.read_bytes_max());
+        let count = if held_back.is_empty() {
             let mut part = ReadBuf::new(buffer.initialize_unfilled_to(length));
-            ready!(Pin::new(&mut self.socket).poll_read(context, &mut part))?;
-            let count = part.filled().len();
+            ready!(Pin::new(socket).poll_read(context, &mut part))?;
+            let count = state.admit_input(part.filled(), paid_bytes);
+            *held_back = Bytes::copy_from_slice(&part.filled()[count..]);
             buffer.advance(count);
+            count
         } else {
-            ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+            let count = state.admit_input(&held_back[..length.min(held_back.len())], paid_bytes);
+            buffer.put_slice(&held_back.split_to(count));
+            count
+        };
+        // A read of nothing would mean that the client has closed the connection.
+        if count == 0 && !held_back.is_empty() {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
         }
-        self.state.record_read(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
 }

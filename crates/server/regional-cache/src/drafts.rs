@@ -71,6 +71,7 @@ impl DraftService for RegionalCache {
         context: &RequestContext,
         from: Option<EventNumber>,
     ) -> Result<DraftEvents> {
+        let _poll = self.draft_polls.acquire(context.budget.caller(), 1).await;
         self.replicas.client_for(context.caller())?.draft_events(from).await
     }
 }

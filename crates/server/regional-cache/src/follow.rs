@@ -13,6 +13,7 @@ use trunkline_protocol::{Error, ErrorCode, FeedEvent, Freshness, LogRequest, Res
 use crate::RegionalCache;
 use crate::limits::{PEERS_WAIT, RETRY_PAUSE, TREE_INTERVAL};
 use crate::prefetch::count_dropped;
+use crate::replicas::hide_own_token_error;
 use crate::trees::VisitedNodes;
 use crate::trunk::TreeLocation;
 
@@ -101,6 +102,13 @@ impl RegionalCache {
                     Ok(None) => return Err(Error::unavailable("the feed ended")),
                     Err(error) if error.code == ErrorCode::WrongTrunk => {
                         return Err(self.trunk.restart_after_data_loss());
+                    }
+                    // Replicas that cannot be reached are no reason to stop serving, but a refusal is.
+                    Err(error) if error.code == ErrorCode::Unauthenticated => {
+                        *self.last_start_error.lock() =
+                            Some(hide_own_token_error(error.clone()).message);
+                        self.trunk.record_own_token_refused();
+                        return Err(error);
                     }
                     Err(error) => return Err(error),
                 }

@@ -50,6 +50,8 @@ pub struct RegionalCache {
     send_queues: Arc<send_queue::SendQueues>,
     prefetcher: prefetch::Prefetcher,
     background: trunkline_admission::BackgroundPriority,
+    /// The requests for events of drafts that wait at a replica.
+    draft_polls: Arc<trunkline_admission::FairPool>,
     /// Why the last attempt to become ready failed.
     last_start_error: parking_lot::Mutex<Option<String>>,
 }

@@ -79,9 +79,6 @@ pub(crate) const WARM_BATCH_CHUNKS: usize = 16;
 pub(crate) const HEAD_WAIT: Duration = Duration::from_secs(1);
 /// How long the feed may make no progress toward a number that exists, before a read asks upstream.
 pub(crate) const FEED_WAIT: Duration = Duration::from_millis(100);
-/// A view may have several MiB, and its size is known only once it has arrived. So it counts as this
-/// many fetched objects, which at the default limits lets a caller fetch 64 views at once.
-pub(crate) const FETCHES_PER_VIEW: usize = 256;
 pub(crate) const LOG_PAGE_MAX: usize = 256;
 /// Bounds the memory of a view that the cache builds. A replica has a newer checkpoint by then.
 pub(crate) const OVERLAY_CHANGES_MAX: u64 = 65_536;
@@ -92,6 +89,9 @@ pub(crate) const TREE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const NEAR_CHANGES_MAX: u64 = 4096;
 /// Each round of a derivation fetches one level of the old tree that has left memory.
 pub(crate) const DERIVE_ROUNDS_MAX: usize = 32;
+/// A derivation holds all its new nodes at once, at about 500 bytes for each changed file and folder.
+/// A tree with more changes is fetched instead.
+pub(crate) const DERIVE_ROWS_MAX: u64 = 100_000;
 pub(crate) const TREE_BATCH_NODES: usize = 4096;
 pub(crate) const USUAL_NODE_BYTES: u64 = 2 << 10;
 pub(crate) const VISITED_NODES_MAX: usize = 1 << 20;
@@ -114,6 +114,9 @@ pub(crate) const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// With several in flight, a caller in a far region seldom waits for another caller's round trip.
 pub(crate) const CONFIRMATIONS_AT_ONCE: usize = 4;
 pub(crate) const CONFIRMATION_WAITERS_MAX: usize = 65_536;
+/// How many of one caller's watches of drafts wait at a replica at once. The others take turns. All
+/// callers together have twice as many, which is half of the streams that one connection allows.
+pub(crate) const DRAFT_POLLS_MAX: usize = 2048;
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 // Starting and stopping.

@@ -18,7 +18,7 @@ use trunkline_protocol::{
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
 
 use crate::RegionalCache;
-use crate::limits::{FETCHES_PER_VIEW, UPSTREAM_TIMEOUT};
+use crate::limits::UPSTREAM_TIMEOUT;
 use crate::objects::Purpose;
 use crate::replicas::Replicas;
 
@@ -67,7 +67,6 @@ impl ReadService for RegionalCache {
         context: &RequestContext,
         number: VersionNumber,
     ) -> Result<DraftOverlay> {
-        let _fetch = context.budget.fetches(FETCHES_PER_VIEW).await;
         self.replicas.client_for(context.caller())?.draft_overlay(number).await
     }
 

@@ -8,15 +8,15 @@ use anyhow::Context;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use trunkline_admission::BackgroundPriority;
+use trunkline_admission::{BackgroundPriority, FairPool};
 use trunkline_client::Client;
 use trunkline_model::TrunkId;
 use trunkline_store::{BlobStore, DiskCache};
 
 use crate::congestion::CongestionProbe;
 use crate::limits::{
-    DOWNLOAD_WINDOW_BYTES, FLUSH_WAIT, MEMORY_SIXTEENTHS, NEW_ITEMS_SHARE, READY_WAIT,
-    REGION_RETRY_FOR,
+    DOWNLOAD_WINDOW_BYTES, DRAFT_POLLS_MAX, FLUSH_WAIT, MEMORY_SIXTEENTHS, NEW_ITEMS_SHARE,
+    READY_WAIT, REGION_RETRY_FOR,
 };
 use crate::objects::{LocalObjects, ObjectCache, Origin, Peers};
 use crate::prefetch::Prefetcher;
@@ -103,6 +103,7 @@ async fn assemble(
         trunk: Arc::new(TrunkState::new(replicas.clone(), trunk_bytes, run.clone())),
         trees: Arc::new(TreeCache::new(objects.clone(), trees_bytes)),
         send_queues,
+        draft_polls: FairPool::new(DRAFT_POLLS_MAX),
         last_start_error: Default::default(),
         prefetcher: Prefetcher::start(objects.clone(), prefetch_burst_bytes, tasks),
         background,

@@ -10,10 +10,14 @@ use futures::TryStreamExt;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use trunkline_admission::Budget;
-use trunkline_model::{DerivedTree, MissingNodes, TreeId, TreeNode, TreeSource, View, derive};
+use trunkline_model::{
+    DerivedTree, LandCost, MissingNodes, TreeId, TreeNode, TreeSource, View, derive,
+};
 use trunkline_protocol::{Error, Result};
 
-use crate::limits::{DERIVE_ROUNDS_MAX, TREE_BATCH_NODES, USUAL_NODE_BYTES, VISITED_NODES_MAX};
+use crate::limits::{
+    DERIVE_ROUNDS_MAX, DERIVE_ROWS_MAX, TREE_BATCH_NODES, USUAL_NODE_BYTES, VISITED_NODES_MAX,
+};
 use crate::objects::{ObjectCache, Purpose};
 
 pub(crate) struct TreeCache {
@@ -48,12 +52,17 @@ impl TreeCache {
         }
     }
 
-    /// Builds and keeps the tree that a view shows. Returns true if the tree has this root.
+    /// Builds and keeps the tree that a view shows. Returns true if the tree has this root, and was
+    /// small enough to be built.
     pub(crate) async fn derive(
         self: &Arc<Self>,
         view: Arc<View>,
         root: Option<TreeId>,
     ) -> Result<bool> {
+        let rows = LandCost::rows_of_each(view.overlay().iter().map(|change| &change.path));
+        if rows.sum::<u64>() > DERIVE_ROWS_MAX {
+            return Ok(false);
+        }
         for _ in 0..DERIVE_ROUNDS_MAX {
             let (trees, view) = (self.clone(), view.clone());
             let round = tokio::task::spawn_blocking(move || {

@@ -13,8 +13,8 @@ use tokio::time::{Instant, timeout};
 use trunkline_model::{ChangesetId, DraftOverlay, RepoPath, Seq, VersionNumber, View};
 use trunkline_protocol::{Error, ErrorCode, Result};
 
-use crate::files::RequestTrees;
-use crate::{HeldView, Repo};
+use crate::request_trees::RequestTrees;
+use crate::{HeldView, Repo, SharedBuilds};
 
 /// Overlays and views each get this much memory.
 const CACHE_BYTES: u64 = 128 << 20;
@@ -22,16 +22,21 @@ const CACHE_BYTES: u64 = 128 << 20;
 /// again after this time. A large overlay gets more time for each of its paths.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 const RECHECK_INTERVAL_PER_PATH: Duration = Duration::from_millis(1);
-/// One reader in each interval waits up to this long, and then uses the cached overlay.
-const RECHECK_TIMEOUT: Duration = Duration::from_millis(300);
+/// One reader in each interval waits up to this long, and then uses the cached overlay. The recheck
+/// goes on without that reader, because on a slow link no answer comes so soon.
+const RECHECK_WAIT: Duration = Duration::from_millis(300);
+const RECHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A view or an overlay may have several MiB, and its size is known only once it has arrived. So it counts
+/// as this many fetched objects, which at the default limits lets a caller fetch 64 of them at once.
+pub const FETCHES_PER_VIEW: usize = 256;
 /// A reader that waits behind the failed fetches of others is told to try again after this time.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) struct DraftViews {
-    overlays: Cache<VersionNumber, Arc<CachedOverlay>, MemoryWeight>,
+    overlays: SharedBuilds<VersionNumber, Arc<CachedOverlay>, MemoryWeight>,
     /// By the overlay's serial and the id of the trunk's land. After a loss of data, a version's
     /// number or a trunk number may name something else, but these cannot.
-    views: Cache<(u64, ChangesetId), Arc<View>, MemoryWeight>,
+    views: SharedBuilds<(u64, ChangesetId), Arc<View>, MemoryWeight>,
     next_serial: AtomicU64,
 }
 
@@ -61,8 +66,8 @@ impl Default for DraftViews {
         // The cache has a shard for every few dozen items, and keeps nothing larger than a shard.
         const ITEMS: usize = 64;
         DraftViews {
-            overlays: Cache::with_weighter(ITEMS, CACHE_BYTES, MemoryWeight),
-            views: Cache::with_weighter(ITEMS, CACHE_BYTES, MemoryWeight),
+            overlays: SharedBuilds::new(Cache::with_weighter(ITEMS, CACHE_BYTES, MemoryWeight)),
+            views: SharedBuilds::new(Cache::with_weighter(ITEMS, CACHE_BYTES, MemoryWeight)),
             next_serial: AtomicU64::new(0),
         }
     }
@@ -90,28 +95,42 @@ impl Repo {
 
     async fn cached_overlay(&self, number: VersionNumber) -> Result<Arc<CachedOverlay>> {
         let DraftViews { overlays, next_serial, .. } = &self.node.drafts;
-        let fetch = || self.service().draft_overlay(self.context(), number);
         if let Some(cached) = overlays.get(&number) {
             if !cached.claim_recheck() {
                 return Ok(cached);
             }
-            match timeout(RECHECK_TIMEOUT, fetch()).await {
-                Ok(Ok(overlay)) if overlay != *cached.overlay => {}
-                Ok(Err(error)) if !error.is_retryable() => {}
-                _ => return Ok(cached),
+            let recheck = tokio::spawn(self.clone().evict_if_stale(number, cached.clone()));
+            if !matches!(timeout(RECHECK_WAIT, recheck).await, Ok(Ok(true))) {
+                return Ok(cached);
             }
-            overlays.remove(&number);
         }
-        let first_fetch = async {
-            let (overlay, serial) =
-                (fetch().await?.into(), next_serial.fetch_add(1, Ordering::Relaxed));
+        let (budget, fetch) = (&self.context().budget, async {
+            let overlay = self.service().draft_overlay(self.context(), number).await?.into();
+            let serial = next_serial.fetch_add(1, Ordering::Relaxed);
             Ok(Arc::new(CachedOverlay { overlay, serial, checked_at: Instant::now().into() }))
-        };
-        let cached =
-            timeout(FETCH_TIMEOUT, overlays.get_or_insert_async(&number, first_fetch)).await;
-        cached.map_err(|_| {
+        });
+        let cached = timeout(FETCH_TIMEOUT, async {
+            // The wait for the caller's own share comes first, so that no other caller waits with it.
+            let _fetch = budget.fetches(FETCHES_PER_VIEW).await;
+            overlays.get_or_build(&number, budget, fetch).await
+        });
+        cached.await.map_err(|_| {
             Error::unavailable(format!("{number} did not arrive in time; try again"))
         })?
+    }
+
+    /// Asks for the overlay again, and forgets it if it differs or is refused. Tells whether it did.
+    async fn evict_if_stale(self, number: VersionNumber, cached: Arc<CachedOverlay>) -> bool {
+        let fetch = self.service().draft_overlay(self.context(), number);
+        let is_stale = match timeout(RECHECK_TIMEOUT, fetch).await {
+            Ok(Ok(overlay)) => overlay != *cached.overlay,
+            Ok(Err(error)) => !error.is_retryable(),
+            Err(_) => false,
+        };
+        if is_stale {
+            self.node.drafts.overlays.remove_if(&number, |it| it.serial == cached.serial);
+        }
+        is_stale
     }
 
     /// The view of a version over a trunk number, or else over its own base.
@@ -134,7 +153,7 @@ impl Repo {
             let trunk = trunk.view.clone();
             self.context().compute(move || Ok(Arc::new(overlay.lay_over(&trunk)))).await
         };
-        let view = self.node.drafts.views.get_or_insert_async(&key, build).await?;
+        let view = self.node.drafts.views.get_or_build(&key, &self.context().budget, build).await?;
         Ok(HeldView { view, memory })
     }
 

@@ -1,6 +1,5 @@
 //! Files, listings and manifests, worked out from a service's views, tree nodes and objects.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,13 +7,13 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::{Budget, Permit};
 use trunkline_model::{
-    Content, FileChange, FileEntry, Listing, MissingNodes, Name, ObjectId, Page, PathEntry,
-    RepoPath, Revision, Selection, TreeFetcher, TreeId, TreeNode, TreeSource, UnpackedObject, View,
-    resolve,
+    Content, FileChange, FileEntry, Listing, Name, ObjectId, Page, PathEntry, RepoPath, Revision,
+    Selection, UnpackedObject, View, resolve,
 };
 use trunkline_protocol::wire::Wire;
 use trunkline_protocol::{Error, Manifest, ManifestRequest, ObjectRequester, Result, Stream};
 
+use crate::request_trees::RequestTrees;
 use crate::{HeldView, Repo};
 
 const MANIFEST_PAGE_FILES: usize = 250_000;
@@ -70,65 +69,7 @@ impl PageMemory<'_> {
     }
 }
 
-/// The tree nodes that one request can read. The request holds the nodes that it has fetched, so they
-/// stay available even if the service's cache evicts them.
-pub(crate) struct RequestTrees {
-    repo: Repo,
-    fetched: HashMap<TreeId, Arc<TreeNode>>,
-    memory: Option<Permit>,
-}
-
-impl RequestTrees {
-    /// Fetches nodes and holds them. The request pays only for the nodes that the service's cache has
-    /// dropped, because the others exist once, however many requests hold them.
-    async fn hold(&mut self, ids: Vec<TreeId>) -> Result<()> {
-        let nodes = self.fetch(ids).await?;
-        self.fetched.extend(nodes);
-        let dropped =
-            self.fetched.iter().filter(|(id, _)| self.repo.service().node(**id).is_none());
-        let bytes = dropped.map(|(_, node)| node.memory_bytes()).sum();
-        self.memory = None;
-        self.memory = Some(self.repo.context().budget.reserve(bytes).await?);
-        Ok(())
-    }
-}
-
-impl TreeSource for RequestTrees {
-    fn node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
-        self.fetched.node(id).or_else(|| self.repo.service().node(id))
-    }
-}
-
-impl TreeFetcher for RequestTrees {
-    type Error = Error;
-
-    async fn fetch(&self, ids: Vec<TreeId>) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
-        self.repo.service().trees(self.repo.context(), ids).await.map_err(Error::of_landed_object)
-    }
-}
-
 impl Repo {
-    fn trees(&self) -> RequestTrees {
-        RequestTrees { repo: self.clone(), fetched: HashMap::new(), memory: None }
-    }
-
-    /// Like `model::resolve`, with each attempt on one of the caller's threads, for a walk that may
-    /// visit a great many files.
-    pub(crate) async fn resolve_on_thread<T: Send + 'static>(
-        &self,
-        walk: impl Fn(&RequestTrees) -> Result<T, MissingNodes> + Send + 'static,
-    ) -> Result<T> {
-        let mut state = (walk, self.trees());
-        loop {
-            let outcome;
-            (outcome, state) = self.context().compute(|| Ok((state.0(&state.1), state))).await?;
-            match outcome {
-                Ok(found) => return Ok(found),
-                Err(MissingNodes(ids)) => state.1.hold(ids).await?,
-            }
-        }
-    }
-
     /// The file or folder at a path, if there is one.
     pub async fn find(
         &self,
@@ -136,7 +77,9 @@ impl Repo {
         path: &RepoPath,
     ) -> Result<Option<PathEntry>> {
         let view = self.view(at).await?;
-        if let Some(file) = resolve(&self.trees(), |trees| view.file(trees, path)).await? {
+        if let Some(file) =
+            resolve(&RequestTrees::new(self), |trees| view.file(trees, path)).await?
+        {
             return Ok(Some(PathEntry::File(file)));
         }
         // A folder exists only if some file beneath it has not been deleted since the checkpoint.
@@ -168,7 +111,8 @@ impl Repo {
         let (old, new) = futures::try_join!(self.view_unless_empty(old), self.view(new))?;
         let selection = Selection::from(vec![path]);
         let compare = move |trees: &RequestTrees| {
-            let mut page = new.changes_since(trees, &old, &selection, &after, limit)?;
+            let (limit, has_room) = (trees.page_limit(limit), &mut |_: &RepoPath| trees.add_path());
+            let mut page = new.changes_while(trees, &old, &selection, &after, limit, has_room)?;
             if page.items.len() > limit {
                 page.items.truncate(limit);
                 page.next = page.items.last().map(|last| last.path.clone());
@@ -232,12 +176,12 @@ impl Repo {
     ) -> Result<T> {
         let (query, limit, bytes_max) =
             (query.clone(), MANIFEST_PAGE_FILES / part_count, MANIFEST_PAGE_BYTES / part_count);
+        let budget = self.context().budget.clone();
         let walk = move |trees: &RequestTrees| {
-            let (ManifestQuery { new, old, after }, budget) =
-                (&*query, &trees.repo.context().budget);
-            let mut memory = PageMemory { budget, bytes: 0, bytes_max, steps: Vec::new() };
+            let (ManifestQuery { new, old, after }, limit) = (&*query, trees.page_limit(limit));
+            let mut memory = PageMemory { budget: &budget, bytes: 0, bytes_max, steps: Vec::new() };
             let page = new.changes_while(trees, old, &selection, after, limit, &mut |path| {
-                memory.add(path)
+                memory.add(path) & trees.add_path()
             })?;
             Ok(finish(page, memory))
         };

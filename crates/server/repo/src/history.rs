@@ -1,6 +1,6 @@
 //! The history of a path, and the rule for following it across renames.
 
-use trunkline_model::{RepoPath, Seq};
+use trunkline_model::{PathEntry, RepoPath, Seq};
 use trunkline_protocol::{LogRequest, PathRevision, Result};
 
 use crate::Repo;
@@ -27,11 +27,12 @@ impl Repo {
     }
 
     async fn is_rename(&self, path: &RepoPath, revision: &PathRevision) -> Result<bool> {
-        if revision.source.is_none() || revision.file.is_some() {
+        let Some(source) = revision.source.as_ref().filter(|_| revision.file.is_none()) else {
             return Ok(revision.source.is_some());
-        }
-        // Moving files into a folder that was there already does not rename the folder.
-        let before = Seq(revision.summary.seq.0 - 1);
-        Ok(self.find(before, path).await?.is_none())
+        };
+        // Moving files into a folder that was there already, or out of one that stays, renames no folder.
+        let seq = revision.summary.seq;
+        Ok(self.find(Seq(seq.0 - 1), path).await?.is_none()
+            && self.find(seq, source).await? != Some(PathEntry::Folder))
     }
 }

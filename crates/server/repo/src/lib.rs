@@ -15,10 +15,14 @@ mod draft_views;
 mod files;
 mod history;
 mod repo;
+mod request_trees;
 mod service;
+mod shared_builds;
 
 pub use context::RequestContext;
 pub use diff::{DIFF_BYTES_PER_TEXT_BYTE, Hunk, diff_lines};
+pub use draft_views::FETCHES_PER_VIEW;
 pub use files::FileDifference;
 pub use repo::{Repo, RepoFactory};
 pub use service::{AdminService, DraftService, HeldView, ReadService, Service, WriteService};
+pub use shared_builds::SharedBuilds;

@@ -144,8 +144,7 @@ impl Repo {
 
     /// Fails if the caller's token has been revoked, or if the node cannot tell yet.
     fn check_revocation(&self) -> Result<()> {
-        let starting = || Error::unavailable("this node is still starting; try again");
-        self.context.token.check_revocation(&*self.service().revocations().ok_or_else(starting)?)
+        self.context.token.check_revocation(&*self.service().known_revocations()?)
     }
 
     /// Ends a stream with an error once the token is revoked or expires, or the node shuts down.

@@ -12,9 +12,9 @@ use trunkline_model::{
     RepoPath, Seq, TreeId, TreeNode, TreeSource, VersionNumber, View,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, FeedEvent,
-    Freshness, LandRequest, LogRequest, ObjectRequester, PackedObject, PathRevision, Result,
-    Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary,
+    AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
+    FeedEvent, Freshness, LandRequest, LogRequest, ObjectRequester, PackedObject, PathRevision,
+    Result, Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary,
 };
 
 use crate::RequestContext;
@@ -54,8 +54,23 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
     /// The node's role and head. This never waits, and also answers while the node is recovering.
     fn status(&self) -> Status;
 
-    /// The revoked tokens. Until the node has heard of them this is `None`, and nobody is let in.
+    /// The revoked tokens. This is `None` until the node has heard of them, and while its own token is
+    /// refused. Nobody is let in then.
     fn revocations(&self) -> Option<Arc<Revocations>>;
+
+    /// Like [`Self::revocations`], with the error for a caller who cannot be let in.
+    fn known_revocations(&self) -> Result<Arc<Revocations>> {
+        self.revocations().ok_or_else(|| {
+            Error::unavailable(
+                "this node is still starting, or its own token is refused; try again, or ask another",
+            )
+        })
+    }
+
+    /// A tree node from this node's own disk, if it keeps all trees there. This blocks.
+    fn read_tree_node(&self, _: TreeId) -> Option<Arc<TreeNode>> {
+        None
+    }
 
     /// A head that is at least `min`.
     async fn head(&self, context: &RequestContext, min: Seq, freshness: Freshness) -> Result<Seq>;

@@ -8,7 +8,7 @@ use std::io::Cursor;
 
 use maud::{Markup, PreEscaped, html};
 use percent_encoding::percent_decode_str;
-use pulldown_cmark::{CodeBlockKind, Event, Options, Parser, Tag, TagEnd};
+use pulldown_cmark::{CodeBlockKind, CowStr, Event, Options, Parser, Tag, TagEnd};
 use trunkline_model::{FileEntry, RepoPath};
 
 use crate::link::{Place, link};
@@ -16,6 +16,9 @@ use crate::text;
 
 /// A longer text is shown as plain text.
 const MARKDOWN_BYTES_MAX: usize = 256 << 10;
+/// The parser visits every open list for each line, and cannot be cancelled. So a text whose lists or
+/// quotes nest beyond this column is shown as plain text.
+const NESTING_COLUMNS_MAX: usize = 160;
 
 pub(crate) fn is_markdown(path: &RepoPath) -> bool {
     matches!(text::extension(path).as_str(), "md" | "markdown")
@@ -44,12 +47,17 @@ fn render(source: &[u8], place: &Place, line_break: Event<'static>) -> Markup {
     if is_cut {
         return html! { pre.message { (source) "\n…" } };
     }
+    if source.lines().any(is_nested_too_deeply) {
+        return html! { pre.message { (source) } };
+    }
     let options =
         Options::ENABLE_TABLES | Options::ENABLE_STRIKETHROUGH | Options::ENABLE_TASKLISTS;
     // An image that becomes a link must also end as a link.
     let mut image_ends = Vec::new();
     let events = Parser::new_ext(&source, options).map(|event| match event {
-        Event::Html(text) | Event::InlineHtml(text) => Event::Text(text),
+        Event::Text(text) | Event::Html(text) | Event::InlineHtml(text) => {
+            Event::Text(spelled_out(&text))
+        }
         Event::Start(Tag::HtmlBlock) => Event::Start(Tag::Paragraph),
         Event::End(TagEnd::HtmlBlock) => Event::End(TagEnd::Paragraph),
         // The language would become a class, and the stylesheet's classes are not the author's to use.
@@ -58,9 +66,10 @@ fn render(source: &[u8], place: &Place, line_break: Event<'static>) -> Markup {
         Event::Start(Tag::Link { link_type, dest_url, title, id }) => {
             let is_email = link_type == pulldown_cmark::LinkType::Email;
             let dest_url = if is_email { dest_url } else { link_target(&dest_url, place).into() };
-            Event::Start(Tag::Link { link_type, dest_url, title, id })
+            Event::Start(Tag::Link { link_type, dest_url, title: spelled_out(&title), id })
         }
         Event::Start(Tag::Image { link_type, dest_url, title, id }) => {
+            let title = spelled_out(&title);
             let tag = match repository_path(&dest_url, place) {
                 Some(path) => {
                     let dest_url = link("image", place.at, &path).into();
@@ -84,6 +93,35 @@ fn render(source: &[u8], place: &Place, line_break: Event<'static>) -> Markup {
     }
     let length = rendered.position() as usize;
     html! { .prose { (PreEscaped(String::from_utf8_lossy(&buffer[..length]))) } }
+}
+
+/// The parser turns an entity such as `&rlm;` into its character, so parsed text is escaped once more.
+fn spelled_out(parsed: &str) -> CowStr<'static> {
+    Vec::from_iter(parsed.split('\n').map(|line| text::name(line.as_bytes()))).join("\n").into()
+}
+
+/// Whether the markers of lists and quotes at the start of a line reach too far to the right. Every
+/// level of nesting moves the next marker by at least one column.
+fn is_nested_too_deeply(line: &str) -> bool {
+    let mut rest = line;
+    loop {
+        let word = rest.trim_start_matches([' ', '\t']);
+        let after_digits = word.trim_start_matches(|it: char| it.is_ascii_digit());
+        let after_list_marker = match after_digits.len() < word.len() {
+            true => after_digits.strip_prefix(['.', ')']),
+            false => {
+                ["-", "+", "*", "[ ]", "[x]", "[X]"].iter().find_map(|it| word.strip_prefix(it))
+            }
+        };
+        let after_list_marker =
+            after_list_marker.filter(|it| it.is_empty() || it.starts_with([' ', '\t']));
+        let Some(after_marker) = word.strip_prefix('>').or(after_list_marker) else { return false };
+        rest = after_marker;
+        let start = &line[..line.len() - rest.len()];
+        if start.len() + 3 * start.matches('\t').count() > NESTING_COLUMNS_MAX {
+            return true;
+        }
+    }
 }
 
 /// A table's missing cells and repeated references can make a short source very long. A source that
@@ -146,6 +184,18 @@ mod tests {
     }
 
     #[test]
+    fn only_deep_nesting_is_shown_as_it_is() {
+        let is_plain = |source: String| rendered(&source).starts_with("<pre");
+        // The padding keeps the rendered text below its own bound.
+        let padded = |line: String| format!("{line}a\n\n{}", "text ".repeat(2000));
+        for marker in ["* ", ">", "1. ", "-\t", "- [ ] "] {
+            assert!(is_plain(padded(marker.repeat(200))) && !is_plain(padded(marker.repeat(20))));
+        }
+        assert!(is_plain((0..100).map(|level| format!("{}- a\n", "  ".repeat(level))).collect()));
+        assert!(["-", "1", " "].iter().all(|it| !is_plain(padded(it.repeat(300)))));
+    }
+
+    #[test]
     fn links_and_images_stay_in_the_repository_or_are_plain_web_links() {
         for (source, expected) in [
             ("[x](b.md#top)", r#"<a href="/tree/3/docs/b.md">"#),
@@ -162,6 +212,8 @@ mod tests {
             ("a <b onclick=x>", "&lt;b onclick"),
             ("``` tag added\nx\n```", "<pre><code>x"),
             ("a\u{202e}b", r"a\u{202e}b"),
+            ("a&#x202e;b&rlm;", r"a\u{202e}b\u{200f}"),
+            ("[x](a '&rlm;')", r#"title="\u{200f}""#),
         ] {
             assert!(rendered(source).contains(expected), "{source}: {}", rendered(source));
         }

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
-use trunkline_model::{RepoPath, Timestamp};
+use trunkline_model::{RepoPath, Timestamp, is_deceptive};
 
 pub(crate) const LINE_BYTES_MAX: usize = 1000;
 /// The last second of the year 9999.
@@ -14,7 +14,7 @@ pub(crate) fn name(bytes: &[u8]) -> String {
     let mut shown = String::with_capacity(bytes.len());
     for chunk in bytes.utf8_chunks() {
         for letter in chunk.valid().chars() {
-            if deceives(letter) || (letter.is_control() && letter != '\t') {
+            if is_deceptive(letter) {
                 shown.extend(letter.escape_default());
             } else {
                 shown.push(letter);
@@ -25,16 +25,6 @@ pub(crate) fn name(bytes: &[u8]) -> String {
         }
     }
     shown
-}
-
-/// Whether a letter reorders text, ends a line for some compilers, or is invisible. The joiners and
-/// selectors that emoji and several scripts need are left alone.
-fn deceives(letter: char) -> bool {
-    matches!(
-        letter,
-        '\u{115f}' | '\u{1160}' | '\u{200b}' | '\u{2028}'..='\u{202e}' | '\u{2060}'..='\u{2069}'
-            | '\u{3164}' | '\u{ffa0}' | '\u{e0000}'..='\u{e01ef}'
-    )
 }
 
 pub(crate) fn without_end(line: &[u8]) -> &[u8] {
@@ -104,6 +94,7 @@ mod tests {
     #[test]
     fn nothing_is_hidden_and_nothing_is_endless() {
         assert_eq!(name(b"caf\xe9\n\xe2\x80\xae\xc3\xa9"), r"caf\xe9\n\u{202e}é");
+        assert_eq!(name("\u{200e}\u{200f}\u{61c}".as_bytes()), r"\u{200e}\u{200f}\u{61c}");
         assert!(line(format!("a{}", "é".repeat(5000)).as_bytes()).ends_with("é … 8.8 KiB more"));
         assert_eq!(count(1_234_567, "file"), "1,234,567 files");
         assert_eq!(day_and_time(Timestamp(TIME_MAX_S as i64)).0, "9999-12-31");

@@ -4,9 +4,11 @@
 //! answers is tested against real clusters, with the command line's tests.
 
 mod blame;
+mod connections;
 mod failover;
 mod limits;
 mod memory;
 mod overload;
 mod rig;
 mod versions;
+mod views;

@@ -63,6 +63,10 @@ pub struct Script {
     pub revisions: Vec<PathRevision>,
     /// Of whatever number is asked for. No cache holds its nodes.
     pub tree: Option<DerivedTree>,
+    /// Of whatever version is asked for, with the time that the answer takes. The caller `stalled` never
+    /// gets an answer.
+    pub overlay: Option<(DraftOverlay, Duration)>,
+    pub overlay_requests: usize,
     pub asked_for: Vec<ObjectId>,
     pub lands: Vec<(RequestId, LandRequest)>,
 }
@@ -156,6 +160,16 @@ pub fn empty_land() -> LandRequest {
         objects: Vec::new(),
         ..Default::default()
     }
+}
+
+/// Waits for a condition that should soon hold.
+pub async fn eventually(what: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll).await.expect(what);
 }
 
 impl Node {
@@ -254,8 +268,20 @@ impl ReadService for Node {
             .boxed()
     }
 
-    async fn draft_overlay(&self, _: &RequestContext, _: VersionNumber) -> Result<DraftOverlay> {
-        unscripted()
+    async fn draft_overlay(
+        &self,
+        context: &RequestContext,
+        _: VersionNumber,
+    ) -> Result<DraftOverlay> {
+        self.script.lock().overlay_requests += 1;
+        let Some((overlay, delay)) = self.script.lock().overlay.clone() else {
+            return unscripted();
+        };
+        if context.caller().grant.name == "stalled" {
+            return pending().await;
+        }
+        tokio::time::sleep(delay).await;
+        Ok(overlay)
     }
 
     async fn view(&self, _: &RequestContext, _: Seq) -> Result<HeldView> {

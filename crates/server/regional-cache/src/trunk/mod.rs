@@ -16,7 +16,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -26,11 +25,9 @@ use trunkline_model::{Change, ChangeId, ChangesetId, Checkpoint, Page, RepoPath,
 use trunkline_protocol::{
     Caller, Error, FeedEvent, Freshness, LogRequest, Result, Revocations, Summary,
 };
-use trunkline_repo::HeldView;
+use trunkline_repo::{FETCHES_PER_VIEW, HeldView, SharedBuilds};
 
-use crate::limits::{
-    FEED_WAIT, FETCHES_PER_VIEW, HEAD_WAIT, HISTORY_FEEDS_MAX, LOG_PAGE_MAX, UPSTREAM_TIMEOUT,
-};
+use crate::limits::{FEED_WAIT, HEAD_WAIT, HISTORY_FEEDS_MAX, LOG_PAGE_MAX, UPSTREAM_TIMEOUT};
 use crate::replicas::Replicas;
 pub(crate) use recent_lands::TreeLocation;
 use recent_lands::{RecentLands, ViewInputs};
@@ -39,7 +36,7 @@ pub(crate) struct TrunkState {
     replicas: Arc<Replicas>,
     recent: RwLock<RecentLands>,
     recent_bytes: usize,
-    views: Cache<Seq, Arc<View>, ViewWeight>,
+    views: SharedBuilds<Seq, Arc<View>, ViewWeight>,
     /// Most reads are near the head, so the next view is usually a few lands after this one.
     last_built: RwLock<Arc<View>>,
     /// The highest number known to exist. The feed may not have delivered it yet.
@@ -48,6 +45,8 @@ pub(crate) struct TrunkState {
     /// Signals every event that followers must be told of. Its value counts the heartbeats.
     signal: watch::Sender<u64>,
     revocations: RwLock<Option<Arc<Revocations>>>,
+    /// Set while the replicas refuse this cache's own token, so that it hears of no revocation.
+    is_refused: AtomicBool,
     /// The replicas' feeds that are open for followers who are behind the recent lands.
     history_feeds: Arc<FairPool>,
     /// Cancelling it restarts the cache.
@@ -75,12 +74,13 @@ impl TrunkState {
                 half as usize,
             )),
             recent_bytes: half as usize,
-            views: crate::memory::bounded(half, 100 << 10, ViewWeight),
+            views: SharedBuilds::new(crate::memory::bounded(half, 100 << 10, ViewWeight)),
             last_built: RwLock::default(),
             head: watch::Sender::default(),
             is_head_confirmed: AtomicBool::new(false),
             signal: watch::Sender::default(),
             revocations: RwLock::default(),
+            is_refused: AtomicBool::new(false),
             history_feeds: FairPool::new(HISTORY_FEEDS_MAX),
             run,
         }
@@ -127,6 +127,12 @@ impl TrunkState {
         if known.as_deref() != Some(&all) {
             *known = Some(Arc::new(all));
         }
+        self.is_refused.store(false, Ordering::Release);
+    }
+
+    /// Lets nobody in until the feed delivers the revocations again.
+    pub(crate) fn record_own_token_refused(&self) {
+        self.is_refused.store(true, Ordering::Release);
     }
 
     pub(crate) fn record_checkpoint(&self, checkpoint: Checkpoint, nodes: TreeLocation) {
@@ -143,7 +149,7 @@ impl TrunkState {
     }
 
     pub(crate) fn revocations(&self) -> Option<Arc<Revocations>> {
-        self.revocations.read().clone()
+        self.revocations.read().clone().filter(|_| !self.is_refused.load(Ordering::Acquire))
     }
 
     /// The highest number that this run has learned of.
@@ -153,7 +159,7 @@ impl TrunkState {
 
     /// Whether the cache can check tokens and report a head.
     pub(crate) fn is_ready(&self) -> bool {
-        self.is_head_confirmed.load(Ordering::Acquire) && self.revocations.read().is_some()
+        self.is_head_confirmed.load(Ordering::Acquire) && self.revocations().is_some()
     }
 
     pub(crate) async fn head(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
@@ -222,19 +228,22 @@ impl TrunkState {
             return Ok(HeldView { view, memory: None });
         }
         let view_inputs = self.recent_lands_at(at).await?.view_inputs(at);
-        let mut is_new = false;
+        let (needs_fetch, mut is_new) = (view_inputs.is_none(), false);
         let make = async {
             is_new = true;
             if let Some(view_inputs) = view_inputs {
                 return Ok(self.build(view_inputs));
             }
-            let _fetch = budget.fetches(FETCHES_PER_VIEW).await;
             upstream()?.view(at).await.map(Arc::new)
         };
         // When a fetch fails, the next caller tries again. The timeout keeps the last caller from
         // waiting for all of those attempts.
-        let view = timeout(UPSTREAM_TIMEOUT, self.views.get_or_insert_async(&at, make)).await;
-        let view = view.unwrap_or_else(|_| Err(Replicas::timeout_error()))?;
+        let view = timeout(UPSTREAM_TIMEOUT, async {
+            // The wait for the caller's own share comes first, so that no other caller waits with it.
+            let _fetch = budget.fetches(if needs_fetch { FETCHES_PER_VIEW } else { 0 }).await;
+            self.views.get_or_build(&at, budget, make).await
+        });
+        let view = view.await.unwrap_or_else(|_| Err(Replicas::timeout_error()))?;
         let memory = is_new.then(|| budget.try_reserve(view.memory_bytes())).transpose()?;
         Ok(HeldView { view, memory })
     }

@@ -322,6 +322,11 @@ impl ReadService for Replica {
         self.log.status().borrow().role.is_ready().then(|| self.state.progress().revocations)
     }
 
+    /// After a failure the walk asks for the node through [`Self::trees`], which reports the cause.
+    fn read_tree_node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
+        self.derived.node(&self.derived.current(), id).ok()?
+    }
+
     async fn head(&self, _: &RequestContext, min: Seq, freshness: Freshness) -> Result<Seq> {
         self.on_one_state(async {
             if freshness == Freshness::Confirmed {

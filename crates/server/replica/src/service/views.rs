@@ -13,7 +13,7 @@ use trunkline_model::{
     ChangesetId, Checkpoint, DraftOverlay, RepoPath, Seq, TreeId, TreeNode, VersionNumber, View,
 };
 use trunkline_protocol::{Error, ErrorCode, Result};
-use trunkline_repo::HeldView;
+use trunkline_repo::{HeldView, SharedBuilds};
 use trunkline_state::{version_changes, version_landed_as};
 
 use super::drafts::ancestry;
@@ -31,7 +31,7 @@ const OVERLAY_WEIGHT_MAX: u64 = 400_000;
 const BYTES_PER_WEIGHT: usize = 320;
 
 /// The key is the state's generation, the derived data's generation and the trunk number.
-pub(super) type ViewCache = Cache<(u64, u64, Seq), Arc<View>, ViewWeight>;
+pub(super) type ViewCache = SharedBuilds<(u64, u64, Seq), Arc<View>, ViewWeight>;
 
 #[derive(Clone)]
 pub(super) struct ViewWeight;
@@ -43,7 +43,7 @@ impl<K> Weighter<K, Arc<View>> for ViewWeight {
 }
 
 pub(super) fn cache() -> ViewCache {
-    Cache::with_weighter(64, CACHE_BYTES, ViewWeight)
+    SharedBuilds::new(Cache::with_weighter(64, CACHE_BYTES, ViewWeight))
 }
 
 pub(super) async fn view(replica: &Replica, budget: &Budget, at: Seq) -> Result<HeldView> {
@@ -77,7 +77,7 @@ pub(super) async fn view(replica: &Replica, budget: &Budget, at: Seq) -> Result<
         let assemble = move |live: &LiveState| build_view(live, base.checkpoint, at, id);
         replica.compute(budget, move |_, live| assemble(live).map_err(disk_error)).await
     };
-    let view = replica.views.get_or_insert_async(&key, build).await?;
+    let view = replica.views.get_or_build(&key, budget, build).await?;
     Ok(HeldView { view, memory })
 }
 

@@ -256,7 +256,7 @@ impl Day {
                 // A patch shows no words once the trunk has made the file binary.
                 let mut patches =
                     after.commits.iter().filter(|it| it.0 == **id).flat_map(|it| it.1.values());
-                if patches.any(|patch| patch.contains("Binary files differ")) {
+                if patches.any(|patch| patch.contains("\nBinary files ")) {
                     continue;
                 }
                 assert_eq!(authors.get(word), Some(id), "{word} has left its commit");

@@ -1,0 +1,113 @@
+//! What a connection can make a node hold.
+
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use trunkline_admission::Limits;
+
+use crate::limits::send;
+use crate::rig::{Node, start, start_with, token};
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const SETTINGS: u8 = 4;
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// A frame with the headers of a request, which are not compressed.
+fn request(flags: u8, stream: u32, method: &str, path: &str, caller: Option<&str>) -> Vec<u8> {
+    let text = |text: &str| match text.len().checked_sub(127) {
+        None => [&[text.len() as u8], text.as_bytes()].concat(),
+        Some(rest) => [&[127, rest as u8 | 128, (rest >> 7) as u8], text.as_bytes()].concat(),
+    };
+    let authorization = caller.map(|name| format!("Bearer {}", token(name)));
+    let headers =
+        [(":method", method), (":scheme", "http"), (":authority", "node"), (":path", path)];
+    let headers =
+        headers.into_iter().chain(authorization.as_deref().map(|it| ("authorization", it)));
+    let fields = headers.flat_map(|(name, value)| [vec![0], text(name), text(value)].concat());
+    frame(HEADERS, flags, stream, &Vec::from_iter(fields))
+}
+
+async fn http2(node: &Node, frames: &[u8]) -> TcpStream {
+    let mut socket = send(node, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await;
+    let settings = [frame(SETTINGS, 0, 0, b""), frame(SETTINGS, 1, 0, b"")].concat();
+    socket.write_all(&[&settings, frames].concat()).await.unwrap();
+    socket
+}
+
+/// Reads until the answer on a stream begins. Returns false if the connection ends first.
+async fn is_answered(socket: &mut TcpStream, stream: u32) -> bool {
+    let mut header = [0; 9];
+    while socket.read_exact(&mut header).await.is_ok() {
+        let mut payload =
+            vec![0; u32::from_be_bytes([0, header[0], header[1], header[2]]) as usize];
+        socket.read_exact(&mut payload).await.unwrap();
+        if header[3] == HEADERS && header[5..] == stream.to_be_bytes() {
+            return true;
+        }
+    }
+    false
+}
+
+async fn expect_closed(mut socket: TcpStream) {
+    let closed = tokio::time::timeout(Duration::from_secs(60), is_answered(&mut socket, 999)).await;
+    assert_eq!(closed, Ok(false));
+}
+
+/// The HTTP/2 library ends a connection on which 32,768 tiny frames are queued. By then the queue takes
+/// 6 MiB, which it never gives back.
+#[tokio::test]
+async fn a_body_in_tiny_frames_is_taken_as_it_arrives_and_never_queues() {
+    let [node] = start().await;
+    for caller in [None, Some("ada")] {
+        let body = frame(DATA, 0, 1, b" ").repeat(200_000);
+        let end = frame(DATA, END_STREAM, 1, b"");
+        let mut socket = http2(
+            &node,
+            &[request(END_HEADERS, 1, "POST", "/v1/land", caller), body, end].concat(),
+        )
+        .await;
+        socket
+            .write_all(&request(END_HEADERS | END_STREAM, 3, "GET", "/healthz", None))
+            .await
+            .unwrap();
+        assert!(is_answered(&mut socket, 3).await, "{caller:?}");
+    }
+}
+
+#[tokio::test]
+async fn headers_that_never_end_close_an_http2_connection() {
+    let [node] = start().await;
+    expect_closed(http2(&node, &request(0, 1, "GET", "/healthz", None)).await).await;
+}
+
+#[tokio::test]
+async fn idle_connections_with_large_buffers_are_closed_when_their_token_needs_the_memory() {
+    // The share for buffers is half of the total. It has room for four connections with large frames.
+    let node = start_with(Limits { total_memory_bytes: 1 << 20, ..Limits::default() }).await;
+    let land_in_one_frame = async |caller| {
+        let head = request(END_HEADERS | END_STREAM, 1, "GET", "/v1/head", Some(caller));
+        let mut socket = http2(&node, &head).await;
+        assert!(is_answered(&mut socket, 1).await);
+        let land = request(END_HEADERS, 3, "POST", "/v1/land", Some(caller));
+        let body = frame(DATA, END_STREAM, 3, &[b' '; 64 << 10]);
+        socket.write_all(&[land, body].concat()).await.unwrap();
+        assert!(is_answered(&mut socket, 3).await);
+        socket
+    };
+    let (mut of_another, mut idle) = (land_in_one_frame("modest").await, Vec::new());
+    for _ in 0..5 {
+        idle.push(land_in_one_frame("greedy").await);
+    }
+    expect_closed(idle.remove(0)).await;
+    let head = request(END_HEADERS | END_STREAM, 5, "GET", "/v1/head", Some("modest"));
+    of_another.write_all(&head).await.unwrap();
+    assert!(is_answered(&mut of_another, 5).await);
+}

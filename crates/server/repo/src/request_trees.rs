@@ -1,0 +1,141 @@
+//! Gets the tree nodes for one request's walk, and bounds the work of that walk.
+//!
+//! A walk uses the nodes that are at hand, and starts over once the missing ones have been fetched. A
+//! path can be 2,000 folders deep, so a wide walk could start over 2,000 times. A replica therefore
+//! reads a missing node from its disk on the spot. A regional cache narrows the page instead.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use trunkline_admission::Permit;
+use trunkline_model::{MissingNodes, TreeFetcher, TreeId, TreeNode, TreeSource};
+use trunkline_protocol::{Error, Result};
+
+use crate::Repo;
+
+/// A page ends once its walk has read this many nodes. An ordinary page of any size reads fewer.
+const PAGE_NODES_MAX: usize = 400_000;
+/// No ordinary tree takes this many attempts, even on an empty cache.
+const WIDE_ATTEMPTS_MAX: usize = 48;
+/// After those attempts, a page follows only this many paths further down.
+const NARROW_PAGE_PATHS: usize = 8;
+
+/// The tree nodes that one request can read. The request holds the nodes that it has fetched, so they
+/// stay available even if the service's cache evicts them.
+pub(crate) struct RequestTrees {
+    repo: Repo,
+    /// Whether the walk runs on a thread of its own, where it may wait for the disk.
+    may_block: bool,
+    fetched: HashMap<TreeId, Arc<TreeNode>>,
+    memory: Option<Permit>,
+    /// How many nodes were held when `memory` was last brought up to date.
+    charged_count: usize,
+    failed_attempts: usize,
+    page_paths_max: usize,
+    attempt: Attempt,
+}
+
+/// How far the current attempt has come.
+#[derive(Default)]
+struct Attempt {
+    nodes_read: AtomicUsize,
+    has_missed_a_node: AtomicBool,
+    /// The paths that were found before any node was missing.
+    certain_paths: AtomicUsize,
+}
+
+impl RequestTrees {
+    pub(crate) fn new(repo: &Repo) -> Self {
+        RequestTrees {
+            repo: repo.clone(),
+            may_block: false,
+            fetched: HashMap::new(),
+            memory: None,
+            charged_count: 0,
+            failed_attempts: 0,
+            page_paths_max: usize::MAX,
+            attempt: Attempt::default(),
+        }
+    }
+
+    /// How many of `limit` paths this attempt may put on its page.
+    pub(crate) fn page_limit(&self, limit: usize) -> usize {
+        limit.min(self.page_paths_max)
+    }
+
+    /// Counts a path that the walk has found, and tells whether the page may go on.
+    pub(crate) fn add_path(&self) -> bool {
+        let Attempt { nodes_read, has_missed_a_node, certain_paths } = &self.attempt;
+        certain_paths.fetch_add(usize::from(!has_missed_a_node.load(Relaxed)), Relaxed);
+        nodes_read.load(Relaxed) < PAGE_NODES_MAX
+    }
+
+    /// Fetches the nodes that an attempt has missed, and prepares the next attempt.
+    async fn retry_with(&mut self, ids: Vec<TreeId>) -> Result<()> {
+        let certain_paths = std::mem::take(&mut self.attempt).certain_paths.into_inner();
+        self.failed_attempts += 1;
+        let is_narrow = self.failed_attempts >= WIDE_ATTEMPTS_MAX;
+        if is_narrow {
+            self.page_paths_max = self.page_limit(certain_paths.max(NARROW_PAGE_PATHS));
+        }
+        let nodes = self.fetch(ids).await?;
+        self.fetched.extend(nodes);
+        // Charging looks at every held node, which a narrow walk cannot afford for its few new ones.
+        if !is_narrow || self.fetched.len() > self.charged_count + self.charged_count / 16 {
+            self.charge().await?;
+        }
+        Ok(())
+    }
+
+    /// The request pays only for the nodes that the service's cache has dropped, because the others
+    /// exist once, however many requests hold them.
+    async fn charge(&mut self) -> Result<()> {
+        let dropped =
+            self.fetched.iter().filter(|(id, _)| self.repo.service().node(**id).is_none());
+        let bytes = dropped.map(|(_, node)| node.memory_bytes()).sum();
+        (self.memory, self.charged_count) = (None, self.fetched.len());
+        self.memory = Some(self.repo.context().budget.reserve(bytes).await?);
+        Ok(())
+    }
+}
+
+impl TreeSource for RequestTrees {
+    fn node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
+        let service = self.repo.service();
+        let in_memory = self.fetched.node(id).or_else(|| service.node(id));
+        let node = in_memory.or_else(|| self.may_block.then(|| service.read_tree_node(id))?);
+        self.attempt.nodes_read.fetch_add(1, Relaxed);
+        if node.is_none() {
+            self.attempt.has_missed_a_node.store(true, Relaxed);
+        }
+        node
+    }
+}
+
+impl TreeFetcher for RequestTrees {
+    type Error = Error;
+
+    async fn fetch(&self, ids: Vec<TreeId>) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
+        self.repo.service().trees(self.repo.context(), ids).await.map_err(Error::of_landed_object)
+    }
+}
+
+impl Repo {
+    /// Like `model::resolve`, with each attempt on one of the caller's threads, for a walk that may
+    /// visit a great many files.
+    pub(crate) async fn resolve_on_thread<T: Send + 'static>(
+        &self,
+        walk: impl Fn(&RequestTrees) -> Result<T, MissingNodes> + Send + 'static,
+    ) -> Result<T> {
+        let mut state = (walk, RequestTrees { may_block: true, ..RequestTrees::new(self) });
+        loop {
+            let outcome;
+            (outcome, state) = self.context().compute(|| Ok((state.0(&state.1), state))).await?;
+            match outcome {
+                Ok(found) => return Ok(found),
+                Err(MissingNodes(ids)) => state.1.retry_with(ids).await?,
+            }
+        }
+    }
+}

@@ -1,0 +1,15 @@
+# Idle connections without a token held megabytes each
+
+Tier 1. Cases: `read-connections-without-a-token-take-gigabytes`.
+
+**How it showed.** 300 connections each sent a body in 32,000 frames of one byte, and then held 1,713 MiB of a replica's memory.
+
+**Cause.** The HTTP/2 library parses every frame that has arrived before any handler runs, and its queue of frames never shrinks.
+
+**Fix.** The socket follows the frames, and passes on 32 of them in each turn of the connection's task. The requests of a connection without a token run in that same task, so they take those frames before more are parsed. A connection with a token gets 128 frames in a turn, and its caller pays for the queue. A regional cache's connections are not limited.
+
+**Test.** `a_body_in_tiny_frames_is_taken_as_it_arrives_and_never_queues` in `crates/server/http/tests/server/connections.rs`. It failed without the fix.
+
+**Attempt to break it.** None yet.
+
+**Cost.** A connection gives up its thread more often, and reads at most 8 KiB beyond the current frame. The effect on speed was not measured.
