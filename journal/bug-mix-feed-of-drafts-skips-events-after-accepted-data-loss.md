@@ -6,7 +6,7 @@ Tier 2. Cases: `mix-feed-of-drafts-skips-events-after-accepted-data-loss`.
 
 **Cause.** Events are numbered by a counter that the loss rewinds. The watch waited until the counter reached its own number again.
 
-**Fix.** Each batch of events names the log's era. A watch, and the client's feed, end with `wrong_trunk` when the era rises. After a loss the `id` of a server-sent event includes the era, so a watch that resumes with `Last-Event-ID` ends too. A bare `from` names no era, so it starts a new watch.
+**Fix.** Each batch of events names the log's era. A watch, and the client's feed, end with `wrong_trunk` when the era rises. After a loss the `id` of a server-sent event includes the era, so a watch that resumes with `Last-Event-ID` ends too. A bare `from` names no era, so it starts a new watch. The example `draft-runner` resumes by the `id`.
 
 **Test.** `a_watch_of_drafts_ends_at_a_loss_whether_it_is_open_or_resumed` in `crates/cli/tests/e2e/review/lost_data.rs`. It failed without the fix.
 

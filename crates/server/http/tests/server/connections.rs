@@ -6,7 +6,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use trunkline_admission::Limits;
 
-use crate::limits::send;
 use crate::rig::{Node, start, start_with, token};
 
 const DATA: u8 = 0;
@@ -35,10 +34,12 @@ fn request(flags: u8, stream: u32, method: &str, path: &str, caller: Option<&str
     frame(HEADERS, flags, stream, &Vec::from_iter(fields))
 }
 
+/// The connection bypasses the node's link, which would pass on the frames in small pieces.
 async fn http2(node: &Node, frames: &[u8]) -> TcpStream {
-    let mut socket = send(node, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await;
+    let mut socket = TcpStream::connect(&node.server_address).await.unwrap();
     let settings = [frame(SETTINGS, 0, 0, b""), frame(SETTINGS, 1, 0, b"")].concat();
-    socket.write_all(&[&settings, frames].concat()).await.unwrap();
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+    socket.write_all(&[preface, &settings[..], frames].concat()).await.unwrap();
     socket
 }
 

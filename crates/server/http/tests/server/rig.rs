@@ -74,6 +74,8 @@ pub struct Script {
 #[derive(Default)]
 pub struct Node {
     pub url: String,
+    /// Where the server listens, behind the link.
+    pub server_address: String,
     pub script: Mutex<Script>,
     pub silence: CancellationToken,
     pub shutdown: CancellationToken,
@@ -87,10 +89,11 @@ pub async fn start<const N: usize>() -> [Arc<Node>; N] {
 pub async fn start_with(limits: Limits) -> Arc<Node> {
     let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", link.local_addr().unwrap());
-    let node = Arc::new(Node { url, ..Node::default() });
-    node.script.lock().head = HEAD;
     let server =
         Server::bind(&ListenConfig { listen: "127.0.0.1:0".parse().unwrap(), tls: None }).unwrap();
+    let server_address = server.address().to_string();
+    let node = Arc::new(Node { url, server_address, ..Node::default() });
+    node.script.lock().head = HEAD;
     let server = server.with_limits(limits).merge(|auth| {
         axum::Router::new()
             .route("/extra", auth.protect(Workload::Read, get("more")))
