@@ -8,7 +8,7 @@ Tier 1. Cases: `read-connections-without-a-token-take-gigabytes`.
 
 **Fix.** The socket follows the frames, and passes on 32 of them in each turn of the connection's task. The requests of a connection without a token run in that same task, so they take those frames before more are parsed. A connection with a token gets 128 frames in a turn, and its caller pays for the queue. A regional cache's connections are not limited.
 
-**Test.** `a_body_in_tiny_frames_is_taken_as_it_arrives_and_never_queues` in `crates/server/http/tests/server/connections.rs`. It failed without the fix.
+**Test.** `a_body_in_tiny_frames_is_taken_as_it_arrives_and_never_queues` in `crates/server/http/tests/server/connections.rs`. It failed without the fix. `a_connection_without_a_token_has_only_a_few_frames_parsed_in_a_turn` in `crates/server/http/src/connection_state.rs` checks the bound itself.
 
 **Attempt to break it.** None yet.
 

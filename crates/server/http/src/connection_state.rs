@@ -296,3 +296,23 @@ impl Drop for OpenRequest {
         self.connection.progress.lock().open_requests -= 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_without_a_token_has_only_a_few_frames_parsed_in_a_turn() {
+        let state = ConnectionState::new(1, CancellationToken::new());
+        // A preface that comes in pieces must not pass for HTTP/1, which has no frames to count.
+        for piece in b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".chunks(5) {
+            assert_eq!(state.admit_input(piece, 0), piece.len());
+        }
+        let frames = b"\0\0\x01\0\0\0\0\0\x01x".repeat(1000);
+        let first_turn = state.admit_input(&frames, 0);
+        assert!((1..=320).contains(&first_turn));
+        assert_eq!(state.admit_input(&frames[first_turn..], 0), 0);
+        state.start_turn();
+        assert_eq!(state.admit_input(&frames[first_turn..], 0), 320);
+    }
+}

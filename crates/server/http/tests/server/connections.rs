@@ -67,20 +67,15 @@ async fn expect_closed(mut socket: TcpStream) {
 #[tokio::test]
 async fn a_body_in_tiny_frames_is_taken_as_it_arrives_and_never_queues() {
     let [node] = start().await;
-    for caller in [None, Some("ada")] {
-        let body = frame(DATA, 0, 1, b" ").repeat(200_000);
-        let end = frame(DATA, END_STREAM, 1, b"");
-        let mut socket = http2(
-            &node,
-            &[request(END_HEADERS, 1, "POST", "/v1/land", caller), body, end].concat(),
-        )
-        .await;
-        socket
-            .write_all(&request(END_HEADERS | END_STREAM, 3, "GET", "/healthz", None))
-            .await
-            .unwrap();
-        assert!(is_answered(&mut socket, 3).await, "{caller:?}");
-    }
+    // For a long body the node grows the socket's buffer, so that all frames can arrive at once.
+    let mut land = request(END_HEADERS, 1, "POST", "/v1/land", Some("ada")).split_off(9);
+    land.extend(b"\0\x0econtent-length\x06300000");
+    let health = |stream| request(END_HEADERS | END_STREAM, stream, "GET", "/healthz", None);
+    let mut socket =
+        http2(&node, &[frame(HEADERS, END_HEADERS, 1, &land), health(3)].concat()).await;
+    assert!(is_answered(&mut socket, 3).await);
+    socket.write_all(&[frame(DATA, 0, 1, b" ").repeat(100_000), health(5)].concat()).await.unwrap();
+    assert!(is_answered(&mut socket, 5).await);
 }
 
 #[tokio::test]
