@@ -124,6 +124,7 @@ impl Host {
                 name: self.config.me.name.clone(),
                 limits: self.limits,
                 background: Default::default(),
+                admission: None,
                 entry_bytes: ENTRY_BYTES,
                 key: SigningKey::generate(TrunkId([0; 16])),
                 log: consensus.clone(),

@@ -67,19 +67,13 @@ pub fn run(context: &Context, args: Args) -> Result {
             working_copy.edits(&selection)?
         };
         working_copy.unlock()?;
-        let read_new =
-            |path: &RepoPath, file: &FileEntry| working_copy.read_working_file(path, file);
+        let patch = |from: &RepoPath, edit: &FileEdit| {
+            let read_new = |file: &FileEntry| working_copy.read_working_file(&edit.path, file);
+            rename_patch(from, edit, |file| working_copy.contents().read(file), read_new)
+        };
         let stored = |edit: &FileEdit| [edit.old, None];
         let renames = if shows_renames { working_copy.renames(&edits) } else { Vec::new() };
-        print(
-            context,
-            &edits,
-            &renames,
-            working_copy.contents(),
-            args.detail.get(),
-            stored,
-            read_new,
-        )?
+        print(context, &edits, &renames, working_copy.contents(), args.detail.get(), stored, patch)?
     };
     if context.ui.is_json() { context.ui.json(&json!({"changes": changes})) } else { Ok(()) }
 }
@@ -110,18 +104,21 @@ pub fn print_stored(
     contents: &ContentStore<'_>,
     detail: Detail,
 ) -> Result<Vec<Value>> {
-    let read_new = |_: &RepoPath, file: &FileEntry| contents.read(file);
-    print(context, edits, renames, contents, detail, |edit| [edit.old, edit.new], read_new)
+    let read = |file: &FileEntry| contents.read(file);
+    let patch = |from: &RepoPath, edit: &FileEdit| rename_patch(from, edit, read, read);
+    print(context, edits, renames, contents, detail, |edit| [edit.old, edit.new], patch)
 }
 
-fn print(
+/// `stored_sides` gives the files of an edit that `patch_of` will read from `contents`. `patch_of`
+/// gets each edit with the old name of its file.
+pub fn print(
     context: &Context,
     edits: &[FileEdit],
     renames: &[Rename],
     contents: &ContentStore<'_>,
     detail: Detail,
     stored_sides: impl Fn(&FileEdit) -> [Option<FileEntry>; 2],
-    read_new: impl Fn(&RepoPath, &FileEntry) -> trunkline_working_copy::Result<Vec<u8>>,
+    patch_of: impl Fn(&RepoPath, &FileEdit) -> trunkline_working_copy::Result<Vec<u8>>,
 ) -> Result<Vec<Value>> {
     let (ui, mut changes) = (&context.ui, Vec::new());
     ui.page();
@@ -138,8 +135,7 @@ fn print(
         let stored = edited.flat_map(|(_, edit)| stored_sides(edit)).flatten();
         contents.prefetch(stored.filter(|file| file.size <= TEXT_BYTES_MAX))?;
         for (from, edit) in batch {
-            let read_old = |file: &FileEntry| contents.read(file);
-            let patch = rename_patch(from, edit, read_old, |file| read_new(&edit.path, file))?;
+            let patch = patch_of(from, edit)?;
             let (mut change, [added, removed]) = (edit_json(edit), line_counts(&patch));
             match (ui.is_json(), detail) {
                 (true, Detail::Lines) => change["patch"] = json!(String::from_utf8_lossy(&patch)),

@@ -90,7 +90,7 @@ pub fn run(context: &Context, args: Args) -> Result {
                 return ui.result(&submitted, text);
             }
             ui.note(text);
-            follow(context, &id)?
+            follow(context, &id, version)?
         }
     };
     ui.result(&Submitted::Landed { seq }, format_args!("Landed as {seq}."))
@@ -126,11 +126,20 @@ fn require_own_stack(context: &Context, version: VersionNumber) -> Result {
 }
 
 /// Waits for the outcome of a waiting submit, through any outage of the cluster.
-fn follow(context: &Context, id: &ChangeId) -> Result<Seq> {
+fn follow(context: &Context, id: &ChangeId, version: VersionNumber) -> Result<Seq> {
     let client = context.client()?;
     loop {
         match context.block_on(client.draft(id.clone())) {
-            Ok(trunkline_protocol::Draft { seq: Some(seq), .. }) => return Ok(seq),
+            // Another version may have landed. The answer to a submit of a landed draft tells.
+            Ok(draft) if draft.seq.is_some() => {
+                let request =
+                    SubmitRequest { version: Some(version), ..SubmitRequest::new(id.clone()) };
+                match context.block_on(client.submit_draft(request)) {
+                    Ok(Submitted::Landed { seq }) => return Ok(seq),
+                    Err(error) if !error.is_retryable() => return Err(error.into()),
+                    _ => std::thread::sleep(FOLLOW_INTERVAL),
+                }
+            }
             Ok(draft) if draft.waiting.is_none() => {
                 let reason = draft.events.iter().rev().find_map(|event| match &event.kind {
                     DraftEventKind::SubmitCancelled { reason } => Some(reason.clone()),

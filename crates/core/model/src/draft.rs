@@ -85,16 +85,27 @@ pub struct DraftVersion {
     #[n(9)]
     #[serde(skip)]
     pub digest: ChangesDigest,
-    /// The oldest week of staging that holds contents of this version or of its parents.
+    /// The week of staging with which the version's own contents expire.
     #[n(10)]
     #[serde(skip)]
     pub week: u64,
+    /// If a rebase has changed the version's files by merging them with amended parents: the authors
+    /// of those parents, who thereby become authors of this draft.
+    #[n(11)]
+    #[serde(skip)]
+    pub merged_authors: Option<Vec<String>>,
 }
 
 impl DraftVersion {
-    /// Whether a check that tested `tested`, a version of the same draft, holds for this version.
+    /// The version that an author saved, of which this one may be a rebase.
+    pub fn saved_as(&self) -> VersionNumber {
+        self.rebase_of.unwrap_or(self.number)
+    }
+
+    /// Whether only rebases lie between `tested`, a version of the same draft, and this version. A
+    /// result for `tested` then holds, unless a draft beneath has been amended since.
     pub fn inherits_checks_of(&self, tested: VersionNumber) -> bool {
-        (self.rebase_of.unwrap_or(self.number)..=self.number).contains(&tested)
+        (self.saved_as()..=self.number).contains(&tested)
     }
 }
 

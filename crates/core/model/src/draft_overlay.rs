@@ -4,7 +4,7 @@
 //! on any node, and also for a trunk number before the version's base. It accepts a tree in which a
 //! part of the stack has landed already.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 
@@ -56,18 +56,12 @@ impl DraftOverlay {
     }
 
     /// The folders that the stack's files need, and that the stack does not touch as files.
-    pub fn folders(&self) -> BTreeSet<RepoPath> {
-        let mut folders = BTreeSet::new();
-        for path in self.written() {
-            // If a folder is known, so are the folders above it.
-            let mut above = path.parent();
-            while let Some(folder) = above.filter(|it| !it.is_root() && folders.insert(it.clone()))
-            {
-                above = folder.parent();
-            }
-        }
-        folders.retain(|folder| self.find(folder).is_none());
-        folders
+    ///
+    /// Each path is made only when it is asked for, because together they can be far larger than the overlay.
+    pub fn folders(&self) -> impl Iterator<Item = RepoPath> {
+        let folders = RepoPath::distinct_folders_above(self.written());
+        let as_path = |(folder, _)| RepoPath::new(folder).expect("it is the start of a valid path");
+        folders.map(as_path).filter(|folder| self.find(folder).is_none())
     }
 
     /// The stack's paths that keep it from being laid over a tree, in order.
@@ -131,8 +125,7 @@ mod tests {
             tree.iter()
                 .map(|(path, text)| FileChange { path: path.parse().unwrap(), file: file(text) }),
         );
-        let above =
-            overlay.folders().into_iter().filter(|it| files.iter().any(|file| file.path == *it));
+        let above = overlay.folders().filter(|it| files.iter().any(|file| file.path == *it));
         let above = above.collect();
         files.retain(|it| overlay.selection().covers(&it.path));
         overlay.conflicts(&files, above).iter().map(RepoPath::to_string).collect()
@@ -148,6 +141,19 @@ mod tests {
         assert_eq!(conflicts(&stack, &[]), ["a"]);
         assert_eq!(conflicts(&[("a", "", "new")], &[("a", "theirs")]), ["a"]);
         assert_eq!(conflicts(&[("a", "one", "")], &[("a", "theirs")]), ["a"]);
+    }
+
+    #[test]
+    fn each_folder_is_named_once_and_only_when_it_is_asked_for() {
+        let change = |path: &str| DraftChange {
+            change: Change { path: path.parse().unwrap(), file: file("new"), copied_from: None },
+            before: None,
+            unchanged_since: None,
+        };
+        let overlay = DraftOverlay::new(Seq(1), ["a/b/c", "a/b/d", "a/bb/e/f", "g"].map(change));
+        let mut folders = overlay.folders().map(|folder| folder.to_string());
+        assert_eq!(folders.next().unwrap(), "a");
+        assert_eq!(Vec::from_iter(folders), ["a/b", "a/bb", "a/bb/e"]);
     }
 
     #[test]

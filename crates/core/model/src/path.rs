@@ -130,6 +130,18 @@ impl RepoPath {
         slashes.map(|(end, _)| &self.0[..end])
     }
 
+    /// The folders above sorted paths, each only once, and each with the first path beneath it.
+    pub fn distinct_folders_above<'a>(
+        paths: impl IntoIterator<Item = &'a RepoPath>,
+    ) -> impl Iterator<Item = (&'a [u8], &'a RepoPath)> {
+        let mut previous: &[u8] = b"";
+        paths.into_iter().flat_map(move |path| {
+            let shared = path.0.iter().zip(previous).take_while(|(a, b)| a == b).count();
+            previous = &path.0;
+            path.folders_above().filter(move |it| it.len() >= shared).map(move |it| (it, path))
+        })
+    }
+
     /// The folder that holds this path; `None` for the root.
     pub fn parent(&self) -> Option<RepoPath> {
         let parent = self.folders_above().next_back().unwrap_or_default();

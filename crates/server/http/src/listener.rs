@@ -104,6 +104,11 @@ impl Server {
         Server { limits, admission: Admission::new(&limits), ..self }
     }
 
+    /// Decides which requests the node takes on. Set the limits first.
+    pub fn admission(&self) -> Arc<Admission> {
+        self.admission.clone()
+    }
+
     /// Tells the node's background work when to yield to lands. Set the limits first.
     pub fn background_priority(&self) -> BackgroundPriority {
         self.admission.background()

@@ -156,6 +156,7 @@ pub async fn run_replica(
         git_gateways: config.git_gateways.clone(),
         limits: config.limits,
         background: server.background_priority(),
+        admission: Some(server.admission()),
         entry_bytes: ENTRY_BYTES,
         key,
         log: log.clone(),

@@ -13,19 +13,21 @@
 //!
 //! let (id, bob) = (ChangeId::new("fix")?, Actor { name: "bob".into(), acts_for: None });
 //! let files = [TouchedFile::new("search/index.rs".parse()?, Some(120))];
-//! let needs = policies.govern(&files, Exemptions::default()).needs(&id, Evidence::Direct(&bob));
+//! let needs = policies.govern(&files, Exemptions::default()).needs(&id, Evidence::Direct(&bob, &[]));
 //! assert_eq!(needs[0].who, ["ada"]);
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
 mod file;
+mod growth;
 mod limits;
 mod needs;
 mod rules;
 mod set;
 
 pub use file::{InvalidPolicy, Policy, policy_folder};
-pub use limits::{NEEDS_MAX, POLICIES_BYTES_MAX, POLICIES_MAX, POLICY_BYTES_MAX};
+pub use growth::{TooManyPolicies, Writer};
+pub use limits::{NEEDS_MAX, POLICY_BYTES_MAX};
 pub use needs::{DraftReview, Evidence, paths_need};
 pub use rules::{Exemptions, Governed, TouchedFile};
 pub use set::Policies;

@@ -4,10 +4,13 @@
 pub const POLICY_BYTES_MAX: u64 = 256 << 10;
 
 /// How many policies may be in force. Every replica copies their index when one of them changes.
-pub const POLICIES_MAX: usize = 20_000;
+pub(crate) const POLICIES_MAX: usize = 20_000;
 
 /// The size of all policies together. Every replica keeps them in memory.
-pub const POLICIES_BYTES_MAX: u64 = 32 << 20;
+pub(crate) const POLICIES_BYTES_MAX: u64 = 32 << 20;
+
+/// How many policies may govern one path. Owners and checks add up along them.
+pub(crate) const NESTED_POLICIES_MAX: usize = 32;
 
 /// The length of `owners` and of `direct`. Each land searches these lists, and a group is a set.
 pub(crate) const NAMES_MAX: usize = 64;
@@ -30,3 +33,6 @@ pub(crate) const NEED_PATHS_MAX: usize = 20;
 
 /// A need lists the members of a group of up to this size, and otherwise the group's name.
 pub(crate) const LISTED_MEMBERS_MAX: usize = 32;
+
+/// A need lists at most this many owners, those of the nearest policies first.
+pub(crate) const LISTED_OWNERS_MAX: usize = 128;

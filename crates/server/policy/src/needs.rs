@@ -7,15 +7,18 @@ use trunkline_model::{
 };
 use trunkline_protocol::{Need, NeedKind};
 
-use crate::Governed;
-use crate::limits::{LISTED_MEMBERS_MAX, NEED_PATHS_MAX, NEEDS_MAX, POLICY_EDITS_MAX};
+use crate::limits::{
+    LISTED_MEMBERS_MAX, LISTED_OWNERS_MAX, NEED_PATHS_MAX, NEEDS_MAX, POLICY_EDITS_MAX,
+};
 use crate::rules::Rule;
+use crate::{Governed, policy_folder};
 
 /// What speaks for a change.
 #[derive(Clone, Copy)]
 pub enum Evidence<'a> {
-    /// Only the name of the token that lands it without a draft.
-    Direct(&'a Actor),
+    /// The name of the token that lands it without a submit, and the votes on the draft with its
+    /// change id, if there is one. Of those votes, only blocks count.
+    Direct(&'a Actor, &'a [Review]),
     /// The review of its draft.
     Draft(DraftReview<'a>),
 }
@@ -63,14 +66,39 @@ enum Lack<'a> {
     Administrator,
 }
 
+/// The paths that have one lack.
 #[derive(Default)]
-struct Lacks<'a>(BTreeMap<Lack<'a>, BTreeSet<&'a RepoPath>>);
+struct LackingPaths<'a> {
+    /// The first [`NEED_PATHS_MAX`] of them.
+    listed: BTreeSet<&'a RepoPath>,
+    count: u64,
+    /// Only a `POLICY` file falls under several rules, and so can be added twice.
+    policy_files: BTreeSet<&'a RepoPath>,
+}
+
+/// The first [`NEEDS_MAX`] lacks that were found. Any one of them refuses the change.
+#[derive(Default)]
+struct Lacks<'a>(BTreeMap<Lack<'a>, LackingPaths<'a>>);
 
 impl<'a> Lacks<'a> {
+    fn is_full(&self) -> bool {
+        self.0.len() >= NEEDS_MAX
+    }
+
     fn add(&mut self, lack: Lack<'a>, paths: impl Iterator<Item = &'a RepoPath>) {
         let mut paths = paths.peekable();
-        if paths.peek().is_some() {
-            self.0.entry(lack).or_default().extend(paths);
+        if paths.peek().is_none() || self.is_full() && !self.0.contains_key(&lack) {
+            return;
+        }
+        let LackingPaths { listed, count, policy_files } = self.0.entry(lack).or_default();
+        for path in paths.filter(|it| policy_folder(it).is_none() || policy_files.insert(it)) {
+            *count += 1;
+            if listed.len() < NEED_PATHS_MAX || listed.last().is_some_and(|last| path < *last) {
+                listed.insert(path);
+            }
+            if listed.len() > NEED_PATHS_MAX {
+                listed.pop_last();
+            }
         }
     }
 }
@@ -80,13 +108,21 @@ impl<'a> Governed<'a> {
     pub fn needs(&self, id: &ChangeId, evidence: Evidence<'a>) -> Vec<Need> {
         let mut lacks = Lacks::default();
         for rule in self.rules_in_use() {
+            if lacks.is_full() {
+                break;
+            }
             if let Some(bytes_max) = self.file_bytes_max(rule) {
                 let large = rule.own_files.iter().filter(|file| file.size > Some(bytes_max));
                 lacks.add(Lack::SmallerFile { bytes_max }, large.map(|file| &file.path));
             }
+            let (Evidence::Direct(_, reviews) | Evidence::Draft(DraftReview { reviews, .. })) =
+                evidence;
+            self.blocks(rule, reviews, &mut lacks);
             let (reviews, checks) = match evidence {
-                Evidence::Direct(lander) if self.may_land_directly(rule, &lander.name) => continue,
-                Evidence::Direct(_) => (Vec::new(), Vec::new()),
+                Evidence::Direct(lander, _) if self.may_land_directly(rule, &lander.name) => {
+                    continue;
+                }
+                Evidence::Direct(..) => (Vec::new(), Vec::new()),
                 Evidence::Draft(draft) => (
                     self.approvers(rule, draft),
                     Vec::from_iter(
@@ -99,13 +135,10 @@ impl<'a> Governed<'a> {
             };
             self.lack_of_approvals(rule, &reviews, &mut lacks);
             self.lack_of_checks(rule, &checks, &mut lacks);
-            if let Evidence::Draft(draft) = evidence {
-                self.blocks(rule, draft.reviews, &mut lacks);
-            }
         }
         lacks.add(Lack::Administrator, self.excess_policy_files.iter().map(|file| &file.path));
         let describe = |(lack, paths)| self.describe(id, evidence, lack, paths);
-        lacks.0.into_iter().take(NEEDS_MAX).map(describe).collect()
+        lacks.0.into_iter().map(describe).collect()
     }
 
     /// The approvals that count under a rule, for the files that are old enough.
@@ -135,14 +168,18 @@ impl<'a> Governed<'a> {
             if missing > 0 {
                 let approved =
                     covering.flat_map(|it| it.actor.names()).map(String::as_str).collect();
-                let owners = self.owners(rule).collect();
+                let owners = self.owners(rule).take(LISTED_OWNERS_MAX).collect();
                 lacks.add(Lack::Approvals { missing, owners, approved }, paths.into_iter());
             }
         }
     }
 
     fn lack_of_checks(&self, rule: &Rule<'a>, reports: &[&CheckReport], lacks: &mut Lacks<'a>) {
-        for (name, by) in self.checks_of(rule) {
+        let mut seen = BTreeSet::new();
+        for (name, by) in self.checks_of(rule).filter(|check| seen.insert(*check)) {
+            if lacks.is_full() {
+                return;
+            }
             // Reports are in the order in which they came, so this finds the last of the newest.
             let counts = |it: &&&CheckReport| {
                 it.result.name == name && self.policies.includes(by, &it.actor.name)
@@ -168,9 +205,11 @@ impl<'a> Governed<'a> {
         id: &ChangeId,
         evidence: Evidence<'_>,
         lack: Lack<'_>,
-        paths: BTreeSet<&RepoPath>,
+        paths: LackingPaths<'_>,
     ) -> Need {
-        let need = |kind, what: &str| paths_need(kind, id, paths.iter().copied(), what);
+        let need = |kind, what: &str| {
+            counted_need(kind, id, paths.listed.iter().copied(), paths.count, what)
+        };
         match lack {
             Lack::Approvals { missing, owners, approved } => {
                 let mut who = self.members_of(owners.iter().copied());
@@ -243,6 +282,17 @@ pub fn paths_need<'p>(
     what: &str,
 ) -> Need {
     let path_count = paths.len() as u64;
+    counted_need(kind, id, paths, path_count, what)
+}
+
+/// Like [`paths_need`], if `paths` are only the first of `path_count`.
+fn counted_need<'p>(
+    kind: NeedKind,
+    id: &ChangeId,
+    paths: impl Iterator<Item = &'p RepoPath>,
+    path_count: u64,
+    what: &str,
+) -> Need {
     let paths = Vec::from_iter(paths.take(NEED_PATHS_MAX).map(RepoPath::to_string));
     let subject = match &paths[..] {
         [] => format!("the draft {:?} needs", id.as_str()),

@@ -194,20 +194,40 @@ impl<'a> Governed<'a> {
     }
 
     /// Each check's name, with who may report it.
-    pub(crate) fn checks_of(&self, rule: &Rule<'a>) -> BTreeSet<(&'a str, &'a str)> {
-        let checks = self.chain(rule).flat_map(|policy| &policy.check);
-        checks.map(|(name, check)| (name.as_str(), check.by.as_str())).collect()
+    pub(crate) fn checks_of<'s>(
+        &'s self,
+        rule: &'s Rule<'a>,
+    ) -> impl Iterator<Item = (&'a str, &'a str)> + 's {
+        self.chain(rule).flat_map(checks_in)
     }
 
     /// The checks that any of the files requires: each check's name, with who may report it.
     pub fn checks(&self) -> BTreeSet<(&'a str, &'a str)> {
-        self.rules_in_use().flat_map(|rule| self.checks_of(rule)).collect()
+        // Many rules share the policies above them, so each policy is visited only once.
+        let (mut checks, mut is_visited) = (BTreeSet::new(), vec![false; self.rules.len()]);
+        for (first, rule) in self.rules.iter().enumerate() {
+            let mut next = rule.files().next().map(|_| first);
+            while let Some(at) = next.filter(|at| !std::mem::replace(&mut is_visited[*at], true)) {
+                checks.extend(checks_in(self.rules[at].file.policy()));
+                next = self.rules[at].parent;
+            }
+        }
+        checks
+    }
+
+    /// How many policies bear on the files.
+    pub fn policy_count(&self) -> usize {
+        self.rules.len()
     }
 
     /// Whether this token name owns any of the files.
     pub fn has_owner(&self, name: &str) -> bool {
         self.rules_in_use().any(|rule| self.is_owner(rule, name))
     }
+}
+
+fn checks_in(policy: &Policy) -> impl Iterator<Item = (&str, &str)> {
+    policy.check.iter().map(|(name, check)| (name.as_str(), check.by.as_str()))
 }
 
 impl<'a> Rule<'a> {

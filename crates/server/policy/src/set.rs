@@ -31,7 +31,7 @@ impl PolicyFile {
         })
     }
 
-    fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         (self.folder.as_bytes().len() + self.text.len()) as u64
     }
 }

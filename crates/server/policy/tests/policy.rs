@@ -4,7 +4,9 @@ use trunkline_model::{
     Actor, ChangeId, ChangesDigest, CheckReport, CheckResult, DraftVersion, RepoPath, Review,
     Revision, Seq, Timestamp, VersionNumber, Vote,
 };
-use trunkline_policy::{DraftReview, Evidence, Exemptions, Policies, Policy, TouchedFile};
+use trunkline_policy::{
+    DraftReview, Evidence, Exemptions, Policies, Policy, TooManyPolicies, TouchedFile, Writer,
+};
 use trunkline_protocol::Need;
 
 fn policies(files: &[(&str, &str)]) -> Policies {
@@ -43,7 +45,7 @@ fn judge(policies: &Policies, paths: &str, evidence: Evidence<'_>) -> Vec<String
 }
 
 fn direct(policies: &Policies, name: &str, paths: &str) -> Vec<String> {
-    judge(policies, paths, Evidence::Direct(&actor(name)))
+    judge(policies, paths, Evidence::Direct(&actor(name), &[]))
 }
 
 /// The draft is by `ada`. Its version 3 is a rebase of its version 2.
@@ -60,6 +62,7 @@ fn drafted(policies: &Policies, approvers: &[&str], results: &[(&str, u64, bool)
         rebase_of: Some(VersionNumber(2)),
         digest: ChangesDigest([0; 32]),
         week: 0,
+        merged_authors: None,
     };
     let approval =
         |name: &&str| Review { actor: actor(name), vote: Vote::Approve, version: version.number };
@@ -162,4 +165,47 @@ fn many_policy_files_at_once_need_an_administrator() {
 fn an_error_names_its_line() {
     let error = Policy::parse("owners = ['ada']\naprovals = 2", true).unwrap_err().to_string();
     assert!(error.starts_with("line 2: unknown field `aprovals`"), "{error}");
+}
+
+#[test]
+fn a_refusal_stays_small_under_policies_that_are_nested_beyond_the_limit() {
+    let (mut policies, mut folder) = (Policies::default(), String::from("team"));
+    for depth in 0..100 {
+        let owners = Vec::from_iter((0..64).map(|n| format!("{depth}-{n}")));
+        policies.set(&folder.parse().unwrap(), Some(&format!("owners = {owners:?}")), false);
+        folder += "/a";
+    }
+    let mut files = Vec::new();
+    for leaf in 100..300 {
+        let text = format!("owners = ['leaf-{leaf}']");
+        policies.set(&format!("{folder}/{leaf}").parse().unwrap(), Some(&text), false);
+        files.push(TouchedFile::new(format!("{folder}/{leaf}/file").parse().unwrap(), None));
+    }
+    let (id, lander) = (ChangeId::new("id").unwrap(), actor("ada"));
+    let needs =
+        policies.govern(&files, Exemptions::default()).needs(&id, Evidence::Direct(&lander, &[]));
+    assert_eq!(needs.len(), 100);
+    assert!(needs.iter().all(|need| need.who.len() == 128));
+    assert!(needs[0].who.contains(&"leaf-100".into()), "the nearest owners are listed");
+}
+
+#[test]
+fn only_an_administrator_can_fill_more_than_half_of_the_room_in_one_part_of_the_trunk() {
+    let path = |text: &str| text.parse::<RepoPath>().unwrap();
+    let mut before = Policies::default();
+    (0..10_000).for_each(|n| before.set(&path(&format!("a/{n}")), Some(""), false));
+    let add = |before: &Policies, folder: &str, writer| {
+        let mut after = before.clone();
+        after.set(&path(folder), Some(""), false);
+        after.check_growth(before, &[&path(folder)], writer)
+    };
+    let both = [path("a"), path("b")];
+    let [anyone, limited] = [&[][..], &both].map(|token_paths| Writer::Other { token_paths });
+    assert_eq!(add(&before, "a/new", anyone), Err(TooManyPolicies::InPart));
+    assert_eq!(add(&before, "b/new", limited), Err(TooManyPolicies::InPart));
+    assert_eq!([add(&before, "b/new", anyone), add(&before, "a/7", anyone)], [Ok(()), Ok(())]);
+
+    (0..10_000).for_each(|n| before.set(&path(&format!("b/{n}")), Some(""), false));
+    assert_eq!(add(&before, "c", anyone), Err(TooManyPolicies::InTrunk));
+    assert_eq!(add(&before, "a/new", Writer::Administrator), Ok(()));
 }

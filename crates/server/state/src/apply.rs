@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use crate::transaction::Transaction;
 use crate::{
-    Command, EntryHeader, Outcome, PolicyEdit, Refusal, Reply, StateInfo, Tables, Writes, backlog,
-    check_feature_level, drafts, policies, rule, staging, tokens, uploads, weeks,
+    Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, Refusal, Reply, StateInfo, Tables,
+    Writes, backlog, check_feature_level, drafts, policies, rule, staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -65,6 +65,16 @@ fn admit(info: &mut StateInfo, header: EntryHeader) -> Result<(), Refusal> {
     Ok(())
 }
 
+/// Whether the policies and the blocks are still those by which the proposer judged a land.
+fn judgement_holds(
+    state: &Transaction<'_>,
+    land: &PreparedLand,
+    header: EntryHeader,
+) -> io::Result<bool> {
+    Ok(policies::judgement_holds(state, land, header.policy_version)?
+        && drafts::blocks_were_judged(state, land, header.drafts_revision)?)
+}
+
 fn execute(
     state: &mut Transaction<'_>,
     header: EntryHeader,
@@ -72,7 +82,7 @@ fn execute(
 ) -> io::Result<Reply> {
     match command {
         Command::Land { land, objects } => {
-            if !policies::judgement_holds(state, &land, header.policy_version)? {
+            if !judgement_holds(state, &land, header)? {
                 return Ok(Err(Refusal::PolicyChanged));
             }
             return rule::land(state, land, objects);
@@ -83,7 +93,7 @@ fn execute(
                 return Ok(Err(Refusal::FragmentsMissing));
             };
             // The fragments stay, so that a long land that is judged again needs only one more entry.
-            if !policies::judgement_holds(state, &land, header.policy_version)? {
+            if !judgement_holds(state, &land, header)? {
                 return Ok(Err(Refusal::PolicyChanged));
             }
             staging::remove(state, fragment.land)?;

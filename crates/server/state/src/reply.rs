@@ -98,7 +98,7 @@ pub enum Refusal {
         "lands after the base touched paths that must be unchanged; read them again, then land on a newer base"
     )]
     Stale(#[n(0)] Vec<PathConflict>),
-    /// A policy that concerns the land has changed since the proposer judged the land.
+    /// A policy or a block that concerns the land has changed since the proposer judged the land.
     #[n(12)]
     #[error("the policies keep changing while the land is judged; send it again")]
     PolicyChanged,
@@ -115,12 +115,17 @@ pub enum Refusal {
     /// The draft has no room for more records from this caller.
     #[n(15)]
     #[error(
-        "the draft has too many versions, comments or reviewers; continue under a new change id"
+        "the draft has too many versions, comments or reviewers; a vote without comments may still \
+         fit, or else continue under a new change id"
     )]
     DraftFull,
-    /// A land by somebody who is not an author has the id of this draft, and other files.
+    /// A land has the id of this draft, and other files than the draft's newest version.
     #[n(16)]
-    #[error("the change id {:?} belongs to somebody else's draft; use another id", .0.as_str())]
+    #[error(
+        "the change id {:?} belongs to a draft with other files; save these files as a version of \
+         that draft first, or use another id",
+        .0.as_str()
+    )]
     ChangeIdOfDraft(#[n(0)] ChangeId),
 }
 

@@ -97,7 +97,7 @@ impl DiffView<'_> {
                 @let own_page = format!("{}/{}", self.address, crate::link::encode(edit.path.as_bytes()));
                 details.card #{ "file-" (index) } open {
                     (self.caption(edit, &own_page))
-                    @if let Some(warning) = edit.warning { p.note.warning { (warning) } }
+                    @for warning in &edit.warnings { p.note.warning { (warning) } }
                     @if cuts_a_change {
                         p.note.warning {
                             "A changed line is cut off, because it is too long. To see all of it, run "

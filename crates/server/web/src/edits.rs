@@ -32,8 +32,8 @@ pub(crate) struct Edit {
     pub(crate) new_at: Revision,
     /// Where `old` is, if it is at another path.
     pub(crate) source: Option<Source>,
-    /// Something that the reader must know about this comparison.
-    pub(crate) warning: Option<&'static str>,
+    /// What the reader must know about this comparison.
+    pub(crate) warnings: Vec<&'static str>,
     pub(crate) body: Body,
 }
 
@@ -55,8 +55,8 @@ pub(crate) enum Body {
 
 impl Edit {
     pub(crate) fn new(path: RepoPath, [(old, old_at), (new, new_at)]: [Side; 2]) -> Self {
-        let (source, warning, body) = (None, None, Body::Elsewhere);
-        Edit { path, old, new, old_at, new_at, source, warning, body }
+        let (source, warnings, body) = (None, Vec::new(), Body::Elsewhere);
+        Edit { path, old, new, old_at, new_at, source, warnings, body }
     }
 
     pub(crate) fn old_path(&self) -> &RepoPath {
@@ -184,8 +184,12 @@ async fn read(repo: &Repo, file: Option<FileEntry>) -> Result<Vec<u8>> {
 /// has no lines but still has its totals.
 fn diff_texts(edits: &mut [Edit], mut window: Window, budget: &Budget) -> Result<Vec<Passage>> {
     let (mut passages, mut lines_left) = (Vec::new(), PAGE_LINES);
-    for Edit { path, body, .. } in edits {
+    for Edit { path, body, warnings, .. } in edits {
         let Body::Texts([old, new]) = body else { continue };
+        if text::is_binary(old) && !new.is_empty() && !text::is_binary(new) {
+            warnings.push("This text replaces a binary file, which is not shown.");
+            old.clear();
+        }
         // One NUL in a comment must not hide what else a change does to a text.
         *body = if text::is_binary(old) || old.is_empty() && text::is_binary(new) {
             Body::Note("A binary file.")

@@ -250,7 +250,7 @@ impl Request {
             Self::Land { .. } => &["conflict", "stale", "policy"],
             Self::Save { .. } | Self::Review { .. } => &["landed", "expired"],
             Self::Check { .. } => &["landed", "expired", "forbidden"],
-            Self::Rebase { .. } => &["landed", "expired", "conflict"],
+            Self::Rebase { .. } => &["landed", "expired", "conflict", "stale"],
             Self::Submit { .. } => &["policy", "conflict", "stale", "expired", "unauthenticated"],
             Self::Show { .. } => &["expired"],
             Self::File { .. } => &["not_found", "conflict", "expired"],

@@ -122,7 +122,8 @@ impl History {
                         "it was refused, and landed: {request:?}"
                     )));
                 }
-                (_, Err(_), _) => true,
+                (_, Err(_), [_]) => return lost("it was refused, and took effect"),
+                (_, Err(_), []) => true,
                 (Action::Save { draft, .. }, Ok(Answer::Saved(version)), [event]) => {
                     (&event.draft, event.version) == (draft, *version)
                 }
@@ -186,6 +187,57 @@ impl History {
         ])
     }
 
+    /// The versions beneath an older and a newer version of a draft, from the top. A draft that has
+    /// landed in the newer version's base still lies beneath it.
+    fn beneath(&self, old: VersionNumber, new: VersionNumber) -> [Vec<VersionNumber>; 2] {
+        let parent = |number: &VersionNumber| self.versions[number].0.parent;
+        let parents = |number| std::iter::successors(parent(&number), parent);
+        let landed_version = |number| {
+            let (draft, base) = (&self.versions[&number].0.draft, self.versions[&new].0.base);
+            let has_landed = |it: &&DraftEvent| {
+                it.draft == *draft
+                    && matches!(it.kind, DraftEventKind::Landed { seq, .. } if seq <= base)
+            };
+            self.events.iter().find(has_landed).map(|event| event.version)
+        };
+        [
+            parents(old).collect(),
+            parents(new).chain(parents(old).filter_map(landed_version)).collect(),
+        ]
+    }
+
+    /// The oldest version whose approval still covers a path in the version `new`.
+    fn approvable_since(&self, new: VersionNumber, path: &RepoPath) -> VersionNumber {
+        let version = &self.versions[&new].0;
+        let mut earlier = self.versions.range(..new).rev();
+        let Some((&old, (_, old_changes))) = earlier.find(|(_, (it, _))| it.draft == version.draft)
+        else {
+            return new;
+        };
+        let carried = |path: &RepoPath| {
+            let edits = |numbers: Vec<VersionNumber>| {
+                let editing = numbers.into_iter().filter(|it| self.binding(*it, path).is_some());
+                Vec::from_iter(editing.map(|it| self.approvable_since(it, path)))
+            };
+            let [then, now] = self.beneath(old, new).map(edits);
+            let is_kept =
+                version.rebase_of.is_some() || self.binding(old, path) == self.binding(new, path);
+            if is_kept && then == now { self.approvable_since(old, path) } else { new }
+        };
+        // An approval of the rest counts only if it also covered each file that has left the draft.
+        let dropped =
+            old_changes.iter().map(|it| &it.path).filter(|it| self.binding(new, it).is_none());
+        dropped.map(carried).fold(carried(path), VersionNumber::max)
+    }
+
+    /// Whether only lands distinguish the version `new` from the version `tested`.
+    fn inherits_results(&self, tested: VersionNumber, new: VersionNumber) -> bool {
+        let saved_as = |number: VersionNumber| self.versions[&number].0.rebase_of.unwrap_or(number);
+        let [then, now] = self.beneath(tested, new);
+        saved_as(tested) == saved_as(new)
+            && then.into_iter().map(saved_as).eq(now.into_iter().map(saved_as))
+    }
+
     fn check_land(
         &self,
         record: &[Request],
@@ -226,10 +278,10 @@ impl History {
         {
             return Err(format!("{owner} had blocked it under {rules:?}"));
         }
-        let results = review
-            .results
-            .iter()
-            .filter(|(tested, _)| review.since(*tested).skip(1).all(|(_, is_rebase)| *is_rebase));
+        let results = review.results.iter().filter(|(tested, _)| {
+            review.since(*tested).skip(1).all(|(_, is_rebase)| *is_rebase)
+                && self.inherits_results(*tested, newest)
+        });
         if rules.has_check
             && !results.max_by_key(|(tested, _)| *tested).is_some_and(|(_, passed)| *passed)
         {
@@ -244,6 +296,7 @@ impl History {
             let covers = |approved: VersionNumber| {
                 let later = Vec::from_iter(review.since(approved));
                 self.binding(approved, path).is_some()
+                    && approved >= self.approvable_since(newest, path)
                     && later.array_windows().all(|[(old, _), (new, is_rebase)]| {
                         *is_rebase || self.binding(*old, path) == self.binding(*new, path)
                     })

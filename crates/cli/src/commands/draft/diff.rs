@@ -1,11 +1,13 @@
 use std::collections::BTreeMap;
 
 use serde_json::json;
-use trunkline_model::{ChangeSinceReview, DraftChange, RepoPath, VersionNumber};
-use trunkline_working_copy::{ContentStore, FileEdit, stored_renames};
+use trunkline_model::{ChangeSinceReview, DraftChange, FileEntry, RepoPath, VersionNumber};
+use trunkline_working_copy::{
+    ContentStore, FileEdit, TEXT_BYTES_MAX, rename_patch, stored_renames,
+};
 
 use super::readable_changes;
-use crate::commands::diff::{DetailFlags, print_stored};
+use crate::commands::diff::{DetailFlags, print};
 use crate::context::Context;
 use crate::drafts::DraftArg;
 use crate::error::{CommandError, Result};
@@ -56,12 +58,55 @@ pub fn run(context: &Context, args: Args) -> Result {
     let host = NodeHost::new(context);
     let contents = ContentStore::landed(&host);
     let renames = stored_renames(&edits, &contents);
-    let changes = print_stored(context, &edits, &renames, &contents, args.detail.get())?;
+    let patch = |from: &RepoPath, edit: &FileEdit| review_patch(context, &contents, from, edit);
+    let sides = |edit: &FileEdit| [edit.old, edit.new];
+    let changes = print(context, &edits, &renames, &contents, args.detail.get(), sides, patch)?;
     if context.ui.is_json() {
         context.ui.json(&json!({"version": version, "changes": changes}))
     } else {
         Ok(())
     }
+}
+
+/// A file's diff for a reviewer, who must either see each new line or be warned.
+fn review_patch(
+    context: &Context,
+    contents: &ContentStore<'_>,
+    from: &RepoPath,
+    edit: &FileEdit,
+) -> trunkline_working_copy::Result<Vec<u8>> {
+    let warn =
+        |what: &str| context.ui.note(format_args!("warning: {} {what}", path_text(&edit.path)));
+    let read = |file: &FileEntry| contents.read(file);
+    let Some(new) = edit.new.filter(|new| new.size > 0) else {
+        return rename_patch(from, edit, read, read);
+    };
+    if from.parent() != edit.path.parent() {
+        warn("comes from another folder, and the lines that it had there are not shown");
+    }
+    if edit.old.is_some_and(|old| old.content == new.content) {
+        return rename_patch(from, edit, read, read);
+    } else if edit.old.iter().chain([&new]).any(|file| file.size > TEXT_BYTES_MAX) {
+        warn("is too large to compare, so its lines are not shown");
+        return rename_patch(from, edit, read, read);
+    }
+    let (mut old, mut new) =
+        (edit.old.as_ref().map(read).transpose()?.unwrap_or_default(), read(&new)?);
+    match (old.contains(&0), new.contains(&0)) {
+        (false, false) => {}
+        (true, false) => {
+            warn("replaces a binary file, which is not shown");
+            old.clear();
+        }
+        (false, true) if !old.is_empty() => {
+            warn("has gained NUL bytes, which are shown as \\0");
+            new = Vec::from_iter(new.split(|byte| *byte == 0)).join(&b"\\0"[..]);
+        }
+        (_, true) => {
+            warn("is binary, so its lines are not shown; it may still hold code that runs")
+        }
+    }
+    rename_patch(from, edit, |_| Ok(old), |_| Ok(new))
 }
 
 fn edit(DraftChange { change, before, .. }: DraftChange) -> FileEdit {

@@ -116,8 +116,9 @@ fn a_save_must_fit_its_base_and_replace_the_newest_version() {
     assert_eq!(ada.act("x", "abandon", Value::Null).ok()["state"], "abandoned");
     ada.submit("x").refused(400, "invalid");
     assert_eq!(ada.save("x", &[("a", "3")]), "d4");
-    // With no policy, an author may as well land the change directly.
-    ada.land("x", &[("a", "4")]).ok();
+    // With no policy, an author may as well land the saved files directly, but no others.
+    ada.land("x", &[("a", "4")]).refused(403, "forbidden");
+    ada.land("x", &[("a", "3")]).ok();
     assert_eq!(ada.draft("x")["state"], "landed");
 }
 
@@ -284,4 +285,28 @@ fn a_land_is_stale_if_a_path_that_it_asserts_unchanged_was_touched() {
     land(Value::from_iter((0..1001).map(|n| n.to_string()))).refused(413, "too_large");
     assert_eq!(land(json!(["lib/b", "docs", "absent/d"])).ok()["seq"], 3);
     assert_eq!(land(json!(["lib/a"])).ok()["seq"], 3, "a retry gets its number");
+}
+
+#[test]
+fn land_saves_an_amended_commit_first_so_that_the_review_shows_what_landed() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("a", "old\n")]);
+    let script = "trunkline checkout w; cd w; echo reviewed > a; trunkline draft save -m Mine
+        echo other > a; trunkline commit --amend; trunkline land";
+    cluster.shell(script).ok();
+    let admin = Person::admin(&cluster);
+    let draft = admin.draft(&admin.list("state=landed")[0]);
+    assert_eq!(draft["events"].as_array().unwrap().last().unwrap()["version"], "d2");
+    assert_eq!(cluster.run("cat a --at d2").ok(), "other\n");
+}
+
+#[test]
+fn a_move_of_a_large_folder_is_saved() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    let paths = |top| Vec::from_iter((0..25_000).map(|n| format!("app/{top}/{}/{n}", n / 100)));
+    let (old, new) = (paths("old"), paths("old/new"));
+    ada.land("start", &Vec::from_iter(old.iter().map(|path| (path.as_str(), "")))).ok();
+    let deleted = old.iter().map(|path| (path.as_str(), "-"));
+    ada.save("move", &Vec::from_iter(deleted.chain(new.iter().map(|path| (path.as_str(), "")))));
 }

@@ -51,7 +51,7 @@ fn a_token_with_paths_cannot_take_over_a_draft_of_other_paths() {
     let [ada, mallory] =
         ["ada", "mallory --path sandbox"].map(|name| Person::named(&cluster, name));
     ada.save("work", &[("lib/a", "1")]);
-    // As an author, Mallory could abandon the draft, or end it by landing other files under its id.
+    // As an author, Mallory could abandon the draft.
     mallory.save_with("work", &[("sandbox/a", "1")], json!({})).refused(403, "forbidden");
     mallory.save_with("work", &[], json!({})).refused(403, "forbidden");
     ada.save("shared", &[("sandbox/a", "1")]);
@@ -84,4 +84,59 @@ fn submit_in_a_working_copy_lands_no_version_that_somebody_else_has_put_in() {
     // If Mallory lands that version, the commit is still the only home of the work.
     mallory.submit(&mallory.list("")[0]).ok();
     assert_eq!(cluster.shell("cd w; trunkline pull >/dev/null 2>&1; cat a").ok(), "2\n");
+}
+
+#[test]
+fn nobody_ends_a_draft_by_landing_other_files_under_its_id() {
+    let cluster = Cluster::small();
+    let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
+    ada.save("fix", &[("a", "fixed")]);
+    mallory.save("fix", &[("a", "fixed"), ("b", "1")]);
+    mallory.land("fix", &[]).refused(403, "forbidden");
+    assert_eq!(ada.draft("fix")["state"], "open");
+}
+
+#[test]
+fn a_submit_does_not_report_the_land_of_another_version_as_its_own() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("app/POLICY", "owners = ['olga']")]);
+    let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
+    let own = ada.save("fix", &[("app/a", "fixed")]);
+    let other = mallory.save("fix", &[("notes", "other")]);
+    ada.land("elsewhere", &[("b", "1")]).ok();
+    mallory.act("fix", "rebase", json!({})).ok();
+    mallory.submit("fix").ok();
+    ada.act("fix", "submit", json!({"version": own})).refused(409, "stale");
+    assert_eq!(ada.act("fix", "submit", json!({"version": other})).ok()["seq"], 3);
+}
+
+#[test]
+fn the_author_of_a_land_is_whoever_saved_the_version_that_lands() {
+    let cluster = Cluster::small();
+    let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
+    ada.save("typo", &[("a", "1")]);
+    mallory.save("typo", &[("build.sh", "evil")]);
+    ada.land("elsewhere", &[("b", "1")]).ok();
+    ada.act("typo", "rebase", json!({})).ok();
+    ada.submit("typo").ok();
+    assert_eq!(ada.get("/v1/changeset/2").ok()["author"], "mallory");
+}
+
+#[test]
+fn one_token_cannot_nest_policies_without_end_or_use_up_the_room_for_them() {
+    let cluster = Cluster::small();
+    let [ada, mallory] = ["ada", "mallory --path team"].map(|name| Person::named(&cluster, name));
+    let chain = Vec::from_iter((0..33).map(|depth| format!("team{}/POLICY", "/a".repeat(depth))));
+    let chain = Vec::from_iter(chain.iter().map(|path| (path.as_str(), "")));
+    mallory.land("chain", &chain).refused(413, "too_large");
+    mallory.land("chain", &chain[1..]).ok();
+    mallory.land("above", &chain[..1]).refused(413, "too_large");
+
+    let text = "#".repeat(250_000);
+    let fill = |round: usize| {
+        let paths = [0, 1, 2].map(|n| format!("team/{round}-{n}/POLICY"));
+        mallory.land(&format!("fill {round}"), &paths.each_ref().map(|it| (it.as_str(), &*text))).0
+    };
+    assert_eq!((0..24).map(fill).find(|status| *status != 200), Some(413));
+    ada.land("first", &[("search/POLICY", &text)]).ok();
 }

@@ -1,6 +1,7 @@
 //! Drafts, their review and `POLICY` files, as people with nothing but curl see them.
 
 mod drafts;
+mod evidence;
 mod hostile;
 mod lost_data;
 mod names;
@@ -128,6 +129,21 @@ impl<'a> Person<'a> {
     #[track_caller]
     pub fn save(&self, id: &str, files: &[(&str, &str)]) -> String {
         self.save_with(id, files, json!({})).ok()["version"].as_str().unwrap().into()
+    }
+
+    /// Saves on the head and on top of the version `parent`, and gives the new version.
+    #[track_caller]
+    pub fn save_on(&self, parent: &str, id: &str, files: &[(&str, &str)]) -> String {
+        let saved = self.save_with(id, files, json!({"parent": parent})).ok();
+        saved["version"].as_str().unwrap().into()
+    }
+
+    /// The needs of one draft, without those of the drafts beneath it.
+    #[track_caller]
+    pub fn own_needs(&self, id: &str) -> Vec<String> {
+        let mut draft = self.draft(id);
+        draft["needs"].as_array_mut().unwrap().retain(|need| need["id"] == id);
+        needs(&draft)
     }
 
     pub fn act(&self, id: &str, action: &str, body: Value) -> Reply {

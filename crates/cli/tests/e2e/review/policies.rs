@@ -222,3 +222,16 @@ fn a_large_land_gets_through_while_other_policies_keep_changing() {
         );
     }
 }
+
+#[test]
+fn a_block_also_stops_a_direct_land_of_the_draft() {
+    let cluster = Cluster::small();
+    let [ada, olga, sam] = ["ada", "olga", "sam"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[("POLICY", "owners = ['olga']\napprovals = 0")]);
+    let version = ada.save("x", &[("a", "1")]);
+    olga.vote("x", &version, "block");
+    sam.vote("x", &version, "block");
+    assert_eq!(ada.land("x", &[("a", "1")]).needs(), ["unblock of a from olga"]);
+    olga.vote("x", &version, "withdraw");
+    ada.land("x", &[("a", "1")]).ok();
+}

@@ -71,3 +71,36 @@ fn a_waiting_submit_follows_the_policy_and_ends_with_its_version_or_its_token() 
     wait_for_land(&ada, "lifted");
     assert_eq!(ada.list(""), ["saved", "cancelled", "conflict", "revoked"]);
 }
+
+#[test]
+fn a_submit_is_told_that_it_waits_only_if_it_does() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[("POLICY", "owners = ['olga']")]);
+    let submit = |version: Option<&str>| {
+        ada.act("fix", "submit", json!({"version": version, "wait": true, "retry_id": "job"}))
+    };
+    ada.save("fix", &[("a", "1")]);
+    assert_eq!([submit(None).0, submit(None).0, submit(Some("d1")).0], [202; 3]);
+    ada.save("fix", &[("a", "2")]);
+    submit(None).refused(409, "stale");
+    assert_eq!(submit(Some("d2")).0, 202);
+    olga.vote("fix", "d2", "approve");
+    wait_for_land(&ada, "fix");
+    assert_eq!(submit(Some("d2")).ok()["seq"], 2);
+}
+
+#[test]
+fn a_stranger_cannot_end_a_waiting_submit_by_another_submit_or_by_a_rebase() {
+    let cluster = Cluster::small();
+    let [ada, mallory, olga] = ["ada", "mallory", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[("app/POLICY", "owners = ['olga']")]);
+    ada.save("fix", &[("app/a", "1")]);
+    start_waiting(&mallory, "fix");
+    start_waiting(&ada, "fix");
+    mallory.act("fix", "submit", json!({"wait": true})).refused(409, "stale");
+    mallory.land("elsewhere", &[("b", "1")]).ok();
+    mallory.act("fix", "rebase", json!({})).refused(409, "stale");
+    olga.vote("fix", "d1", "approve");
+    wait_for_land(&ada, "fix");
+}

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use super::browser::Browser;
+use crate::garbage::set_week;
 use crate::harness::{Cluster, wait_until};
 use crate::review::Person;
 
@@ -360,4 +361,55 @@ fn a_stack_is_reviewed_in_a_narrow_window() {
     browser.click(".stack a");
     browser.wait_for(".verdict", "Landed as 3");
     assert_eq!(browser.texts("main :is(form.write, [data-line])").len(), 0, "its review is closed");
+}
+
+#[test]
+fn a_review_shows_each_new_line_or_warns_that_it_does_not() {
+    let team = Team::start();
+    let files = [("tool", "ELF\0"), ("build.sh", "make\n"), ("free/util.py", "unseen\n")];
+    team.0.land("Begin", &files);
+    let ada = team.person("ada");
+    let review = |id: &str, files: &[(&str, &str)]| {
+        let version = ada.save(id, files);
+        let page = team.0.get("cache-1", &format!("/review/{version}")).body;
+        let diff = team.0.shell(&format!("trunkline draft diff {version} 2>&1")).ok();
+        [String::from_utf8(page).unwrap(), diff]
+    };
+    for shown in review("plain", &[("build.sh", "make all\n")]) {
+        assert!(!shown.contains("not shown"), "{shown}");
+    }
+    for (path, text) in [("tool", "concealed\n"), ("build.sh", "concealed\n#\0\n")] {
+        for shown in review(path, &[(path, text)]) {
+            assert!(shown.contains("concealed"), "{shown}");
+        }
+    }
+    let added = review("added", &[("new.sh", "concealed\n#\0\n")]);
+    let moved = review("moved", &[("free/util.py", "-"), ("search/util.py", "unseen\n")]);
+    for shown in added.into_iter().chain(moved) {
+        assert!(shown.contains("are not shown"), "{shown}");
+    }
+}
+
+#[test]
+fn a_parent_that_was_replaced_is_not_said_to_have_landed() {
+    let team = Team::start();
+    let ada = team.person("ada");
+    ada.save_on(&ada.save("lower", &[("a", "first")]), "upper", &[("b", "1")]);
+    ada.save("lower", &[("a", "second")]);
+    ada.submit("lower").ok();
+    let page = String::from_utf8(team.0.get("cache-1", "/review/d2").body).unwrap();
+    assert!(page.contains("replaced by d3, which landed as 2"), "{page}");
+}
+
+#[test]
+fn the_review_of_an_expired_draft_is_still_shown() {
+    let team = Team::start();
+    let version = team.person("ada").save("old", &[("a", "never landed")]);
+    team.person("bob").act("old", "review", json!({"message": "This breaks the parser"})).ok();
+    set_week(&team.0, 1);
+    wait_until("the page tells that the files have expired, and shows the review", || {
+        let page = team.0.get("cache-1", &format!("/review/{version}")).body;
+        let page = String::from_utf8(page).unwrap();
+        page.contains("more than five weeks ago") && page.contains("This breaks the parser")
+    });
 }

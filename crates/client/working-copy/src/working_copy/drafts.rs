@@ -113,6 +113,24 @@ impl WorkingCopy<'_> {
         Ok(SaveOutcome { drafts, amended_count, left_out_count })
     }
 
+    /// Saves the stack if a commit has other files than its draft, because the trunk accepts only a
+    /// draft's newest files under its change id.
+    pub(super) fn save_amended_drafts(&mut self) -> Result<()> {
+        let mut is_amended = false;
+        for commit in Vec::from_iter(self.state.commits_to_land().cloned()) {
+            match self.refresh_draft(&commit)? {
+                // No save can help then, and the land's own answer tells what to do.
+                Some(draft) if draft.seq.is_some() => return Ok(()),
+                Some(draft) => is_amended |= draft.newest().digest != commit.changes.digest(),
+                None => {}
+            }
+        }
+        if is_amended {
+            self.save_drafts(SaveOptions { is_committed_only: true, ..SaveOptions::default() })?;
+        }
+        Ok(())
+    }
+
     /// Commits or amends the edits, and counts those that were amended and those that were left out.
     fn commit_for_save(&mut self, options: SaveOptions<'_>) -> Result<(usize, usize)> {
         let everything = Selection::everything();

@@ -77,6 +77,7 @@ impl WorkingCopy<'_> {
         if !conditions.unchanged.is_empty() || changes.any(|it| is_policy_file(&it.path)) {
             self.require_policies()?;
         }
+        self.save_amended_drafts()?;
         let seq = self.upload_and_send(&conditions)?;
         let base_move = self.move_base(seq).map(|pulled| pulled.unresolved);
         Ok(LandOutcome { seq, commit_count, base_move })

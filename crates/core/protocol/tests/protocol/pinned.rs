@@ -169,6 +169,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         rebase_of: Some(VersionNumber(6)),
         digest: ChangesDigest([2; 32]),
         week: 4,
+        merged_authors: None,
     };
     let comment = || Comment {
         text: "how".into(),

@@ -2,6 +2,7 @@
 
 mod contents;
 mod derived;
+mod drafts;
 mod harness;
 mod lands;
 mod large_lands;

@@ -13,14 +13,13 @@ use trunkline_admission::Budget;
 use trunkline_model::{ChangesetId, Extensions, Header, LandCost, Object, Seq};
 use trunkline_protocol::{Authorship, Caller, Error, ErrorCode, LandRequest, NewChangeset, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{
-    Command, EntryHeader, InlineObject, LandEntries, Outcome, Proposal, Refusal, Week,
-};
+use trunkline_state::{Command, InlineObject, LandEntries, Outcome, Proposal, Refusal, Week};
 
 use super::check_batches::{compute_in_batch, may_share_batch};
 use super::contents::{Contents, MOVE_BATCH_BYTES};
+use super::drafts::CHANGE_MEMORY_BYTES;
 use super::pacing::{charge_until_caught_up, propose_verdict};
-use super::policy_gate::{PolicyGate, ReviewedVersion};
+use super::policy_gate::{Judgement, PolicyGate, ReviewedVersion};
 use super::staging::{self, CopyProgress};
 use super::validate::validate_stack;
 use super::{Replica, disk_error, unexpected, uploads};
@@ -110,7 +109,9 @@ async fn decide(
     replica.check_ready()?;
     let budget = &context.budget;
     let cost = request.stack.iter().map(NewChangeset::cost).sum();
-    budget.keep(budget.reserve(memory_bytes(&request, cost)).await?);
+    // A submit has paid for its changes already, when it read them.
+    let paid_bytes: usize = drafts.iter().map(|it| it.files.len() * CHANGE_MEMORY_BYTES).sum();
+    budget.keep(budget.reserve(memory_bytes(&request, cost).saturating_sub(paid_bytes)).await?);
     let gate = PolicyGate::new(replica, context, &request, drafts).await?;
     let asserted_rows: usize = request.unchanged.iter().map(|path| path.elements().count()).sum();
     let is_batched = may_share_batch(budget, &request, cost);
@@ -126,7 +127,7 @@ async fn decide(
         return Ok(seq);
     }
     // The policy comes before the contents, so that a land which it forbids stores nothing.
-    let policy_version = gate.judge(replica, budget).await?;
+    let judgement = gate.judge(replica, budget).await?;
 
     let (mut progress, mut is_confirmed) = (CopyProgress::start(), false);
     loop {
@@ -135,7 +136,7 @@ async fn decide(
             Step::Ready(ready) => {
                 budget.charge_rows(cost.rows as usize + asserted_rows).await?;
                 let entry = propose_ahead(replica, budget, *ready).await?;
-                return propose_judged(replica, budget, &gate, policy_version, entry, cost).await;
+                return propose_judged(replica, budget, &gate, judgement, entry, cost).await;
             }
             Step::Oversized(mut candidate) => {
                 let to_store = std::mem::take(&mut candidate.to_store);
@@ -318,17 +319,16 @@ async fn propose_judged(
     replica: &Replica,
     budget: &Budget,
     gate: &Arc<PolicyGate>,
-    mut policy_version: Option<u64>,
+    mut judgement: Judgement,
     entry: Bytes,
     cost: LandCost,
 ) -> Result<Seq> {
     for _ in 0..JUDGEMENTS_MAX {
-        let judged = EntryHeader::judged_by(&entry, policy_version).map_err(disk_error)?;
-        match propose_verdict(replica, judged, cost).await? {
+        match propose_verdict(replica, judgement.mark(&entry)?, cost).await? {
             Ok(Outcome::Landed(seq)) => return Ok(seq),
             Ok(other) => return Err(unexpected(other)),
             Err(Refusal::PolicyChanged) => {
-                policy_version = Box::pin(gate.judge_again(replica, budget)).await?
+                judgement = Box::pin(gate.judge_again(replica, budget)).await?
             }
             Err(refusal) => return Err(refusal_error(refusal)),
         }

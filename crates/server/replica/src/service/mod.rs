@@ -29,7 +29,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use trunkline_admission::{BackgroundPriority, Budget};
+use trunkline_admission::{Admission, BackgroundPriority, Budget, Workload};
 use trunkline_auth::SigningKey;
 use trunkline_consensus::{self as consensus, Consensus, Role};
 use trunkline_derived::Derived;
@@ -38,9 +38,9 @@ use trunkline_model::{
     TreeSource, VersionNumber,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Error, FeatureLevels, FeedEvent, Freshness, LandRequest, LogRequest,
-    NodeRole, ObjectRequester, PackedObject, PathRevision, Result, Revocations, Status, Stream,
-    Summary,
+    AdminReply, AdminRequest, Caller, Error, FeatureLevels, FeedEvent, Freshness, LandRequest,
+    LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision, Result, Revocations, Status,
+    Stream, Summary,
 };
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
 use trunkline_state::{
@@ -67,6 +67,9 @@ pub struct ReplicaComponents {
     pub limits: Limits,
     /// Tells write-behind when to yield to lands.
     pub background: BackgroundPriority,
+    /// The node's admission control, to which the replica charges waiting and large submits.
+    /// Without it, that work is not limited.
+    pub admission: Option<Arc<Admission>>,
     /// The size of the log entries into which a large land or upload is split. All replicas must
     /// use the same value.
     pub entry_bytes: usize,
@@ -94,6 +97,7 @@ pub struct ReplicaInner {
     entry_bytes: usize,
     key: SigningKey,
     pub(crate) background: BackgroundPriority,
+    admission: Option<Arc<Admission>>,
     pub(crate) log: Consensus,
     pub(crate) state: State,
     pub(crate) derived: Derived,
@@ -144,6 +148,7 @@ impl Replica {
             git_gateways,
             limits,
             background,
+            admission,
             entry_bytes,
             key,
             log,
@@ -156,6 +161,7 @@ impl Replica {
             git_gateways,
             limits,
             background,
+            admission,
             entry_bytes,
             key,
             log,
@@ -228,6 +234,12 @@ impl Replica {
     /// How many losses of data have been accepted, as far as this replica knows.
     fn known_era(&self) -> Result<u64> {
         self.log.known_era().map_err(log_error)
+    }
+
+    /// Opens a budget for work that the replica does in a caller's name.
+    fn admit(&self, caller: &Caller, workload: Workload) -> Result<Budget> {
+        let Some(admission) = &self.admission else { return Ok(Budget::unlimited()) };
+        Ok(admission.admit(&caller.account().into(), workload, caller.grant.is_full_admin())?)
     }
 
     /// Waits briefly until the cluster's feature level allows drafts and policies.

@@ -4,7 +4,7 @@
 //! entry names the version of those policies, and the state machine refuses the entry if a policy
 //! that concerns the land has changed since. The replica then judges again.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,25 +12,30 @@ use futures::TryStreamExt;
 use metrics::counter;
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Actor, Change, ChangeId, Content, ContentId, DraftVersion, Extensions, FileEntry, Header, Mode,
-    ObjectId, RepoPath, Review, Vote,
+    Actor, Change, ChangeId, ChangesDigest, Content, ContentId, DraftVersion, Extensions,
+    FileEntry, Header, Mode, ObjectId, RepoPath, Review, Vote,
 };
 use trunkline_policy::{
-    DraftReview, Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICIES_BYTES_MAX, POLICIES_MAX,
-    POLICY_BYTES_MAX, Policies, Policy, TouchedFile, policy_folder,
+    DraftReview, Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICY_BYTES_MAX, Policies,
+    Policy, TouchedFile, Writer, policy_folder,
 };
 use trunkline_protocol::{
     Caller, Error, ErrorCode, LandRequest, NewChangeset, ObjectRequester, PackedObject, Result,
 };
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftRecord, PolicyEdit, Proposal, find_change};
+use trunkline_state::{
+    DraftRecord, EntryHeader, PolicyEdit, Proposal, Refusal, STRICT_RULES_FEATURE_LEVEL,
+    find_change,
+};
 
 use super::validate::{validate_conditions, validate_stack};
 use super::{Replica, disk_error, git_files, objects};
-use crate::state::LiveState;
+use crate::state::{LiveState, refusal_error};
 
 /// A land of up to this many files is judged in less time than a hop to another thread takes.
 const INLINE_FILES_MAX: usize = 256;
+/// That holds only if no more than this many policies govern the files.
+const INLINE_POLICIES_MAX: usize = 16;
 /// The `POLICY` files of one changeset, with their paths. They share 1 MiB with its message.
 const CHANGESET_POLICY_BYTES_MAX: usize = 768 << 10;
 /// The `POLICY` files of one whole stack.
@@ -38,8 +43,11 @@ const STACK_POLICY_BYTES_MAX: u64 = 16 << 20;
 
 /// A version of a draft with all that a policy looks at.
 pub(super) struct ReviewedVersion {
+    /// It lists only the check results that hold for the version.
     pub(super) record: DraftRecord,
     pub(super) version: DraftVersion,
+    /// Who saved the version, or the version of which it is a rebase.
+    pub(super) saved_by: Actor,
     pub(super) files: Vec<TouchedFile>,
 }
 
@@ -68,7 +76,13 @@ impl ReviewedVersion {
 
 /// One changeset of the land.
 enum Subject {
-    Direct { id: ChangeId, files: Vec<TouchedFile>, is_imported: bool },
+    Direct {
+        id: ChangeId,
+        files: Vec<TouchedFile>,
+        /// Needed only while the log still lets an author land other files under a draft's id.
+        digest: Option<ChangesDigest>,
+        is_imported: bool,
+    },
     Draft(Arc<ReviewedVersion>),
 }
 
@@ -80,12 +94,33 @@ pub(super) struct ParsedEdit {
     policy: Option<Policy>,
 }
 
+/// What a land was judged by. The log refuses the land if that is out of date.
+#[derive(Clone, Copy)]
+pub(super) struct Judgement {
+    policy_version: Option<u64>,
+    drafts_revision: Option<u64>,
+}
+
+impl Judgement {
+    /// A land's last entry, marked with this judgement.
+    pub(super) fn mark(self, entry: &Bytes) -> Result<Bytes> {
+        EntryHeader::judged_by(entry, self.policy_version)
+            .and_then(|entry| EntryHeader::judged_with_drafts(&entry, self.drafts_revision))
+            .map_err(disk_error)
+    }
+}
+
+/// The drafts with the change ids of a direct land, by the place of the changeset in the stack.
+type DraftsOfLand = BTreeMap<usize, DraftRecord>;
+
 /// All that is needed to judge one land, again and again if need be.
 pub(super) struct PolicyGate {
     subjects: Vec<Subject>,
     edits: Vec<ParsedEdit>,
     lander: Actor,
     is_admin: bool,
+    /// The paths to which the token is limited.
+    token_paths: Vec<RepoPath>,
     override_reason: Option<String>,
 }
 
@@ -100,9 +135,11 @@ impl PolicyGate {
     ) -> Result<Arc<Self>> {
         let caller = context.caller();
         validate_conditions(&request.unchanged, request.override_reason.as_deref(), &caller.grant)?;
+        let must_guard_drafts = must_guard_drafts(replica);
         let direct = |changeset: &NewChangeset| Subject::Direct {
             id: changeset.change_id.clone(),
             files: changeset.changes.iter().map(touched_file).collect(),
+            digest: must_guard_drafts.then(|| changeset.changes.digest()),
             is_imported: changeset.is_imported(),
         };
         let mut gate = PolicyGate {
@@ -113,6 +150,7 @@ impl PolicyGate {
             edits: Vec::new(),
             lander: caller.actor(),
             is_admin: caller.grant.is_full_admin(),
+            token_paths: caller.grant.paths.clone(),
             override_reason: request.override_reason.clone(),
         };
         // Boxed, so that the rare case does not enlarge the future of every land.
@@ -154,10 +192,8 @@ impl PolicyGate {
         if let Some(reason) = &self.override_reason {
             header.extensions.insert(Extensions::POLICY_OVERRIDE, reason.clone().into_bytes());
         }
-        if let Some(Subject::Draft(draft)) = self.subjects.get(at)
-            && let Some(creator) = draft.record.authors.first()
-        {
-            header.author.clone_from(creator);
+        if let Some(Subject::Draft(draft)) = self.subjects.get(at) {
+            header.author.clone_from(&draft.saved_by.name);
         }
         Ok(header)
     }
@@ -171,7 +207,7 @@ impl PolicyGate {
         proposal.with_draft_revisions(revisions.collect())
     }
 
-    /// Judges the land, and gives the version of the policies that let it pass.
+    /// Judges the land, and tells what let it pass.
     ///
     /// A refusal comes only from state that a quorum has confirmed. A land that uses a change id
     /// which has landed always passes, because the log cannot accept it as new, and a retry must
@@ -180,53 +216,98 @@ impl PolicyGate {
         self: &Arc<Self>,
         replica: &Replica,
         budget: &Budget,
-    ) -> Result<Option<u64>> {
-        if let (version, Ok(())) = self.judge_now(replica, budget).await? {
-            return Ok(version);
+    ) -> Result<Judgement> {
+        match self.judge_now(replica, budget, must_guard_drafts(replica)).await? {
+            (judgement, Ok(())) => Ok(judgement),
+            _ => Box::pin(self.judge_confirmed(replica, budget)).await,
         }
-        replica.confirm().await?;
-        let (version, verdict) = self.judge_now(replica, budget).await?;
-        // The ids are read after the policies, because this very land may have changed the policies.
-        if verdict.is_err() && !Box::pin(self.has_landed_id(replica, budget)).await? {
-            verdict?;
-        }
-        Ok(version)
     }
 
-    /// Judges again after the log has found the policies changed.
+    /// Judges again after the log has found the policies or the blocks changed.
     pub(super) async fn judge_again(
         self: &Arc<Self>,
         replica: &Replica,
         budget: &Budget,
-    ) -> Result<Option<u64>> {
+    ) -> Result<Judgement> {
         counter!("trunkline_lands_judged_again_total").increment(1);
+        self.judge_confirmed(replica, budget).await
+    }
+
+    async fn judge_confirmed(
+        self: &Arc<Self>,
+        replica: &Replica,
+        budget: &Budget,
+    ) -> Result<Judgement> {
         replica.confirm().await?;
-        self.judge(replica, budget).await
+        let reads_drafts = replica.state.info().drafts.is_some();
+        let (judgement, verdict) = self.judge_now(replica, budget, reads_drafts).await?;
+        // The ids are read after the policies, because this very land may have changed the policies.
+        if verdict.is_err() && !self.has_landed_id(replica, budget).await? {
+            verdict?;
+        }
+        Ok(judgement)
     }
 
     async fn judge_now(
         self: &Arc<Self>,
         replica: &Replica,
         budget: &Budget,
-    ) -> Result<(Option<u64>, Result<()>)> {
-        let (version, policies) = replica.state.policies();
-        let file_count: usize = self.subjects.iter().map(|subject| subject.files().len()).sum();
-        if self.edits.is_empty() && (policies.is_empty() || file_count <= INLINE_FILES_MAX) {
-            return Ok((version, self.verdict(&policies)));
+        reads_drafts: bool,
+    ) -> Result<(Judgement, Result<()>)> {
+        let (policy_version, policies) = replica.state.policies();
+        if !reads_drafts && self.is_quick_to_judge(&policies) {
+            let judgement = Judgement { policy_version, drafts_revision: None };
+            return Ok((judgement, self.verdict(&policies, &DraftsOfLand::new())));
         }
         let gate = self.clone();
-        replica.compute(budget, move |_, _| Ok((version, gate.verdict(&policies)))).await
+        let judge = move |_: &Replica, live: &LiveState| {
+            let drafts = if reads_drafts { gate.read_drafts(live)? } else { DraftsOfLand::new() };
+            let drafts_revision =
+                (!drafts.is_empty()).then(|| DraftRecord::joint_revision(drafts.values()));
+            Ok((Judgement { policy_version, drafts_revision }, gate.verdict(&policies, &drafts)))
+        };
+        replica.compute(budget, judge).await
     }
 
-    fn verdict(&self, policies: &Policies) -> Result<()> {
+    fn is_quick_to_judge(&self, policies: &Policies) -> bool {
+        let files = || self.subjects.iter().map(Subject::files);
+        let policy_count = |files| policies.govern(files, Exemptions::default()).policy_count();
+        self.edits.is_empty()
+            && (policies.is_empty()
+                || files().map(<[_]>::len).sum::<usize>() <= INLINE_FILES_MAX
+                    && files().map(policy_count).sum::<usize>() <= INLINE_POLICIES_MAX)
+    }
+
+    fn read_drafts(&self, live: &LiveState) -> Result<DraftsOfLand> {
+        let mut drafts = DraftsOfLand::new();
+        for (at, subject) in self.subjects.iter().enumerate() {
+            if let Subject::Direct { id, .. } = subject {
+                drafts.extend(DraftRecord::read(live, id).map_err(disk_error)?.map(|it| (at, it)));
+            }
+        }
+        Ok(drafts)
+    }
+
+    fn verdict(&self, policies: &Policies, drafts: &DraftsOfLand) -> Result<()> {
         self.check_edits(policies)?;
-        if policies.is_empty() || self.override_reason.is_some() {
+        if self.override_reason.is_none() {
+            self.check_needs(policies, drafts)?;
+        }
+        let has_other_files = |(at, draft): &(&usize, &DraftRecord)| matches!(self.subjects[**at], Subject::Direct { digest: Some(digest), .. } if digest != draft.digest);
+        match drafts.iter().find(has_other_files) {
+            Some((_, draft)) => Err(refusal_error(Refusal::ChangeIdOfDraft(draft.id.clone()))),
+            None => Ok(()),
+        }
+    }
+
+    fn check_needs(&self, policies: &Policies, drafts: &DraftsOfLand) -> Result<()> {
+        if policies.is_empty() {
             return Ok(());
         }
-        let needs = self.subjects.iter().flat_map(|subject| {
+        let needs = self.subjects.iter().enumerate().flat_map(|(at, subject)| {
             let (evidence, exemptions) = match subject {
                 Subject::Direct { is_imported, .. } => (
-                    Evidence::Direct(&self.lander),
+                    Evidence::Direct(&self.lander, drafts.get(&at).map_or(&[], |it| &it.reviews)),
                     Exemptions { policy_files: self.is_admin, imported_policies: *is_imported },
                 ),
                 Subject::Draft(draft) => {
@@ -258,16 +339,15 @@ impl PolicyGate {
             let checked = policy.as_ref().map_or(Ok(()), |policy| policy.check_groups(root));
             checked.map_err(|cause| malformed(&edit.folder, &cause))?;
         }
-        if after.len() > POLICIES_MAX.max(policies.len())
-            || after.bytes() > POLICIES_BYTES_MAX.max(policies.bytes())
-        {
-            return Err(Error::too_large(format!(
-                "the trunk may have {POLICIES_MAX} POLICY files of {} MiB in all; remove some, and \
-                 let their folders inherit",
-                POLICIES_BYTES_MAX >> 20
-            )));
-        }
-        Ok(())
+        let written = self.edits.iter().filter(|it| it.edit.text.is_some());
+        let folders = Vec::from_iter(written.map(|it| &it.edit.folder));
+        let writer = match self.is_admin {
+            true => Writer::Administrator,
+            false => Writer::Other { token_paths: &self.token_paths },
+        };
+        after
+            .check_growth(policies, &folders, writer)
+            .map_err(|it| Error::too_large(it.to_string()))
     }
 
     async fn has_landed_id(&self, replica: &Replica, budget: &Budget) -> Result<bool> {
@@ -294,6 +374,12 @@ impl Subject {
             Subject::Draft(draft) => &draft.files,
         }
     }
+}
+
+/// Under the strict rules, the log itself notices a direct land that a draft's record forbids.
+fn must_guard_drafts(replica: &Replica) -> bool {
+    let info = replica.state.info();
+    info.drafts.is_some() && info.feature_level < STRICT_RULES_FEATURE_LEVEL
 }
 
 pub(super) fn touched_file(change: &Change) -> TouchedFile {

@@ -79,6 +79,10 @@ pub struct EntryHeader {
     /// judged it by. It is here so that judging again changes only the header of one entry.
     #[n(3)]
     pub policy_version: Option<u64>,
+    /// Of a direct land whose proposer has read the drafts with its change ids: their
+    /// [joint revision](crate::DraftRecord::joint_revision).
+    #[n(4)]
+    pub drafts_revision: Option<u64>,
 }
 
 impl EntryHeader {
@@ -101,6 +105,14 @@ impl EntryHeader {
             let feature_level = header.feature_level.max(DRAFTS_FEATURE_LEVEL);
             EntryHeader { feature_level, policy_version, ..header }
         })
+    }
+
+    /// A direct land's entry, marked as judged by this [revision](Self::drafts_revision) of its drafts.
+    pub fn judged_with_drafts(entry: &Bytes, drafts_revision: Option<u64>) -> io::Result<Bytes> {
+        match drafts_revision {
+            Some(_) => Self::rewrite(entry, |header| EntryHeader { drafts_revision, ..header }),
+            None => Ok(entry.clone()),
+        }
     }
 
     fn rewrite(entry: &[u8], change: impl FnOnce(Self) -> Self) -> io::Result<Bytes> {
@@ -378,7 +390,13 @@ impl Command {
         };
         let memory_bytes = land_memory_bytes + other_bytes;
         let feature_level = self.feature_level().max(land_level);
-        let header = EntryHeader { feature_level, memory_bytes, turn: None, policy_version: None };
+        let header = EntryHeader {
+            feature_level,
+            memory_bytes,
+            turn: None,
+            policy_version: None,
+            drafts_revision: None,
+        };
         let mut entry = Vec::with_capacity(codec::encoded_len(&header) + codec::encoded_len(self));
         codec::encode_into(&header, &mut entry);
         codec::encode_into(self, &mut entry);

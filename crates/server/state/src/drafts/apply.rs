@@ -4,21 +4,22 @@ use std::io;
 
 use trunkline_model::{
     Actor, ChangeId, ChangesDigest, CheckReport, DraftEvent, DraftEventKind, DraftState,
-    Extensions, Review, Revision, Timestamp, VersionNumber, Vote, codec,
+    Extensions, Review, Revision, Timestamp, VersionNumber, codec,
 };
 
 use super::DraftRecord;
 use super::numbering::next_version;
+use super::room::check_room;
 use super::rows::{
-    IndexRow, VersionRow, event_key, page_key, read_draft_event, receipt_key, record_key,
-    state_key, version_key, waiting_key,
+    IndexRow, VersionRow, event_key, page_key, read_draft_event, read_version, receipt_key,
+    record_key, state_key, version_key, waiting_key,
 };
-use crate::limits::{DRAFT_BYTES_MAX, DRAFT_NAMES_MAX};
 use crate::tables::damaged;
 use crate::transaction::Transaction;
 use crate::{
     DraftCommand, DraftHistoryEntry, DraftOperation, DraftReceipt, LandRecord, NewVersion, Outcome,
-    PreparedLand, Refusal, Reply, StateInfo, Table, Tables, history, tokens,
+    PreparedLand, Refusal, Reply, STRICT_RULES_FEATURE_LEVEL, StateInfo, Table, Tables, history,
+    tokens,
 };
 
 pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::Result<Reply> {
@@ -35,6 +36,13 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     let existing = DraftRecord::read(state, &id)?;
     if let Err(refusal) = check(&state.info, existing.as_ref(), &actor, &operation) {
         return Ok(Err(refusal));
+    }
+    if let Some(record) = &existing {
+        let first = read_version(state, record.versions[0])?.filter(|_| is_strict(&state.info));
+        let creator = first.as_ref().map(|version| version.actor.person());
+        if let Err(refusal) = check_room(record, &actor, &operation, creator) {
+            return Ok(Err(refusal));
+        }
     }
     let receipt_key = receipt_key(&id, &actor.name, retry_id);
     let mut edit = Edit::begin(state, existing.unwrap_or_else(|| new_record(id)), actor, time);
@@ -126,10 +134,15 @@ fn new_record(id: ChangeId) -> DraftRecord {
         waiting: None,
         landed_as: None,
         landed_version: None,
+        bytes_by_person: None,
     }
 }
 
-/// Decides whether an operation is refused. Nothing has been written yet.
+fn is_strict(info: &StateInfo) -> bool {
+    info.feature_level >= STRICT_RULES_FEATURE_LEVEL
+}
+
+/// Decides whether an operation is out of date. Nothing has been written yet.
 fn check(
     info: &StateInfo,
     record: Option<&DraftRecord>,
@@ -145,58 +158,21 @@ fn check(
         DraftOperation::Save(new) => {
             new.previous == newest && (is_open || new.version.rebase_of.is_none())
         }
+        DraftOperation::Wait { submit, .. }
+            if is_strict(info)
+                && record.is_some_and(|it| !it.may_cancel_submit(actor, submit.is_full_admin)) =>
+        {
+            false
+        }
         DraftOperation::Wait { version, .. } | DraftOperation::RequestChecks { version, .. } => {
             is_open && newest == Some(*version)
         }
         _ => record.is_some(),
     };
-    if !is_current {
-        return Err(Refusal::DraftChanged);
-    }
-    record.map_or(Ok(()), |record| check_room(record, actor, operation))
+    if is_current { Ok(()) } else { Err(Refusal::DraftChanged) }
 }
 
-/// Bounds a draft's record and history.
-///
-/// Bystanders may fill a quarter of each bound, so they cannot keep a draft from being saved. Authors
-/// may fill half, so they cannot keep an owner from blocking or a required check from failing.
-/// Withdrawing a vote always succeeds.
-fn check_room(
-    record: &DraftRecord,
-    actor: &Actor,
-    operation: &DraftOperation,
-) -> Result<(), Refusal> {
-    let is_author = actor.names().any(|name| record.authors.contains(name));
-    let own_share = if is_author { 2 } else { 4 };
-    let (names, share) = match operation {
-        DraftOperation::Save(_) => (if is_author { 0 } else { record.authors.len() }, own_share),
-        DraftOperation::Review { vote, is_owner, comments, resolutions, .. } => {
-            let earlier = record.reviews.iter().find(|review| review.actor.name == actor.name);
-            let takes_back = earlier.is_some_and(|it| it.vote != Vote::Withdraw)
-                && *vote == Some(Vote::Withdraw);
-            if takes_back && comments.is_empty() && resolutions.is_empty() {
-                return Ok(());
-            }
-            let is_new = vote.is_some() && earlier.is_none();
-            (
-                if is_new { record.reviews.len() } else { 0 },
-                if *is_owner && !is_author { 1 } else { own_share },
-            )
-        }
-        DraftOperation::Check { result, is_required, .. } => {
-            let is_new = !record.checks.iter().any(|it| is_same_check(it, actor, &result.name));
-            (if is_new { record.checks.len() } else { 0 }, if *is_required { 1 } else { own_share })
-        }
-        DraftOperation::Wait { .. } => (0, own_share),
-        DraftOperation::RequestChecks { .. } => (0, 2),
-        DraftOperation::CancelWait { .. } | DraftOperation::Abandon => return Ok(()),
-    };
-    let is_full =
-        names as u64 >= DRAFT_NAMES_MAX / share || record.history_bytes >= DRAFT_BYTES_MAX / share;
-    if is_full { Err(Refusal::DraftFull) } else { Ok(()) }
-}
-
-fn is_same_check(report: &CheckReport, reporter: &Actor, name: &str) -> bool {
+pub(super) fn is_same_check(report: &CheckReport, reporter: &Actor, name: &str) -> bool {
     report.actor.name == reporter.name && report.result.name == name
 }
 
@@ -284,15 +260,16 @@ impl<'a, 'b> Edit<'a, 'b> {
 
         let record = &mut self.record;
         // A clean rebase adds nothing of the caller's own, so the caller may still approve.
-        for name in self.actor.names().filter(|_| !is_rebase) {
+        let savers = self.actor.names().filter(|_| !is_rebase);
+        for name in savers.chain(version.merged_authors.iter().flatten()) {
             if !record.authors.contains(name) {
                 record.authors.push(name.clone());
             }
         }
         record.versions.push(number);
         record.requested_checks.clear();
-        record.history_bytes += codec::encoded_len(&version) as u64;
         (record.state, record.digest) = (DraftState::Open, version.digest);
+        self.count_bytes(codec::encoded_len(&version));
         for (page, bytes) in pages.into_iter().enumerate() {
             self.state.set(Table::History, &page_key(number, page), Some(bytes));
         }
@@ -329,8 +306,16 @@ impl<'a, 'b> Edit<'a, 'b> {
             (totals.last_event, self.record.id.clone(), self.actor.clone());
         let event = DraftEvent { number, draft, version, actor, time: self.time, kind };
         self.record.events.push(number);
-        self.record.history_bytes += codec::encoded_len(&event).max(EVENT_BYTES_MIN) as u64;
+        self.count_bytes(codec::encoded_len(&event).max(EVENT_BYTES_MIN));
         self.state.put(Table::History, &event_key(number), &event);
+    }
+
+    fn count_bytes(&mut self, bytes: usize) {
+        self.record.history_bytes += bytes as u64;
+        if is_strict(&self.state.info) {
+            let by_person = self.record.bytes_by_person.get_or_insert_default();
+            *by_person.entry(self.actor.person().into()).or_default() += bytes as u64;
+        }
     }
 
     fn finish(self) -> DraftReceipt {
@@ -368,15 +353,36 @@ pub(crate) fn drafts_of_land(
                 return Ok(Err(Refusal::DraftChanged));
             }
         } else if let Some(record) = &record
-            // A draft's id is public, and a stranger who landed other files under it would end the draft.
+            // A draft's id is public, and whoever landed other files under it would end the draft.
             && record.digest != changeset.digest
-            && !record.authors.contains(&changeset.header.landed_by)
+            && (is_strict(info) || !record.authors.contains(&changeset.header.landed_by))
         {
             return Ok(Err(Refusal::ChangeIdOfDraft(record.id.clone())));
         }
         records.extend(record);
     }
     Ok(Ok(records))
+}
+
+/// Whether the proposer of a direct land knew of every block on the drafts whose change ids it uses.
+///
+/// Few lands use such an id, so a proposer reads no drafts until this has failed once.
+pub(crate) fn blocks_were_judged(
+    state: &Transaction<'_>,
+    land: &PreparedLand,
+    judged: Option<u64>,
+) -> io::Result<bool> {
+    let info = &state.info;
+    let can_be_blocked = info.drafts.is_some() && info.policy_version.is_some();
+    if !is_strict(info) || !can_be_blocked || land.draft_revisions.is_some() {
+        return Ok(true);
+    }
+    let mut records = Vec::new();
+    for changeset in &land.stack {
+        records.extend(DraftRecord::read(state, &changeset.header.change_id)?);
+    }
+    let is_blocked = records.iter().any(|it| it.landed_as.is_none() && it.has_block());
+    Ok(!is_blocked || judged == Some(DraftRecord::joint_revision(&records)))
 }
 
 /// Records that a draft's change id has just landed.

@@ -10,9 +10,10 @@
 mod apply;
 mod entries;
 mod numbering;
+mod room;
 mod rows;
 
-pub(crate) use apply::{apply, drafts_of_land, mark_landed, restore};
+pub(crate) use apply::{apply, blocks_were_judged, drafts_of_land, mark_landed, restore};
 pub(crate) use numbering::note_restore;
 pub use rows::{
     DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version,

@@ -1,11 +1,12 @@
 //! The rows of drafts, and how to read them.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
     Actor, ChangeId, ChangesDigest, CheckReport, DraftChange, DraftEvent, DraftState, DraftVersion,
-    EventNumber, Page, RepoPath, RetryId, Review, Seq, VersionNumber,
+    EventNumber, Page, RepoPath, RetryId, Review, Seq, VersionNumber, Vote,
 };
 
 use crate::limits::{DRAFT_BYTES_MAX, DRAFT_NAMES_MAX};
@@ -113,9 +114,13 @@ pub struct DraftRecord {
     /// The number that the draft's change id landed as.
     #[n(12)]
     pub landed_as: Option<Seq>,
-    /// The version that landed. It is `None` if an author landed other files under the draft's id.
+    /// The version that landed. It is `None` if an author landed other files under the draft's id,
+    /// which was possible below [`STRICT_RULES_FEATURE_LEVEL`](crate::STRICT_RULES_FEATURE_LEVEL).
     #[n(13)]
     pub landed_version: Option<VersionNumber>,
+    /// How much each person has added to `history_bytes` since that feature level.
+    #[n(14)]
+    pub bytes_by_person: Option<BTreeMap<String, u64>>,
 }
 
 impl DraftRecord {
@@ -132,6 +137,27 @@ impl DraftRecord {
     pub fn is_full(&self) -> bool {
         self.history_bytes >= DRAFT_BYTES_MAX
             || self.reviews.len().max(self.checks.len()) as u64 >= DRAFT_NAMES_MAX
+    }
+
+    /// Whether the actor, or the person for whom it acts, is an author.
+    pub fn has_author(&self, actor: &Actor) -> bool {
+        actor.names().any(|name| self.authors.contains(name))
+    }
+
+    /// Only the submitter, an author or an administrator may end a waiting submit.
+    pub fn may_cancel_submit(&self, actor: &Actor, is_full_admin: bool) -> bool {
+        let is_submitter = |it: &WaitingSubmit| it.actor.person() == actor.person();
+        is_full_admin || self.has_author(actor) || self.waiting.as_ref().is_none_or(is_submitter)
+    }
+
+    /// Whether any reviewer's vote is a block. Only the policy can tell whether that block counts.
+    pub fn has_block(&self) -> bool {
+        self.reviews.iter().any(|review| review.vote == Vote::Block)
+    }
+
+    /// A number that rises whenever one of the drafts is created or gets a new revision.
+    pub fn joint_revision<'a>(records: impl IntoIterator<Item = &'a Self>) -> u64 {
+        records.into_iter().map(|record| record.revision + 1).sum()
     }
 
     /// The number of the newest version.

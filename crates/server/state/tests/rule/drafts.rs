@@ -8,7 +8,7 @@ use trunkline_model::{
 use trunkline_state::{
     Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, DraftRecord, ENTRY_BYTES,
     EntryHeader, NewVersion, Outcome, PolicyEdit, Proposal, Refusal, Reply,
-    STRICT_RULES_FEATURE_LEVEL, policies_in_force,
+    STRICT_RULES_FEATURE_LEVEL, WaitingSubmit, policies_in_force,
 };
 
 use crate::support::{Trunk, changes, header, path, proposal, token};
@@ -122,6 +122,7 @@ fn save(previous: Option<u64>) -> DraftOperation {
         rebase_of: None,
         digest: list.digest(),
         week: 0,
+        merged_authors: None,
     };
     let changes = [DraftChange { change: list[0].clone(), before: None, unchanged_since: None }];
     DraftOperation::Save(Box::new(NewVersion::new(
@@ -222,4 +223,83 @@ fn the_first_save_of_an_era_skips_ahead_once_the_feature_level_allows_it() {
         numbers,
         [3, 1_000_000_004, 1_000_000_005, 1_000_000_006, 1_000_000_007, 2_000_000_008]
     );
+}
+
+/// A trunk under the strict rules, with a draft by Ada.
+fn strict_with_draft() -> Trunk {
+    let mut trunk = raised();
+    trunk.command(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL)).unwrap();
+    act(&mut trunk, "ada", "first", save(None)).unwrap();
+    trunk
+}
+
+/// Repeats an operation until it is refused.
+fn fill(trunk: &mut Trunk, name: &str, operation: &DraftOperation) {
+    let events = record(trunk).events.len();
+    let send = |n: u32| act(trunk, name, &format!("fill {events} {n}"), operation.clone());
+    assert_eq!((0..3000).map(send).find_map(Result::err), Some(Refusal::DraftFull));
+}
+
+#[test]
+fn an_author_lands_other_files_under_a_drafts_id_only_before_the_strict_rules() {
+    let mut old = raised();
+    act(&mut old, "ada", "first", save(None)).unwrap();
+    assert_eq!(old.land(0, "draft", "other"), Ok(1));
+
+    let mut trunk = strict_with_draft();
+    assert_eq!(trunk.land(0, "draft", "other"), Err(Refusal::ChangeIdOfDraft(id())));
+    assert_eq!(trunk.land(0, "draft", "a"), Ok(1));
+}
+
+#[test]
+fn a_direct_land_of_a_blocked_draft_must_have_been_judged_with_its_newest_votes() {
+    let mut trunk = strict_with_draft();
+    set_policy(&mut trunk, "");
+    let land = entry(proposal(1, &[("draft", "a")]).unwrap(), Some(1));
+    let judge = |trunk: &Trunk| {
+        let revision = DraftRecord::joint_revision([&record(trunk)]);
+        EntryHeader::judged_with_drafts(&land, Some(revision)).unwrap()
+    };
+    let early = judge(&trunk);
+    act(&mut trunk, "olga", "1", review(Some(Vote::Block), 0, true)).unwrap();
+    assert_eq!(trunk.apply(land.clone()), Err(Refusal::PolicyChanged));
+    assert_eq!(trunk.apply(early), Err(Refusal::PolicyChanged));
+    assert_eq!(trunk.apply(judge(&trunk)), Ok(Outcome::Landed(Seq(2))));
+}
+
+#[test]
+fn an_owner_who_is_an_author_can_block_a_draft_that_its_creator_has_filled() {
+    let mut trunk = strict_with_draft();
+    act(&mut trunk, "olga", "1", save(Some(1))).unwrap();
+    fill(&mut trunk, "ada", &review(None, 60_000, false));
+    act(&mut trunk, "olga", "2", review(Some(Vote::Block), 0, true)).unwrap();
+}
+
+#[test]
+fn a_stranger_who_becomes_an_author_leaves_room_for_the_creator_and_for_other_reviewers() {
+    let mut trunk = strict_with_draft();
+    fill(&mut trunk, "mallory", &review(None, 60_000, false));
+    act(&mut trunk, "mallory", "1", save(Some(1))).unwrap();
+    fill(&mut trunk, "mallory", &review(None, 60_000, true));
+    fill(&mut trunk, "mallory", &review(Some(Vote::Block), 0, true));
+    act(&mut trunk, "ada", "2", save(Some(2))).unwrap();
+    act(&mut trunk, "bob", "1", review(Some(Vote::Approve), 100, false)).unwrap();
+}
+
+#[test]
+fn a_strangers_submit_that_loses_a_race_does_not_replace_the_submit_that_waits() {
+    let mut trunk = strict_with_draft();
+    let mut wait = |name: &str| {
+        let submit = WaitingSubmit {
+            token: token(0),
+            actor: actor(name),
+            is_full_admin: false,
+            expires: Timestamp(0),
+            retry_id: RetryId::of(name),
+        };
+        act(&mut trunk, name, "wait", DraftOperation::Wait { version: VersionNumber(1), submit })
+    };
+    wait("bob").unwrap();
+    assert_eq!(wait("mallory"), Err(Refusal::DraftChanged));
+    wait("ada").unwrap();
 }

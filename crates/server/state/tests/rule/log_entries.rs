@@ -137,6 +137,7 @@ fn a_command_from_a_higher_feature_level_is_refused_unread() {
         memory_bytes: 0,
         turn: None,
         policy_version: None,
+        drafts_revision: None,
     });
     let entry = Bytes::from([&header[..], b"a command that this version lacks"].concat());
     assert_eq!(trunk.apply(entry), Err(Refusal::FeatureNotEnabled(level)));

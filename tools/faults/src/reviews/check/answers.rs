@@ -10,10 +10,18 @@ use super::records::Effects;
 use crate::change::{Content, Digest, digest};
 use crate::check::{Judgement, Promise, require};
 use crate::record::{Answer, Call, Event, Failure, Phase, Refusal};
-use crate::reviews::exchange::{Body, Draft, Exchange, Need, Reply, Request, Revision};
+use crate::reviews::exchange::{Body, Draft, Exchange, Need, Reply, Request, Revision, person};
 
 /// A version lives for at least so many weeks.
 const WEEKS_KEPT: u64 = 5;
+
+/// What a refused request can conflict with.
+#[derive(Clone, Copy, PartialEq)]
+enum ConflictWith {
+    Trunk,
+    /// A rebase also merges with the newest versions of the parents.
+    TrunkOrParents,
+}
 
 /// Everything that is known after a run.
 pub struct Judge<'a> {
@@ -104,6 +112,12 @@ impl Judge<'_> {
             (Request::Show { id }, Ok(Reply::Draft(draft)), _) => {
                 self.judge_draft(event, id, draft)
             }
+            (Request::Rebase { id, .. }, _, Some(refusal)) if refusal.error == "conflict" => {
+                self.judge_conflict(event, id, refusal, ConflictWith::TrunkOrParents)
+            }
+            (Request::Rebase { id, .. }, _, Some(refusal)) if refusal.error == "stale" => {
+                self.judge_protected_submit(event, by, id)
+            }
             (_, _, Some(refusal)) if refusal.error == "landed" => {
                 let is_due = refusal.seq.is_some_and(|seq| seq <= high);
                 require(is_due, Promise::DraftRecords, || "the draft had not landed".into())
@@ -127,7 +141,56 @@ impl Judge<'_> {
         let has_landed =
             self.model.numbers.get(id).is_some_and(|seq| *seq <= self.heads_during(event).0);
         require(!has_landed, Promise::AtMostOnce, || "the draft's number is due".into())?;
+        if refusal.error == "conflict" {
+            self.judge_conflict(event, id, refusal, ConflictWith::Trunk)?;
+        }
         self.judge_needs(event, &refusal.needs)
+    }
+
+    /// A rebase is stale only if it would cancel a submit that the caller may not cancel.
+    fn judge_protected_submit(&self, event: &Event, by: &str, id: &str) -> Judgement {
+        let (model, first) = (self.model, self.feed_lengths.at_least(event.sent_us));
+        let last = self.feed_lengths.at_most(event.answered_us());
+        let is_protected = |id: &str| {
+            let later = model.events_until(id, last).map(|it| it.event).filter(|it| *it > first);
+            later.chain([first]).any(|moment| {
+                let authors = model.authors(id, model.newest(id, moment).unwrap_or(0));
+                waiting_submit(model, id, moment).is_some_and(|it| person(&it.by) != person(by))
+                    && !authors.contains(person(by))
+            })
+        };
+        let stack = model.events_until(id, last).flat_map(|it| model.chain(Some(it.version.0)));
+        let is_due = stack.map(|(_, it)| &*it.id).chain([id]).any(is_protected);
+        require(is_due, Promise::Submits, || "no submit of somebody else waited".into())
+    }
+
+    /// Each path of a conflict must have been changed by more than the stack's own lands.
+    fn judge_conflict(
+        &self,
+        event: &Event,
+        id: &str,
+        refusal: &Refusal,
+        with: ConflictWith,
+    ) -> Judgement {
+        let (model, head) = (self.model, self.heads_during(event).1);
+        let last = self.feed_lengths.at_most(event.answered_us());
+        let versions_of = |id| model.events_until(id, last).map(|it| it.version.0);
+        let is_saved_again =
+            |id| model.events_until(id, last).filter(|it| it.kind == "saved").count() > 1;
+        let is_due = |path: &String| {
+            versions_of(id).any(|number| {
+                let mut parents = model.chain(Some(number)).skip(1);
+                !model.versions.contains_key(&number)
+                    || model.is_touched_by_others(number, path, head)
+                    || with == ConflictWith::TrunkOrParents
+                        && parents.any(|it| is_saved_again(&it.1.id))
+            })
+        };
+        require(
+            !refusal.paths.is_empty() && refusal.paths.iter().all(is_due),
+            Promise::Verdicts,
+            || "nobody else has touched those paths".into(),
+        )
     }
 
     /// Each draft that is said to need something by the policy did so at some moment of the call.
@@ -189,10 +252,18 @@ impl Judge<'_> {
             Request::Save { parent, .. } => (None, *parent),
             other => (other.id_and_tag().map(|it| it.0), None),
         };
-        // A version lives no longer than those beneath it, so the first save of the stack sets the limit.
+        // A version lives no longer than the unlanded versions beneath it, so their first save sets the limit.
         let first_version = id.and_then(|id| self.model.events_until(id, u64::MAX).next());
         let top = version.or(first_version.map(|it| it.version.0));
-        let ids = Vec::from_iter(self.model.chain(top).map(|(_, it)| &it.id));
+        let has_landed = |number: u64, id: &str| {
+            self.model.numbers.get(id).is_some_and(|seq| *seq <= self.heads_during(event).0)
+                && self.model.newest(id, u64::MAX) == Some(number)
+        };
+        let chain = self
+            .model
+            .chain(top)
+            .filter(|(it, version)| Some(*it) == top || !has_landed(*it, &version.id));
+        let ids = Vec::from_iter(chain.map(|(_, it)| &it.id));
         let saves = ids.iter().flat_map(|id| self.index.operations_on(id));
         let first_us = saves.map(|it| it.sent_us).min().unwrap_or(0);
         let is_old = event.answered_us() >= first_us + WEEKS_KEPT * week_s * 1_000_000;

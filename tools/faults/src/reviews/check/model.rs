@@ -110,25 +110,92 @@ impl<'a> Model<'a> {
         merged.collect()
     }
 
-    /// Whether an approval of the version `approved` still covers a path in a later version.
-    fn covers(&self, approved: u64, number: u64, path: &str) -> bool {
-        if approved >= number {
-            return approved == number;
-        }
-        let Some(new) = self.versions.get(&number) else { return false };
-        let Some((previous, old)) = self.chain(new.previous).next() else { return false };
+    /// The oldest version whose approval still covers a path in the version `number`.
+    fn approvable_since(&self, number: u64, path: &str) -> u64 {
+        let new = &self.versions[&number];
+        let Some((previous, old)) = self.chain(new.previous).next() else { return number };
         let is_same = old.files.get(path) == new.files.get(path)
             && self.before(old, path) == self.before(new, path);
-        // A rebase carries no approval over an author's edit of the file in a draft beneath.
-        let is_carried = || {
-            self.chain(new.parent).all(|(now, lower)| {
-                let then = self.chain(old.parent).find(|(_, it)| it.id == lower.id);
-                let is_touched = lower.files.contains_key(path)
-                    || then.is_some_and(|it| it.1.files.contains_key(path));
-                !is_touched || then.is_some_and(|(then, _)| self.covers(then, now, path))
-            })
+        let is_whole = old.files.keys().all(|it| new.files.contains_key(it));
+        match is_whole && (is_same || new.is_rebase) && !self.is_amended_beneath(old, new, path) {
+            true => self.approvable_since(previous, path),
+            false => number,
+        }
+    }
+
+    /// The versions beneath an older and a newer version of a draft, from the top. A draft that
+    /// has landed in the newer version's base still lies beneath it.
+    fn beneath(&self, old: &Version, new: &Version) -> [Vec<u64>; 2] {
+        let has_landed = |id: &str| self.numbers.get(id).is_some_and(|seq| *seq <= new.base);
+        let landed = self.chain(old.parent).filter(|(_, it)| has_landed(&it.id));
+        let landed = landed.filter_map(|(_, it)| self.newest(&it.id, u64::MAX));
+        let numbers = |top| self.chain(top).map(|(number, _)| number);
+        [numbers(old.parent).collect(), numbers(new.parent).chain(landed).collect()]
+    }
+
+    /// Whether other edits of a path lie beneath `new` than beneath `old`, or lie in another order.
+    fn is_amended_beneath(&self, old: &Version, new: &Version, path: &str) -> bool {
+        let edits = |numbers: Vec<u64>| {
+            let has_path =
+                |it: &u64| self.versions.get(it).is_some_and(|it| it.files.contains_key(path));
+            Vec::from_iter(
+                numbers.into_iter().filter(has_path).map(|it| self.approvable_since(it, path)),
+            )
         };
-        (is_same || new.is_rebase && is_carried()) && self.covers(approved, previous, path)
+        let [then, now] = self.beneath(old, new).map(edits);
+        then != now
+    }
+
+    /// The version that an author saved, of which this one may be a rebase.
+    fn saved_as(&self, number: u64) -> u64 {
+        let rebased = self.versions.get(&number).filter(|it| it.is_rebase);
+        rebased.and_then(|it| it.previous).map_or(number, |previous| self.saved_as(previous))
+    }
+
+    /// Whether a result for the version `tested` holds for the version `number`.
+    fn inherits_results(&self, tested: u64, number: u64) -> bool {
+        let Some(old) = self.versions.get(&tested) else { return false };
+        let saves =
+            |numbers: Vec<u64>| Vec::from_iter(numbers.into_iter().map(|it| self.saved_as(it)));
+        let [then, now] = self.beneath(old, &self.versions[&number]).map(saves);
+        self.saved_as(tested) == self.saved_as(number) && then == now
+    }
+
+    /// The people who have saved a draft up to the version `last`, or have edited it through a parent.
+    pub fn authors(&self, id: &str, last: u64) -> BTreeSet<&'a str> {
+        let mut authors = BTreeSet::new();
+        for event in self.events_until(id, u64::MAX).filter(|it| it.version.0 <= last) {
+            match &*event.kind {
+                "saved" => drop(authors.insert(person(&event.by))),
+                "rebased" => authors.extend(self.merged_authors(event.version.0)),
+                _ => {}
+            }
+        }
+        authors
+    }
+
+    /// The authors of the amended parents with which a rebase has merged one of its files.
+    fn merged_authors(&self, number: u64) -> BTreeSet<&'a str> {
+        let Some(new) = self.versions.get(&number) else { return BTreeSet::new() };
+        let Some((_, old)) = self.chain(new.previous).next() else { return BTreeSet::new() };
+        let is_edited = old.files.keys().any(|path| {
+            self.before(old, path) != self.before(new, path)
+                && self.is_amended_beneath(old, new, path)
+        });
+        let amended = self.chain(new.parent).filter(|(now, _)| {
+            is_edited
+                && self
+                    .chain(old.parent)
+                    .all(|(then, _)| self.saved_as(then) != self.saved_as(*now))
+        });
+        amended.flat_map(|(now, parent)| self.authors(&parent.id, now)).collect()
+    }
+
+    /// Whether, up to `head`, a land from outside a version's stack has touched a path since its base.
+    pub fn is_touched_by_others(&self, number: u64, path: &str, head: u64) -> bool {
+        let is_own =
+            |seq: u64| self.chain(Some(number)).any(|it| it.1.id == self.lands[seq as usize - 1]);
+        self.touches(path, self.versions[&number].base, head).any(|seq| !is_own(seq))
     }
 
     /// The events of a draft, up to and including the number `last`.
@@ -162,20 +229,21 @@ impl<'a> Model<'a> {
         let version = &self.versions[&number];
         let events = || self.events_until(&version.id, last);
         let of_kind = |kind: &'static str| events().filter(move |event| event.kind == kind);
-        let authors = BTreeSet::from_iter(of_kind("saved").map(|event| person(&event.by)));
+        let authors = self.authors(&version.id, self.newest(&version.id, last).unwrap_or(number));
         let votes = BTreeMap::from_iter(of_kind("voted").map(|event| (event.by.as_str(), event)));
-        let last_saved = of_kind("saved").next_back().map_or(number, |event| event.version.0);
         first_lack(&self.policies(seq), version.files.iter(), |path, rule| {
             let voters = |vote| votes.values().filter(move |it| it.vote.as_deref() == Some(vote));
             let approvers = voters("approve")
                 .filter(|it| rule.owners.is_empty() || rule.owners.contains(&*it.by))
-                .filter(|it| self.covers(it.version.0, number, path))
+                .filter(|it| (self.approvable_since(number, path)..=number).contains(&it.version.0))
                 .map(|it| person(&it.by));
             let has_passed = |(name, by): &(&str, &str)| {
                 let results = of_kind("checked")
                     .filter(|it| it.name.as_deref() == Some(name) && it.by == *by);
                 let decisive = results.max_by_key(|it| (it.version.0, it.event));
-                decisive.is_some_and(|it| it.version.0 >= last_saved && it.passed == Some(true))
+                decisive.is_some_and(|it| {
+                    self.inherits_results(it.version.0, number) && it.passed == Some(true)
+                })
             };
             if voters("block").any(|it| rule.owners.contains(&*it.by)) {
                 Some("the end of a block")

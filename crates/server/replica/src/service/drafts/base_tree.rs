@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Change, FileEntry, MissingNodes, PathEntry, RepoPath, TreeFetcher, TreeId, TreeNode,
-    TreeSource, View, resolve,
+    Change, FileEntry, MissingNodes, RepoPath, TreeFetcher, TreeId, TreeNode, TreeSource, View,
+    resolve,
 };
 use trunkline_protocol::{Error, Result};
 use trunkline_state::{Misfit, Refusal};
@@ -33,9 +33,8 @@ pub(super) async fn files_replaced(
     let misfit = |change: &Change, what: &str| {
         Error::invalid(format!("{:?} {what} at the draft's base", change.path.to_string()))
     };
-    let entries =
-        find_all(replica, budget, changes, |trees, change| tree.find(trees, &change.path)).await?;
-    let before = Vec::from_iter(entries.into_iter().map(|entry| entry.and_then(PathEntry::file)));
+    let before =
+        find_all(replica, budget, changes, |trees, change| tree.file(trees, &change.path)).await?;
     let not_files =
         changes.iter().zip(&before).filter(|(_, file)| file.is_none()).map(|(change, _)| change);
     let added = Vec::from_iter(not_files);
@@ -47,39 +46,26 @@ pub(super) async fn files_replaced(
     let cleared =
         (!added.is_empty() && !deletions.is_empty()).then(|| with_changes(tree, deletions));
     let tree = cleared.as_ref().unwrap_or(tree);
-    let obstacles =
-        find_all(replica, budget, &added, |trees, change| obstacle(tree, trees, &change.path))
-            .await?;
-    match added.iter().zip(obstacles).find_map(|(change, obstacle)| Some((change, obstacle?))) {
+    // Asking whether a folder still exists can list all of its files. So that is asked only of the
+    // added paths themselves, of which none lies beneath another.
+    let folders = Vec::from_iter(RepoPath::distinct_folders_above(added.iter().map(|it| &it.path)));
+    let as_path = |folder: &[u8]| RepoPath::new(folder).expect("it is the start of a valid path");
+    let is_file = |trees: &dyn TreeSource, (folder, _): &(&[u8], &RepoPath)| {
+        Ok(tree.file(trees, &as_path(folder))?.is_some())
+    };
+    if let Some(at) = find_all(replica, budget, &folders, is_file).await?.iter().position(|it| *it)
+    {
+        let (file, path) = folders[at];
+        return Err(refusal_error(Refusal::Misfit(
+            path.clone(),
+            Misfit::BeneathFile(as_path(file)),
+        )));
+    }
+    let entries = find_all(replica, budget, &added, |trees, it| tree.find(trees, &it.path)).await?;
+    match entries.iter().position(Option::is_some) {
+        Some(at) => Err(misfit(added[at], "is a folder with other files")),
         None => Ok(before),
-        Some((change, obstacle)) if obstacle == change.path => {
-            Err(misfit(change, "is a folder with other files"))
-        }
-        Some((change, file)) => {
-            Err(refusal_error(Refusal::Misfit(change.path.clone(), Misfit::BeneathFile(file))))
-        }
     }
-}
-
-/// What keeps a new file from being added: a folder of the same name, or a file above it.
-fn obstacle(
-    tree: &View,
-    trees: &dyn TreeSource,
-    path: &RepoPath,
-) -> Result<Option<RepoPath>, MissingNodes> {
-    // The folders that exist come first, so bisection finds the first name that is not a folder.
-    let names = Vec::from_iter(path.folders_above().chain([path.as_bytes()]));
-    let (mut low, mut high) = (0, names.len());
-    while low < high {
-        let middle = low.midpoint(high);
-        let name = RepoPath::new(names[middle]).expect("it is the start of a valid path");
-        match tree.find(trees, &name)? {
-            Some(PathEntry::File(_)) => return Ok(Some(name)),
-            Some(PathEntry::Folder) => low = middle + 1,
-            None => high = middle,
-        }
-    }
-    Ok((low == names.len()).then(|| path.clone()))
 }
 
 /// Runs a lookup in a tree for each item, and reads the tree nodes that the lookups lack.

@@ -3,7 +3,9 @@
 //! Every request about a draft first confirms that this replica is current. A refusal or an answer
 //! therefore covers every record that was acknowledged before the request, on any node.
 
+mod agenda;
 mod base_tree;
+mod lineage;
 mod read;
 mod rebase;
 mod review;
@@ -16,19 +18,19 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use metrics::counter;
-pub(super) use stack::ancestry;
+pub(super) use stack::{CHANGE_MEMORY_BYTES, ancestry};
 use tokio::time::timeout;
 use trunkline_model::{
     ChangeId, DraftChange, DraftState, DraftVersion, EventNumber, Page, RepoPath, RetryId,
     VersionNumber, codec,
 };
 use trunkline_protocol::{
-    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, ErrorCode, Result,
-    Role, SaveRequest, SubmitRequest, Submitted,
+    Caller, Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, ErrorCode,
+    Result, Role, SaveRequest, SubmitRequest, Submitted,
 };
 use trunkline_repo::{DraftService, RequestContext};
 use trunkline_state::{
-    DraftCommand, DraftOperation, DraftReceipt, DraftRecord, Outcome, Refusal, StateInfo,
+    DraftCommand, DraftOperation, DraftReceipt, DraftRecord, Outcome, Refusal, StateInfo, Tables,
     read_version,
 };
 pub(crate) use waiting::keep_landing;
@@ -198,14 +200,14 @@ async fn propose(
     Ok(Ok(receipt))
 }
 
-fn read_record(live: &LiveState, id: &ChangeId) -> Result<DraftRecord> {
+fn read_record(tables: &dyn Tables, id: &ChangeId) -> Result<DraftRecord> {
     let unknown = || Error::not_found(format!("there is no draft {:?}", id.as_str()));
-    DraftRecord::read(live, id).map_err(disk_error)?.ok_or_else(unknown)
+    DraftRecord::read(tables, id).map_err(disk_error)?.ok_or_else(unknown)
 }
 
-fn read_existing_version(live: &LiveState, number: VersionNumber) -> Result<DraftVersion> {
+fn read_existing_version(tables: &dyn Tables, number: VersionNumber) -> Result<DraftVersion> {
     let unknown = || Error::not_found(format!("there is no version {number}"));
-    read_version(live, number).map_err(disk_error)?.ok_or_else(unknown)
+    read_version(tables, number).map_err(disk_error)?.ok_or_else(unknown)
 }
 
 /// The state of a draft whose newest version is `newest`.
@@ -225,6 +227,23 @@ fn require_open(record: &DraftRecord, newest: &DraftVersion, info: &StateInfo) -
         ))),
         (None, DraftState::Expired) => Err(expired(&record.id)),
         (None, _) => Ok(()),
+    }
+}
+
+/// Another submit or a rebase would end a waiting submit, which only some callers may cancel.
+fn refuse_to_displace_submit(caller: &Caller, record: &DraftRecord) -> Result<()> {
+    match &record.waiting {
+        Some(waiting)
+            if !record.may_cancel_submit(&caller.actor(), caller.grant.is_full_admin()) =>
+        {
+            let message = format!(
+                "a submit by {} waits for the draft {:?}; let it land, or ask an author to cancel it",
+                waiting.actor.name,
+                record.id.as_str()
+            );
+            Err(Error::new(ErrorCode::Stale, message))
+        }
+        _ => Ok(()),
     }
 }
 

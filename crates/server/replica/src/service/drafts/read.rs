@@ -25,6 +25,8 @@ const PAGE_DRAFTS_MAX: usize = 100;
 const PAGE_WORK_MAX: u64 = 200_000;
 /// Looking at one draft costs about as much as reading this many of its changes.
 const DRAFT_WORK: u64 = 20;
+/// Judging a draft by one policy, with all that it inherits, can cost as much as this many changes.
+const POLICY_WORK: u64 = 100;
 /// A list shows this many characters of the first line of each message.
 const TITLE_CHARS_MAX: usize = 200;
 /// A page of a file list ends after 1 MiB, and is held both encoded and decoded.
@@ -171,6 +173,8 @@ impl Search<'_> {
             {
                 return Ok(None);
             }
+            let governed = self.policies.govern(&draft.reviewed.files, Exemptions::default());
+            self.work += POLICY_WORK * governed.policy_count() as u64;
             for need in
                 draft.needs(self.policies, Exemptions::default()).into_iter().filter(|_| is_judged)
             {

@@ -3,12 +3,10 @@
 //! This is the only way in which an approval or a check result outlives a change of a file's base
 //! content. The server does the merge itself, so nothing unreviewed can be slipped in.
 //!
-//! An author controls the drafts beneath a draft, and could use them to edit it. For example, a
-//! parent that briefly contains one hunk of an approved child makes two rebases drop that hunk. So
-//! an approval lapses for a file that is merged with what an author has changed in a parent.
+//! An approval lapses for a file that an author has changed in a parent, as [`super::lineage`]
+//! explains. If such a parent takes a file out of the draft, the approvals lapse for all files.
 
-use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use gix_imara_diff::{Algorithm, InternedInput};
@@ -16,19 +14,20 @@ use gix_merge::blob::Resolution;
 use gix_merge::blob::builtin_driver::text;
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Change, ChangeId, Changes, DraftChange, FileEntry, Mode, PathEntry, RepoPath, RetryId,
-    TreeSource, VersionNumber, View, pack_content,
+    Change, ChangeId, Changes, DraftChange, FileEntry, Mode, RepoPath, RetryId, Seq, TreeSource,
+    VersionNumber, View, pack_content,
 };
 use trunkline_protocol::{Error, ErrorCode, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::StateInfo;
+use trunkline_state::{STRICT_RULES_FEATURE_LEVEL, StateInfo};
 
 use super::base_tree::{files_replaced, find_all, with_changes};
-use super::save::{Parent, Unsaved};
-use super::stack::{LoadedVersion, ancestry, read_changes};
+use super::lineage::{EditCache, Lineage};
+use super::save::{Origin, Unsaved};
+use super::stack::{LoadedVersion, has_any_landed};
 use super::{
     ATTEMPTS_MAX, STACK_DRAFTS_MAX, keeps_changing, read_existing_version, read_record,
-    require_open,
+    refuse_to_displace_submit, require_open,
 };
 use crate::service::policy_gate::{read_blobs, read_edits};
 use crate::service::validate::validate_stack;
@@ -55,7 +54,7 @@ pub(super) async fn rebase(
     Err(keeps_changing())
 }
 
-/// Returns false if one of the drafts got another version meanwhile.
+/// Returns false if one of the drafts got another version meanwhile, or landed.
 async fn try_rebase(
     replica: &Replica,
     context: &RequestContext,
@@ -65,19 +64,29 @@ async fn try_rebase(
     let (budget, id, own_context) = (&context.budget, id.clone(), context.clone());
     let load = move |replica: &Replica, live: &LiveState| {
         let drafts = newest_of_stack(replica, live, &own_context, &id)?;
-        let amended = amended_beneath(live, &own_context.budget, &drafts)?;
         // The head is read last, so that it includes every parent that was found to have landed.
-        Ok((drafts, amended, StateInfo::read(live).map_err(disk_error)?.head))
+        let head = StateInfo::read(live).map_err(disk_error)?.head;
+        // A parent that has landed in between would be merged with its own land.
+        if has_any_landed(live, &drafts)? {
+            return Ok(None);
+        }
+        let amended = amended_beneath(live, &own_context.budget, &drafts, head)?;
+        Ok(Some((drafts, amended, head)))
     };
-    let (drafts, amended, base) = replica.compute(budget, load).await?;
+    let Some((drafts, amended, base)) = replica.compute(budget, load).await? else {
+        return Ok(false);
+    };
 
     // Everything is merged before anything is saved, so that a conflict changes nothing.
     let mut tree = views::view(replica, budget, base).await?;
     let mut merger = Merger { replica, context, objects: Vec::new(), merged_bytes: 0 };
-    let (mut stack, mut lists) = (Vec::new(), Vec::new());
+    let (mut stack, mut lists) = (Vec::new(), Vec::<Merged>::new());
     for (draft, amended) in drafts.iter().zip(&amended) {
-        let merged = merger.merge_version(&tree, draft, amended).await?;
-        let changes = Changes::new(merged.iter().map(|it| it.change.clone()).collect())?;
+        let authors_of =
+            |at: &usize| drafts[*at].reviewed.record.authors.iter().chain(&lists[*at].authors);
+        let amenders = amended.parents.iter().flat_map(authors_of).cloned().collect();
+        let merged = merger.merge_version(&tree, draft, &amended.paths, amenders).await?;
+        let changes = Changes::new(merged.changes.iter().map(|it| it.change.clone()).collect())?;
         // The trunk may have put a folder where the draft adds a file, or the reverse.
         files_replaced(replica, budget, &tree, &changes).await.map_err(|error| {
             match error.code {
@@ -100,26 +109,37 @@ async fn try_rebase(
         });
         lists.push(merged);
     }
+    // A replica below this level would store a version without its further authors.
+    if lists.iter().any(|merged| !merged.authors.is_empty()) {
+        replica.reach_feature_level(STRICT_RULES_FEATURE_LEVEL).await?;
+    }
     validate_stack(&stack, &context.caller().grant, &replica.limits)?;
     read_edits(replica, context, &stack, &merger.objects).await?;
     let week = staging::stage(replica, context, &stack, merger.objects).await?;
 
     let mut parent = None;
-    for ((changeset, draft), changes) in stack.iter().zip(&drafts).zip(lists) {
+    for ((changeset, draft), merged) in stack.iter().zip(&drafts).zip(lists) {
         let (unsaved, old) = (Unsaved { changeset, base, parent, week }, &draft.reviewed.version);
         parent = if unsaved.equals(draft) {
-            Some(Parent { number: old.number, week: Some(old.week) })
+            Some(old.number)
         } else {
             // Only the top draft's receipt stands for the whole request. A draft beneath it may have
             // to be rebased again by a later attempt, onto a later head.
             let is_top = changeset.change_id == stack[stack.len() - 1].change_id;
             let retry_id =
                 if is_top { retry_id } else { retry_id.step(old.number.0.to_be_bytes()) };
+            let merged_authors = Some(merged.authors).filter(|it| !it.is_empty());
+            let origin = Origin::Rebase { merged_authors };
             let saved =
-                unsaved.propose(replica, context, retry_id, Some(draft), changes, true).await?;
-            let Some(saved) = saved else { return Ok(false) };
+                unsaved.propose(replica, context, retry_id, Some(draft), merged.changes, origin);
+            let saved = match saved.await {
+                Ok(Some(saved)) => saved,
+                Ok(None) => return Ok(false),
+                Err(error) if !is_top && error.code == ErrorCode::Landed => return Ok(false),
+                Err(error) => return Err(error),
+            };
             // A receipt from another attempt may name a version on another base.
-            if !is_top && super::read::version(replica, context, saved.number).await?.base != base {
+            if !is_top && super::read::version(replica, context, saved).await?.base != base {
                 return Ok(false);
             }
             Some(saved)
@@ -146,7 +166,11 @@ fn newest_of_stack(
             break;
         }
         let draft = LoadedVersion::newest(live, &context.budget, &id)?;
+        if !drafts.is_empty() && draft.reviewed.record.landed_as.is_some() {
+            break;
+        }
         require_open(&draft.reviewed.record, &draft.reviewed.version, &replica.state.info())?;
+        refuse_to_displace_submit(context.caller(), &draft.reviewed.record)?;
         let parent = draft.reviewed.version.parent.map(|it| read_existing_version(live, it));
         next = parent.transpose()?.map(|parent| parent.draft);
         drafts.push(draft);
@@ -155,42 +179,38 @@ fn newest_of_stack(
     Ok(drafts)
 }
 
-/// For each draft of a stack, the paths that an author has changed beneath it since it was written.
+/// What authors have changed beneath a draft since it was written.
+struct Amended {
+    /// The draft's own paths that are concerned.
+    paths: BTreeSet<RepoPath>,
+    /// The places of the amended parents in the stack.
+    parents: Vec<usize>,
+}
+
+/// The amendments beneath each draft of a stack that is rebased onto `head`.
 fn amended_beneath(
     live: &LiveState,
     budget: &Budget,
     drafts: &[LoadedVersion],
-) -> Result<Vec<HashSet<RepoPath>>> {
-    // A path with the version in which an author last changed it. A clean rebase keeps that pair.
-    let mut edits_of = HashMap::<VersionNumber, Vec<(RepoPath, VersionNumber)>>::new();
-    let mut amended = Vec::new();
-    for (at, draft) in drafts.iter().enumerate() {
-        let mut new = HashSet::from_iter(drafts[..at].iter().map(|it| it.reviewed.version.number));
-        let mut old = HashSet::new();
-        for parent in ancestry(live, draft.reviewed.version.parent)? {
-            let record = read_record(live, &parent.draft)?;
-            new.extend(record.landed_version);
-            old.insert(parent.number);
-        }
-        let mut differing = HashSet::new();
-        for &number in old.symmetric_difference(&new) {
-            if let Entry::Vacant(unread) = edits_of.entry(number) {
-                let changes = read_changes(live, budget, &read_existing_version(live, number)?)?;
-                let edit = |it: DraftChange| (it.change.path, it.unchanged_since.unwrap_or(number));
-                unread.insert(changes.into_iter().map(edit).collect());
-            }
-            // An edit that is in both the old and the new version of a parent cancels out.
-            for edit in &edits_of[&number] {
-                if !differing.remove(edit) {
-                    differing.insert(edit.clone());
-                }
-            }
-        }
-        let own = draft.changes.iter().map(|it| &it.change.path);
-        let differing = HashSet::<_>::from_iter(differing.into_iter().map(|(path, _)| path));
-        amended.push(own.filter(|path| differing.contains(*path)).cloned().collect());
-    }
-    Ok(amended)
+    head: Seq,
+) -> Result<Vec<Amended>> {
+    let mut cache = EditCache::default();
+    let amended = |(at, draft): (usize, &LoadedVersion)| {
+        let parents = drafts[..at].iter().map(|it| it.reviewed.version.clone()).collect();
+        let lineage = Lineage::new(live, &draft.reviewed.version, head, parents)?;
+        Ok(Amended {
+            parents: lineage.amended_parents().collect(),
+            paths: lineage.amended_paths(live, budget, &mut cache, &draft.changes)?,
+        })
+    };
+    drafts.iter().enumerate().map(amended).collect()
+}
+
+/// A version's changes against another tree.
+struct Merged {
+    changes: Vec<DraftChange>,
+    /// Those who have had a hand in the changes through a parent, and are not authors yet.
+    authors: Vec<String>,
 }
 
 struct Merger<'a> {
@@ -202,23 +222,32 @@ struct Merger<'a> {
 }
 
 impl Merger<'_> {
-    /// A version's changes against another tree.
+    /// `amenders` are the authors of the parents that were amended at `amended_paths`.
     async fn merge_version(
         &mut self,
         tree: &View,
         draft: &LoadedVersion,
-        amended: &HashSet<RepoPath>,
-    ) -> Result<Vec<DraftChange>> {
-        let find = |trees: &dyn TreeSource, it: &DraftChange| tree.find(trees, &it.change.path);
+        amended_paths: &BTreeSet<RepoPath>,
+        amenders: BTreeSet<String>,
+    ) -> Result<Merged> {
+        let find = |trees: &dyn TreeSource, it: &DraftChange| tree.file(trees, &it.change.path);
         let entries = find_all(self.replica, &self.context.budget, &draft.changes, find).await?;
         let (mut merged, mut conflicts) = (Vec::new(), Vec::new());
-        for ((old, entry), touched) in draft.changes.iter().zip(entries).zip(&draft.reviewed.files)
+        // An approval stands for the files together. So if a file leaves the draft, only an approval
+        // that covered that file still covers the others.
+        let (mut oldest_approvable, mut is_edited) = (Some(VersionNumber::default()), false);
+        for ((old, theirs), touched) in draft.changes.iter().zip(entries).zip(&draft.reviewed.files)
         {
-            let (ours, theirs) = (old.change.file, entry.and_then(PathEntry::file));
+            let (ours, is_amended) = (old.change.file, amended_paths.contains(&old.change.path));
+            let since = (!is_amended).then_some(touched.approvable_since);
+            is_edited |= is_amended && old.before != theirs;
             let file = match (old.before, ours, theirs) {
                 (ancestor, ..) if ancestor == theirs => ours,
                 // The trunk has made the same change, or the draft only rewrote what was there.
-                (ancestor, ..) if ours == theirs || ours == ancestor => continue,
+                (ancestor, ..) if ours == theirs || ours == ancestor => {
+                    oldest_approvable = later_of(oldest_approvable, since);
+                    continue;
+                }
                 (Some(ancestor), Some(ours), Some(theirs))
                     if let Some(file) = self.merge_file([ancestor, ours, theirs]).await? =>
                 {
@@ -229,13 +258,8 @@ impl Merger<'_> {
                     continue;
                 }
             };
-            let keeps_approvals = old.before == theirs || !amended.contains(&old.change.path);
             let change = Change { file, ..old.change.clone() };
-            merged.push(DraftChange {
-                change,
-                before: theirs,
-                unchanged_since: keeps_approvals.then_some(touched.approvable_since),
-            });
+            merged.push(DraftChange { change, before: theirs, unchanged_since: since });
         }
         if !conflicts.is_empty() {
             let message = format!(
@@ -246,7 +270,12 @@ impl Merger<'_> {
             return Err(Error { paths: conflicts, ..Error::new(ErrorCode::Conflict, message) });
         }
         drop_stale_renames(&mut merged);
-        Ok(merged)
+        for change in &mut merged {
+            change.unchanged_since = later_of(change.unchanged_since, oldest_approvable);
+        }
+        let is_new = |name: &String| is_edited && !draft.reviewed.record.authors.contains(name);
+        let authors = amenders.into_iter().filter(is_new).collect();
+        Ok(Merged { changes: merged, authors })
     }
 
     /// Merges the ancestor, our file and their file. The result is `None` for a conflict.
@@ -287,6 +316,11 @@ impl Merger<'_> {
         self.objects.extend(objects.into_iter().map(PackedObject::from));
         Ok(Some(file))
     }
+}
+
+/// `None` stands for the version that is being made, which is later than every other.
+fn later_of(a: Option<VersionNumber>, b: Option<VersionNumber>) -> Option<VersionNumber> {
+    a.zip(b).map(|(a, b)| a.max(b))
 }
 
 /// Merges as a working copy does. The result is `None` for a conflict or a binary file.

@@ -177,7 +177,8 @@ pub(super) async fn abandon(
 ) -> Result<()> {
     let own_id = id.clone();
     let draft = replica.compute(&context.budget, move |_, live| read_record(live, &own_id)).await?;
-    if !is_author_or_admin(context.caller(), &draft) {
+    let caller = context.caller();
+    if !caller.grant.is_full_admin() && !draft.has_author(&caller.actor()) {
         return Err(Error::forbidden("only an author or an administrator may abandon a draft"));
     }
     record(replica, context, id, retry_id, DraftOperation::Abandon)
@@ -199,7 +200,7 @@ pub(super) async fn cancel_submit(
             .as_ref()
             .ok_or_else(|| Error::invalid("no submit is waiting for this draft"))?;
         let actor = caller.actor();
-        if actor.person() != waiting.actor.person() && !is_author_or_admin(caller, &draft.record) {
+        if !draft.record.may_cancel_submit(&actor, caller.grant.is_full_admin()) {
             return Err(Error::forbidden(
                 "only the submitter, an author or an administrator may cancel a submit",
             ));
@@ -210,8 +211,4 @@ pub(super) async fn cancel_submit(
         })
     })
     .await
-}
-
-fn is_author_or_admin(caller: &Caller, record: &DraftRecord) -> bool {
-    caller.grant.is_full_admin() || caller.actor().names().any(|name| record.authors.contains(name))
 }

@@ -1,11 +1,13 @@
 //! Saves new versions of drafts.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Change, ChangeId, DraftChange, DraftState, DraftVersion, FileEntry, LandCost, RetryId, Seq,
-    VersionNumber, codec,
+    Change, ChangeId, DraftChange, DraftState, DraftVersion, FileEntry, LandCost, RepoPath,
+    RetryId, Seq, VersionNumber, codec,
 };
 use trunkline_policy::Exemptions;
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
@@ -16,7 +18,8 @@ use trunkline_state::{
 };
 
 use super::base_tree::{files_replaced, with_changes};
-use super::stack::{LoadedVersion, ancestry, read_changes};
+use super::lineage::{EditCache, Lineage};
+use super::stack::{LoadedVersion, ancestry, drop_lapsed_results, read_changes};
 use super::{
     ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, expired, keeps_changing,
     read_existing_version, record,
@@ -29,19 +32,17 @@ use crate::state::{LiveState, proposal_error, refusal_error};
 /// How many checks one save asks CI to run. A submit asks for any others.
 const REQUESTED_CHECKS_MAX: usize = 256;
 
-/// The version on which a save builds.
-#[derive(Clone, Copy)]
-pub(super) struct Parent {
-    pub(super) number: VersionNumber,
-    /// `None` if that version has landed, so that its contents never expire.
-    pub(super) week: Option<Week>,
+/// How a version comes to be.
+pub(super) enum Origin {
+    Save,
+    Rebase { merged_authors: Option<Vec<String>> },
 }
 
 /// A version that is ready to be compared with its draft's newest version.
 pub(super) struct Unsaved<'a> {
     pub(super) changeset: &'a NewChangeset,
     pub(super) base: Seq,
-    pub(super) parent: Option<Parent>,
+    pub(super) parent: Option<VersionNumber>,
     pub(super) week: Week,
 }
 
@@ -106,11 +107,13 @@ pub(super) async fn save(
     }
     let week = staging::stage(replica, context, &stack, objects).await?;
 
-    let (mut parent, mut numbers) = (beneath.top, Vec::new());
+    let (mut parent, mut numbers) = (parent, Vec::new());
+    let edits = Arc::default();
     for ((changeset, before), replaced) in stack.iter().zip(befores).zip(replaced) {
         let unsaved = Unsaved { changeset, base, parent, week };
-        let saved = save_one(replica, context, retry_id, &unsaved, &before, replaced).await?;
-        numbers.push(saved.number);
+        let saved =
+            save_one(replica, context, retry_id, &unsaved, &before, replaced, &edits).await?;
+        numbers.push(saved);
         parent = Some(saved);
     }
     Ok(numbers)
@@ -140,7 +143,6 @@ fn refuse_id_like_version(live: &LiveState, id: &ChangeId) -> Result<()> {
 
 /// The saved versions on which a stack is built.
 struct Beneath {
-    top: Option<Parent>,
     /// Their changes, oldest first.
     changes: Vec<Change>,
 }
@@ -176,18 +178,21 @@ impl Beneath {
         }
         cost.check().map_err(|cause| proposal_error(cause.into()))?;
 
-        let Some(top) = versions.last() else { return Ok(Beneath { top: None, changes }) };
+        let Some(top) = versions.last() else { return Ok(Beneath { changes }) };
         if top.base != base {
             return Err(Error::invalid(format!(
                 "the parent {} has the base {}, and a stack has one base; send that base",
                 top.number, top.base
             )));
         }
-        let week = version_landed_as(live, top).map_err(disk_error)?.is_none().then_some(top.week);
-        if week.is_some_and(|week| replica.state.info().has_expired(week)) {
-            return Err(expired(&top.draft));
+        let info = replica.state.info();
+        for version in versions.iter().filter(|it| info.has_expired(it.week)) {
+            // The contents of a version that has landed are stored for good.
+            if version_landed_as(live, version).map_err(disk_error)?.is_none() {
+                return Err(expired(&version.draft));
+            }
         }
-        Ok(Beneath { top: Some(Parent { number: top.number, week }), changes })
+        Ok(Beneath { changes })
     }
 }
 
@@ -257,8 +262,9 @@ fn newest_of(live: &LiveState, id: &ChangeId) -> Result<Option<(DraftRecord, Dra
 /// What a save finds of its draft.
 enum Found {
     /// The same request has already saved this version.
-    Receipt(DraftVersion),
-    Newest(LoadedVersion),
+    Receipt(VersionNumber),
+    /// With the paths beneath which the save puts other edits than this version has.
+    Newest(LoadedVersion, BTreeSet<RepoPath>),
     Nothing,
 }
 
@@ -269,12 +275,13 @@ async fn save_one(
     unsaved: &Unsaved<'_>,
     before: &[Option<FileEntry>],
     replaces: Option<VersionNumber>,
-) -> Result<Parent> {
-    let as_parent =
-        |version: &DraftVersion| Parent { number: version.number, week: Some(version.week) };
+    edits: &Arc<Mutex<EditCache>>,
+) -> Result<VersionNumber> {
+    let (base, parent) = (unsaved.base, unsaved.parent);
     for _ in 0..ATTEMPTS_MAX {
         let (id, actor, budget) =
             (unsaved.changeset.change_id.clone(), context.caller().actor(), context.budget.clone());
+        let edits = edits.clone();
         let find = move |_: &Replica, live: &LiveState| {
             // The receipt is read last, so that a concurrent copy of this request is not taken for
             // somebody else's save.
@@ -282,31 +289,39 @@ async fn save_one(
             if let Some(receipt) =
                 DraftReceipt::read(live, &id, &actor, retry_id).map_err(disk_error)?
             {
-                return read_existing_version(live, receipt.version).map(Found::Receipt);
+                return Ok(Found::Receipt(receipt.version));
             }
             let Some((record, newest)) = newest? else { return Ok(Found::Nothing) };
-            LoadedVersion::of(live, &budget, record, newest).map(Found::Newest)
+            let lineage = Lineage::new(live, &newest, base, ancestry(live, parent)?)?;
+            let newest = LoadedVersion::of(live, &budget, record, newest)?;
+            let amended =
+                lineage.amended_paths(live, &budget, &mut edits.lock(), &newest.changes)?;
+            Ok(Found::Newest(newest, amended))
         };
-        let previous = match replica.compute(&context.budget, find).await? {
-            Found::Receipt(version) => return Ok(as_parent(&version)),
-            Found::Newest(previous) if unsaved.equals(&previous) => {
-                return Ok(as_parent(&previous.reviewed.version));
+        let (previous, amended) = match replica.compute(&context.budget, find).await? {
+            Found::Receipt(version) => return Ok(version),
+            Found::Newest(previous, _) if unsaved.equals(&previous) => {
+                return Ok(previous.reviewed.version.number);
             }
-            Found::Newest(previous) => Some(previous),
-            Found::Nothing => None,
+            Found::Newest(previous, amended) => (Some(previous), amended),
+            Found::Nothing => (None, BTreeSet::new()),
         };
         previous.iter().try_for_each(|it| check_takeover(context.caller(), it))?;
         previous.iter().try_for_each(|it| check_replaces(&it.reviewed.version, replaces))?;
+        // An approval stands for the files together, so a part of them must not land on it.
+        let whole = previous.as_ref().filter(|it| unsaved.has_all_paths_of(it));
         let changes =
             unsaved.changeset.changes.iter().zip(before).map(|(change, &before)| DraftChange {
-                unchanged_since: previous
-                    .as_ref()
+                unchanged_since: whole
+                    .filter(|_| !amended.contains(&change.path))
                     .and_then(|it| unchanged_since(it, change, before)),
                 change: change.clone(),
                 before,
             });
         let changes = changes.collect();
-        match unsaved.propose(replica, context, retry_id, previous.as_ref(), changes, false).await?
+        match unsaved
+            .propose(replica, context, retry_id, previous.as_ref(), changes, Origin::Save)
+            .await?
         {
             Some(saved) => return Ok(saved),
             None => replica.confirm().await?,
@@ -329,17 +344,20 @@ fn unchanged_since(
 }
 
 impl Unsaved<'_> {
-    /// A version expires with the oldest contents of its stack.
-    fn stack_week(&self) -> Week {
-        self.parent.and_then(|parent| parent.week).map_or(self.week, |week| week.min(self.week))
+    fn has_all_paths_of(&self, older: &LoadedVersion) -> bool {
+        let own = &self.changeset.changes;
+        older
+            .changes
+            .iter()
+            .all(|old| own.binary_search_by(|it| it.path.cmp(&old.change.path)).is_ok())
     }
 
     /// Whether saving would change nothing, and would not make the draft last longer.
     pub(super) fn equals(&self, newest: &LoadedVersion) -> bool {
         let (record, version) = (&newest.reviewed.record, &newest.reviewed.version);
         record.state == DraftState::Open
-            && (version.base, version.parent) == (self.base, self.parent.map(|it| it.number))
-            && version.week >= self.stack_week()
+            && (version.base, version.parent) == (self.base, self.parent)
+            && version.week >= self.week
             && version.message == self.changeset.message
             && newest.changes.iter().map(|it| &it.change).eq(self.changeset.changes.iter())
     }
@@ -352,37 +370,42 @@ impl Unsaved<'_> {
         retry_id: RetryId,
         previous: Option<&LoadedVersion>,
         changes: Vec<DraftChange>,
-        is_rebase: bool,
-    ) -> Result<Option<Parent>> {
+        origin: Origin,
+    ) -> Result<Option<VersionNumber>> {
         let (id, previous) = (&self.changeset.change_id, previous.map(|it| it.reviewed.clone()));
-        let rebased = previous.clone().filter(|_| is_rebase);
+        let (rebased, merged_authors) = match origin {
+            Origin::Save => (None, None),
+            Origin::Rebase { merged_authors } => (previous.clone(), merged_authors),
+        };
         let version = DraftVersion {
             number: VersionNumber::default(),
             draft: id.clone(),
             base: self.base,
-            parent: self.parent.map(|parent| parent.number),
+            parent: self.parent,
             message: self.changeset.message.clone(),
             actor: context.caller().actor(),
             time: trunkline_auth::now(),
             change_count: changes.len() as u64,
-            rebase_of: rebased.as_ref().map(|it| it.version.rebase_of.unwrap_or(it.version.number)),
+            rebase_of: rebased.as_ref().map(|it| it.version.saved_as()),
             digest: self.changeset.changes.digest(),
-            week: self.stack_week(),
+            week: self.week,
+            merged_authors,
         };
-        let prepare = move |replica: &Replica, _: &LiveState| {
+        let prepare = move |replica: &Replica, live: &LiveState| {
             let (_, policies) = replica.state.policies();
             let files = Vec::from_iter(changes.iter().map(|it| touched_file(&it.change)));
+            let mut results = Vec::new();
+            if let Some(rebased) = rebased {
+                // The log has yet to number the version, which will be later than every other.
+                let version = DraftVersion { number: VersionNumber(u64::MAX), ..version.clone() };
+                let mut record = rebased.record.clone();
+                drop_lapsed_results(live, &mut record, &version)?;
+                results = record.checks;
+            }
             let has_passed = |(name, by): &(&str, &str)| {
-                rebased.iter().any(|draft| {
-                    let reports = draft
-                        .record
-                        .checks
-                        .iter()
-                        .filter(|it| draft.version.inherits_checks_of(it.version));
-                    let mut passed =
-                        reports.filter(|it| it.result.passed && it.result.name == *name);
-                    passed.any(|it| policies.includes(by, &it.actor.name))
-                })
+                let mut passed =
+                    results.iter().filter(|it| it.result.passed && it.result.name == *name);
+                passed.any(|it| policies.includes(by, &it.actor.name))
             };
             let checks = policies.govern(&files, Exemptions::default()).checks();
             let checks =
@@ -393,9 +416,7 @@ impl Unsaved<'_> {
         let new = replica.compute(&context.budget, prepare).await?;
         let operation = DraftOperation::Save(Box::new(new.in_era(replica.known_era()?)));
         match record(replica, context, id, retry_id, operation).await? {
-            Ok(receipt) => {
-                Ok(Some(Parent { number: receipt.version, week: Some(self.stack_week()) }))
-            }
+            Ok(receipt) => Ok(Some(receipt.version)),
             Err(Refusal::DraftChanged) => Ok(None),
             Err(refusal) => Err(refusal_error(refusal)),
         }

@@ -8,15 +8,17 @@ use trunkline_model::{
 };
 use trunkline_policy::{Evidence, Exemptions, NEEDS_MAX, Policies, TouchedFile, paths_need};
 use trunkline_protocol::{Caller, Need, NeedKind, Result};
-use trunkline_state::{DraftRecord, PathConflict, StateInfo, touched_since, version_changes};
+use trunkline_state::{
+    DraftRecord, PathConflict, StateInfo, Tables, touched_since, version_changes,
+};
 
+use super::lineage::is_clean_rebase;
 use super::{read_existing_version, read_record, state_of};
 use crate::service::disk_error;
 use crate::service::policy_gate::{ReviewedVersion, touched_file};
-use crate::state::LiveState;
 
 /// The memory of one change beside its paths: as it was read, as it is judged, and as it lands.
-pub(super) const CHANGE_MEMORY_BYTES: usize = 512;
+pub(crate) const CHANGE_MEMORY_BYTES: usize = 512;
 
 /// One version with its draft's record and its files.
 pub(super) struct LoadedVersion {
@@ -25,16 +27,16 @@ pub(super) struct LoadedVersion {
 }
 
 impl LoadedVersion {
-    pub(super) fn newest(live: &LiveState, budget: &Budget, id: &ChangeId) -> Result<Self> {
+    pub(super) fn newest(live: &dyn Tables, budget: &Budget, id: &ChangeId) -> Result<Self> {
         let record = read_record(live, id)?;
         let version = read_existing_version(live, record.newest())?;
         Self::of(live, budget, record, version)
     }
 
     pub(super) fn of(
-        live: &LiveState,
+        live: &dyn Tables,
         budget: &Budget,
-        record: DraftRecord,
+        mut record: DraftRecord,
         version: DraftVersion,
     ) -> Result<Self> {
         let changes = read_changes(live, budget, &version)?;
@@ -43,8 +45,13 @@ impl LoadedVersion {
             ..touched_file(&it.change)
         };
         let files = changes.iter().map(file).collect();
+        drop_lapsed_results(live, &mut record, &version)?;
+        let saved_by = match version.rebase_of {
+            Some(saved) => read_existing_version(live, saved)?.actor,
+            None => version.actor.clone(),
+        };
         Ok(LoadedVersion {
-            reviewed: Arc::new(ReviewedVersion { record, version, files }),
+            reviewed: Arc::new(ReviewedVersion { record, version, saved_by, files }),
             changes,
         })
     }
@@ -58,9 +65,32 @@ impl LoadedVersion {
     }
 }
 
+/// Keeps only the check results that hold for `version`.
+pub(super) fn drop_lapsed_results(
+    live: &dyn Tables,
+    record: &mut DraftRecord,
+    version: &DraftVersion,
+) -> Result<()> {
+    let mut tested = Vec::from_iter(record.checks.iter().map(|report| report.version));
+    tested.sort();
+    tested.dedup();
+    tested.retain(|number| version.inherits_checks_of(*number));
+    // Once a parent has been amended, the results for all earlier versions have lapsed.
+    let (mut low, mut high) = (0, tested.len());
+    while low < high {
+        let middle = low.midpoint(high);
+        match is_clean_rebase(live, version, tested[middle])? {
+            true => high = middle,
+            false => low = middle + 1,
+        }
+    }
+    record.checks.retain(|report| tested[low..].contains(&report.version));
+    Ok(())
+}
+
 /// Reads a whole file list, and keeps its memory charged for as long as the request lasts.
 pub(super) fn read_changes(
-    live: &LiveState,
+    live: &dyn Tables,
     budget: &Budget,
     version: &DraftVersion,
 ) -> Result<Vec<DraftChange>> {
@@ -80,7 +110,7 @@ pub(super) fn read_changes(
 }
 
 /// A version and its parents, oldest first.
-pub(crate) fn ancestry(live: &LiveState, top: Option<VersionNumber>) -> Result<Vec<DraftVersion>> {
+pub(crate) fn ancestry(live: &dyn Tables, top: Option<VersionNumber>) -> Result<Vec<DraftVersion>> {
     let (mut versions, mut next) = (Vec::new(), top);
     while let Some(number) = next {
         let version = read_existing_version(live, number)?;
@@ -89,6 +119,16 @@ pub(crate) fn ancestry(live: &LiveState, top: Option<VersionNumber>) -> Result<V
     }
     versions.reverse();
     Ok(versions)
+}
+
+/// Whether any of the drafts has landed by now.
+pub(super) fn has_any_landed(live: &dyn Tables, drafts: &[LoadedVersion]) -> Result<bool> {
+    for draft in drafts {
+        if read_record(live, &draft.reviewed.record.id)?.landed_as.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The newest version of a draft, on the very versions that it was written on.
@@ -105,7 +145,27 @@ pub(super) struct Stack {
 
 impl Stack {
     pub(super) fn load(
-        live: &LiveState,
+        live: &dyn Tables,
+        budget: &Budget,
+        info: &StateInfo,
+        top: LoadedVersion,
+    ) -> Result<Self> {
+        let mut stack = Self::read(live, budget, info, top)?;
+        // The state is not a snapshot. A parent that lands after its record was read seems to
+        // conflict with its own land. Each further round finds more parents landed, so this ends.
+        while !stack.conflicts.is_empty() && stack.has_parent_landed_since(live)? {
+            let top = stack.drafts.pop().expect("a stack holds the draft that was asked for");
+            stack = Self::read(live, budget, info, top)?;
+        }
+        Ok(stack)
+    }
+
+    fn has_parent_landed_since(&self, live: &dyn Tables) -> Result<bool> {
+        has_any_landed(live, &self.drafts[..self.drafts.len() - 1])
+    }
+
+    fn read(
+        live: &dyn Tables,
         budget: &Budget,
         info: &StateInfo,
         top: LoadedVersion,
@@ -180,5 +240,108 @@ impl Stack {
         let rebase = (!self.conflicts.is_empty())
             .then(|| paths_need(NeedKind::Rebase, &self.top().record.id, paths, what));
         self.parent_needs.iter().cloned().chain(rebase).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use bytes::Bytes;
+    use trunkline_model::{Actor, Change, Changes, Header, Mode, RetryId, Timestamp, pack_content};
+    use trunkline_state::{
+        Command, DraftCommand, DraftOperation, ENTRY_BYTES, FEATURE_LEVEL, KeyRange, MemoryTables,
+        NewVersion, Proposal, Rows, Table, TokenId,
+    };
+
+    use super::*;
+
+    /// A state to which a land is applied after some reads.
+    struct Changing<'a> {
+        states: [&'a MemoryTables; 2],
+        reads_left: Cell<usize>,
+    }
+
+    impl Changing<'_> {
+        fn now(&self) -> &MemoryTables {
+            let left = self.reads_left.replace(self.reads_left.get().saturating_sub(1));
+            self.states[usize::from(left == 0)]
+        }
+    }
+
+    impl Tables for Changing<'_> {
+        fn get(&self, table: Table, key: &[u8]) -> std::io::Result<Option<Bytes>> {
+            self.now().get(table, key)
+        }
+
+        fn scan(&self, table: Table, keys: &KeyRange) -> Rows {
+            self.now().scan(table, keys)
+        }
+    }
+
+    /// Each draft writes the file with the draft's name.
+    fn changes(name: &str) -> Changes {
+        let file = pack_content(b"", Mode::File).0;
+        Changes::new(vec![Change::write(name.parse().unwrap(), file)]).unwrap()
+    }
+
+    fn save(name: &str, parent: Option<VersionNumber>) -> Bytes {
+        let (id, actor) =
+            (ChangeId::new(name).unwrap(), Actor { name: "ada".into(), acts_for: None });
+        let version = DraftVersion {
+            number: VersionNumber::default(),
+            draft: id.clone(),
+            base: Seq::ZERO,
+            parent,
+            message: String::new(),
+            actor: actor.clone(),
+            time: Timestamp(0),
+            change_count: 1,
+            rebase_of: None,
+            digest: changes(name).digest(),
+            week: 0,
+            merged_authors: None,
+        };
+        let change =
+            DraftChange { change: changes(name)[0].clone(), before: None, unchanged_since: None };
+        let operation =
+            DraftOperation::Save(Box::new(NewVersion::new(None, version, &[change], Vec::new())));
+        let (time, retry_id) = (Timestamp(0), RetryId::of(name));
+        DraftCommand { token: None, actor, time, id, retry_id, operation }
+            .into_entries(ENTRY_BYTES)
+            .verdict
+    }
+
+    fn land(name: &str) -> Bytes {
+        let header = Header {
+            change_id: ChangeId::new(name).unwrap(),
+            author: "ada".into(),
+            landed_by: "ada".into(),
+            time: Timestamp(0),
+            message: String::new(),
+            extensions: Default::default(),
+        };
+        let proposal =
+            Proposal::new(TokenId::new("ada".into(), 0), Seq::ZERO, [(header, &changes(name))]);
+        proposal.unwrap().into_entries(Vec::new()).verdict
+    }
+
+    #[test]
+    fn a_parent_that_lands_while_the_stack_is_read_is_no_conflict() {
+        let mut before = MemoryTables::default();
+        let raise = Command::RaiseFeatureLevel(FEATURE_LEVEL).encode();
+        before.apply(&[raise, save("low", None), save("top", Some(VersionNumber(1)))]).unwrap();
+        let mut after = before.clone();
+        after.apply(&[land("low")]).unwrap().remove(0).unwrap();
+        let (budget, info) = (Budget::unlimited(), StateInfo::read(&before).unwrap());
+        for reads in 0.. {
+            let state = Changing { states: [&before, &after], reads_left: Cell::new(reads) };
+            let top = LoadedVersion::newest(&before, &budget, &ChangeId::new("top").unwrap());
+            let stack = Stack::load(&state, &budget, &info, top.unwrap()).unwrap();
+            assert_eq!(stack.conflicts, [], "the parent landed after {reads} reads");
+            if state.reads_left.get() > 0 {
+                break;
+            }
+        }
     }
 }

@@ -1,17 +1,25 @@
 //! Lands a draft together with the drafts beneath it.
 
-use trunkline_model::{ChangeId, Changes, RetryId, Seq, VersionNumber};
+use trunkline_admission::Workload;
+use trunkline_model::{ChangeId, Changes, RetryId, Seq, VersionNumber, codec};
 use trunkline_protocol::{
     Error, ErrorCode, LandRequest, Need, NewChangeset, Result, SubmitRequest, Submitted,
 };
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftOperation, Refusal, WaitingSubmit};
+use trunkline_state::{DraftOperation, DraftRecord, Refusal, WaitingSubmit};
 
-use super::stack::{LoadedVersion, Stack};
-use super::{ATTEMPTS_MAX, keeps_changing, read_record, record, require_open};
+use super::lineage::is_clean_rebase;
+use super::stack::{LoadedVersion, Stack, ancestry};
+use super::{
+    ATTEMPTS_MAX, find_receipt, keeps_changing, read_existing_version, read_record, record,
+    refuse_to_displace_submit, require_open,
+};
 use crate::service::validate::{validate_conditions, validate_stack};
 use crate::service::{Replica, land};
 use crate::state::{LiveState, refusal_error, token_id};
+
+/// A submit of more changes is charged as an upload, like a direct land with a body of that size.
+const SMALL_SUBMIT_CHANGES_MAX: u64 = 4096;
 
 /// Which draft to land, and on what condition.
 #[derive(Clone)]
@@ -41,10 +49,33 @@ pub(super) async fn submit(
     context: &RequestContext,
     request: SubmitRequest,
 ) -> Result<Submitted> {
+    let id = request.id.clone();
+    let count_changes = move |_: &Replica, live: &LiveState| {
+        let stack = ancestry(live, Some(read_record(live, &id)?.newest()))?;
+        Ok(stack.iter().map(|version| version.change_count).sum::<u64>())
+    };
+    if replica.compute(&context.budget, count_changes).await? <= SMALL_SUBMIT_CHANGES_MAX {
+        return land_or_wait(replica, context, request).await;
+    }
+    let budget = replica.admit(context.caller(), Workload::Upload)?;
+    let (_cancel_on_drop, _running) = (budget.cancel_on_drop(), budget.wait_to_run().await?);
+    land_or_wait(replica, &RequestContext { token: context.token.clone(), budget }, request).await
+}
+
+async fn land_or_wait(
+    replica: &Replica,
+    context: &RequestContext,
+    request: SubmitRequest,
+) -> Result<Submitted> {
     let SubmitRequest { id, retry_id, version, wait, override_reason } = request;
     let caller = context.caller();
     validate_conditions(&[], override_reason.as_deref(), &caller.grant)?;
     let target = Target { id: id.clone(), version, override_reason, waiting: None };
+    // A caller who reuses a retry id for another version makes another submit.
+    let retry_id = version.map_or(retry_id, |version| retry_id.step(codec::encode(&version)));
+    if wait && find_receipt(replica, context, &id, retry_id).await?.is_some() {
+        refuse_if_cancelled(replica, context, &id, retry_id).await?;
+    }
     for _ in 0..ATTEMPTS_MAX {
         let Unmet { version, needs, .. } = match attempt(replica, context, &target, wait).await? {
             Attempt::Landed(seq) => return Ok(Submitted::Landed { seq }),
@@ -63,13 +94,60 @@ pub(super) async fn submit(
         match record(replica, context, &id, retry_id, DraftOperation::Wait { version, submit })
             .await?
         {
-            Ok(_) => return Ok(Submitted::Waiting { needs }),
-            Err(Refusal::DraftLanded(seq)) => return Ok(Submitted::Landed { seq }),
-            Err(Refusal::DraftChanged) => replica.confirm().await?,
+            // The receipt may be that of an earlier copy of this request.
+            Ok(_) => {
+                refuse_if_cancelled(replica, context, &id, retry_id).await?;
+                return Ok(Submitted::Waiting { needs });
+            }
+            // The next attempt finds out which version has landed.
+            Err(Refusal::DraftChanged | Refusal::DraftLanded(_)) => replica.confirm().await?,
             Err(refusal) => return Err(refusal_error(refusal)),
         }
     }
     Err(keeps_changing())
+}
+
+/// Fails if a submit that has been recorded no longer waits, and its draft has not landed.
+async fn refuse_if_cancelled(
+    replica: &Replica,
+    context: &RequestContext,
+    id: &ChangeId,
+    retry_id: RetryId,
+) -> Result<()> {
+    let (id, actor) = (id.clone(), context.caller().actor());
+    let record = replica.compute(&context.budget, move |_, live| read_record(live, &id)).await?;
+    let is_own = |it: WaitingSubmit| it.retry_id == retry_id && it.actor.name == actor.name;
+    if record.landed_as.is_some() || record.waiting.is_some_and(is_own) {
+        return Ok(());
+    }
+    let message = "this submit has been cancelled or replaced since it was first sent; look at the \
+                   draft, then submit again with a new `retry_id`";
+    Err(Error::new(ErrorCode::Stale, message))
+}
+
+/// The number of a draft that has landed. It is an error if what landed is not the `named` version.
+fn landed_as(
+    live: &LiveState,
+    record: &DraftRecord,
+    named: Option<VersionNumber>,
+) -> Result<Option<Seq>> {
+    let Some(seq) = record.landed_as else { return Ok(None) };
+    let what = match (record.landed_version, named) {
+        (None, _) => "with other files than any of its versions".to_owned(),
+        (Some(_), None) => return Ok(Some(seq)),
+        (Some(landed), Some(named)) => {
+            let version = read_existing_version(live, landed)?;
+            if record.versions.contains(&named) && is_clean_rebase(live, &version, named)? {
+                return Ok(Some(seq));
+            }
+            format!("in the version {landed}, and {named} has not landed")
+        }
+    };
+    let message = format!(
+        "the draft's change id has landed as {seq} {what}; look at that land, and save what is \
+         missing under a new change id"
+    );
+    Err(Error::new(ErrorCode::Stale, message))
 }
 
 /// Lands the stack if it needs nothing. With `will_wait`, a need that only a new version can meet is
@@ -85,8 +163,7 @@ pub(super) async fn attempt(
         let plan = move |replica: &Replica, live: &LiveState| {
             let planned = plan(replica, live, &own_context, &own_target, will_wait);
             // If the draft has landed, even while it was being read, nothing else matters.
-            read_record(live, &own_target.id)?
-                .landed_as
+            landed_as(live, &read_record(live, &own_target.id)?, own_target.version)?
                 .map_or(planned, |seq| Ok(Plan::Landed(seq)))
         };
         match replica.compute(&context.budget, plan).await? {
@@ -184,6 +261,9 @@ fn plan(
     if will_wait && !stack.parent_needs.is_empty() {
         return Err(Error::policy("the draft cannot land as it is", needs));
     } else if !needs.is_empty() {
+        if will_wait {
+            refuse_to_displace_submit(context.caller(), &stack.top().record)?;
+        }
         return Ok(Plan::Unmet(stack, needs));
     }
     let override_reason = target.override_reason.clone();

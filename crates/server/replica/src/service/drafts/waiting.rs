@@ -3,30 +3,28 @@
 //! The waiting submits are in the replicated state, so a new leader finds all of them. Two replicas
 //! that both believe that they lead do no harm, because a change id lands at most once.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
-use trunkline_admission::Budget;
+use trunkline_admission::{Budget, Workload};
 use trunkline_auth::VerifiedToken;
 use trunkline_consensus::Role;
 use trunkline_model::{ChangeId, DraftEventKind, EventNumber};
 use trunkline_protocol::{self as protocol, Caller, Grant, Issuer, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftCommand, DraftOperation, WaitingSubmit, read_draft_event, waiting_drafts,
+    DraftCommand, DraftOperation, DraftRecord, WaitingSubmit, read_draft_event, waiting_drafts,
 };
 
+use super::agenda::{Agenda, Submitter};
 use super::submit::{Attempt, Target, attempt};
 use super::{propose, read_record};
 use crate::service::{Replica, disk_error};
 use crate::state::LiveState;
 
-/// How many waiting drafts are judged or landed at once.
-const DRAFTS_AT_ONCE: usize = 16;
 /// A change of policy makes every waiting draft be judged again, but no more often than this.
 const POLICY_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Conflicts, expiry and revocations cause no event, so every draft is also looked at this often.
@@ -51,58 +49,6 @@ pub(crate) async fn keep_landing(replica: Replica) {
     }
 }
 
-/// Which waiting drafts to look at when something happens.
-#[derive(Default)]
-struct Agenda {
-    due: BTreeSet<ChangeId>,
-    running: BTreeSet<ChangeId>,
-    /// For each draft, the waiting drafts whose stacks hold it.
-    dependents: BTreeMap<ChangeId, BTreeSet<ChangeId>>,
-    /// For each waiting draft, the drafts of its stack.
-    stacks: BTreeMap<ChangeId, Vec<ChangeId>>,
-}
-
-impl Agenda {
-    fn note_event(&mut self, draft: ChangeId, starts_waiting: bool) {
-        self.due.extend(self.dependents.get(&draft).into_iter().flatten().cloned());
-        if starts_waiting {
-            self.due.insert(draft);
-        }
-    }
-
-    fn start_next(&mut self) -> Option<ChangeId> {
-        let next = self
-            .due
-            .difference(&self.running)
-            .next()
-            .filter(|_| self.running.len() < DRAFTS_AT_ONCE)?
-            .clone();
-        self.due.remove(&next);
-        self.running.insert(next.clone());
-        Some(next)
-    }
-
-    /// `stack` is empty if the draft no longer waits.
-    fn set_stack(&mut self, id: ChangeId, stack: Vec<ChangeId>) {
-        let old = self.stacks.remove(&id).unwrap_or_default();
-        for draft in &old {
-            if self.dependents.get_mut(draft).is_some_and(|it| it.remove(&id) && it.is_empty()) {
-                self.dependents.remove(draft);
-            }
-        }
-        for draft in &stack {
-            self.dependents.entry(draft.clone()).or_default().insert(id.clone());
-        }
-        // An event that came while the stack was being read had no dependent to wake yet.
-        if stack.iter().any(|draft| !old.contains(draft)) {
-            self.due.insert(id.clone());
-        }
-        if !stack.is_empty() {
-            self.stacks.insert(id, stack);
-        }
-    }
-}
-
 /// Ends only if the state cannot be read.
 async fn lead(replica: &Replica) -> Result<()> {
     let start = replica.state.reach(move |info| info.drafts.is_some()).await;
@@ -115,16 +61,19 @@ async fn lead(replica: &Replica) -> Result<()> {
             next_sweep = next_sweep.min(swept_at + POLICY_SWEEP_INTERVAL);
         }
         if Instant::now() >= next_sweep {
-            agenda
-                .due
-                .extend(replica.state.read(|live| waiting_drafts(live)).await.map_err(disk_error)?);
+            for (draft, submitter) in replica.state.read(read_submits).await.map_err(disk_error)? {
+                agenda.note_submit(draft, submitter);
+            }
             (swept_at, swept_policies) = (Instant::now(), info.policy_version);
             next_sweep = swept_at + SWEEP_INTERVAL;
         }
         let through = info.last_draft_event().min(seen + EVENTS_AT_ONCE);
         if through > seen {
-            for (draft, starts_waiting) in read_events(replica, seen + 1, through).await? {
-                agenda.note_event(draft, starts_waiting);
+            for (draft, submitter) in read_events(replica, seen + 1, through).await? {
+                agenda.note_event(&draft);
+                if let Some(submitter) = submitter {
+                    agenda.note_submit(draft, submitter);
+                }
             }
             seen = through;
         }
@@ -142,32 +91,37 @@ async fn lead(replica: &Replica) -> Result<()> {
         });
         tokio::select! {
             biased;
-            Some((id, outcome)) = running.next() => {
-                agenda.running.remove(&id);
-                match outcome {
-                    Ok(stack) => agenda.set_stack(id, stack),
-                    Err(_) => drop(agenda.due.insert(id)),
-                }
-            }
+            Some((id, outcome)) = running.next() => agenda.finish(id, outcome.ok()),
             _ = news => {}
             () = sleep_until(next_sweep) => {}
         }
     }
 }
 
-/// For each event that can bear on a submit: its draft, and whether a submit starts to wait.
+/// Each draft whose submit waits.
+fn read_submits(live: &LiveState) -> std::io::Result<Vec<(ChangeId, Submitter)>> {
+    let mut submits = Vec::new();
+    for id in waiting_drafts(live)? {
+        let waiting = DraftRecord::read(live, &id)?.and_then(|record| record.waiting);
+        submits.extend(waiting.map(|it| (id, it.actor.person().to_owned())));
+    }
+    Ok(submits)
+}
+
+/// For each event that can bear on a submit: its draft, and who submits if a submit starts to wait.
 async fn read_events(
     replica: &Replica,
     from: EventNumber,
     through: EventNumber,
-) -> Result<Vec<(ChangeId, bool)>> {
+) -> Result<Vec<(ChangeId, Option<Submitter>)>> {
     let read = move |live: &LiveState| {
         let mut events = Vec::new();
         for number in from..=through {
             let event = read_draft_event(live, number)?;
             if !matches!(event.kind, DraftEventKind::Commented(_) | DraftEventKind::Resolved { .. })
             {
-                events.push((event.draft, event.kind == DraftEventKind::SubmitWaiting));
+                let starts_waiting = event.kind == DraftEventKind::SubmitWaiting;
+                events.push((event.draft, starts_waiting.then(|| event.actor.person().to_owned())));
             }
         }
         Ok(events)
@@ -182,7 +136,6 @@ async fn try_to_land(replica: &Replica, id: &ChangeId) -> Result<Vec<ChangeId>> 
     let record =
         replica.compute(&Budget::unlimited(), move |_, live| read_record(live, &own_id)).await?;
     let Some(waiting) = record.waiting else { return Ok(Vec::new()) };
-    let context = context_of(&waiting);
     let target = Target {
         id: id.clone(),
         version: None,
@@ -190,6 +143,11 @@ async fn try_to_land(replica: &Replica, id: &ChangeId) -> Result<Vec<ChangeId>> 
         waiting: Some(waiting.retry_id),
     };
     let land = async {
+        let token = Arc::new(token_of(&waiting));
+        // The stack may be as large as a land can be, and only that pool has room for it.
+        let budget = replica.admit(&token.caller, Workload::Upload)?;
+        let (_cancel_on_drop, context) =
+            (budget.cancel_on_drop(), RequestContext { token, budget });
         context.token.check_expiry(trunkline_auth::now())?;
         context.token.check_revocation(&replica.state.progress().revocations)?;
         attempt(replica, &context, &target, true).await
@@ -215,9 +173,9 @@ async fn try_to_land(replica: &Replica, id: &ChangeId) -> Result<Vec<ChangeId>> 
 
 /// The submitter's token, as far as it matters now. Its paths were checked when it submitted, and
 /// the files of the stack cannot change while it waits.
-fn context_of(
+fn token_of(
     WaitingSubmit { token, actor, is_full_admin, expires, .. }: &WaitingSubmit,
-) -> RequestContext {
+) -> VerifiedToken {
     let role = if *is_full_admin { protocol::Role::Admin } else { protocol::Role::Land };
     let grant = Grant {
         name: token.name.clone(),
@@ -229,5 +187,5 @@ fn context_of(
         token.issuer.as_ref().map(|it| Issuer { name: it.name.clone(), serial: it.serial });
     let caller =
         Caller { grant, serial: token.serial, issuer, expires: *expires, token: String::new() };
-    RequestContext { token: Arc::new(VerifiedToken { caller }), budget: Budget::unlimited() }
+    VerifiedToken { caller }
 }

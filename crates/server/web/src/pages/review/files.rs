@@ -7,11 +7,15 @@ use trunkline_protocol::{Error, Result};
 use trunkline_repo::Repo;
 
 use super::Review;
-use crate::edits::{self, Edit, PAGE_FILES};
+use crate::edits::{self, Body, Edit, PAGE_FILES};
 
 const BASE_DIFFERS: &str = "The file beneath this change is not the same in the two versions, so \
                             this is the whole change of the newer version.";
 const DROPPED: &str = "The newer version no longer changes this file.";
+const LINES_HIDDEN: &str =
+    "The lines of this file are not shown. It may still hold code that runs.";
+const FROM_ELSEWHERE: &str = "This file comes from another folder, where nobody may have reviewed \
+                              it. The lines that it had there are not shown, so open the file.";
 
 /// A page of edits from after `after`, or only the edit of `path` if that is not the root.
 pub(super) async fn page(
@@ -54,6 +58,20 @@ pub(super) async fn page(
         next = items.last().map(|last| last.path.clone());
     }
     Ok(Page { items, next })
+}
+
+/// Warns of each compared edit that shows a reviewer less than what would land.
+pub(super) fn warn_of_hidden_lines(edits: &mut [Edit]) {
+    for edit in edits {
+        let Some(new) = edit.new.filter(|new| new.size > 0) else { continue };
+        let is_changed = edit.old.is_none_or(|old| old.content != new.content);
+        if is_changed && matches!(edit.body, Body::Note(_) | Body::Images) {
+            edit.warnings.push(LINES_HIDDEN);
+        }
+        if edit.old_path().parent() != edit.path.parent() {
+            edit.warnings.push(FROM_ELSEWHERE);
+        }
+    }
 }
 
 async fn changes(
@@ -100,7 +118,7 @@ fn between(
             }
         },
     };
-    Some(Edit { warning, ..Edit::new(path.clone(), sides) })
+    Some(Edit { warnings: Vec::from_iter(warning), ..Edit::new(path.clone(), sides) })
 }
 
 pub(super) fn own(version: &DraftVersion) -> Revision {

@@ -80,6 +80,13 @@ pub(crate) async fn review(
     let stack = versions_beneath(&repo, &review.version).await?;
     let (is_one_file, after) = (!path.is_root(), query(&uri, "after"));
     let compare = async {
+        // The file lists are kept for good, so reading them does not tell of expiry.
+        for version in review.against.iter().chain([&review.version]) {
+            match repo.draft_overlay(version.number).await {
+                Err(error) if error.code == ErrorCode::Expired => return Err(error),
+                _ => {}
+            }
+        }
         let page = files::page(&repo, &review, &path, RepoPath::file_or_folder(&after)?).await?;
         let window = edits::window(&uri, is_one_file);
         Ok::<_, Error>((edits::compare(&web, &repo, page.items, window).await?, page.next))
@@ -93,7 +100,8 @@ pub(crate) async fn review(
         let mut conversation = Conversation::new(&review);
         let files = match compared {
             Err(reason) => html! { p.card.empty { (reason) } },
-            Ok(((edits, colours), next)) => {
+            Ok(((mut edits, colours), next)) => {
+                files::warn_of_hidden_lines(&mut edits);
                 let address = review_link(number);
                 let pager = pager(&address, &uri, next.as_ref().map(RepoPath::as_bytes));
                 let mut view = DiffView { uri: &uri, address, is_one_file, colours };
@@ -127,7 +135,8 @@ fn parse_version(text: &str) -> Result<VersionNumber> {
 /// A version beneath the one that the page shows.
 struct Parent {
     version: DraftVersion,
-    landed_as: Option<Seq>,
+    /// The number of its draft's land, and the version that landed.
+    landed_as: Option<(Seq, DraftVersion)>,
 }
 
 async fn versions_beneath(repo: &Repo, version: &DraftVersion) -> Result<Vec<Parent>> {
@@ -136,7 +145,11 @@ async fn versions_beneath(repo: &Repo, version: &DraftVersion) -> Result<Vec<Par
         && stack.len() < STACK_SHOWN_MAX
     {
         let version = repo.drafts().draft_version(repo.context(), parent).await?;
-        let landed_as = repo.find_change(version.draft.clone(), Freshness::Known).await?;
+        let mut landed_as = None;
+        if let Some(seq) = repo.find_change(version.draft.clone(), Freshness::Known).await? {
+            let draft = repo.drafts().draft(repo.context(), version.draft.clone()).await?;
+            landed_as = Some((seq, draft.newest().clone()));
+        }
         stack.push(Parent { version, landed_as });
     }
     Ok(stack)
@@ -169,7 +182,12 @@ fn heading(review: &Review, stack: &[Parent]) -> Markup {
                 @for Parent { version: below, landed_as } in stack {
                     li {
                         a href=(review_link(below.number)) { span.seq { (below.number) } " " (text::subject(&below.message)) }
-                        @if let Some(seq) = landed_as { span.tag { "landed as " (seq) } }
+                        @if let Some((seq, landed)) = landed_as {
+                            span.tag {
+                                @if landed.saved_as() != below.saved_as() { "replaced by " (landed.number) ", which " }
+                                "landed as " (seq)
+                            }
+                        }
                     }
                 }
                 @if stack.last().is_some_and(|last| last.version.parent.is_some()) { li.faint { "…" } }

@@ -12,6 +12,10 @@ pub(super) fn card(review: &Review) -> Markup {
     let (draft, newest) = (&review.draft, review.draft.newest());
     let on_older =
         |version| html! { @if version != newest.number { " on " (version_link(version)) } };
+    // A result also lapses if a draft beneath has been amended, which only the needs tell.
+    let is_needed = |check: &String| {
+        draft.needs.iter().any(|it| it.id == draft.id.as_str() && it.check.as_ref() == Some(check))
+    };
     html! {
         section.card.status {
             .caption { b.verdict { (verdict(review)) } }
@@ -26,7 +30,7 @@ pub(super) fn card(review: &Review) -> Markup {
                     }
                 }
                 @for CheckReport { actor: reporter, result, version } in &draft.checks {
-                    @let holds = newest.inherits_checks_of(*version);
+                    @let holds = newest.inherits_checks_of(*version) && !(result.passed && is_needed(&result.name));
                     li.check.good[holds && result.passed].bad[holds && !result.passed] {
                         "The check " b { (text::subject(&result.name)) }
                         (if result.passed { " passed" } else { " failed" }) " at " (result.at)

@@ -1,0 +1,133 @@
+//! An approval or a check result must not outlive the change that it was given for.
+
+use serde_json::{Value, json};
+
+use super::{NONE, Person, needs};
+use crate::harness::Cluster;
+
+const OWNED: (&str, &str) = ("app/POLICY", "owners = ['olga', 'pat']");
+
+/// Seven lines, of which those with these numbers are edited.
+fn text(edited: &[u32]) -> String {
+    (1..=7).map(|n| format!("{}{n}\n", if edited.contains(&n) { "edit " } else { "" })).collect()
+}
+
+#[test]
+fn an_approval_lapses_when_the_edits_beneath_it_change_their_order() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    let (plain, edited) = (text(&[]), text(&[1]));
+    cluster.land("Start", &[OWNED, ("app/a", &plain)]);
+    let bottom = ada.save("bottom", &[]);
+    let forth = ada.save_on(&bottom, "forth", &[("app/a", &edited)]);
+    let back = ada.save_on(&forth, "back", &[("app/a", &plain)]);
+    let top = ada.save_on(&back, "top", &[]);
+    olga.vote("work", &ada.save_on(&top, "work", &[("app/a", &text(&[7]))]), "approve");
+
+    // The same two edits come in the other order, and the spacer that made this possible leaves.
+    let spacer = ada.save("spacer", &[("app/a", &edited)]);
+    let back = ada.save_on(&spacer, "back", &[("app/a", &plain)]);
+    let forth = ada.save_on(&back, "forth", &[("app/a", &edited)]);
+    ada.save_on(&forth, "top", &[]);
+    ada.save_on(&bottom, "spacer", &[]);
+    ada.act("work", "rebase", Value::Null).ok();
+    assert_eq!(ada.own_needs("work"), ["approval of app/a from olga,pat"]);
+}
+
+#[test]
+fn an_approval_lapses_when_a_save_puts_other_edits_of_its_file_beneath_it() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[OWNED, ("app/a", "old")]);
+    olga.vote("work", &ada.save("work", &[("app/a", "new")]), "approve");
+    ada.save_on(&ada.save("notes", &[("notes", "1")]), "work", &[("app/a", "new")]);
+    assert_eq!(ada.own_needs("work"), NONE);
+
+    let forth = ada.save("forth", &[("app/a", "other")]);
+    ada.save_on(&ada.save_on(&forth, "back", &[("app/a", "old")]), "work", &[("app/a", "new")]);
+    assert_eq!(ada.own_needs("work"), ["approval of app/a from olga,pat"]);
+}
+
+#[test]
+fn an_approval_stays_when_the_draft_beneath_lands_and_the_rest_is_saved_on_it() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[OWNED]);
+    let low = ada.save("low", &[("app/a", "1")]);
+    olga.vote("low", &low, "approve");
+    olga.vote("top", &ada.save_on(&low, "top", &[("app/a", "2")]), "approve");
+    ada.submit("low").ok();
+    ada.save("top", &[("app/a", "2")]);
+    ada.submit("top").ok();
+}
+
+#[test]
+fn an_approval_lapses_when_the_author_gets_rid_of_one_of_the_approved_files() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[OWNED, ("app/from", "check"), ("app/to", "first")]);
+    let admin = Person::admin(&cluster);
+    admin.land_with("second", &[("app/to", "second")], json!({"override": "A test"})).ok();
+    let (half, whole) = (("app/from", ""), [("app/from", ""), ("app/to", "check")]);
+    let lacking = ["approval of app/from from olga,pat"];
+
+    olga.vote("saved", &ada.save("saved", &whole), "approve");
+    ada.save("saved", &[half]);
+    assert_eq!(ada.submit("saved").needs(), lacking);
+
+    let parent = ada.save("parent", &[]);
+    olga.vote("rebased", &ada.save_on(&parent, "rebased", &whole), "approve");
+    for files in [&whole[1..], &[]] {
+        ada.save("parent", files);
+        ada.act("rebased", "rebase", Value::Null).ok();
+    }
+    assert_eq!(ada.submit("rebased").needs(), lacking);
+
+    // On an older base the other half is replaced by a change that the trunk has made since.
+    olga.vote("hidden", &ada.save("hidden", &whole), "approve");
+    ada.save_with("hidden", &[half, ("app/to", "second")], json!({"base": 1})).ok();
+    ada.act("hidden", "rebase", Value::Null).ok();
+    assert_eq!(ada.submit("hidden").needs(), lacking);
+
+    // If the trunk itself makes the approved half, nothing is lost.
+    olga.vote("honest", &ada.save("honest", &whole), "approve");
+    admin.land_with("theirs", &whole[1..], json!({"override": "A test"})).ok();
+    assert_eq!(needs(&ada.act("honest", "rebase", Value::Null).ok()), NONE);
+}
+
+#[test]
+fn a_check_result_holds_only_over_the_parents_that_were_tested_with_it() {
+    let cluster = Cluster::small();
+    let [ada, ci] = ["ada", "ci"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[("app/POLICY", "check.test.by = 'ci'")]);
+    let child =
+        ada.save_on(&ada.save("parent", &[("test", "exit 0")]), "child", &[("app/a", "broken")]);
+    ci.check("child", "test", &child, true).ok();
+    ada.land("elsewhere", &[("other", "1")]).ok();
+    assert_eq!(needs(&ada.act("child", "rebase", Value::Null).ok()), NONE);
+
+    ada.save("parent", &[("notes", "harmless")]);
+    let rebased = ada.act("child", "rebase", Value::Null).ok();
+    assert_eq!(needs(&rebased), ["check of app/a from ci"]);
+    let run = rebased["events"].as_array().unwrap().last().unwrap();
+    assert_eq!(run["run"], "test", "CI is asked to run the check again");
+
+    ci.check("child", "test", run["at"].as_str().unwrap(), true).ok();
+    ada.submit("parent").ok();
+    assert_eq!(needs(&ada.act("child", "rebase", Value::Null).ok()), NONE);
+}
+
+#[test]
+fn an_owner_who_edits_a_draft_through_its_parent_cannot_approve_it() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[OWNED, ("app/a", &text(&[]))]);
+    ada.save_on(&ada.save("parent", &[]), "work", &[("app/a", &text(&[1, 7]))]);
+    for files in [&[("app/a", &*text(&[1]))][..], &[]] {
+        olga.save("parent", files);
+        olga.act("work", "rebase", Value::Null).ok();
+    }
+    let draft = ada.draft("work");
+    let newest = draft["versions"].as_array().unwrap().last().unwrap()["version"].as_str().unwrap();
+    assert_eq!(olga.vote("work", newest, "approve"), ["approval of app/a from pat"]);
+}

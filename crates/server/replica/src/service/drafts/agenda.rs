@@ -1,0 +1,143 @@
+//! Decides which waiting drafts the leader looks at next.
+//!
+//! Submitters take turns, and none gets more than half of the places. So however many submits one
+//! token leaves waiting, it delays another token's submit by one judgement at most.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use trunkline_model::ChangeId;
+
+/// How many waiting drafts are judged or landed at once.
+const DRAFTS_AT_ONCE: usize = 16;
+
+/// The person whose submit waits.
+pub(super) type Submitter = String;
+
+/// Which waiting drafts to look at when something happens.
+#[derive(Default)]
+pub(super) struct Agenda {
+    /// The drafts that are known to wait.
+    submitters: BTreeMap<ChangeId, Submitter>,
+    /// The drafts to look at. Each is also in a queue, unless it is running.
+    due: BTreeSet<ChangeId>,
+    /// Each submitter's due drafts, in the order in which they became due. No queue is empty.
+    queues: BTreeMap<Submitter, VecDeque<ChangeId>>,
+    /// The submitters that have a queue, in the order of their turns.
+    turns: VecDeque<Submitter>,
+    running: BTreeMap<ChangeId, Submitter>,
+    /// For each draft, the waiting drafts whose stacks hold it.
+    dependents: BTreeMap<ChangeId, BTreeSet<ChangeId>>,
+    /// For each waiting draft, the drafts of its stack.
+    stacks: BTreeMap<ChangeId, Vec<ChangeId>>,
+}
+
+impl Agenda {
+    /// Notes a submit that waits, and makes its draft due.
+    pub(super) fn note_submit(&mut self, draft: ChangeId, submitter: Submitter) {
+        self.submitters.insert(draft.clone(), submitter);
+        self.make_due(draft);
+    }
+
+    /// Makes every waiting draft due whose stack holds this draft.
+    pub(super) fn note_event(&mut self, draft: &ChangeId) {
+        for dependent in self.dependents.get(draft).cloned().unwrap_or_default() {
+            self.make_due(dependent);
+        }
+    }
+
+    fn make_due(&mut self, draft: ChangeId) {
+        if self.due.insert(draft.clone()) && !self.running.contains_key(&draft) {
+            self.enqueue(draft);
+        }
+    }
+
+    fn enqueue(&mut self, draft: ChangeId) {
+        let submitter = self.submitters.get(&draft).cloned().unwrap_or_default();
+        let queue = self.queues.entry(submitter.clone()).or_default();
+        if queue.is_empty() {
+            self.turns.push_back(submitter);
+        }
+        queue.push_back(draft);
+    }
+
+    pub(super) fn start_next(&mut self) -> Option<ChangeId> {
+        if self.running.len() == DRAFTS_AT_ONCE {
+            return None;
+        }
+        let has_place = |submitter: &Submitter| {
+            self.running.values().filter(|it| *it == submitter).count() < DRAFTS_AT_ONCE / 2
+        };
+        let submitter = self.turns.remove(self.turns.iter().position(has_place)?)?;
+        let queue = self.queues.get_mut(&submitter).expect("a submitter with a turn has a queue");
+        let next = queue.pop_front().expect("no queue is empty");
+        match queue.is_empty() {
+            true => drop(self.queues.remove(&submitter)),
+            false => self.turns.push_back(submitter.clone()),
+        }
+        self.due.remove(&next);
+        self.running.insert(next.clone(), submitter);
+        Some(next)
+    }
+
+    /// Ends the work on a draft. `stack` is `None` if the work must be repeated, and is empty if the
+    /// draft no longer waits.
+    pub(super) fn finish(&mut self, id: ChangeId, stack: Option<Vec<ChangeId>>) {
+        if stack.is_none_or(|stack| self.set_stack(&id, stack)) {
+            self.due.insert(id.clone());
+        }
+        self.running.remove(&id);
+        if self.due.contains(&id) {
+            self.enqueue(id);
+        } else if !self.stacks.contains_key(&id) {
+            self.submitters.remove(&id);
+        }
+    }
+
+    /// Returns true if the draft must be looked at again.
+    fn set_stack(&mut self, id: &ChangeId, stack: Vec<ChangeId>) -> bool {
+        let old = self.stacks.remove(id).unwrap_or_default();
+        for draft in &old {
+            if self.dependents.get_mut(draft).is_some_and(|it| it.remove(id) && it.is_empty()) {
+                self.dependents.remove(draft);
+            }
+        }
+        for draft in &stack {
+            self.dependents.entry(draft.clone()).or_default().insert(id.clone());
+        }
+        // An event that came while the stack was being read had no dependent to wake yet.
+        let may_have_missed_event = stack.iter().any(|draft| !old.contains(draft));
+        if !stack.is_empty() {
+            self.stacks.insert(id.clone(), stack);
+        }
+        may_have_missed_event
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(text: impl Into<String>) -> ChangeId {
+        ChangeId::new(text.into()).unwrap()
+    }
+
+    #[test]
+    fn the_many_submits_of_one_person_leave_a_place_for_another() {
+        let mut agenda = Agenda::default();
+        (0..150).for_each(|n| agenda.note_submit(id(format!("a{n}")), "mallory".into()));
+        assert_eq!(std::iter::from_fn(|| agenda.start_next()).count(), DRAFTS_AT_ONCE / 2);
+        agenda.note_submit(id("z"), "ada".into());
+        assert_eq!(agenda.start_next(), Some(id("z")));
+    }
+
+    #[test]
+    fn a_draft_that_keeps_becoming_due_does_not_overtake_the_others() {
+        let mut agenda = Agenda::default();
+        ["a", "b", "c"].into_iter().for_each(|it| agenda.note_submit(id(it), "ada".into()));
+        for expected in ["a", "b", "c", "a", "b", "c"] {
+            assert_eq!(agenda.start_next(), Some(id(expected)));
+            agenda.note_event(&id("parent"));
+            agenda.finish(id(expected), Some(vec![id("parent"), id(expected)]));
+        }
+    }
+}

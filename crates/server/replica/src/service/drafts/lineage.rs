@@ -1,0 +1,127 @@
+//! Tells whether the drafts beneath a version are still those on which it was approved or tested.
+//!
+//! An author controls the drafts beneath a draft, and could use them to edit it. For example, a
+//! parent that briefly contains one hunk of an approved child makes two rebases drop that hunk. So
+//! an approval or a result is carried to a later version only if that version lies on the same work
+//! in the same order. Work that has landed in the new version's base counts as lying beneath it.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
+
+use trunkline_admission::Budget;
+use trunkline_model::{DraftChange, DraftVersion, RepoPath, Seq, VersionNumber};
+use trunkline_protocol::Result;
+use trunkline_state::Tables;
+
+use super::stack::{ancestry, read_changes};
+use super::{read_existing_version, read_record};
+
+/// What lies beneath an older and a newer version of one draft, oldest first.
+pub(super) struct Lineage {
+    old: Vec<DraftVersion>,
+    /// The versions in which the drafts of `old` have landed, and then the newer version's parents.
+    new: Vec<DraftVersion>,
+    /// How many versions at the start of `new` have landed.
+    landed_count: usize,
+}
+
+/// Each path of a version, in order, with the version in which an author last changed it.
+type Edits = Vec<(RepoPath, VersionNumber)>;
+
+/// The edits of the versions that one request has read. The drafts of a stack share their parents.
+#[derive(Default)]
+pub(super) struct EditCache(HashMap<VersionNumber, Edits>);
+
+impl Lineage {
+    /// Compares `older` with a version on `base` and `parents`.
+    pub(super) fn new(
+        tables: &dyn Tables,
+        older: &DraftVersion,
+        base: Seq,
+        parents: Vec<DraftVersion>,
+    ) -> Result<Self> {
+        let (old, mut landed) = (ancestry(tables, older.parent)?, Vec::new());
+        for parent in old.iter().filter(|old| parents.iter().all(|it| it.draft != old.draft)) {
+            let record = read_record(tables, &parent.draft)?;
+            landed.extend(record.landed_as.filter(|seq| *seq <= base).zip(record.landed_version));
+        }
+        landed.sort();
+        let landed_count = landed.len();
+        let landed = landed.into_iter().map(|(_, number)| read_existing_version(tables, number));
+        let new = landed.chain(parents.into_iter().map(Ok)).collect::<Result<_>>()?;
+        Ok(Lineage { old, new, landed_count })
+    }
+
+    /// Whether the same saves lie beneath both versions, in the same order.
+    fn has_same_saves(&self) -> bool {
+        self.old.iter().map(DraftVersion::saved_as).eq(self.new.iter().map(DraftVersion::saved_as))
+    }
+
+    /// The places of those parents of the newer version that were not beneath the older version.
+    pub(super) fn amended_parents(&self) -> impl Iterator<Item = usize> {
+        let parents = &self.new[self.landed_count..];
+        (0..parents.len())
+            .filter(|at| self.old.iter().all(|it| it.saved_as() != parents[*at].saved_as()))
+    }
+
+    /// The paths of `own` for which the edits beneath the two versions differ, or their order does.
+    pub(super) fn amended_paths(
+        &self,
+        tables: &dyn Tables,
+        budget: &Budget,
+        cache: &mut EditCache,
+        own: &[DraftChange],
+    ) -> Result<BTreeSet<RepoPath>> {
+        let pairs = self.old.iter().zip(&self.new);
+        let shared = pairs.take_while(|(old, new)| old.number == new.number).count();
+        let mut edits_by_path = HashMap::<usize, [Vec<VersionNumber>; 2]>::new();
+        for (side, versions) in [&self.old, &self.new].into_iter().enumerate() {
+            for version in &versions[shared..] {
+                budget.check_cancelled()?;
+                let edits = cache.edits_of(tables, budget, version)?;
+                for (at, DraftChange { change, .. }) in own.iter().enumerate() {
+                    if let Ok(found) = edits.binary_search_by(|(path, _)| path.cmp(&change.path)) {
+                        edits_by_path.entry(at).or_default()[side].push(edits[found].1);
+                    }
+                }
+            }
+        }
+        let amended = edits_by_path.into_iter().filter(|(_, [old, new])| old != new);
+        Ok(amended.map(|(at, _)| own[at].change.path.clone()).collect())
+    }
+}
+
+impl EditCache {
+    fn edits_of(
+        &mut self,
+        tables: &dyn Tables,
+        budget: &Budget,
+        version: &DraftVersion,
+    ) -> Result<&Edits> {
+        Ok(match self.0.entry(version.number) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(unread) => {
+                let edit = |it: DraftChange| {
+                    (it.change.path, it.unchanged_since.unwrap_or(version.number))
+                };
+                let changes = read_changes(tables, budget, version)?;
+                unread.insert(changes.into_iter().map(edit).collect())
+            }
+        })
+    }
+}
+
+/// Whether `version` is `earlier`, a version of the same draft, or differs from it only by what has
+/// landed beneath it.
+pub(super) fn is_clean_rebase(
+    tables: &dyn Tables,
+    version: &DraftVersion,
+    earlier: VersionNumber,
+) -> Result<bool> {
+    if earlier == version.number || !version.inherits_checks_of(earlier) {
+        return Ok(earlier == version.number);
+    }
+    let (earlier, parents) =
+        (read_existing_version(tables, earlier)?, ancestry(tables, version.parent)?);
+    Ok(Lineage::new(tables, &earlier, version.base, parents)?.has_same_saves())
+}
