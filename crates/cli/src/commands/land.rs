@@ -79,7 +79,7 @@ pub fn run(context: &Context, args: Args) -> Result {
             _ => error,
         })?;
     // The land has happened, so a failure to give this warning must not hide its number.
-    let _ = current.note_newly_ignored(&working_copy);
+    let _ = current.note_hidden_files(&working_copy);
     drop(working_copy);
     // Moving the base fails if the mount's process has died. A restarted mount can finish the move.
     match base_move.map_err(CommandError::from).or_else(|cause| current.finish_land().ok_or(cause))

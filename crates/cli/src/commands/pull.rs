@@ -71,7 +71,7 @@ pub fn run(context: &Context, args: Args) -> Result {
             context.ui.note(format_args!("{commits} {verb} landed {way}, and left your stack."));
         }
     }
-    current.note_newly_ignored(&working_copy)?;
+    current.note_hidden_files(&working_copy)?;
     if !unresolved.is_empty() {
         let message = format!("moved to trunk {seq}, but these files did not merge");
         return Err(conflicts(&message, unresolved, working_copy.unfinished_pull().as_ref()));

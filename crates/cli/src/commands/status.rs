@@ -40,7 +40,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         current.note_displaced((folder.parent() != displaced.as_deref()).then_some(folder));
     }
     current.note_displaced(displaced);
-    current.note_newly_ignored(&working_copy)?;
+    current.note_hidden_files(&working_copy)?;
     if lacks_rules {
         ui.note("warning: a `.gitignore` cannot be fetched, so ignored files may show as added");
     }

@@ -1,7 +1,6 @@
 //! A working copy's way to the trunk: reads go through the node cache, and lands go directly
 //! or through a shared node cache's tunnel.
 
-use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock, PoisonError};
@@ -301,16 +300,7 @@ impl WorkingCopyHost for NodeHost<'_> {
     }
 
     fn global_ignore_rules(&self) -> Result<Vec<u8>> {
-        let Some(path) = ignore::gitignore::gitconfig_excludes_path() else {
-            return Ok(Vec::new());
-        };
-        match std::fs::read(&path) {
-            // A job that runs as another user may have inherited a home folder that is closed to it.
-            Err(cause) if matches!(cause.kind(), NotFound | NotADirectory | PermissionDenied) => {
-                Ok(Vec::new())
-            }
-            other => other.map_err(|cause| Error::io(&path, cause)),
-        }
+        super::global_ignore::read(&self.root)
     }
 
     fn progress(&self, label: &'static str, total: usize) {

@@ -2,6 +2,7 @@
 
 mod current_folder;
 mod editor;
+mod global_ignore;
 mod host;
 mod paths;
 mod report;
@@ -16,7 +17,7 @@ use trunkline_working_copy::{
 };
 
 use self::current_folder::{check_not_covered, current_folder};
-use self::report::NEWLY_IGNORED_HINT;
+use self::report::{FORMERLY_IGNORED_HINT, NEWLY_IGNORED_HINT};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::{count, harmless};
@@ -164,14 +165,20 @@ impl<'a> CurrentWorkingCopy<'a> {
         }
     }
 
-    /// Warns of new files that a pulled `.gitignore` has begun to hide.
-    pub fn note_newly_ignored(&self, working_copy: &WorkingCopy<'_>) -> Result {
-        let hidden = working_copy.newly_ignored()?;
-        self.note_paths("warning: a pulled `.gitignore` now hides these new files:", &hidden)?;
-        if !hidden.is_empty() {
-            self.context.ui.note(NEWLY_IGNORED_HINT);
-        }
-        Ok(())
+    /// Warns of new files that a pulled `.gitignore` has begun to hide, and of files that stay hidden
+    /// although their rule is gone.
+    pub fn note_hidden_files(&self, working_copy: &WorkingCopy<'_>) -> Result {
+        let warn = |title, paths: Vec<RepoPath>, hint| {
+            self.note_paths(title, &paths)?;
+            if !paths.is_empty() {
+                self.context.ui.note(hint);
+            }
+            Ok(())
+        };
+        let title = "warning: a pulled `.gitignore` now hides these new files:";
+        warn(title, working_copy.newly_ignored()?, NEWLY_IGNORED_HINT)?;
+        let title = "warning: these files have lost their ignore rule, and stay hidden:";
+        warn(title, working_copy.formerly_ignored()?, FORMERLY_IGNORED_HINT)
     }
 
     /// Lists paths on standard error under a title, if there are any.

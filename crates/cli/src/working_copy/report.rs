@@ -13,6 +13,8 @@ use crate::ui::Ui;
 
 pub(super) const NEWLY_IGNORED_HINT: &str = "`trunkline track PATH` makes one count again, and `trunkline track --undo PATH` accepts the rule";
 
+pub(super) const FORMERLY_IGNORED_HINT: &str = "`trunkline track PATH` makes one count as new; otherwise remove it, or name it in a `.gitignore`";
+
 /// A path that is safe to show on a terminal.
 pub fn path_text(path: &RepoPath) -> String {
     harmless(&path.to_string()).into_owned()
@@ -127,6 +129,17 @@ impl From<Error> for CommandError {
             }
             Error::NewlyIgnored(paths) => {
                 return naming(message, &paths).hint(NEWLY_IGNORED_HINT).hint("or pass --force");
+            }
+            Error::FormerlyIgnored(paths) => {
+                return naming(message, &paths).hint(FORMERLY_IGNORED_HINT).hint("or pass --force");
+            }
+            Error::UpperFolder => {
+                "work in the checkout's own folder; `trunkline checkout --resume DIR` mounts it again"
+            }
+            Error::PartialCopy(_, marker) => {
+                return CommandError::failed(message)
+                    .hint("resume the checkout itself, or copy your edits to a new working copy")
+                    .hint(format!("if you copied the mounted checkout, and have deleted the missing files yourself, remove {}", marker.display()));
             }
             Error::GloballyIgnored(paths) => {
                 return naming(message, &paths).hint("move or remove them, or pass --force");

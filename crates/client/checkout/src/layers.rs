@@ -104,6 +104,7 @@ pub(crate) fn mount(
     durability: Durability,
     supplier: &mut impl Supplier,
 ) -> Result<()> {
+    trunkline_working_copy::mark_as_overlay(&upper(root)).at(root)?;
     supplier.wait_for_layers()?;
     refuse_to_hide_files(root)?;
     match supplier.attach(open_folder(root).at(root)?.as_fd(), lock.as_fd(), durability) {

@@ -111,6 +111,19 @@ impl Disk {
         fs::fstatfs(&self.root).is_ok_and(|system| system.f_type == magic)
     }
 
+    /// Whether an overlay is mounted exactly at the root.
+    pub(crate) fn is_mounted_overlay(&self) -> bool {
+        let stat = fs::statx(&self.root, "", AtFlags::EMPTY_PATH, StatxFlags::empty());
+        self.is_of_kind(OVERLAYFS_MAGIC)
+            && stat.is_ok_and(|it| it.stx_attributes.contains(fs::StatxAttributes::MOUNT_ROOT))
+    }
+
+    /// The folders in the folder at `path`, as far as they can be listed.
+    pub(crate) fn subfolders(&self, path: &RepoPath) -> Vec<RepoPath> {
+        let names = self.folder(path).ok().flatten().and_then(|it| it.subfolder_names().ok());
+        names.iter().flatten().flat_map(|name| path.join(name)).collect()
+    }
+
     /// The root's path, for use in messages only.
     pub(crate) fn root_path(&self) -> &Path {
         &self.path

@@ -58,6 +58,15 @@ pub enum Error {
     /// Releasing would remove new files that the user did not choose to ignore.
     #[error("these new files have not landed, and a pulled `.gitignore` has begun to hide them")]
     NewlyIgnored(Vec<RepoPath>),
+    /// Releasing would remove files that were ignored until a command removed their rule.
+    #[error("these files have not landed, and have lost the rule that ignored them")]
+    FormerlyIgnored(Vec<RepoPath>),
+    /// The root is the upper folder of an overlay checkout, where each unchanged file looks deleted.
+    #[error("this folder holds only the changed files of an overlay checkout")]
+    UpperFolder,
+    /// A copy of an overlay checkout lacks this file. Also holds the marker that says it is such a copy.
+    #[error("this copy of an overlay checkout lacks {0:?}, so it may hold only the changed files")]
+    PartialCopy(RepoPath, PathBuf),
     /// Committing everything would take very large new files that may be there by accident.
     #[error("these new files are larger than {} MiB", NEW_FILE_BYTES_MAX >> 20)]
     LargeNewFiles(Vec<RepoPath>),

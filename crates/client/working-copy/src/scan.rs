@@ -27,6 +27,8 @@ pub(crate) struct Differences {
     pub(crate) nested: Vec<RepoPath>,
     /// Whether some ignore rules could not be fetched, so that an added file may be an ignored one.
     pub(crate) lacks_rules: bool,
+    /// The untracked files and folders that were left out because they are ignored.
+    pub(crate) ignored: Vec<RepoPath>,
 }
 
 impl Differences {
@@ -53,6 +55,7 @@ pub(crate) fn compare(
         ignores,
         folders_left: Vec::new(),
         files: Vec::new(),
+        ignored: Vec::new(),
         gitlinks: BTreeSet::new(),
         is_nested: BTreeMap::new(),
     };
@@ -67,6 +70,7 @@ struct Scan<'a> {
     ignores: Ignores<'a>,
     folders_left: Vec<RepoPath>,
     files: Vec<(RepoPath, Stat)>,
+    ignored: Vec<RepoPath>,
     /// Submodule links whose folders exist. The files in those folders are not scanned.
     gitlinks: BTreeSet<RepoPath>,
     /// Whether each folder that was asked about is the root of another working copy.
@@ -116,6 +120,7 @@ impl Scan<'_> {
             filled_links,
             nested: nested.collect(),
             lacks_rules: self.ignores.lacks_rules(),
+            ignored: self.ignored,
         })
     }
 
@@ -174,6 +179,7 @@ impl Scan<'_> {
             {
                 self.files.push((path, stat));
             }
+            Some(DiskEntry::Folder | DiskEntry::File(_)) => self.ignored.push(path),
             _ => {}
         }
         Ok(())

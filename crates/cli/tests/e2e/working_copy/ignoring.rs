@@ -3,7 +3,7 @@
 use insta::assert_snapshot;
 
 use super::releasing::Paused;
-use super::{Kind, in_every_kind, transcript};
+use super::{Kind, elsewhere, in_every_kind, transcript};
 use crate::harness::{Cluster, needs};
 
 #[test]
@@ -129,5 +129,124 @@ fn a_commit_goes_on_when_files_vanish_or_come_back_under_it() {
         let landed =
             cluster.shell("for f in $(trunkline ls); do echo $f $(trunkline cat $f); done");
         assert_eq!(landed.ok(), "edited 2\nrelinked edited\nsaved 2\n", "{kind:?}");
+    }
+}
+
+#[test]
+fn the_global_ignore_file_is_found_wherever_git_finds_it() {
+    let cluster = Kind::Plain.in_new_cluster("echo 1 > file");
+    let files = r"mkdir -p ~; echo secret | tee ~/rules > ~/'my rules'; touch ~/empty work/secret
+        printf '[core]\nexcludesFile = ~/rules\n' > ~/included";
+    cluster.shell(files).ok();
+    for settings in [
+        r"[include]\npath = included",
+        r#"[core]\nexcludesFile = "~/my rules""#,
+        r"[core]\nexcludesFile = ~/rules # mine",
+        r"[core]\nexcludesFile = ~/empty\nexcludesFile = ~/rules",
+        r#"[core]\nexcludesFile = ~/rules\n[includeIf "gitdir:/other/"]\npath = empty"#,
+    ] {
+        cluster.shell(&format!(r"printf '{settings}\n' > ~/.gitconfig")).ok();
+        assert_eq!(changed(&cluster, "work"), [""; 0], "{settings}");
+    }
+}
+
+/// The paths that `status` lists as not committed.
+fn changed(cluster: &Cluster, folder: &str) -> Vec<String> {
+    let status = cluster.run_in(folder, "status --json").json();
+    let changes = status["changes"].as_array().unwrap().iter();
+    changes.map(|change| change["path"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn a_revert_spares_the_files_that_the_old_or_the_restored_rules_hide() {
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster(r"printf '.env\ndata/\n' > .gitignore");
+        let script = "cd work; mkdir data sub; touch .env data/.gitignore data/x sub/.env new a.tmp
+            echo '*.tmp' > .gitignore; echo '!.env' > sub/.gitignore
+            trunkline revert --all >&2; trunkline revert --all >&2
+            find . -name .trunkline -prune -o -type f -print | LC_ALL=C sort | xargs";
+        let left = "./.env ./.gitignore ./a.tmp ./data/.gitignore ./data/x ./sub/.env\n";
+        assert_eq!(cluster.shell(script).ok(), left, "{kind:?}");
+    }
+}
+
+#[test]
+fn a_revert_restores_files_and_folders_that_were_swapped_around_a_gitignore() {
+    let cluster = Kind::Plain.in_new_cluster("mkdir folder; touch file folder/.gitignore");
+    let swap = "cd work; rm -r file folder; mkdir file; touch folder file/.gitignore file/new";
+    cluster.shell(&format!("{swap}; trunkline revert --all")).ok();
+    assert_eq!(cluster.run_in("work", "status").ok(), "Based on trunk 1.\nNothing to commit.\n");
+}
+
+#[test]
+fn the_trunks_rules_apply_outside_a_checkouts_paths() {
+    let cluster = Cluster::small();
+    cluster
+        .land("Start", &[("app/a", "1"), ("one/.gitignore", ".env"), ("two/in/.gitignore", "*.o")]);
+    let script = "trunkline checkout work app one; cd work; mkdir -p two/in
+        touch one/.env two/in/main.o two/in/new; trunkline paths remove one";
+    cluster.shell(script).ok();
+    assert_eq!(changed(&cluster, "work"), ["two/in/new"]);
+
+    // A pull notices that those rules change, in either direction.
+    cluster.land("Swap", &[("two/in/.gitignore", "later")]);
+    cluster.shell("cd work; trunkline pull; touch two/in/later two/in/later.o").ok();
+    assert_eq!(changed(&cluster, "work"), ["two/in/later.o", "two/in/new"]);
+}
+
+#[test]
+fn a_refused_pull_leaves_the_rules_of_the_base_in_force() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("app/a", "1")]);
+    cluster.land("Rules", &[("app/b", "1"), (".gitignore", ".env")]);
+    cluster.shell("trunkline checkout work app; cd work; touch app/.env; rm app/b").ok();
+    assert_eq!(cluster.run_in("work", "pull --to 1").code(), 1);
+    assert_eq!(changed(&cluster, "work"), ["app/b"]);
+}
+
+#[test]
+fn a_file_whose_rule_a_pull_removes_stays_hidden_until_it_is_tracked() {
+    assert_snapshot!(in_every_kind(r"mkdir old; printf '.env\nout/\n' > old/.gitignore", "
+        mkdir old/out; touch old/.env old/out/main.o
+        elsewhere 'mv old new'; trunkline pull
+        touch old/out/later; trunkline land -m Later 2>/dev/null; trunkline ls old/out
+        trunkline release . 2>&1 | sed -n 1p
+        trunkline track old/.env; rm old/out/main.o; trunkline status
+    "), @"
+    $ mkdir old/out; touch old/.env old/out/main.o
+    $ elsewhere 'mv old new'; trunkline pull
+    warning: these files have lost their ignore rule, and stay hidden:
+      old/.env
+      old/out/main.o
+    `trunkline track PATH` makes one count as new; otherwise remove it, or name it in a `.gitignore`
+    At trunk 2; 2 files changed.
+    $ touch old/out/later; trunkline land -m Later 2>/dev/null; trunkline ls old/out
+    Landed as 3.
+    later
+    $ trunkline release . 2>&1 | sed -n 1p
+    Error: these files have not landed, and have lost the rule that ignored them: old/.env, old/out/main.o
+    [exit 1]
+    $ trunkline track old/.env; rm old/out/main.o; trunkline status
+    Tracking 1 ignored file.
+    Based on trunk 3.
+    Not committed:
+      added    old/.env
+    ");
+}
+
+#[test]
+fn a_stopped_pull_neither_reveals_nor_hides_files_by_the_rules_of_its_waiting_commits() {
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster("echo 1 > a; echo notes > .gitignore");
+        let commits = "cd work; echo mine > a; trunkline commit -m First
+            echo key > .gitignore; touch key; trunkline commit -m Second; touch notes";
+        cluster.shell(commits).ok();
+        elsewhere(&cluster, "echo theirs > a");
+        assert_eq!(cluster.run_in("work", "pull").code(), 3);
+        cluster.shell("cd work; echo both > a; trunkline commit --amend; trunkline land").ok();
+        assert_eq!(cluster.run("ls").ok(), ".gitignore\na\n", "{kind:?}");
+        assert_eq!(changed(&cluster, "work"), ["notes"], "{kind:?}");
+        cluster.write("work/.gitignore", "");
+        assert_eq!(changed(&cluster, "work"), [".gitignore", "key", "notes"], "{kind:?}");
     }
 }

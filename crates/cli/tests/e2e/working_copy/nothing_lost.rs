@@ -431,3 +431,19 @@ fn a_change_to_a_file_that_was_renamed_and_then_deleted_is_a_conflict() {
         trunkline pull > /dev/null 2>&1; grep -c 'theirs' new";
     assert!(in_every_kind("seq 9 > old; echo 1 > other", script).ends_with("new\n2\n"));
 }
+
+#[test]
+fn the_upper_folder_of_an_overlay_does_not_pass_for_a_checkout() {
+    if !Kind::Overlay.is_possible() {
+        return;
+    }
+    let cluster = Kind::Overlay.in_new_cluster("echo 1 | tee edited > untouched");
+    let copy = "echo 2 > work/edited; cp -a work whole; umount work
+        cp -a work/.trunkline/layers/upper rescued";
+    cluster.shell(copy).ok();
+    for folder in ["work/.trunkline/layers/upper", "rescued"] {
+        assert_eq!(cluster.run_in(folder, "land -m Edit").code(), 1, "{folder}");
+    }
+    cluster.run_in("whole", "land -m Edit").ok();
+    assert_eq!(cluster.run("ls").ok(), "edited\nuntouched\n");
+}

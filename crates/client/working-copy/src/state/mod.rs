@@ -73,6 +73,10 @@ pub(crate) struct State {
     /// Set only while a land with conditions is unanswered, so that it is sent again with them.
     #[n(12)]
     pub(crate) land_conditions: Option<LandConditions>,
+    /// Files that stay hidden although a command has removed the rule that ignored them. While that
+    /// command is under way, this also holds folders. It is `None` rather than empty.
+    #[n(13)]
+    pub(crate) formerly_ignored: Option<BTreeSet<RepoPath>>,
 }
 
 /// What a land asks of the trunk, beside its commits.
@@ -343,6 +347,7 @@ impl State {
             rebase: None,
             drafts: None,
             land_conditions: None,
+            formerly_ignored: None,
         }
     }
 

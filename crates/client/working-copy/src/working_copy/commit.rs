@@ -14,6 +14,7 @@ use crate::disk::{DiskEntry, SyncMethod};
 use crate::error::{Error, Result, WithPath};
 use crate::files::{FileEdit, FileList};
 use crate::host::{WorkingCopyHost, edits_between};
+use crate::ignores::is_rules_path;
 use crate::limits::NEW_FILE_BYTES_MAX;
 use crate::rebase::{later_names, short_id};
 use crate::state::{LandStatus, OpenWhile, Plan};
@@ -244,16 +245,43 @@ impl WorkingCopy<'_> {
     pub fn revert(&mut self, selection: &Selection) -> Result<Vec<RepoPath>> {
         let found = self.differences(selection)?;
         self.refuse_possibly_ignored(&found, selection)?;
-        let edits = found.edits;
-        let paths = edits.iter().map(|edit| edit.path.clone()).collect();
+        // Which files are ignored is known only once the rules are the tip's again. An added
+        // `.gitignore` may itself lie in a folder that the restored rules ignore.
+        let (mut edits, mut paths) = (found.edits, Vec::new());
+        for is_tracked in [true, false] {
+            let is_due = |it: &FileEdit| is_rules_path(&it.path) && it.old.is_some() == is_tracked;
+            let rules = edits.iter().filter(|it| is_due(it)).map(|it| it.path.clone());
+            let rules = Selection::from_iter(rules);
+            if !rules.paths().is_empty() {
+                // What is in the way of a restored file must go at the same time.
+                let goes_now =
+                    |it: &mut FileEdit| is_due(it) || is_tracked && rules.overlaps(&it.path);
+                let first = Vec::from_iter(edits.extract_if(.., goes_now));
+                paths.extend(self.undo_edits(first)?);
+                edits = self.without_ignored(edits)?;
+            }
+        }
         for conflict in self.state.conflicts.iter_mut().filter(|it| selection.covers(&it.path)) {
             conflict.open_while = OpenWhile::Never;
         }
-        self.apply(Plan::new(
-            edits.into_iter().map(FileEdit::reversed).collect(),
-            "reverted".to_owned(),
-        ))?;
+        paths.extend(self.undo_edits(edits)?);
+        paths.sort_unstable();
         Ok(paths)
+    }
+
+    fn undo_edits(&mut self, edits: Vec<FileEdit>) -> Result<Vec<RepoPath>> {
+        let paths = edits.iter().map(|edit| edit.path.clone()).collect();
+        let steps = edits.into_iter().map(FileEdit::reversed).collect();
+        self.apply(Plan::new(steps, "reverted".to_owned())).map(|()| paths)
+    }
+
+    /// Leaves out the added files that the present rules hide.
+    fn without_ignored(&self, mut edits: Vec<FileEdit>) -> Result<Vec<FileEdit>> {
+        let added = edits.iter().filter(|edit| edit.old.is_none()).map(|edit| &edit.path);
+        let added = added.filter(|path| !self.state.force_tracked.contains(path));
+        let (ignored, _) = self.ignored_among(added)?;
+        edits.retain(|edit| ignored.binary_search(&edit.path).is_err());
+        Ok(edits)
     }
 
     /// Adds a local commit that undoes the land `seq`, merged with whatever has changed since. If

@@ -74,7 +74,7 @@ impl WorkingCopy<'_> {
         self.host.head(self.state.origin.base, Freshness::Known)?;
         // The same goes for a cluster that cannot judge this land until its upgrade is finished.
         let mut changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
-        if !conditions.unchanged.is_empty() || changes.any(|it| is_policy_file(&it.path)) {
+        if !conditions.unchanged.is_empty() || changes.any(|it| it.path.is_policy_file()) {
             self.require_policies()?;
         }
         self.save_amended_drafts()?;
@@ -236,8 +236,4 @@ impl WorkingCopy<'_> {
 fn landed_before_base(seq: Seq) -> trunkline_protocol::Error {
     let message = format!("this commit's change id landed as {seq}, which its base includes");
     trunkline_protocol::Error::new(ErrorCode::ChangeIdReused, message).with_seq(seq)
-}
-
-fn is_policy_file(path: &RepoPath) -> bool {
-    path.elements().next_back() == Some(b"POLICY")
 }

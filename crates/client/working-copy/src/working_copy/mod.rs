@@ -8,6 +8,8 @@ mod drafts;
 mod history;
 mod land;
 mod landed;
+mod lost_rules;
+mod overlay_copy;
 mod plan;
 mod power_cut;
 mod pull;
@@ -37,6 +39,7 @@ pub use self::conflicts::{ConflictKind, MarkerPolicy};
 pub use self::drafts::{DraftStatus, SaveOptions, SaveOutcome};
 pub use self::history::{LineSource, LocalHistory, LocalRevision};
 pub use self::land::LandOutcome;
+pub use self::overlay_copy::mark_as_overlay;
 pub use self::power_cut::{PowerCutRecovery, mark_unsynced, mark_untrusted};
 pub use self::pull::PullOutcome;
 
@@ -150,6 +153,7 @@ impl<'a> WorkingCopy<'a> {
         if state.origin.layout == Layout::Mount && !disk.is_live_fuse_mount() {
             return Err(Error::MountLost);
         }
+        overlay_copy::refuse_upper_folder(&disk, &state)?;
         // An older version or a power cut may have left that file out. In a read-only folder this
         // fails, which does no harm.
         let _ = hide_from_git(&disk.state_folder());
@@ -192,7 +196,7 @@ impl<'a> WorkingCopy<'a> {
 
     /// What has not been committed among the selected files, and all conflicts.
     pub fn status(&self, selection: &Selection) -> Result<WorkingCopyStatus> {
-        let Differences { edits, filled_links, nested, lacks_rules } =
+        let Differences { edits, filled_links, nested, lacks_rules, .. } =
             self.differences(selection)?;
         let (unresolved, awaited) = (self.open_conflicts()?, self.resolutions_among(&edits).0);
         let awaited = awaited.into_iter().map(|edit| edit.path);
@@ -233,6 +237,7 @@ impl<'a> WorkingCopy<'a> {
 
     fn ignores(&self) -> Ignores<'_> {
         Ignores::new(&self.disk, &self.state.origin, Some(self.host))
+            .hiding(self.state.formerly_ignored.as_ref())
     }
 
     fn differences_where(
@@ -407,6 +412,10 @@ impl<'a> WorkingCopy<'a> {
         let newly_ignored = self.newly_ignored()?;
         if !newly_ignored.is_empty() {
             return Err(Error::NewlyIgnored(newly_ignored));
+        }
+        let formerly_ignored = self.formerly_ignored()?;
+        if !formerly_ignored.is_empty() {
+            return Err(Error::FormerlyIgnored(formerly_ignored));
         }
         self.sole_copies()?.pop().map_or(Ok(()), |folder| Err(Error::HoldsSoleCopies(folder)))
     }

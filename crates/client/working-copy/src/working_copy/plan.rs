@@ -35,10 +35,13 @@ impl WorkingCopy<'_> {
     pub(super) fn apply(&mut self, plan: Plan) -> Result<()> {
         let due = plan.steps.iter().filter(|step| step.old != step.new);
         self.contents.prefetch(due.filter_map(|step| step.new))?;
+        let changing = plan.steps.iter().filter(|it| it.old != it.new).map(|it| &it.path);
+        self.note_files_at_risk_of_losing_their_rule(&self.state.origin.clone(), changing)?;
         self.prepare_plan(&plan)?;
         self.state.plan = Some(plan);
         self.save()?;
-        self.carry_out_plan(&FoundFiles::new())
+        self.carry_out_plan(&FoundFiles::new())?;
+        self.forget_files_that_kept_a_rule()
     }
 
     /// Does what must come before a plan is saved. A failure here has changed nothing.

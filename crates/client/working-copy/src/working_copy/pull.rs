@@ -15,7 +15,6 @@ use crate::contents::ABORTED;
 use crate::disk::folders_above;
 use crate::error::{Error, Result, UnfinishedPull};
 use crate::files::{FileEdit, FileList};
-use crate::ignores::OuterIgnores;
 use crate::parallel;
 use crate::rebase::{Replayer, Unmerged, UnmergedKind, short_id};
 use crate::state::{
@@ -166,7 +165,7 @@ impl WorkingCopy<'_> {
             step.old = file;
         }
         let overwritten = self.store_contents(overwritten)?;
-        OuterIgnores::new(&self.disk, &self.state.origin, None).forget();
+        self.note_ignored_files(&from, &Selection::everything())?;
         self.state.origin = before.origin;
         let overwritten = overwritten.into_iter().filter_map(|it| Some((it.path, it.new?)));
         for (path, file) in overwritten.chain(amended) {
@@ -220,6 +219,8 @@ impl WorkingCopy<'_> {
     ) -> Result<()> {
         assert!(self.state.before_pull.is_none(), "an unfinished pull is continued first");
         let (replay, local) = self.replay_onto(from.base, &changes, landed)?;
+        let changing = replay.rebase.paths().chain(changes.iter().map(|change| &change.path));
+        self.note_files_at_risk_of_losing_their_rule(&from, changing)?;
         self.state.land_status = match self.state.land_status {
             // A land cannot be taken back, so the move past it cannot be aborted.
             LandStatus::Acknowledged(seq) => {
@@ -457,24 +458,11 @@ impl WorkingCopy<'_> {
         self.state.forget_finished_pull();
         self.state.save_changing_base(&self.disk.state_folder(), listed)?;
         self.carry_out_plan(found)?;
+        self.forget_files_that_kept_a_rule()?;
         if self.state.stack.is_empty() && self.state.before_pull.is_none() {
             self.contents.clear();
         }
         Ok(())
-    }
-
-    /// What has changed in a checkout's paths. The same request shows whether the ignore rules
-    /// above those paths have changed.
-    fn selected_changes(&mut self, to: Seq) -> Result<Manifest> {
-        let origin = self.state.origin.clone();
-        let (selection, outer) = (&origin.selection, OuterIgnores::new(&self.disk, &origin, None));
-        let asked = selection.paths().iter().cloned().chain(outer.paths()).collect();
-        let mut manifest = self.host.manifest(to, origin.base, &asked)?;
-        self.note_files_at_risk_of_being_ignored(&manifest.items)?;
-        if manifest.items.extract_if(.., |change| !selection.covers(&change.path)).count() > 0 {
-            outer.forget();
-        }
-        Ok(manifest)
     }
 
     /// Adds files and folders to a checkout. Gives the conflicts with local files of the same names.
@@ -508,7 +496,7 @@ impl WorkingCopy<'_> {
         let outgoing =
             files.map(|(path, _)| FileChange { path: path.clone(), file: None }).collect();
         let from = self.state.origin.clone();
-        self.reselect(kept.into());
+        self.state.origin.selection = kept.into();
         self.change_base(from, outgoing, None)
     }
 
@@ -546,7 +534,7 @@ impl WorkingCopy<'_> {
     pub(super) fn add_to_selection(&mut self, paths: &Selection) {
         let old = &self.state.origin.selection;
         if !paths.paths().iter().all(|path| old.covers(path)) {
-            self.reselect([old.paths(), paths.paths()].concat().into());
+            self.state.origin.selection = [old.paths(), paths.paths()].concat().into();
         }
     }
 
@@ -556,11 +544,6 @@ impl WorkingCopy<'_> {
         }
         self.settle_land()?;
         self.finish_resolving().map(drop)
-    }
-
-    fn reselect(&mut self, selection: Selection) {
-        OuterIgnores::new(&self.disk, &self.state.origin, None).forget();
-        self.state.origin.selection = selection;
     }
 }
 

@@ -3,30 +3,31 @@
 //! Anyone who can land can write these rules, so their cost must stay in proportion to their size.
 //! They are matched one by one, as Git does, and never compiled.
 
-use std::cell::OnceCell;
-use std::collections::{BTreeMap, HashMap};
-use std::fs;
-use std::path::PathBuf;
+mod outer;
+
+use std::collections::{BTreeSet, HashMap};
 
 use gix_ignore::glob::pattern::Case;
 use gix_ignore::glob::{Pattern, wildmatch};
-use minicbor::bytes::ByteVec;
 use rustix::io::Errno;
 use trunkline_model::{Mode, Name, RepoPath};
 
-use crate::contents::ContentStore;
 use crate::disk::{Disk, DiskEntry, folders_above};
 use crate::error::{Error, Result};
-use crate::files::can_be_text;
 use crate::host::WorkingCopyHost;
 use crate::limits::{FILE_ATTEMPTS_MAX, RULES_BYTES_MAX};
 use crate::state::Origin;
-use crate::state::file::{encode, read_cache};
+
+pub(crate) use self::outer::OuterIgnores;
 
 const RULES_FILE: &str = ".gitignore";
+
 pub(crate) struct Ignores<'a> {
     disk: &'a Disk,
+    origin: &'a Origin,
     outer: OuterIgnores<'a>,
+    /// Files and folders that count as ignored, whatever the rules say.
+    hidden: Option<&'a BTreeSet<RepoPath>>,
     host: Option<&'a dyn WorkingCopyHost>,
     global: Option<Rules>,
     by_folder: HashMap<RepoPath, Rules>,
@@ -53,7 +54,9 @@ impl<'a> Ignores<'a> {
     ) -> Self {
         Ignores {
             disk,
+            origin,
             outer: OuterIgnores::new(disk, origin, host),
+            hidden: None,
             host,
             global: None,
             by_folder: HashMap::new(),
@@ -67,9 +70,32 @@ impl<'a> Ignores<'a> {
         Ignores { global: Some(Rules(Vec::new())), ..self }
     }
 
+    /// Also ignores these files and folders.
+    pub(crate) fn hiding(self, hidden: Option<&'a BTreeSet<RepoPath>>) -> Self {
+        Ignores { hidden, ..self }
+    }
+
+    /// The paths of the rules that a scan would read from the base, because they lie outside a
+    /// checkout's paths: in the folders above those, and in other folders that are on disk.
+    pub(crate) fn outer_paths(&mut self) -> Vec<RepoPath> {
+        let selection = &self.origin.selection;
+        let above = folders_above(selection.paths().iter());
+        let (mut left, mut paths) = (Vec::from_iter(above), Vec::new());
+        while let Some(folder) = left.pop() {
+            paths.extend(rules_path(&folder).filter(|path| !selection.covers(path)));
+            for inner in self.disk.subfolders(&folder) {
+                // Where a rule cannot be read, a scan fails and does not enter the folder.
+                if !selection.overlaps(&inner) && !self.is_ignored(&inner, true).unwrap_or(true) {
+                    left.push(inner);
+                }
+            }
+        }
+        paths
+    }
+
     /// Whether some file had to be judged without rules that could not be fetched.
     pub(crate) fn lacks_rules(&self) -> bool {
-        self.is_incomplete || matches!(self.outer.texts.get(), Some(None))
+        self.is_incomplete || self.outer.has_failed()
     }
 
     /// As in Git: the nearest rule decides, and nothing in an ignored folder can be let back in.
@@ -90,6 +116,9 @@ impl<'a> Ignores<'a> {
     }
 
     fn nearest_rule_ignores(&mut self, path: &RepoPath, is_folder: bool) -> Result<bool> {
+        if self.hidden.is_some_and(|hidden| hidden.contains(path)) {
+            return Ok(true);
+        }
         for folder in path.parents() {
             let start = if folder.is_root() { 0 } else { folder.as_bytes().len() + 1 };
             if let Some(verdict) = self.rules(folder)?.ignores(&path.as_bytes()[start..], is_folder)
@@ -119,13 +148,13 @@ impl<'a> Ignores<'a> {
         Ok(&self.by_folder[&folder])
     }
 
-    fn read(&self, path: &RepoPath) -> Result<Vec<u8>> {
+    fn read(&mut self, path: &RepoPath) -> Result<Vec<u8>> {
         let mut outcomes = (0..FILE_ATTEMPTS_MAX).map(|_| self.try_read(path));
         let settled = outcomes.find(|outcome| !outcome.as_ref().is_err_and(Error::is_vanished));
         settled.unwrap_or(Err(Error::Busy))
     }
 
-    fn try_read(&self, path: &RepoPath) -> Result<Vec<u8>> {
+    fn try_read(&mut self, path: &RepoPath) -> Result<Vec<u8>> {
         match self.disk.stat(path)? {
             Some(DiskEntry::File(stat)) if stat.size > RULES_BYTES_MAX => {
                 Err(Error::RulesTooLarge(path.clone()))
@@ -133,7 +162,7 @@ impl<'a> Ignores<'a> {
             Some(DiskEntry::File(stat)) if stat.mode != Mode::Symlink => {
                 self.disk.read(path, stat.mode)
             }
-            _ => Ok(self.outer.text(path).unwrap_or_default()),
+            _ => Ok(self.outer.text(path)),
         }
     }
 }
@@ -155,63 +184,5 @@ impl Rules {
             pattern.matches_repo_relative_path(path, name_start, Some(is_folder), case, mode)
         };
         self.0.iter().rfind(matches).map(|pattern| !pattern.is_negative())
-    }
-}
-
-/// The `.gitignore` files of the folders above a sparse checkout's paths, which are not on disk.
-/// They are fetched when a scan first needs them, and cached until one of them changes.
-pub(crate) struct OuterIgnores<'a> {
-    cache_path: PathBuf,
-    origin: &'a Origin,
-    host: Option<&'a dyn WorkingCopyHost>,
-    /// Holds `None` if the files could not be fetched.
-    texts: OnceCell<Option<BTreeMap<RepoPath, ByteVec>>>,
-}
-
-impl<'a> OuterIgnores<'a> {
-    pub(crate) fn new(
-        disk: &Disk,
-        origin: &'a Origin,
-        host: Option<&'a dyn WorkingCopyHost>,
-    ) -> Self {
-        OuterIgnores {
-            cache_path: disk.state_folder().join("ignores"),
-            origin,
-            host,
-            texts: OnceCell::new(),
-        }
-    }
-
-    /// The text of the rules at `path`. If they are neither cached nor can be fetched, there are no
-    /// rules, so no file is overlooked.
-    pub(crate) fn text(&self, path: &RepoPath) -> Option<Vec<u8>> {
-        if self.origin.selection.covers(path) {
-            return None;
-        }
-        let kept = || read_cache(&self.cache_path);
-        let load = || kept().or_else(|| self.fetch(self.host?).ok());
-        self.texts.get_or_init(load).as_ref()?.get(path).map(|text| text.to_vec())
-    }
-
-    pub(crate) fn forget(&self) {
-        let _ = fs::remove_file(&self.cache_path);
-    }
-
-    pub(crate) fn paths(&self) -> Vec<RepoPath> {
-        let folders = folders_above(self.origin.selection.paths().iter());
-        folders.iter().filter_map(rules_path).collect()
-    }
-
-    fn fetch(&self, host: &dyn WorkingCopyHost) -> Result<BTreeMap<RepoPath, ByteVec>> {
-        let found = self.origin.fetch_base(host, &self.paths().into())?;
-        let files =
-            found.into_iter().filter_map(|it| Some((it.path, it.file.filter(can_be_text)?)));
-        let contents = ContentStore::landed(host);
-        let texts = files
-            .map(|(path, file)| Ok((path, contents.read(&file)?.into())))
-            .collect::<Result<_>>()?;
-        // No sync is needed: a torn file fails its checksum, and the rules are fetched again.
-        let _ = fs::write(&self.cache_path, encode(&texts));
-        Ok(texts)
     }
 }

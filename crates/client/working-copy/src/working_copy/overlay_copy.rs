@@ -1,0 +1,41 @@
+//! Telling an overlay checkout from its upper folder.
+//!
+//! The upper folder holds the real state, but only the files that were changed. By itself it would pass
+//! for a plain checkout in which all other files were deleted, and so would a copy of it.
+
+use std::path::Path;
+use std::{fs, io};
+
+use crate::disk::{Disk, STATE_FOLDER};
+use crate::error::{Error, Result, display_path};
+use crate::state::State;
+
+const UPPER_FOLDER: &str = ".trunkline/layers/upper";
+/// An empty file in the state folder.
+const OVERLAY_MARKER: &str = "overlay";
+
+/// Records that the working copy whose state is in `upper` is whole only through an overlay.
+pub fn mark_as_overlay(upper: &Path) -> io::Result<()> {
+    fs::write(upper.join(STATE_FOLDER).join(OVERLAY_MARKER), "")
+}
+
+/// Fails if the root is, or may be a copy of, the upper folder of an overlay checkout.
+pub(super) fn refuse_upper_folder(disk: &Disk, state: &State) -> Result<()> {
+    let marker = disk.state_folder().join(OVERLAY_MARKER);
+    if display_path(&disk.state_folder()).parent().is_some_and(|it| it.ends_with(UPPER_FOLDER)) {
+        return Err(Error::UpperFolder);
+    }
+    if !marker.exists() || disk.is_mounted_overlay() {
+        return Ok(());
+    }
+    // A copy of the mounted checkout has the marker too. If it lacks no file, it is a plain checkout.
+    let tip = state.base.load(&disk.state_folder())?.with(state.stack_changes());
+    for (path, _) in tip.under(&Default::default()) {
+        if disk.stat(path)?.is_none() {
+            return Err(Error::PartialCopy(path.clone(), display_path(&marker)));
+        }
+    }
+    // If the marker stays, the next command merely looks again.
+    let _ = fs::remove_file(marker);
+    Ok(())
+}
