@@ -307,6 +307,25 @@ fn a_save_that_timed_out_on_a_slow_store_does_not_start_over() {
     });
 }
 
+#[test]
+fn a_retried_save_waits_for_the_write_that_is_under_way() {
+    let garage = Garage::start();
+    let cluster = garage.cluster();
+    Person::admin(&cluster).save("first", &[("a", "The cluster is ready for drafts.")]);
+    let leader = cluster.leader();
+    let log = || cluster.read(&format!("cluster/{leader}/node.log"));
+    let write_count = || log().matches("storing contents ahead of a land").count();
+    let before = write_count();
+
+    (1..=3).for_each(|node| garage.signal(node, Signal::STOP));
+    let draft = r#"{"base": 0, "changes": [{"path": "b", "text": "Slow"}]}"#;
+    let save = || cluster.curl(&leader, "/v1/draft/slow", &["--request", "PUT", "--json", draft]);
+    assert_eq!([save().status, save().status], [503, 503]);
+    assert_eq!(write_count(), before + 1);
+    (1..=3).for_each(|node| garage.signal(node, Signal::CONT));
+    wait_until("the save succeeds", || save().status == 200);
+}
+
 #[tokio::test]
 async fn damaged_objects_are_never_served_and_the_stores_key_is_never_logged() {
     let (garage, mut sandbox) = (Garage::start(), Sandbox::new());

@@ -73,6 +73,7 @@ pub struct BlobStore {
     /// Multipart writes take many times longer. In the pool of plain writes they would look
     /// stalled, and be hedged.
     multipart_writes: Arc<RequestPool>,
+    staging_multipart_writes: Arc<RequestPool>,
     circuit_breaker: Arc<CircuitBreaker>,
     folder: Option<Arc<Folder>>,
     plain_put_bytes_max: usize,
@@ -127,6 +128,7 @@ impl BlobStore {
             writes: pool(backend.writes_max),
             staging_writes: pool(backend.writes_max),
             multipart_writes: pool(backend.writes_max),
+            staging_multipart_writes: pool(backend.writes_max),
             circuit_breaker: Arc::new(CircuitBreaker::new()),
             folder: backend.folder.map(Arc::new),
             plain_put_bytes_max: backend.plain_put_bytes_max,
@@ -150,9 +152,7 @@ impl BlobStore {
     }
 
     async fn put_in(&self, area: Area, object: &Object) -> Result<(), Error> {
-        let pool =
-            if matches!(area, Area::Permanent) { &self.writes } else { &self.staging_writes };
-        self.write(pool, &area.key(object.id()), object.packed()).await?;
+        self.write(area, &area.key(object.id()), object.packed()).await?;
         count_written(1, object.packed().len());
         Ok(())
     }
@@ -175,7 +175,7 @@ impl BlobStore {
     /// A request that was repeated or given up can still arrive after a later put. So a name whose
     /// value changes may go back to any earlier value.
     pub async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        self.write(&self.writes, name, &bytes).await
+        self.write(Area::Permanent, name, &bytes).await
     }
 
     /// The names of the values and subfolders directly inside a folder, without the folder's name.
@@ -224,13 +224,17 @@ impl BlobStore {
 
     /// Writes one key. Large values use a multipart upload, because on some stores an interrupted
     /// plain put deletes the existing value.
-    async fn write(&self, pool: &RequestPool, key: &str, bytes: &Bytes) -> Result<(), Error> {
+    async fn write(&self, area: Area, key: &str, bytes: &Bytes) -> Result<(), Error> {
+        let (plain_pool, multipart_pool) = match area {
+            Area::Permanent => (&self.writes, &self.multipart_writes),
+            Area::Staging(_) => (&self.staging_writes, &self.staging_multipart_writes),
+        };
         let key = &Path::from(key);
         if bytes.len() <= self.plain_put_bytes_max {
             let put = |store: Arc<dyn ObjectStore>| async move {
                 store.put(key, bytes.clone().into()).await
             };
-            return pool.call(put).await.map(drop);
+            return plain_pool.call(put).await.map(drop);
         }
         let upload = |store: Arc<dyn ObjectStore>| async move {
             // The upload is never aborted, even after an error, because that could delete a
@@ -239,11 +243,44 @@ impl BlobStore {
             upload.put_part(bytes.clone().into()).await?;
             upload.complete().await
         };
-        self.multipart_writes.call(upload).await.map(drop)
+        multipart_pool.call(upload).await.map(drop)
     }
 }
 
 fn count_written(objects: usize, bytes: usize) {
     counter!("trunkline_store_writes_total").increment(objects as u64);
     counter!("trunkline_store_written_bytes_total").increment(bytes as u64);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::join_all;
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use trunkline_model::{Mode, pack_content};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_staged_multipart_write_does_not_queue_behind_landed_ones() {
+        let wait_put_per_call = Duration::from_millis(100);
+        let slow = ThrottleConfig { wait_put_per_call, ..Default::default() };
+        let store = BlobStore::behind(vec![Arc::new(ThrottledStore::new(InMemory::new(), slow))]);
+        let store = BlobStore { plain_put_bytes_max: 0, ..store };
+        let object = |n: usize| pack_content(&n.to_be_bytes(), Mode::File).1.remove(0);
+        let landed = Vec::from_iter((0..4 * store.writes.concurrency).map(object));
+        let backlog = join_all(landed.iter().map(|object| store.put(object)));
+        // The clock is paused, so this sleep ends only once every other put is queued.
+        let stage = async {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            store.stage_all(1, vec![object(0)]).await
+        };
+        tokio::select! {
+            biased;
+            _ = backlog => panic!("staging came last"),
+            staged = stage => staged.unwrap(),
+        }
+    }
 }

@@ -153,3 +153,19 @@ async fn staged_contents_count_once_against_the_quota_of_their_token() {
     assert_eq!(ada.missing_draft_blobs(blobs.clone()).await, Ok(Vec::new()));
     assert_eq!(ada.missing_blobs(blobs).await.unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn every_replica_stages_a_content_again_that_the_store_has_damaged() {
+    let cluster = Cluster::start(3).await;
+    let objects = || request("draft", 0, &incompressible("a", 1)).objects;
+    let id = objects()[0].id;
+    let replicas = [0, 1, 2].map(|index| cluster.only(index));
+    for replica in &replicas {
+        replica.upload_for_draft(objects()).await.unwrap();
+    }
+    fs::write(store_folder(&cluster).join(format!("staging/0/{id}")), "damaged").unwrap();
+    let blobs = vec![Chunk { blob: id, size: 800_000 }];
+    assert_eq!(replicas[0].missing_draft_blobs(blobs).await, Ok(vec![id]));
+    replicas[1].upload_for_draft(objects()).await.unwrap();
+    assert_eq!(cluster.store().find_staged(0..1, vec![id]).await.unwrap().len(), 1);
+}

@@ -21,7 +21,7 @@ use trunkline_state::{
     uploaded_object,
 };
 
-use super::staging::fresh_blob_size;
+use super::staged_blobs::{forget_staged, fresh_blob_size};
 use super::{Replica, disk_error};
 use crate::state::LiveState;
 
@@ -242,6 +242,7 @@ impl Contents {
             // One missing content refuses the land, so the search ends with the batch that lacks it.
             if let Some(FileEntry { content, .. }) = missing.first() {
                 permit.release_with_penalty(missing.len());
+                missing.iter().for_each(|file| forget_staged(replica, file.content.into()));
                 return Err(Error::invalid(format!(
                     "the content {content} was not sent with the change, and was not uploaded in \
                      the last few hours; send it again"

@@ -11,7 +11,9 @@ mod land;
 mod objects;
 mod pacing;
 mod policy_gate;
+mod staged_blobs;
 mod staging;
+mod staging_writes;
 mod token_list;
 mod uploads;
 mod validate;
@@ -105,7 +107,8 @@ pub struct ReplicaInner {
     /// The uncompressed sizes of blobs that were recently found in the blob store.
     stored_blobs: Cache<ObjectId, u32>,
     /// The blobs that this replica has recently staged, or has found in staging.
-    staged_blobs: Cache<ObjectId, staging::StagedBlob>,
+    staged_blobs: Cache<ObjectId, staged_blobs::StagedBlob>,
+    staging_writes: staging_writes::StagingWrites,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
     upload_entries: Semaphore,
     check_queues: check_batches::CheckQueues,
@@ -170,6 +173,7 @@ impl Replica {
             store,
             stored_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
+            staging_writes: staging_writes::StagingWrites::default(),
             upload_entries: Semaphore::new(uploads::ENTRIES_AT_ONCE),
             check_queues: check_batches::CheckQueues::default(),
             views: views::cache(),

@@ -6,49 +6,21 @@
 
 use std::time::Duration;
 
-use metrics::counter;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use trunkline_model::{Chunk, Object, ObjectId, ObjectKind};
 use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{Command, Refusal, STAGING_FEATURE_LEVEL, Week};
 
 use super::contents::{Contents, MOVE_BATCH_BYTES, remember_stored};
+use super::staged_blobs::{is_fresh, remember_staged, verify_staged};
+use super::staging_writes::put;
 use super::{Replica, disk_error, uploads};
 use crate::state::{LiveState, refusal_error};
 
 /// A request starts no further batch after this time, so that it is answered before a regional
 /// cache gives up on it.
 const COPY_TIME_SLICE: Duration = Duration::from_secs(2);
-/// A save is answered within seconds even if the blob store hangs.
-const PUT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A large batch gets more time, as if the blob store took 256 KiB a second.
-const PUT_TIME_PER_KIB: Duration = Duration::from_millis(4);
-
-/// A blob that this replica knows to be staged. That stays true until the week is closed.
-#[derive(Clone, Copy)]
-pub(super) struct StagedBlob {
-    week: Week,
-    plain_bytes: u32,
-}
-
-/// Whether a version that is saved in `saved_in` may rely on a copy in the week `staged_in`.
-fn is_fresh(staged_in: Week, saved_in: Week) -> bool {
-    staged_in + 1 >= saved_in
-}
-
-/// The size of a blob, if a version that is saved in this week may rely on a known staged copy.
-pub(super) fn fresh_blob_size(replica: &Replica, id: ObjectId, saved_in: Week) -> Option<u32> {
-    let staged = replica.staged_blobs.get(&id)?;
-    is_fresh(staged.week, saved_in).then_some(staged.plain_bytes)
-}
-
-fn remember_staged(replica: &Replica, week: Week, object: &Object) {
-    if object.kind() == ObjectKind::Blob {
-        let plain_bytes = object.plain_len() as u32;
-        replica.staged_blobs.insert(object.id(), StagedBlob { week, plain_bytes });
-    }
-}
 
 async fn current_week(replica: &Replica) -> Result<Week> {
     replica.check_ready()?;
@@ -92,7 +64,8 @@ pub(super) async fn missing_blobs(
 ) -> Result<Vec<ObjectId>> {
     let week = current_week(replica).await?;
     let mut missing = uploads::missing_blobs(replica, context, blobs).await?;
-    missing.retain(|id| fresh_blob_size(replica, *id, week).is_none());
+    let intact = verify_staged(replica, &context.budget, week, missing.clone()).await;
+    missing.retain(|id| !intact.contains(id));
     Ok(missing)
 }
 
@@ -149,36 +122,6 @@ pub(super) async fn stage(
                 false => contents.add_inline(vec![object]),
             }
         }
-    }
-}
-
-/// Stages the objects that have no fresh copy yet, and charges them to the caller's quota.
-async fn put(
-    replica: &Replica,
-    context: &RequestContext,
-    week: Week,
-    mut objects: Vec<Object>,
-) -> Result<()> {
-    objects.retain(|object| fresh_blob_size(replica, object.id(), week).is_none());
-    if objects.is_empty() {
-        return Ok(());
-    }
-    uploads::charge_and_log(context, &objects)?;
-    let bytes: usize = objects.iter().map(|object| object.packed().len()).sum();
-    let time_allowed = PUT_TIMEOUT + PUT_TIME_PER_KIB * (bytes >> 10) as u32;
-    // The put outlives a request that times out, or no retry would ever get further on a slow blob
-    // store. It stays charged to the caller, and the blob store's own time limit ends it.
-    let (replica, budget) = (replica.clone(), context.budget.clone());
-    let staging = tokio::spawn(async move {
-        replica.store.stage_all(week, objects.clone()).await?;
-        objects.iter().for_each(|object| remember_staged(&replica, week, object));
-        counter!("trunkline_staged_bytes_total").increment(bytes as u64);
-        drop(budget);
-        Ok(())
-    });
-    match timeout(time_allowed, staging).await {
-        Ok(Ok(outcome)) => outcome,
-        _ => Err(Error::unavailable("the blob store does not answer; retry shortly")),
     }
 }
 

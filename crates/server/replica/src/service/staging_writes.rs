@@ -1,0 +1,117 @@
+//! Writes contents to staging, so that the retries of a request add no work to a slow blob store.
+//!
+//! A write outlives a request that times out. A retry waits for the writes that are under way, and
+//! starts one only for the objects that are neither staged nor being staged.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use metrics::counter;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+use trunkline_model::{Object, ObjectId};
+use trunkline_protocol::{Error, Result};
+use trunkline_repo::RequestContext;
+use trunkline_state::Week;
+
+use super::staged_blobs::{fresh_blob_size, remember_staged, verify_staged};
+use super::{Replica, uploads};
+
+/// A save is answered within seconds even if the blob store hangs.
+const PUT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A large batch gets more time, as if the blob store took 256 KiB a second.
+const PUT_TIME_PER_KIB: Duration = Duration::from_millis(4);
+/// A write records its progress after this many objects.
+const GROUP_OBJECTS: usize = 256;
+
+/// Changes after each group of a write's objects, and holds the outcome at the end.
+type WriteProgress = watch::Receiver<Option<Result<()>>>;
+
+/// The write that each object is waiting for.
+#[derive(Default)]
+pub(super) struct StagingWrites(Mutex<HashMap<(Week, ObjectId), WriteProgress>>);
+
+/// Stages the objects that have no fresh and intact copy yet, and charges them to the caller's quota.
+pub(super) async fn put(
+    replica: &Replica,
+    context: &RequestContext,
+    week: Week,
+    objects: Vec<Object>,
+) -> Result<()> {
+    let bytes: usize = objects.iter().map(|object| object.packed().len()).sum();
+    let deadline = Instant::now() + PUT_TIMEOUT + PUT_TIME_PER_KIB * (bytes >> 10) as u32;
+    verify_staged(replica, &context.budget, week, objects.iter().map(Object::id).collect()).await;
+    let mut writes = start_or_join(replica, context, week, objects)?;
+    let mut has_advanced = false;
+    while let Some(write) = writes.last_mut() {
+        let outcome = write.borrow_and_update().clone();
+        if let Some(outcome) = outcome {
+            outcome?;
+            writes.pop();
+        } else if let Ok(Ok(())) = timeout_at(deadline, write.changed()).await {
+            has_advanced = true;
+        } else if has_advanced {
+            let message = "the contents are still being stored; send the request again to continue";
+            return Err(Error { made_progress: Some(true), ..Error::unavailable(message) });
+        } else {
+            return Err(Error::unavailable("the blob store does not answer; retry shortly"));
+        }
+    }
+    Ok(())
+}
+
+fn start_or_join(
+    replica: &Replica,
+    context: &RequestContext,
+    week: Week,
+    mut objects: Vec<Object>,
+) -> Result<Vec<WriteProgress>> {
+    let (mut under_way, mut joined) =
+        (replica.staging_writes.0.lock(), Vec::<WriteProgress>::new());
+    objects.retain(|object| {
+        if fresh_blob_size(replica, object.id(), week).is_some() {
+            return false;
+        }
+        let Some(write) = under_way.get(&(week, object.id())) else { return true };
+        if !joined.last().is_some_and(|last| last.same_channel(write)) {
+            joined.push(write.clone());
+        }
+        false
+    });
+    if objects.is_empty() {
+        return Ok(joined);
+    }
+    uploads::charge_and_log(context, &objects)?;
+    let (progress, write) = watch::channel(None);
+    under_way.extend(objects.iter().map(|object| ((week, object.id()), write.clone())));
+    joined.push(write);
+    // The write stays charged to the caller, and the blob store's own time limit ends it.
+    let (replica, budget) = (replica.clone(), context.budget.clone());
+    tokio::spawn(async move {
+        let outcome = write_groups(&replica, week, &objects, &progress).await;
+        let mut under_way = replica.staging_writes.0.lock();
+        for object in &objects {
+            under_way.remove(&(week, object.id()));
+        }
+        progress.send_replace(Some(outcome));
+        drop(budget);
+    });
+    Ok(joined)
+}
+
+async fn write_groups(
+    replica: &Replica,
+    week: Week,
+    objects: &[Object],
+    progress: &watch::Sender<Option<Result<()>>>,
+) -> Result<()> {
+    for group in objects.chunks(GROUP_OBJECTS) {
+        replica.store.stage_all(week, group.to_vec()).await?;
+        group.iter().for_each(|object| remember_staged(replica, week, object));
+        let bytes = group.iter().map(|object| object.packed().len() as u64).sum();
+        counter!("trunkline_staged_bytes_total").increment(bytes);
+        progress.send_replace(None);
+    }
+    Ok(())
+}

@@ -1,0 +1,15 @@
+# A draft of a few kilobytes waited behind the backlog of landed contents
+
+Tier 2. Cases: `draft-save-waits-behind-the-backlog`.
+
+**How it showed.** On a slow bucket, after lands of 3,000 files, a draft of 1 KB was saved and one of 8 KB got 503.
+
+**Cause.** Staging had its own queue only for plain writes. Every object over 3,071 bytes is written in parts, and those writes shared one queue.
+
+**Fix.** Staging has its own queue for multipart writes too.
+
+**Test.** `a_staged_multipart_write_does_not_queue_behind_landed_ones` in `crates/core/store/src/blob/mod.rs`. It failed without the fix.
+
+**Attempt to break it.** None yet.
+
+**Cost.** A replica may have more requests open at the blob store at once.
