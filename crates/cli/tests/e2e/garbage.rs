@@ -406,3 +406,20 @@ fn a_draft_expires_unless_it_is_saved_again_and_a_landed_review_stays() {
     );
     assert_eq!(cluster.run("cat old").ok(), "old\n");
 }
+
+#[test]
+fn a_draft_that_expires_during_its_submit_is_called_expired() {
+    let cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
+    let admin = crate::review::Person::admin(&cluster);
+    admin.save("late", &[("a", "unlanded")]);
+    // Opening a pipe waits for a writer, so each submit stops at the read of its content.
+    cluster.shell("mkfifo pipe; ln -f pipe cluster/blobs/staging/0/*").ok();
+    set_week(&cluster, 1);
+    std::thread::scope(|scope| {
+        let submit = scope.spawn(|| admin.submit("late"));
+        wait_until("the draft expires", || admin.get("/v1/draft/late").0 == 410);
+        let pipe = std::fs::File::options().read(true).write(true).open(cluster.path("pipe"));
+        submit.join().unwrap().refused(410, "expired");
+        drop(pipe.unwrap());
+    });
+}

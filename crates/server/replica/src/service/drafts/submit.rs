@@ -158,6 +158,7 @@ pub(super) async fn attempt(
     target: &Target,
     will_wait: bool,
 ) -> Result<Attempt> {
+    let mut was_invalid = false;
     for _ in 0..ATTEMPTS_MAX {
         let (own_context, own_target) = (context.clone(), target.clone());
         let plan = move |replica: &Replica, live: &LiveState| {
@@ -186,6 +187,11 @@ pub(super) async fn attempt(
                         if matches!(error.code, ErrorCode::Stale | ErrorCode::Policy)
                             || is_partly_landed(&error) =>
                     {
+                        replica.confirm().await?;
+                    }
+                    // A version may have expired, and lost its contents, since the plan was made.
+                    Err(error) if error.code == ErrorCode::Invalid && !was_invalid => {
+                        was_invalid = true;
                         replica.confirm().await?;
                     }
                     Err(error) => return Err(error),
