@@ -33,6 +33,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Context;
 pub use config::{Config, FetchLimits};
 use quick_cache::sync::Cache;
+pub use store::is_disk_full;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;

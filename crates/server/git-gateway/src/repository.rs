@@ -129,7 +129,7 @@ impl GitGateway {
             }
             Result::<()>::Ok(())
         };
-        timeout(DERIVE_WAIT, catch_up).await.map_err(|_| {
+        timeout(DERIVE_WAIT, self.store.unless_discarded(catch_up)).await.map_err(|_| {
             Error::unavailable(format!(
                 "the gateway is preparing this repository, and has reached land {} of {head}; \
                  try again, and it will go on from there",

@@ -134,6 +134,8 @@ pub(crate) struct Store {
     /// Held while a list of fetched commits is read and written back.
     fetched_lock: Mutex<()>,
     restart: CancellationToken,
+    /// Unlike `restart`, this is not cancelled when the gateway is merely stopped.
+    discarded: CancellationToken,
     /// The folder that holds the database's generations.
     folder: std::path::PathBuf,
 }
@@ -178,16 +180,24 @@ impl Store {
         }
         let table = TableOptions { name: "rows".into(), has_large_values: true };
         let folder = DiskFolder::new(path.clone(), vec![table]);
-        let mut generation = folder.newest()?;
-        generation += u64::from(path.join(discarded_marker(generation)).exists());
-        let open = || Database::open(&folder, generation);
-        let database = match trunkline_http::wait_for_previous_process("the database", open) {
-            Err(cause) if cause.kind() == ErrorKind::InvalidData => {
-                tracing::warn!(%cause, "the database is damaged; starting with an empty one");
-                Database::open(&folder, generation + 1)?
+        let open = || {
+            let mut generation = folder.newest()?;
+            generation += u64::from(path.join(discarded_marker(generation)).exists());
+            let open = || Database::open(&folder, generation);
+            match trunkline_http::wait_for_previous_process("the database", open) {
+                Err(cause) if cause.kind() == ErrorKind::InvalidData => {
+                    tracing::warn!(%cause, "the database is damaged; starting with an empty one");
+                    Database::open(&folder, generation + 1)
+                }
+                opened => opened,
             }
-            opened => opened?,
         };
+        let database = open().inspect_err(|cause| {
+            // The old database may be what fills the disk, and a new one may be half made.
+            if is_disk_full(cause) {
+                let _ = fs::remove_dir_all(&path);
+            }
+        })?;
         folder.remove_all_but(database.generation())?;
         let options = OptionsBuilder::new()
             // A tree must fit in its shard, and a folder of a million files takes 40 MB.
@@ -197,19 +207,30 @@ impl Store {
             .build()
             .expect("both capacities are given");
         let trees = Cache::with_options(options, TreeWeight, <_>::default(), <_>::default());
-        Ok(Store { database, trees, fetched_lock: Mutex::new(()), restart, folder: path })
+        let (fetched_lock, discarded) = Default::default();
+        Ok(Store { database, trees, fetched_lock, restart, discarded, folder: path })
     }
 
     /// Gives up this database, and restarts the gateway with an empty one.
     pub(crate) fn discard(&self, cause: impl fmt::Display) -> Error {
         if !self.restart.is_cancelled() {
             tracing::error!(%cause, "discarding the database, and starting afresh");
-            // If the marker cannot be made, the old database is opened, and fails again.
-            let _ =
-                fs::create_dir_all(self.folder.join(discarded_marker(self.database.generation())));
+            let marker = self.folder.join(discarded_marker(self.database.generation()));
+            // A disk without room for the marker needs the database's room anyway. If the deletion
+            // fails too, the old database is opened, and fails again.
+            let _ = fs::create_dir_all(marker).or_else(|_| fs::remove_dir_all(&self.folder));
             self.restart.cancel();
         }
-        Error::unavailable("this gateway is starting afresh; try again")
+        self.discarded.cancel();
+        starting_afresh()
+    }
+
+    /// Runs work that waits for derivation, which ends for good when the database is discarded.
+    pub(crate) async fn unless_discarded<T>(
+        &self,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.discarded.run_until_cancelled(work).await.ok_or_else(starting_afresh)?
     }
 
     /// Restarts the gateway if somebody deletes its folder. Open files would hide that for a while.
@@ -404,6 +425,15 @@ impl Store {
     }
 }
 
+fn starting_afresh() -> Error {
+    Error::unavailable("this gateway is starting afresh; try again")
+}
+
+/// Whether a gateway could not make its database for want of room, so that a later try may succeed.
+pub fn is_disk_full(cause: &io::Error) -> bool {
+    matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 /// An entry in a database's folder that says not to open that database again.
 fn discarded_marker(generation: u64) -> String {
     format!("{generation}/discarded")
@@ -430,6 +460,16 @@ mod tests {
         assert!(rows.map(|row| row.unwrap().1.len()).sum::<usize>() < 2 * tree.len());
         drop(store);
         assert_eq!(open(folder.path()).find_tree(GitId([19; 20])).unwrap().unwrap(), tree);
+    }
+
+    #[tokio::test]
+    async fn a_wait_for_derivation_ends_when_the_database_is_discarded() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = open(folder.path());
+        let mut wait = std::pin::pin!(store.unless_discarded::<()>(std::future::pending()));
+        assert!(futures::poll!(&mut wait).is_pending());
+        store.discard("it is a test");
+        assert!(wait.await.is_err_and(|error| error.is_retryable()));
     }
 
     #[test]

@@ -1,18 +1,36 @@
 //! The process of a Git gateway.
 
+use std::time::Duration;
+
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use trunkline_auth::PublicKey;
-use trunkline_git_gateway::{Config, GitGateway};
+use trunkline_git_gateway::{Config, GitGateway, is_disk_full};
 use trunkline_http::Server;
+
+/// The pause before a gateway tries again to make its database on a full disk.
+const FULL_DISK_PAUSE: Duration = Duration::from_secs(1);
 
 /// Runs a Git gateway until `shutdown`.
 pub async fn run_git_gateway(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
+    let mut has_run = false;
     // A gateway that has discarded its database asks to be started afresh.
     while !shutdown.is_cancelled() {
         let stop_or_restart = shutdown.child_token();
         let key = PublicKey::load(&config.public_key_file)?;
         let server = Server::bind(&config.server)?.with_limits(config.admission_limits());
-        let (gateway, mut tasks) = GitGateway::start(&config, key.trunk(), &stop_or_restart)?;
+        let (gateway, mut tasks) = match GitGateway::start(&config, key.trunk(), &stop_or_restart) {
+            // Settings that have worked once are not wrong, and a full disk shows in several ways.
+            Err(error) if has_run || error.downcast_ref().is_some_and(is_disk_full) => {
+                tracing::warn!(cause = format!("{error:#}"), "cannot start; retrying");
+                // With the port closed, clients fail at once and can turn to another gateway.
+                drop(server);
+                shutdown.run_until_cancelled(sleep(FULL_DISK_PAUSE)).await;
+                continue;
+            }
+            started => started?,
+        };
+        has_run = true;
         let served = gateway.clone();
         server.merge(move |auth| served.routes(auth)).serve(gateway, key, stop_or_restart).await;
         tasks.shutdown().await;

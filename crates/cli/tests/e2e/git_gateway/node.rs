@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use super::{expect_refusal, for_git, small_cluster};
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, needs, wait_until};
 
 #[test]
 fn the_clone_command_that_up_prints_works_over_tls() {
@@ -243,4 +243,29 @@ fn a_large_tree_is_sent_in_small_parts() {
     }
     assert!(sizes.iter().sum::<usize>() > 2 << 20, "{sizes:?}");
     assert!(sizes.iter().all(|size| *size < 1 << 20), "{sizes:?}");
+}
+
+#[test]
+fn a_gateway_whose_disk_is_full_waits_for_room_and_goes_on() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = small_cluster();
+    cluster.stop("git-1", Signal::TERM);
+    cluster.shell("mount -t tmpfs -o size=32m,mode=700 gateway cluster/git-1/data").ok();
+    cluster.restart();
+    cluster.clone_app();
+    let pid = cluster.node("git-1").pid.unwrap();
+    let message = cluster.shell("head -c 60000 /dev/urandom | base64 -w 0").ok();
+    wait_until("the gateway has no room for a new database", || {
+        // This also takes the room that a discarded database has left.
+        cluster.shell("cat /dev/zero >> cluster/git-1/data/filler || true").ok();
+        cluster.land(&format!("{} {message}", cluster.head_seq()), &[("app/a", "new")]);
+        let _ = cluster.in_app("git fetch");
+        cluster.read("cluster/git-1/node.log").contains("cannot keep a database")
+    });
+    cluster.shell("rm cluster/git-1/data/filler").ok();
+    wait_until("the gateway serves again", || cluster.in_app("git pull -q").code() == 0);
+    assert_eq!(cluster.read("app/a"), "new");
+    cluster.shell(&format!("kill -0 {pid}")).ok();
 }
