@@ -24,8 +24,12 @@ pub struct Args {
 
 pub fn run(context: &Context, Args { folder, undo }: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
-    let (working_copy, selection) = (current.open()?, select(std::slice::from_ref(&folder))?);
+    let selection = select(std::slice::from_ref(&folder))?;
     let (path, shown) = (&selection.paths()[0], folder.display());
+    // The bypassed folder may be what keeps an interrupted command from being finished.
+    let working_copy = current.open().or_else(|error| {
+        if undo && current.host.bypass(path, false).is_ok() { current.open() } else { Err(error) }
+    })?;
     if working_copy.origin().layout != trunkline_working_copy::Layout::Mount {
         return Err(CommandError::failed(
             "this is a checkout, whose folders are on the disk already",

@@ -214,6 +214,16 @@ impl From<Error> for CommandError {
             }
             Error::RenamedOntoAnother(_) => "back out the rename first, or undo the land by hand",
             Error::WorkingCopyInTheWay(_) => "move or release that working copy, and try again",
+            Error::MountInTheWay(_) => {
+                "unmount it, or run `trunkline bypass --undo` if it is a bypassed folder; nothing was changed"
+            }
+            Error::KeepsChanging(_) => {
+                return CommandError::from(trunkline_protocol::Error::unavailable(message))
+                    .hint("stop that program, and run the command again");
+            }
+            Error::PlanBlocked(_) => {
+                "make room, allow the write, or end the mount there (`trunkline bypass --undo`); the next command then finishes"
+            }
             Error::NotInBase { .. } => "`trunkline pull` brings in newer lands",
             Error::LostGoingBack(..) => "to look at that number, run `trunkline mount DIR --at N`",
             Error::NotSelected(_) => "`trunkline paths` lists them",

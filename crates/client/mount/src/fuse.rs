@@ -266,14 +266,18 @@ impl Filesystem for FuseAdapter {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
-        // The kernel enforces `RENAME_NOREPLACE` itself. No other flag is supported.
-        if !flags.difference(RenameFlags::RENAME_NOREPLACE).is_empty() {
+        // The kernel enforces `RENAME_NOREPLACE` itself. `RENAME_WHITEOUT` is not supported.
+        let is_exchange = flags == RenameFlags::RENAME_EXCHANGE;
+        if !is_exchange && !flags.difference(RenameFlags::RENAME_NOREPLACE).is_empty() {
             return reply.error(Errno::EINVAL);
         }
         let (name, new_name) = (name.to_owned(), new_name.to_owned());
         self.server.serve(
             reply,
-            move |tree, fetched, _| tree.rename(fetched, (folder, &name), (new_folder, &new_name)),
+            move |tree, fetched, _| match is_exchange {
+                true => tree.exchange(fetched, (folder, &name), (new_folder, &new_name)),
+                false => tree.rename(fetched, (folder, &name), (new_folder, &new_name)),
+            },
             reply_done,
         );
     }

@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 use trunkline_model::{ContentId, FileEntry, Mode as FileMode};
@@ -26,6 +27,8 @@ use crate::limits::SYNCS_MAX;
 pub(crate) const PRIVATE_FOLDER: &str = ".trunkline/mount";
 const TEMPORARY_FOLDER: &str = ".trunkline/mount/tmp";
 const STUB_PREFIX: &[u8] = b"\x01tl1:";
+const ESCAPE_PREFIX: &[u8] = b"\x01tl0:";
+const ESCAPE_FILE: &str = "escape";
 /// A stub stores the index of its mode, so this order must not change.
 const STUB_MODES: [FileMode; 4] =
     [FileMode::File, FileMode::Exec, FileMode::Symlink, FileMode::Gitlink];
@@ -186,12 +189,34 @@ impl UpperLayer {
         self.add_despite_permissions(path, || fs::symlinkat(encode_stub(file), self, path))
     }
 
-    /// Makes a real symlink. A target that would be taken for a stub is refused.
+    /// Makes a real symlink. A target that would be taken for a stub is stored behind an escape.
     pub fn make_symlink(&self, path: &Path, target: &[u8]) -> io::Result<()> {
-        if decode_stub(target).is_some() {
-            return Err(Errno::INVAL.into());
+        let escape = decode_stub(target).map(|_| self.escape()).transpose()?;
+        Ok(fs::symlinkat([&escape.unwrap_or_default(), target].concat(), self, path)?)
+    }
+
+    /// The target of a symlink that is not a stub.
+    pub fn read_symlink(&self, path: &Path) -> io::Result<Vec<u8>> {
+        let stored = fs::readlinkat(self, path, Vec::new())?.into_bytes();
+        if !stored.starts_with(ESCAPE_PREFIX) {
+            return Ok(stored);
         }
-        Ok(fs::symlinkat(target, self, path)?)
+        Ok(stored.strip_prefix(&self.escape()?[..]).unwrap_or(&stored).to_vec())
+    }
+
+    /// The escape is random for each mount, so nobody can land a target that needs escaping in turn,
+    /// which might then be too long to store.
+    fn escape(&self) -> io::Result<Vec<u8>> {
+        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+        let _turn = ONE_AT_A_TIME.lock();
+        match std::fs::read(self.private(ESCAPE_FILE)) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                let random = BASE64.encode(rand::random::<[u8; 16]>());
+                let escape = [ESCAPE_PREFIX, random.as_bytes()].concat();
+                self.replace_private(ESCAPE_FILE, &escape).map(|()| escape)
+            }
+            other => other,
+        }
     }
 
     /// The file for which `path` stands, if it is a stub.

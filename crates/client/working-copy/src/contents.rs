@@ -230,28 +230,11 @@ impl<'a> ContentStore<'a> {
         path: &RepoPath,
         file: FileEntry,
     ) -> Result<()> {
-        // A change id is any text, and may be a stranger's, so it must not be able to spell a path.
-        let commit = commit.replace(|it: char| !it.is_ascii_alphanumeric() && it != '-', "_");
         let file = FileEntry { mode: Mode::File, ..file };
         self.prepare(disk)?;
         let staged = self.stage_all(disk, &[file])?;
         disk.sync_staged(&staged, SyncMethod::EachFile)?;
-        let place = |attempt: usize| {
-            let commit =
-                if attempt == 1 { commit.to_owned() } else { format!("{commit}-{attempt}") };
-            displaced_folder(disk, base).join(commit).join(OsStr::from_bytes(path.as_bytes()))
-        };
-        // An earlier copy from the same commit and base may be at this path, or above it.
-        let is_taken = |copy: &PathBuf| {
-            copy.symlink_metadata()
-                .map_or_else(|it| it.kind() == ErrorKind::NotADirectory, |_| true)
-        };
-        let copy =
-            (1..).map(place).find(|it| !is_taken(it)).expect("a folder holds finitely many names");
-        let folder = copy.parent().expect("it has just been joined to one");
-        fs::create_dir_all(folder).and_then(|()| fs::rename(&staged[0], &copy)).at(&copy)?;
-        let top = disk.state_folder();
-        folder.ancestors().take_while(|above| above.starts_with(&top)).try_for_each(sync_path)
+        move_to_displaced(disk, base, commit, path, &staged[0])
     }
 
     /// Removes all local contents. The folder is renamed first, so that a kill cannot leave a chunk
@@ -297,6 +280,34 @@ impl<'a> ContentStore<'a> {
     }
 }
 
+/// Durably moves `source`, which lies under `.trunkline`, to `.trunkline/displaced/BASE/NAME/PATH`.
+pub(crate) fn move_to_displaced(
+    disk: &Disk,
+    base: Seq,
+    name: &str,
+    path: &RepoPath,
+    source: &Path,
+) -> Result<()> {
+    // A change id is any text, and may be a stranger's, so it must not be able to spell a path.
+    let name = name.replace(|it: char| !it.is_ascii_alphanumeric() && it != '-', "_");
+    let place = |attempt: usize| {
+        let name = if attempt == 1 { name.clone() } else { format!("{name}-{attempt}") };
+        displaced_folder(disk, base).join(name).join(OsStr::from_bytes(path.as_bytes()))
+    };
+    // An earlier copy with the same name and base may be at this path, or above it.
+    let is_taken = |copy: &PathBuf| {
+        let mut above = copy.ancestors().skip(1).take(path.elements().count());
+        copy.symlink_metadata().is_ok()
+            || above.any(|it| it.symlink_metadata().is_ok_and(|it| !it.is_dir()))
+    };
+    let copy =
+        (1..).map(place).find(|it| !is_taken(it)).expect("a folder holds finitely many names");
+    let folder = copy.parent().expect("it has just been joined to one");
+    fs::create_dir_all(folder).and_then(|()| fs::rename(source, &copy)).at(&copy)?;
+    let top = disk.state_folder();
+    folder.ancestors().take_while(|above| above.starts_with(&top)).try_for_each(sync_path)
+}
+
 /// Holds the versions that left a commit while the working copy was at `base`, or moving to it.
 pub(crate) fn displaced_folder(disk: &Disk, base: Seq) -> PathBuf {
     disk.state_folder().join(format!("displaced/{base}"))
@@ -306,8 +317,10 @@ pub(crate) fn displaced_folder(disk: &Disk, base: Seq) -> PathBuf {
 pub(crate) const ABORTED: &str = "aborted";
 /// A part of the name of a folder of displaced files, if `drop` made it.
 pub(crate) const DROPPED: &str = "dropped";
+/// The name of a folder of displaced files that a program wrote to just as a plan replaced them.
+pub(crate) const OVERWRITTEN: &str = "overwritten";
 
-/// The folders of displaced files that an abort or a drop has made, and that are not empty.
+/// The folders of displaced files that hold the only copy of some work, and that are not empty.
 pub(crate) fn sole_copy_folders(disk: &Disk) -> Result<Vec<PathBuf>> {
     let list = |folder: &Path| match fs::read_dir(folder) {
         Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
@@ -319,7 +332,7 @@ pub(crate) fn sole_copy_folders(disk: &Disk) -> Result<Vec<PathBuf>> {
     for base in list(&disk.state_folder().join("displaced"))? {
         for folder in list(&base)? {
             let name = folder.file_name().unwrap_or_default().to_string_lossy();
-            let is_sole = name.contains(ABORTED) || name.contains(DROPPED);
+            let is_sole = [ABORTED, DROPPED, OVERWRITTEN].iter().any(|it| name.contains(it));
             if is_sole && !list(&folder)?.is_empty() {
                 folders.push(folder);
             }

@@ -2,7 +2,7 @@
 //!
 //! Every path is opened relative to the root, by a call that refuses symlinks or else one element at a
 //! time. So no symlink, whether the user or the trunk made it, can lead a read or a write out of the
-//! working copy. A new file is written under `.trunkline/tmp` and then renamed into place, so no reader
+//! working copy. A new file is written under `.trunkline` and then renamed into place, so no reader
 //! sees half of a file.
 //!
 //! The root is opened once, and the state is reached through the same descriptor. When a mount dies,
@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use rustix::fs::{self, AtFlags, FileType, OFlags, ResolveFlags, StatxFlags};
+use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, ResolveFlags, StatxFlags};
 use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, Name, RepoPath, identify_content};
 
@@ -247,14 +247,68 @@ impl Disk {
         }
     }
 
-    /// Moves a staged file to `path`, whose folder exists.
-    pub(crate) fn put(&self, staged: &Path, path: &RepoPath) -> Result<()> {
-        let (folder, name) =
-            self.open_parent(path)?.ok_or(Errno::NOENT).at(self.display_path(path))?;
-        match fs::renameat(fs::CWD, staged, &folder.fd, name.as_bytes()) {
-            Err(Errno::XDEV) => folder.copy_in(staged, &name).at(self.display_path(path)),
-            other => other.at(self.display_path(path)),
+    /// Fails unless a file at each of these paths could be made, replaced or removed, as far as the
+    /// permissions of its folder tell.
+    pub(crate) fn check_folders_writable<'a>(
+        &self,
+        paths: impl Iterator<Item = &'a RepoPath>,
+    ) -> Result<()> {
+        for parent in BTreeSet::from_iter(paths.filter_map(RepoPath::parent)) {
+            // A missing folder will be made in the nearest one that exists.
+            let mut upward = std::iter::successors(Some(parent), RepoPath::parent);
+            let nearest = upward.find_map(|it| self.folder(&it).transpose()).transpose()?;
+            let Some(Folder { path, fd, .. }) = nearest else { continue };
+            if let Err(cause @ (Errno::ACCESS | Errno::PERM | Errno::ROFS)) =
+                fs::accessat(&fd, ".", fs::Access::WRITE_OK, AtFlags::EACCESS)
+            {
+                return Err(cause).at(self.display_path(&path));
+            }
         }
+        Ok(())
+    }
+
+    /// Whether something is mounted at `path`, which can then be neither removed nor renamed.
+    pub(crate) fn is_mount_point(&self, path: &RepoPath) -> Result<bool> {
+        let Some((folder, name)) = self.open_parent(path)? else { return Ok(false) };
+        let flags = AtFlags::SYMLINK_NOFOLLOW;
+        let found = fs::statx(&folder.fd, name.as_bytes(), flags, StatxFlags::empty());
+        Ok(found.is_ok_and(|it| it.stx_attributes.contains(fs::StatxAttributes::MOUNT_ROOT)))
+    }
+
+    /// Moves a staged file to `path`, whose folder exists. Gives `false` if something is there.
+    pub(crate) fn put_new(&self, staged: &Path, path: &RepoPath) -> Result<bool> {
+        let Some((folder, name)) = self.open_parent(path)? else { return Ok(false) };
+        let flags = RenameFlags::NOREPLACE;
+        match fs::renameat_with(fs::CWD, staged, &folder.fd, name.as_bytes(), flags) {
+            Err(Errno::EXIST) => Ok(false),
+            Err(cause) if needs_plain_way(cause) => folder.overwrite(staged, &name).map(|()| true),
+            other => other.map(|()| true).at(self.display_path(path)),
+        }
+    }
+
+    /// Swaps the file at `path` with a staged one. Gives `false` if nothing is at `path`.
+    pub(crate) fn swap(&self, staged: &Path, path: &RepoPath) -> Result<bool> {
+        let Some((folder, name)) = self.open_parent(path)? else { return Ok(false) };
+        // With the names in this order, a file watcher hears last that the file has arrived.
+        let flags = RenameFlags::EXCHANGE;
+        match fs::renameat_with(&folder.fd, name.as_bytes(), fs::CWD, staged, flags) {
+            Err(Errno::NOENT) => Ok(false),
+            Err(cause) if needs_plain_way(cause) => folder.overwrite(staged, &name).map(|()| true),
+            other => other.map(|()| true).at(self.display_path(path)),
+        }
+    }
+
+    /// Removes the file at `path` by moving it to `kept`, which lies under `.trunkline`.
+    pub(crate) fn take_away(&self, path: &RepoPath, kept: &Path) -> Result<()> {
+        let Some((folder, name)) = self.open_parent(path)? else { return Ok(()) };
+        match fs::renameat(&folder.fd, name.as_bytes(), fs::CWD, kept) {
+            Err(Errno::NOENT) if folder.stat(&name)?.is_none() => Ok(()),
+            Err(cause) if needs_plain_way(cause) => {
+                fs::unlinkat(&folder.fd, name.as_bytes(), AtFlags::empty())
+            }
+            other => other,
+        }
+        .at(self.display_path(path))
     }
 
     /// Makes one folder, in a folder that exists.
@@ -262,11 +316,6 @@ impl Disk {
         let (folder, name) =
             self.open_parent(path)?.ok_or(Errno::NOENT).at(self.display_path(path))?;
         fs::mkdirat(&folder.fd, name.as_bytes(), 0o777.into()).at(self.display_path(path))
-    }
-
-    pub(crate) fn remove_file(&self, path: &RepoPath) -> Result<()> {
-        let Some((folder, name)) = self.open_parent(path)? else { return Ok(()) };
-        fs::unlinkat(&folder.fd, name.as_bytes(), AtFlags::empty()).at(self.display_path(path))
     }
 
     /// Removes a folder if it is empty, and says whether none is there now.
@@ -453,6 +502,15 @@ impl Folder<'_> {
         fs::openat(&self.fd, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, fs::Mode::empty())
     }
 
+    /// Moves a staged file to `name`, and drops whatever file is there.
+    fn overwrite(&self, staged: &Path, name: &Name) -> Result<()> {
+        let shown = self.disk.display_path(&self.path).join(name.to_string());
+        match fs::renameat(fs::CWD, staged, &self.fd, name.as_bytes()) {
+            Err(Errno::XDEV) => self.copy_in(staged, name).at(shown),
+            other => other.at(shown),
+        }
+    }
+
     /// Moves a staged file into a folder that is on another mount. The file is first copied to the
     /// name `.trunkline`, which never counts as a change, so a killed command leaves nothing that
     /// could land.
@@ -473,6 +531,16 @@ impl Folder<'_> {
         fs::renameat(&self.fd, STATE_FOLDER, &self.fd, name.as_bytes())?;
         std::fs::remove_file(staged)
     }
+}
+
+/// Whether a rename that keeps the old file has failed where one that drops it may work. The file
+/// system may lack the flag, the folder may be on another mount, or an overlay may have no room for a
+/// copy of a file of its lower layer.
+fn needs_plain_way(cause: Errno) -> bool {
+    matches!(
+        cause,
+        Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP | Errno::XDEV | Errno::NOSPC | Errno::DQUOT
+    )
 }
 
 /// How many bytes are waiting in this machine's page cache to be written to any disk.

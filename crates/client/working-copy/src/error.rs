@@ -50,7 +50,7 @@ pub enum Error {
     #[error("there is a Git repository at {}", .0.display())]
     HoldsGitRepository(PathBuf),
     /// Releasing would remove this folder of displaced files, which exist nowhere else.
-    #[error("{} holds work that `pull --abort` or `drop` has set aside", .0.display())]
+    #[error("{} holds work that a command has set aside", .0.display())]
     HoldsSoleCopies(PathBuf),
     /// Releasing would remove new files that no `.gitignore` names.
     #[error("these files have not landed, and only your global ignore file hides them")]
@@ -154,6 +154,15 @@ pub enum Error {
     /// A tracked file would lie inside the working copy at this path, whose files would then land.
     #[error("a tracked file belongs in {}, where there is another working copy", .0.display())]
     WorkingCopyInTheWay(PathBuf),
+    /// A file must be written or removed where something is mounted.
+    #[error("{} must be replaced, but it is a mount point", .0.display())]
+    MountInTheWay(PathBuf),
+    /// A program changed this file under every attempt to replace it.
+    #[error("{0:?} cannot be replaced, because a program keeps writing to it")]
+    KeepsChanging(RepoPath),
+    /// The files that an earlier command began to change cannot be finished.
+    #[error("cannot finish changing the files: {0}")]
+    PlanBlocked(Box<Error>),
     /// A number that the working copy does not hold.
     #[error("{seq} is not among the lands that this working copy holds, which are 1 to {base}")]
     NotInBase {

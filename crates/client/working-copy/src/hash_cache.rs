@@ -140,12 +140,13 @@ pub(crate) struct Rechunker<'a> {
     contents: Option<&'a ContentStore<'a>>,
     our_ids: Option<HashMap<ContentId, ContentId>>,
     has_learned: bool,
+    has_given_up: bool,
 }
 
 impl<'a> Rechunker<'a> {
     pub(crate) fn new(disk: &Disk, contents: Option<&'a ContentStore<'a>>) -> Self {
         let cache_path = disk.state_folder().join("recut");
-        Rechunker { cache_path, contents, our_ids: None, has_learned: false }
+        Rechunker { cache_path, contents, our_ids: None, has_learned: false, has_given_up: false }
     }
 
     /// Gives `found` the id of a `known` file that has the same bytes, if there is one. A known
@@ -158,6 +159,11 @@ impl<'a> Rechunker<'a> {
         }
         let same = known.copied().find(|file| self.our_id(file) == Some(found.content));
         same.map_or(found, |file| FileEntry { content: file.content, ..found })
+    }
+
+    /// Whether a known file could not be read, so that a file may have gone unrecognized.
+    pub(crate) fn has_given_up(&self) -> bool {
+        self.has_given_up
     }
 
     fn our_id(&mut self, file: &FileEntry) -> Option<ContentId> {
@@ -175,7 +181,7 @@ impl<'a> Rechunker<'a> {
         let bytes = LandedReader { contents, file, offset: 0, ahead: Bytes::new() };
         let Ok(ours) = identify_content(bytes, file.mode) else {
             // No more files are tried, because each of them would wait for the trunk too.
-            self.contents = None;
+            (self.contents, self.has_given_up) = (None, true);
             return None;
         };
         ids.insert(file.content, ours.content);

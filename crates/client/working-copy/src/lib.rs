@@ -16,6 +16,7 @@
 //! | `working_copy` | The commands: commit, land, save and take drafts, pull, resolve and release |
 //! | `rebase` | Replays commits on a new base |
 //! | `scan`, `merge`, `renames`, `patch` | Compare the working files with a tree, and files with each other |
+//! | `staging` | The new files of a plan, and the record of which steps were made |
 //! | `ignores`, `hash_cache` | Which files a scan looks at, and which it need not read again |
 //! | `state` | What is stored under `.trunkline`, and its format |
 //! | `contents`, `lock` | File contents that have not landed; the lock that each command holds |
@@ -38,6 +39,7 @@ mod patch;
 mod rebase;
 mod renames;
 mod scan;
+mod staging;
 mod state;
 mod working_copy;
 

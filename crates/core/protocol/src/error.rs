@@ -122,6 +122,9 @@ impl ErrorCode {
     }
 }
 
+/// Part of a message that commands recognize, also in the answers of older node caches.
+const NAMED_BY_TRUNK: &str = "although the trunk names it";
+
 /// A refusal or a failure.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Encode, Decode)]
 #[error("{message}")]
@@ -217,9 +220,14 @@ impl Error {
             return self;
         }
         Error::unavailable(format!(
-            "{self}, although the trunk names it; try again, and if this lasts, have an operator run \
+            "{self}, {NAMED_BY_TRUNK}; try again, and if this lasts, have an operator run \
              `trunkline verify`"
         ))
+    }
+
+    /// Whether this comes from [`Self::of_landed_object`]: the cluster has answered, and lacks the object.
+    pub fn is_missing_object(&self) -> bool {
+        self.code == ErrorCode::Unavailable && self.message.contains(NAMED_BY_TRUNK)
     }
 
     /// The caller builds on a land that `cluster accept-data-loss` gave up.

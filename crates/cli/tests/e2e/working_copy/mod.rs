@@ -14,6 +14,7 @@ mod model;
 mod mount;
 mod neighbours;
 mod nothing_lost;
+mod plans;
 mod power;
 mod programs;
 mod pulling;

@@ -34,6 +34,11 @@ impl MergedTree {
             }
             Backing::BaseFile(file) => (FileType::RegularFile, permissions(file.mode), file.size),
             Backing::Upper(kind) => match self.upper_stat(number)? {
+                // The stored target may be an escaped one.
+                Some(stat) if kind == FileType::Symlink => {
+                    let size = self.upper.read_symlink(&self.inodes.path(number)?)?.len() as u64;
+                    return Ok(FileAttr { size, ..attributes_from_stat(number, &stat) });
+                }
                 Some(stat) => return Ok(attributes_from_stat(number, &stat)),
                 // The inode has been removed. Only a regular file stays open after that.
                 None => (kind, FOLDER_PERMISSIONS, 0),

@@ -148,6 +148,30 @@ impl MergedTree {
         Ok(())
     }
 
+    /// Swaps two files. Both names stay in the upper layer, so neither needs a whiteout. That would not
+    /// hold for a folder, which shows the base's folder of the same name.
+    pub fn exchange(
+        &mut self,
+        fetched: &Fetched,
+        one: (INodeNo, &OsStr),
+        other: (INodeNo, &OsStr),
+    ) -> Attempt<()> {
+        let first = self.child(fetched, one.0, one.1)?.ok_or(Errno::NOENT)?;
+        let second = self.child(fetched, other.0, other.1)?.ok_or(Errno::NOENT)?;
+        if self.is_folder(first)? || self.is_folder(second)? {
+            return Err(Errno::INVAL.into());
+        }
+        self.copy_up_as_stubs(fetched, first)?;
+        self.copy_up_as_stubs(fetched, second)?;
+        let (from, to) =
+            (self.inodes.path(one.0)?.join(one.1), self.inodes.path(other.0)?.join(other.1));
+        fs::renameat_with(&self.upper, from, &self.upper, to, fs::RenameFlags::EXCHANGE)?;
+        self.inodes.unlink(one.0, one.1);
+        self.inodes.unlink(other.0, other.1);
+        self.inodes.link(first, other.0, other.1)?;
+        Ok(self.inodes.link(second, one.0, one.1)?)
+    }
+
     /// `path`, if the base would show there once the upper layer has nothing.
     fn covered_path(&self, fetched: &Fetched, path: &Path) -> Attempt<Option<RepoPath>> {
         Ok(self.in_base(fetched, path)?.and_then(|_| repo_path(path)))

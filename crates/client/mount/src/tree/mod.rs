@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use fuser::{FileAttr, INodeNo};
-use rustix::fs::{self, FileType, Stat};
+use rustix::fs::{FileType, Stat};
 use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, PathEntry, RepoPath, TreeId, TreeNode, TreeSource, View};
 
@@ -259,8 +259,7 @@ impl MergedTree {
                 ReadSource::BaseFile { file, is_read_ahead_due }
             }
             Backing::Upper(FileType::Symlink) => {
-                let target = fs::readlinkat(&self.upper, self.inodes.path(number)?, Vec::new())?;
-                ReadSource::SymlinkTarget(target.into_bytes())
+                ReadSource::SymlinkTarget(self.upper.read_symlink(&self.inodes.path(number)?)?)
             }
             _ => ReadSource::UpperFile(self.file_to_read(number)?),
         })

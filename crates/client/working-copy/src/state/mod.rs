@@ -157,6 +157,9 @@ pub(crate) struct Plan {
     /// Files and folders that return from their second path to their first, after the steps.
     #[n(3)]
     pub(crate) move_back: Vec<Rename>,
+    /// Set if the steps have slots (see `staging`). Older versions saved plans without them.
+    #[n(4)]
+    pub(crate) is_staged: Option<bool>,
 }
 
 /// The move of a mount to the state's base. The mount changes its untouched files itself.
@@ -511,7 +514,7 @@ impl Origin {
 
 impl Plan {
     pub(crate) fn new(steps: Vec<FileEdit>, label: String) -> Self {
-        Plan { steps, mount_move: None, label, move_back: Vec::new() }
+        Plan { steps, mount_move: None, label, move_back: Vec::new(), is_staged: None }
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -21,7 +21,6 @@ use std::path::{Path, PathBuf};
 use trunkline_model::{FileEntry, GIT_FOLDER, RepoPath, Selection, Seq, TrunkId};
 use trunkline_protocol::{Freshness, NewChangeset};
 
-use self::plan::FoundFiles;
 use crate::contents::{ContentStore, displaced_folder, sole_copy_folders};
 use crate::disk::{Disk, STATE_FOLDER, folders_above};
 use crate::error::{Error, Result, display_path};
@@ -33,6 +32,7 @@ use crate::merge::Merger;
 use crate::rebase::short_id;
 use crate::renames;
 use crate::scan::{Differences, compare};
+use crate::staging::Staging;
 use crate::state::{LandStatus, Layout, Origin, State, hide_from_git};
 
 pub use self::conflicts::{ConflictKind, MarkerPolicy};
@@ -169,7 +169,7 @@ impl<'a> WorkingCopy<'a> {
             just_added: Vec::new(),
             just_followed: BTreeMap::new(),
         };
-        working_copy.carry_out_plan(&FoundFiles::new())?;
+        working_copy.resume_plan()?;
         working_copy.recovered = working_copy.recover_from_power_cut()?;
         Ok(working_copy)
     }
@@ -334,6 +334,10 @@ impl<'a> WorkingCopy<'a> {
         Merger { disk: &self.disk, contents: &self.contents }
     }
 
+    fn staging(&self) -> Staging<'_> {
+        Staging { disk: &self.disk, contents: &self.contents }
+    }
+
     /// The tip's files: at least those that are selected.
     fn tip(&self, selection: &Selection) -> Result<FileList> {
         Ok(self.base(selection)?.with(self.state.stack_changes()))
@@ -364,7 +368,9 @@ impl<'a> WorkingCopy<'a> {
     }
 
     /// The folders, at any base, that hold what `pull --abort` or `drop` took out of the files and the
-    /// commits. Unlike a version that met a conflict, that work has gone into nothing that could land.
+    /// commits, or what a program wrote to a file just as it was replaced.
+    ///
+    /// Unlike a version that met a conflict, that work has gone into nothing that could land.
     pub fn sole_copies(&self) -> Result<Vec<PathBuf>> {
         Ok(sole_copy_folders(&self.disk)?.iter().map(|it| display_path(it)).collect())
     }

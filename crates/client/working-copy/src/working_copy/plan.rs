@@ -1,15 +1,18 @@
 //! Changing the working files in a way that can be killed and resumed.
 //!
-//! A [`Plan`] is saved before any file is written. Each of its steps says what a file is expected to
-//! hold and what it should hold. A step that finds the wanted file is done. A step that finds neither
-//! has met an edit by the user. It merges that edit, and is saved again as a step from what it found to
-//! the result of the merge. So running a plan twice does no harm, and loses no edit made in between.
+//! A [`Plan`] is saved before any working file is changed, but after its new files have been written
+//! under `.trunkline`, so that most failures change nothing. Each of its steps says what a file is
+//! expected to hold and what it should hold. A step that finds the wanted file is done. A step that
+//! finds neither has met an edit by the user. It merges that edit, and is saved again as a step from
+//! what it found to the result of the merge. A step that has been made is never made again (see
+//! `staging`). So a plan can be resumed at any point, and loses no edit made in between.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use trunkline_model::{FileChange, FileEntry, Mode, RepoPath, Selection};
 
 use super::WorkingCopy;
+use crate::contents::{OVERWRITTEN, displaced_folder, move_to_displaced};
 use crate::disk::{DiskEntry, Stat, SyncMethod, folders_above};
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
@@ -18,6 +21,7 @@ use crate::limits::FILE_ATTEMPTS_MAX;
 use crate::merge::{Merged, Versions};
 use crate::parallel;
 use crate::rebase::{aside_name, moved_with};
+use crate::staging::{Slot, new_file};
 use crate::state::{MountMove, OpenWhile, Plan};
 
 /// What is at a path on disk, and what the file there holds.
@@ -31,13 +35,21 @@ struct PendingStep {
     seen: Option<DiskEntry>,
 }
 
+/// How far a plan has come.
+#[derive(Default)]
+struct Progress {
+    /// The paths of the steps that have been made. What is there now is the user's.
+    made: HashSet<RepoPath>,
+    /// The paths at which the user may have seen the new version already. If a merge changes the
+    /// file at such a path, it may bring back what the user has removed, so it counts as a conflict.
+    uncertain: HashSet<RepoPath>,
+}
+
 impl WorkingCopy<'_> {
-    pub(super) fn apply(&mut self, plan: Plan) -> Result<()> {
-        let due = plan.steps.iter().filter(|step| step.old != step.new);
-        self.contents.prefetch(due.filter_map(|step| step.new))?;
-        let changing = plan.steps.iter().filter(|it| it.old != it.new).map(|it| &it.path);
+    pub(super) fn apply(&mut self, mut plan: Plan) -> Result<()> {
+        let changing = due_steps(&plan).into_iter().map(|step| &step.path);
         self.note_files_at_risk_of_losing_their_rule(&self.state.origin.clone(), changing)?;
-        self.prepare_plan(&plan)?;
+        self.prepare_plan(&mut plan)?;
         self.state.plan = Some(plan);
         self.save()?;
         self.carry_out_plan(&FoundFiles::new())?;
@@ -45,12 +57,51 @@ impl WorkingCopy<'_> {
     }
 
     /// Does what must come before a plan is saved. A failure here has changed nothing.
-    pub(super) fn prepare_plan(&self, plan: &Plan) -> Result<()> {
-        let due = plan.steps.iter().filter(|step| step.old != step.new).map(|step| &step.path);
+    pub(super) fn prepare_plan(&self, plan: &mut Plan) -> Result<()> {
+        let due = due_steps(plan);
+        let paths = || due.iter().map(|step| &step.path);
         let conflicts = self.state.conflicts.iter().filter(|it| it.commit.is_some());
-        self.refuse_inside_other_working_copies(due.clone().chain(conflicts.map(|it| &it.path)))?;
+        self.refuse_inside_other_working_copies(paths().chain(conflicts.map(|it| &it.path)))?;
+        self.refuse_mount_points(&due, plan.mount_move.as_ref())?;
+        self.disk.check_folders_writable(paths())?;
+        if let Some(mount_move) = &plan.mount_move {
+            self.pin_steps(&plan.steps, &mount_move.changes)?;
+        }
+        if due.is_empty() {
+            return Ok(());
+        }
         // After a power cut, the plan would merge a torn file as if it were an edit.
-        if due.count() > 0 { self.sync_checkout() } else { Ok(()) }
+        self.sync_checkout()?;
+        let (staged, ()) =
+            parallel::join(|| self.stage_anew(&due), || self.disk.copy_up_folders_of(paths()));
+        staged.map(|()| plan.is_staged = Some(true))
+    }
+
+    /// Gives slots to the steps of a plan that has none.
+    fn stage_anew(&self, steps: &[&FileEdit]) -> Result<()> {
+        self.contents.prefetch(steps.iter().filter_map(|step| new_file(step)))?;
+        self.staging().clear()?;
+        self.staging().fill(steps).inspect_err(|_| drop(self.staging().clear()))
+    }
+
+    /// Fails if a step would have to remove or rename a mount point.
+    fn refuse_mount_points(&self, due: &[&FileEdit], mount_move: Option<&MountMove>) -> Result<()> {
+        // A mount ends a bypass by itself where its new base has a file.
+        let changes = mount_move.iter().flat_map(|it| &it.changes).filter(|it| it.file.is_some());
+        let cleared = BTreeSet::from_iter(changes.map(|change| &change.path));
+        let check = |step: &&FileEdit| {
+            // The folder of a submodule link stays if it cannot be removed.
+            let is_file = |file: &FileEntry| file.mode != Mode::Gitlink;
+            let needs_room = [step.old, step.new].iter().flatten().any(is_file);
+            match needs_room
+                && !cleared.contains(&step.path)
+                && self.disk.is_mount_point(&step.path)?
+            {
+                true => Err(Error::MountInTheWay(self.disk.display_path(&step.path))),
+                false => Ok(()),
+            }
+        };
+        parallel::map(due, 64, check).map(drop)
     }
 
     /// Fails if one of these paths lies inside another working copy. A scan enters every folder that
@@ -68,7 +119,7 @@ impl WorkingCopy<'_> {
 
     /// Makes a mount keep what it shows at the steps' paths when its base moves by `changes`, so that
     /// each step then finds what it would find in a checkout. Call this before the move is saved.
-    pub(super) fn pin_steps(&self, steps: &[FileEdit], changes: &[FileChange]) -> Result<()> {
+    fn pin_steps(&self, steps: &[FileEdit], changes: &[FileChange]) -> Result<()> {
         let changed = BTreeSet::from_iter(changes.iter().map(|change| &change.path));
         let mut pinned = BTreeSet::new();
         for step in steps.iter().filter(|step| changed.contains(&step.path)) {
@@ -85,38 +136,130 @@ impl WorkingCopy<'_> {
         if pinned.is_empty() { Ok(()) } else { self.host.pin_in_mount(Vec::from_iter(pinned)) }
     }
 
+    /// Carries out the plan that this command has just saved.
     pub(super) fn carry_out_plan(&mut self, known: &FoundFiles) -> Result<()> {
-        let Some(mut plan) = self.state.plan.clone() else { return Ok(()) };
-        if let Some(mount_move) = plan.mount_move.take() {
-            plan.steps = self.move_mount(mount_move, plan.steps)?;
-        }
-        plan.steps.retain(|step| step.old != step.new);
-        for _ in 0..FILE_ATTEMPTS_MAX {
-            let due = self.decide(&mut plan, known)?;
-            if self.write(&due, &plan.steps)? {
-                for (path, aside) in plan.move_back.iter().rev() {
-                    self.disk.move_back(aside, path)?;
-                }
-                self.state.plan = None;
-                self.state.forget_finished_pull();
-                if self.state.conflicts.is_empty() {
-                    self.prune_force_tracked(&[]);
-                }
-                return self.save();
-            }
-        }
-        Err(Error::Busy)
+        let Some(plan) = self.state.plan.clone() else { return Ok(()) };
+        self.finish_plan(plan, Progress::default(), known).map_err(blocked)
     }
 
-    /// Moves the mount, and gives `steps` with those that late edits have made necessary.
+    /// Finishes the plan of an earlier command, if there is one.
+    pub(super) fn resume_plan(&mut self) -> Result<()> {
+        let Some(mut plan) = self.state.plan.clone() else { return Ok(()) };
+        let progress = self.recover_progress(&mut plan).map_err(blocked)?;
+        self.finish_plan(plan, progress, &FoundFiles::new()).map_err(blocked)
+    }
+
+    fn recover_progress(&mut self, plan: &mut Plan) -> Result<Progress> {
+        let (mut progress, due) = (Progress::default(), due_steps(plan));
+        if plan.is_staged.is_some() && self.staging().is_intact()? && !self.is_untrusted() {
+            let due = Vec::from_iter(due.into_iter().cloned());
+            let slots = due.iter().zip(self.staging().read(&due)?);
+            let made = slots.filter(|(step, slot)| slot.shows_made(step));
+            progress.made.extend(made.map(|(step, _)| step.path.clone()));
+        } else if !due.is_empty() {
+            progress.uncertain.extend(due.iter().map(|step| step.path.clone()));
+            self.stage_anew(&due)?;
+            plan.is_staged = Some(true);
+            self.save_plan(plan)?;
+        }
+        if let Some(MountMove { changes, .. }) = &plan.mount_move {
+            // The mount may have moved already, and the user may have edited its new files.
+            let touched = self.touched_in_mount()?;
+            let edited = changes.iter().filter(|it| touched.overlaps(&it.path));
+            let late = Vec::from_iter(edited.filter(|it| !has_step(&plan.steps, &it.path)));
+            let shown = self.base(&late.iter().map(|change| change.path.clone()).collect())?;
+            let moved = late.into_iter().filter(|change| shown.get(&change.path) == change.file);
+            progress.uncertain.extend(moved.map(|change| change.path.clone()));
+        }
+        Ok(progress)
+    }
+
+    fn finish_plan(
+        &mut self,
+        mut plan: Plan,
+        mut progress: Progress,
+        known: &FoundFiles,
+    ) -> Result<()> {
+        if let Some(mount_move) = plan.mount_move.take() {
+            let late = self.move_mount(mount_move, &plan.steps)?;
+            if !late.is_empty() {
+                match plan.is_staged.replace(true) {
+                    Some(_) => self.staging().fill(&Vec::from_iter(&late))?,
+                    None => self.stage_anew(&Vec::from_iter(&late))?,
+                }
+                plan.steps.extend(late);
+                plan.steps.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+            }
+            // From now on, an edit in the mount is an edit of the new base.
+            if plan.is_staged.is_some() {
+                self.save_plan(&plan)?;
+            }
+        }
+        plan.steps.retain(|step| step.old != step.new);
+        for attempt in 1.. {
+            let due = self.decide(&mut plan, &mut progress, known)?;
+            match self.write(&due, &plan.steps, &mut progress)? {
+                None => break,
+                Some(path) if attempt == FILE_ATTEMPTS_MAX => {
+                    return Err(Error::KeepsChanging(path));
+                }
+                Some(_) => {}
+            }
+        }
+        self.keep_overwritten_edits(&plan.steps)?;
+        for (path, aside) in plan.move_back.iter().rev() {
+            self.disk.move_back(aside, path)?;
+        }
+        self.state.plan = None;
+        self.state.forget_finished_pull();
+        if self.state.conflicts.is_empty() {
+            self.prune_force_tracked(&[]);
+        }
+        self.save()?;
+        // What is left only takes up space.
+        let _ = self.staging().clear();
+        Ok(())
+    }
+
+    fn save_plan(&mut self, plan: &Plan) -> Result<()> {
+        self.state.plan = Some(plan.clone());
+        self.save()
+    }
+
+    /// Looks at the replaced files once more, and removes them. A file that a program has written to
+    /// since its step read it goes to the `displaced` folder instead, and becomes a conflict.
+    fn keep_overwritten_edits(&mut self, steps: &[FileEdit]) -> Result<()> {
+        let slots = Vec::from_iter(steps.iter().zip(self.staging().read(steps)?));
+        let holding = |wanted| slots.iter().filter(move |it| it.1 == wanted).map(|it| it.0);
+        // This comes first, because in an overlay these files may have filled the disk. The slot of a
+        // link stays, since no working file shows that its step was made.
+        let spent = holding(Slot::Old).filter(|step| new_file(step) == step.new);
+        self.staging().empty(&Vec::from_iter(spent))?;
+        for step in holding(Slot::Changed) {
+            if self.state.conflict_at(&step.path).is_none() {
+                let file = self.disk.file(&step.path)?;
+                let file = file.map(|file| {
+                    Rechunker::new(&self.disk, Some(&self.contents)).recognize(file, &[step.new])
+                });
+                self.state.note_conflict(&step.path, OpenWhile::Unchanged(file), file);
+                self.save()?;
+            }
+            let (base, slot) = (self.state.origin.base, self.staging().slot(step));
+            move_to_displaced(&self.disk, base, OVERWRITTEN, &step.path, &slot)?;
+            self.just_displaced = Some(displaced_folder(&self.disk, base));
+        }
+        Ok(())
+    }
+
+    /// Moves the mount, and gives the further steps that late edits have made necessary.
     fn move_mount(
         &self,
         MountMove { from, mut changes }: MountMove,
-        mut steps: Vec<FileEdit>,
+        steps: &[FileEdit],
     ) -> Result<Vec<FileEdit>> {
         self.host.move_mount(self.state.origin.base, self.state.origin.base_id, changes.clone())?;
         let touched = self.touched_in_mount()?;
-        changes.retain(|change| steps.binary_search_by(|it| it.path.cmp(&change.path)).is_err());
+        changes.retain(|change| !has_step(steps, &change.path));
         // The trunk may have deleted the last file of a folder in which we had deleted the others.
         let deleted = changes.iter().filter(|it| it.file.is_none()).map(|it| &it.path);
         for folder in folders_above(deleted).iter().rev().filter(|it| touched.overlaps(it)) {
@@ -124,14 +267,12 @@ impl WorkingCopy<'_> {
         }
         // A file that was edited just before the move has no step yet, and still needs the trunk's
         // change.
-        let late: Vec<_> =
-            changes.extract_if(.., |change| touched.overlaps(&change.path)).collect();
-        if !late.is_empty() {
-            let paths = late.iter().map(|change| change.path.clone()).collect();
-            steps.extend(FileList::of_manifest(from.fetch_base(self.host, &paths)?).edits_by(late));
+        changes.retain(|change| touched.overlaps(&change.path));
+        if changes.is_empty() {
+            return Ok(Vec::new());
         }
-        steps.sort_unstable_by(|left, right| left.path.cmp(&right.path));
-        Ok(steps)
+        let paths = changes.iter().map(|change| change.path.clone()).collect();
+        Ok(FileList::of_manifest(from.fetch_base(self.host, &paths)?).edits_by(changes))
     }
 
     pub(super) fn touched_in_mount(&self) -> Result<Selection> {
@@ -140,18 +281,32 @@ impl WorkingCopy<'_> {
 
     /// Reads the working files, merges any edits that the user has made to them, and gives the
     /// steps that have yet to be made.
-    fn decide(&mut self, plan: &mut Plan, known: &FoundFiles) -> Result<Vec<PendingStep>> {
+    fn decide(
+        &mut self,
+        plan: &mut Plan,
+        progress: &mut Progress,
+        known: &FoundFiles,
+    ) -> Result<Vec<PendingStep>> {
         let Plan { steps, label, .. } = plan;
         if steps.is_empty() {
             return Ok(Vec::new());
         }
         self.contents.prepare(&self.disk)?;
         let written = FileList::of_manifest(steps.iter().map(FileEdit::outcome).collect());
-        let found = self.find_all(steps, known)?;
-        let (mut due, mut replanned) = (Vec::new(), false);
-        for (step, (seen, mut ours)) in steps.iter_mut().zip(found) {
-            if ours != step.old && ours != step.new {
-                replanned = true;
+        let (made, open): (Vec<_>, Vec<_>) =
+            steps.iter_mut().partition(|step| progress.made.contains(&step.path));
+        let (mut due, mut replanned, mut needless) = (Vec::new(), Vec::new(), Vec::new());
+        // The file that was in a link's way has gone, but the link's folder may still be missing.
+        for step in made.iter().filter(|it| it.new.is_some_and(|new| new.mode == Mode::Gitlink)) {
+            if self.disk.stat(&step.path)?.is_none() {
+                due.push(PendingStep { step: (*step).clone(), seen: None });
+            }
+        }
+        let found = self.find_all(&Vec::from_iter(open.iter().map(|it| (*it).clone())), known)?;
+        for (step, (seen, mut ours)) in open.into_iter().zip(found) {
+            if ours == step.new {
+                needless.push(step.clone());
+            } else if ours != step.old {
                 if ours.is_some() && step.old.is_some() && step.new.is_none() {
                     self.state.force_tracked.insert(step.path.clone());
                 }
@@ -165,20 +320,30 @@ impl WorkingCopy<'_> {
                     ours = self.store_working_file(&step.path, ours)?;
                     self.merge_or_note_conflict(step, ours, label)?
                 };
+                if new != ours
+                    && progress.uncertain.contains(&step.path)
+                    && self.state.conflict_at(&step.path).is_none()
+                {
+                    self.state.note_conflict(&step.path, OpenWhile::Unchanged(new), new);
+                }
                 (step.old, step.new) = (ours, new);
+                replanned.push(step.clone());
             }
             if let Some(conflict) = self.state.conflict_at(&step.path)
                 && matches!(conflict.open_while, OpenWhile::Unchanged(_))
             {
                 conflict.open_while = OpenWhile::Unchanged(step.new);
             }
-            if ours != step.new {
+            if ours == step.new {
+                progress.made.insert(step.path.clone());
+            } else {
                 due.push(PendingStep { step: step.clone(), seen });
             }
         }
-        if replanned {
-            self.state.plan = Some(plan.clone());
-            self.save()?;
+        self.staging().empty(&Vec::from_iter(&needless))?;
+        if !replanned.is_empty() {
+            self.staging().fill(&Vec::from_iter(replanned.iter().filter(|it| it.old != it.new)))?;
+            self.save_plan(plan)?;
         }
         Ok(due)
     }
@@ -206,7 +371,7 @@ impl WorkingCopy<'_> {
     }
 
     /// Stores the content of the working file, which held `found` a moment ago.
-    pub(super) fn store_working_file(
+    fn store_working_file(
         &self,
         path: &RepoPath,
         found: Option<FileEntry>,
@@ -216,7 +381,7 @@ impl WorkingCopy<'_> {
     }
 
     /// Merges the step into `ours`, whose content is stored, and gives what the file should hold.
-    pub(super) fn merge_or_note_conflict(
+    fn merge_or_note_conflict(
         &mut self,
         step: &FileEdit,
         ours: Option<FileEntry>,
@@ -224,7 +389,12 @@ impl WorkingCopy<'_> {
     ) -> Result<Option<FileEntry>> {
         let versions = Versions { ancestor: step.old, ours, theirs: step.new };
         let labels = || ["working file".to_owned(), label.to_owned()];
-        let (file, open_while) = match self.merger().merge(versions, labels)? {
+        let merged = match self.merger().merge(versions, labels) {
+            // A step that discards an edit starts from a content that was never stored.
+            Err(Error::Trunk(cause)) if cause.is_missing_object() => Merged::Impossible,
+            other => other?,
+        };
+        let (file, open_while) = match merged {
             Merged::Clean(file) => return Ok(file),
             Merged::Markers(file) => (Some(file), OpenWhile::HasMarkers),
             Merged::Impossible => (ours, OpenWhile::Unchanged(ours)),
@@ -233,22 +403,28 @@ impl WorkingCopy<'_> {
         Ok(file)
     }
 
-    /// Makes the `due` steps, and says whether all were made. A file that has changed since it was
-    /// read is left alone.
-    fn write(&mut self, due: &[PendingStep], all: &[FileEdit]) -> Result<bool> {
-        let mut all_done = true;
-        for PendingStep { step, seen } in
-            due.iter().filter(|due| due.step.new.is_none_or(|new| new.mode == Mode::Gitlink))
-        {
+    /// Makes the `due` steps. A file that has changed since it was read is left alone, and the path
+    /// of one such file is returned.
+    fn write(
+        &mut self,
+        due: &[PendingStep],
+        all: &[FileEdit],
+        progress: &mut Progress,
+    ) -> Result<Option<RepoPath>> {
+        let mut changed = None;
+        for PendingStep { step, seen } in due.iter().filter(|due| new_file(&due.step).is_none()) {
             match seen {
-                _ if !self.is_as_seen(step, *seen)? => all_done = false,
+                _ if !self.is_as_seen(step, *seen)? => changed = Some(step.path.clone()),
                 Some(DiskEntry::Folder) => drop(self.disk.remove_empty_folder(&step.path)?),
-                Some(_) => self.disk.remove_file(&step.path)?,
+                Some(_) => {
+                    self.disk.take_away(&step.path, &self.staging().slot(step))?;
+                    progress.made.insert(step.path.clone());
+                }
                 None => {}
             }
         }
-        if !all_done {
-            return Ok(false);
+        if changed.is_some() {
+            return Ok(changed);
         }
         // A folder that is about to get a new file is not removed, because a shell may be in it.
         let refilled = folders_above(all.iter().filter(|it| it.new.is_some()).map(|it| &it.path));
@@ -281,22 +457,25 @@ impl WorkingCopy<'_> {
             if seen.is_some() && !is_file {
                 self.move_aside(&step.path, &planned)?;
             }
-            files.push((step, file, seen.filter(|_| is_file)));
+            files.push((step, seen.filter(|_| is_file)));
         }
-        let sync_method = self.disk.sync_method_for(all.len());
-        let entries = Vec::from_iter(files.iter().map(|(_, file, _)| *file));
-        let staged = self.contents.stage_all(&self.disk, &entries)?;
-        let (synced, ()) = parallel::join(
-            || self.disk.sync_staged(&staged, sync_method),
-            || self.disk.copy_up_folders_of(files.iter().map(|(step, ..)| &step.path)),
-        );
-        synced?;
-        let files = Vec::from_iter(files.into_iter().zip(staged));
-        let done = parallel::map(&files, 16, |((step, _, seen), staged)| {
-            self.is_as_seen(step, *seen)?.then(|| self.disk.put(staged, &step.path)).transpose()
+        let done = parallel::map(&files, 16, |(step, seen)| {
+            let (slot, path) = (self.staging().slot(step), &step.path);
+            match seen {
+                _ if !self.is_as_seen(step, *seen)? => Ok(false),
+                Some(_) => self.disk.swap(&slot, path),
+                None => self.disk.put_new(&slot, path),
+            }
         })?;
-        self.sync_folders_of(all, sync_method)?;
-        Ok(done.iter().all(Option::is_some))
+        self.sync_folders_of(all, self.disk.sync_method_for(all.len()))?;
+        for ((step, _), is_done) in files.into_iter().zip(done) {
+            if is_done {
+                progress.made.insert(step.path.clone());
+            } else {
+                changed = Some(step.path.clone());
+            }
+        }
+        Ok(changed)
     }
 
     /// Whether the step's path is as it was `seen`. A mount gives a file a new inode number when
@@ -356,4 +535,17 @@ impl WorkingCopy<'_> {
         }
         self.disk.sync_folders_above(steps.iter().map(|step| &step.path))
     }
+}
+
+fn due_steps(plan: &Plan) -> Vec<&FileEdit> {
+    plan.steps.iter().filter(|step| step.old != step.new).collect()
+}
+
+fn has_step(steps: &[FileEdit], path: &RepoPath) -> bool {
+    steps.binary_search_by(|step| step.path.cmp(path)).is_ok()
+}
+
+/// Every command fails in the same way until a saved plan is finished, so the error must say that.
+fn blocked(error: Error) -> Error {
+    if matches!(error, Error::Io { .. }) { Error::PlanBlocked(Box::new(error)) } else { error }
 }

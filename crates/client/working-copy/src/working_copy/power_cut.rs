@@ -109,6 +109,12 @@ impl WorkingCopy<'_> {
         self.remove_mark().map(|()| recovered)
     }
 
+    /// Whether even synced writes may have been lost, and the files have yet to be examined.
+    pub(super) fn is_untrusted(&self) -> bool {
+        fs::read_link(self.disk.state_folder().join(MARK))
+            .is_ok_and(|it| it == Path::new(UNTRUSTED))
+    }
+
     /// Repairs for the files that differ although the overlay's upper folder does not have them. An
     /// ordinary scan would never look at those files.
     fn lost_steps(&self, seen: &[FileEdit]) -> Result<Vec<FileEdit>> {

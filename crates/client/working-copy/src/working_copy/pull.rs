@@ -446,14 +446,13 @@ impl WorkingCopy<'_> {
         mut plan: Plan,
         found: &FoundFiles,
     ) -> Result<()> {
-        self.prepare_plan(&plan)?;
         let mut listed = changes;
         if from.layout == Layout::Mount {
-            self.pin_steps(&plan.steps, &listed)?;
             plan.mount_move = Some(MountMove { from, changes: std::mem::take(&mut listed) });
         } else {
             plan.steps.retain(|step| step.old != step.new);
         }
+        self.prepare_plan(&mut plan)?;
         self.state.plan = Some(plan).filter(|plan| !plan.is_empty());
         self.state.forget_finished_pull();
         self.state.save_changing_base(&self.disk.state_folder(), listed)?;

@@ -1,0 +1,226 @@
+//! Plans of file changes that meet a writer, an obstacle, or an edit after they were killed.
+
+use serde_json::json;
+
+use super::interrupted::{CALLS, killer};
+use super::{Kind, elsewhere, printed};
+use crate::harness::{Cluster, needs};
+
+/// Runs `script` with `$killer` set to kill at each point in turn, until the script prints nothing.
+/// Gives what it printed before.
+fn at_every_kill(cluster: &Cluster, script: &str) -> Vec<String> {
+    let round =
+        |call, count| printed(cluster, &format!("killer='{}'\n{script}", killer(call, count)));
+    let rounds = |call| (1..).map(move |count| round(call, count)).take_while(|it| !it.is_empty());
+    let mut outcomes = Vec::from_iter(CALLS.into_iter().flat_map(rounds));
+    outcomes.sort_unstable();
+    outcomes.dedup();
+    outcomes
+}
+
+fn an_edit_after_a_killed_pull_is_kept(kind: Kind) {
+    let cluster = kind.in_new_cluster("seq 9 | tee a b > c");
+    elsewhere(&cluster, "sed -i s/1/theirs/ a b c");
+    // The user removes the trunk's line if it is there. The pull has a step for `a` in a mount too.
+    let script = "quietly pull --to 1; echo 10 >> a
+        if ($killer trunkline pull) > /dev/null 2>&1; then quietly revert --all; exit; fi
+        head -n1 a; sed -i 's/theirs/1/; s/5/five/' a
+        quietly pull; xargs < a; quietly revert --all";
+    let expected = ["1\ntheirs 2 3 4 five 6 7 8 9 10\n", "theirs\n1 2 3 4 five 6 7 8 9 10\n"];
+    assert_eq!(at_every_kill(&cluster, script), expected);
+}
+
+#[test]
+fn an_edit_after_a_killed_pull_is_kept_in_a_checkout() {
+    if needs::programs(&["strace"]) {
+        an_edit_after_a_killed_pull_is_kept(Kind::Plain);
+    }
+}
+
+#[test]
+fn an_edit_after_a_killed_pull_is_kept_in_a_mount() {
+    if needs::programs(&["strace"]) && needs::fuse() {
+        an_edit_after_a_killed_pull_is_kept(Kind::Mount);
+    }
+}
+
+/// The mount changes this file itself, so no step records that it was changed.
+#[test]
+fn an_edit_just_after_a_mount_has_moved_is_kept_or_becomes_a_conflict() {
+    if !needs::programs(&["strace"]) || !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("seq 9 > a");
+    elsewhere(&cluster, "sed -i s/1/theirs/ a");
+    let script = "cd ..; quietly release --force work; quietly mount work --at 1; cd work
+        if ($killer trunkline pull) > /dev/null 2>&1; then exit; fi
+        head -n1 a; sed -i 's/theirs/1/; s/5/five/' a
+        code pull; head -n1 a";
+    let expected = ["1\n0\ntheirs\n", "theirs\n0\n1\n", "theirs\n3\ntheirs\n"];
+    assert_eq!(at_every_kill(&cluster, script), expected);
+}
+
+#[test]
+fn a_killed_pull_is_finished_although_its_staged_files_were_deleted() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo old > a");
+    elsewhere(&cluster, "echo new > a");
+    let script = format!(
+        "({} trunkline pull) 2> /dev/null || cat a
+        rm .trunkline/staged/*; trunkline status; cat a",
+        killer("renameat2", 1)
+    );
+    assert_eq!(printed(&cluster, &script), "old\nBased on trunk 2.\nNothing to commit.\nnew\n");
+}
+
+#[test]
+fn a_pull_beside_a_steady_writer_is_finished_once_the_writer_stops() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("seq 9 > log");
+    elsewhere(&cluster, "sed -i s/1/theirs/ log");
+    // The pull stops whenever it has looked at a file, until the next line is written.
+    let script = "strace -f -qq -o /dev/null -e trace=statx -e inject=statx:signal=STOP \\
+            sh -c 'echo $$ > ../pid; exec trunkline pull' > /dev/null 2>&1 &
+        for ((line = 10; ; line++)); do
+            echo $line >> log; kill -0 $! 2> /dev/null || break
+            kill -CONT $(cat ../pid) 2> /dev/null || true; sleep 0.01
+        done 2> /dev/null
+        wait $! || echo $?
+        quietly pull; diff log <(echo theirs; seq 2 $line)";
+    assert_eq!(printed(&cluster, script), "75\n");
+}
+
+#[test]
+fn an_edit_after_a_killed_revert_is_kept_and_blocks_nothing() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo old > a");
+    let script = "echo first >> a
+        if ($killer trunkline revert a) > /dev/null 2>&1; then exit; fi
+        echo second >> a; quietly status; tail -n1 a; quietly revert a; cat a";
+    assert_eq!(at_every_kill(&cluster, script), ["second\nold\n"]);
+}
+
+/// `stopped_at CALL COUNT COMMANDS` pulls, and runs the commands while the pull is stopped just after
+/// that call. It fails if the pull makes no such call.
+const STOPPED_AT: &str = r#"
+stopped_at() {
+    : > ../trace
+    strace -f -qq -o ../trace -e trace=$1 -e inject=$1:signal=STOP:when=$2 \
+        sh -c 'echo $$ > ../pid; exec trunkline pull' > ../pulled 2>&1 &
+    local tracer=$! found=false
+    while kill -0 $tracer 2> /dev/null; do
+        if ! $found && grep -q 'stopped by SIGSTOP' ../trace; then found=true; eval "$3"; fi
+        if $found; then kill -CONT $(cat ../pid) 2> /dev/null || true; fi
+        sleep 0.01
+    done
+    $found
+}
+"#;
+
+/// The pull looks at a file with `statx`, so a write after each such call meets every gap between a
+/// look and the next act.
+fn a_write_at_any_moment_of_a_pull_is_kept(kind: Kind) {
+    let cluster = kind.in_new_cluster("seq 9 | tee replaced > deleted");
+    elsewhere(&cluster, "sed -i s/1/theirs/ replaced; rm deleted; echo theirs > added");
+    let script = format!(
+        r#"{STOPPED_AT}
+        for ((count = 1; ; count++)); do
+            quietly pull --to 1; touch replaced deleted
+            stopped_at statx $count 'for f in replaced deleted added; do echo mine $count $f >> $f; done' || break
+            quietly status
+            for f in replaced deleted added; do
+                grep -rqx "mine $count $f" --exclude-dir=objects . || echo lost $count $f
+            done
+            quietly revert --all; quietly pull
+        done
+        [ $count -gt 9 ]"#
+    );
+    assert_eq!(printed(&cluster, &script), "");
+}
+
+#[test]
+fn a_write_at_any_moment_of_a_pull_is_kept_in_a_checkout() {
+    if needs::programs(&["strace"]) {
+        a_write_at_any_moment_of_a_pull_is_kept(Kind::Plain);
+    }
+}
+
+#[test]
+fn a_write_at_any_moment_of_a_pull_is_kept_in_a_mount() {
+    if needs::programs(&["strace"]) && needs::fuse() {
+        a_write_at_any_moment_of_a_pull_is_kept(Kind::Mount);
+    }
+}
+
+#[test]
+fn a_pull_that_does_not_fit_changes_nothing() {
+    if !needs::root() || !needs::programs(&["unshare"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo old > a");
+    elsewhere(&cluster, "for n in 1 2 3; do head -c 1M /dev/urandom > large-$n; done");
+    let script = "mkdir disk; mount -t tmpfs -o size=2m small disk
+        trunkline checkout disk/work --at 1 --method plain > /dev/null; cd disk/work
+        echo mine > a; trunkline commit -m Mine > /dev/null
+        trunkline pull 2>&1 | grep -c 'No space'; du -sm . | cut -f1; ls
+        trunkline status | head -n1; trunkline land 2> /dev/null
+        mount -o remount,size=8m ..; trunkline pull > /dev/null 2>&1; trunkline status";
+    let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-c", script]));
+    assert_eq!(
+        shown.ok(),
+        "1\n1\na\nBased on trunk 1.\nLanded as 3.\nBased on trunk 3.\nNothing to commit.\n"
+    );
+}
+
+#[test]
+fn a_plan_that_meets_a_mount_point_is_refused_before_it_begins() {
+    if !needs::root() || !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("echo build/ > .gitignore; echo script > build");
+    let script = "rm build; quietly land -m Delete; quietly bypass build; touch build/output
+        code backout 2; grep -c 'bypass --undo' ../said; code status
+        quietly bypass --undo build; code backout 2; cat build; ls build~local";
+    assert_eq!(printed(&cluster, script), "1\n1\n0\n3\nscript\noutput\n");
+}
+
+#[test]
+fn a_plan_that_meets_a_read_only_folder_is_refused_before_it_begins() {
+    if !needs::root() || !needs::programs(&["unshare"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("mkdir locked; echo old | tee a > locked/b");
+    elsewhere(&cluster, "echo new | tee a > locked/b");
+    let script = "cd work; mount --bind -o ro locked locked
+        trunkline pull 2>&1 | grep -c locked; cat a; trunkline status";
+    let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-c", script]));
+    assert_eq!(shown.ok(), "1\nold\nBased on trunk 1.\nNothing to commit.\n");
+}
+
+#[test]
+fn a_mount_can_hold_a_symlink_that_looks_like_a_stub() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("mkdir generated; echo old > generated/a");
+    printed(
+        &cluster,
+        "rm -r generated; mkdir generated; echo mine > generated/a; quietly commit -m Mine",
+    );
+    let target = "\x01tl1:IAcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHrAIB";
+    cluster.land_changes(
+        "Link",
+        json!([{"path": "generated/link", "mode": "symlink", "text": target}]),
+    );
+    let script =
+        "quietly pull; quietly land; cd ..; quietly daemon stop; quietly mount work; cd work
+        readlink generated/link; stat -c %s generated/link; trunkline status";
+    let expected = format!("{target}\n{}\nBased on trunk 3.\nNothing to commit.\n", target.len());
+    assert_eq!(printed(&cluster, script), expected);
+}
