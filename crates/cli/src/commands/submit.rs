@@ -40,7 +40,7 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let (ui, named) = (&context.ui, args.draft.find(context)?);
-    let (id, version) = (named.draft.id.clone(), named.version().number);
+    let (id, mut version) = (named.draft.id.clone(), named.version().number);
     if args.cancel {
         let draft = named.update(context, DraftAction::CancelSubmit)?;
         return ui.result(&draft, format_args!("{version} will not land by itself."));
@@ -53,6 +53,8 @@ pub fn run(context: &Context, args: Args) -> Result {
         named.require_known_stack(context, trusted)?;
     } else if named.draft.seq.is_none() {
         require_own_stack(context, version)?;
+    } else if named.named_version.is_none() {
+        version = own_landed_version(context)?;
     }
     let wait = args.wait || args.follow;
     let rebase_hint = format!("`trunkline draft rebase {version}` merges it onto the head");
@@ -94,6 +96,19 @@ pub fn run(context: &Context, args: Args) -> Result {
         }
     };
     ui.result(&Submitted::Landed { seq }, format_args!("Landed as {seq}."))
+}
+
+/// The version in which this working copy saved a draft that has landed. The server then tells
+/// whether that version is what landed.
+fn own_landed_version(context: &Context) -> Result<VersionNumber> {
+    let current = CurrentWorkingCopy::here(context)?;
+    let mut working_copy = current.open()?;
+    working_copy.refresh_drafts()?;
+    let status = working_copy.stack().pop().and_then(|commit| working_copy.draft_status(commit));
+    status.filter(|status| status.is_saved).map(|status| status.version).ok_or_else(|| {
+        CommandError::failed("the draft has landed, but not with what the newest commit holds now")
+            .hint("run `trunkline pull`, which keeps what has not landed as a new commit")
+    })
 }
 
 /// A user who names no draft means to land the commits of this working copy, and nothing else.

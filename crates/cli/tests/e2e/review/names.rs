@@ -93,3 +93,20 @@ fn a_working_copy_takes_no_subject_from_another_cluster() {
     }
     assert_eq!(Person::admin(other).draft("work")["state"], "open");
 }
+
+#[test]
+fn submit_without_a_name_reports_a_land_only_of_the_working_copys_own_commit() {
+    let cluster = Cluster::small();
+    let mallory = Person::named(&cluster, "mallory");
+    let submit = |folder| cluster.run_in(folder, "submit --json");
+    cluster.shell("trunkline checkout w; cd w; echo 1 > a; trunkline draft save -m Fix").ok();
+    assert_eq!([submit("w").json(), submit("w").json()], [json!({"seq": 1}), json!({"seq": 1})]);
+    cluster.shell("cd w; echo 2 > a; trunkline commit --amend").ok();
+    submit("w").error_json(1);
+
+    cluster.shell("trunkline checkout v; cd v; echo 1 > b; trunkline draft save -m Fix").ok();
+    let id = mallory.list("").remove(0);
+    mallory.save(&id, &[("c", "other")]);
+    mallory.submit(&id).ok();
+    assert_eq!(submit("v").error_json(3)["error"], "stale");
+}
