@@ -11,16 +11,21 @@ fn set_clock(cluster: &Cluster, pid: i64, offset_s: i64) {
     cluster.shell(&format!("ln -sfn -- {offset_s} clocks/{pid}")).ok();
 }
 
-fn clocks_jump(replicas: usize) {
-    if !needs::programs(&["cc"]) {
-        return;
-    }
+/// A cluster whose processes obey [`set_clock`].
+fn with_clocks(flags: &str) -> Cluster {
     let mut sandbox = Sandbox::new();
     sandbox.write("clocks/clocks.c", include_str!("clocks.c"));
     sandbox.shell("cd clocks && cc -shared -fPIC -o clocks.so clocks.c").ok();
     sandbox.set_variable("CLOCKS", sandbox.path("clocks").display());
     sandbox.set_variable("LD_PRELOAD", sandbox.path("clocks/clocks.so").display());
-    let cluster = Cluster::in_sandbox(sandbox, &format!("--tls --replicas {replicas}"));
+    Cluster::in_sandbox(sandbox, flags)
+}
+
+fn clocks_jump(replicas: usize) {
+    if !needs::programs(&["cc"]) {
+        return;
+    }
+    let cluster = with_clocks(&format!("--tls --replicas {replicas}"));
     let saved = "trunkline checkout work; cd work; echo text > file; trunkline draft save -m Draft";
     cluster.shell(saved).ok();
     let pid = |node: &str| i64::from(cluster.node(node).pid.unwrap());
@@ -64,4 +69,19 @@ fn on_three_replicas() {
 #[test]
 fn on_five_replicas() {
     clocks_jump(5);
+}
+
+#[test]
+fn a_copy_of_a_cookie_ends_long_before_its_token() {
+    if !needs::programs(&["cc"]) {
+        return;
+    }
+    let cluster = with_clocks("--replicas 1 --caches 0");
+    let jar = cluster.path("cookies").display().to_string();
+    cluster.curl("replica-1", "/sign-in", &["--request", "POST", "--cookie-jar", &jar]);
+    let status =
+        || cluster.curl("replica-1", "/", &["--header", "Authorization:", "--cookie", &jar]).status;
+    assert_eq!(status(), 200);
+    set_clock(&cluster, cluster.node("replica-1").pid.unwrap().into(), 13 * 3600);
+    assert_eq!(status(), 401);
 }

@@ -17,13 +17,15 @@ use http::header::{AUTHORIZATION, COOKIE, SET_COOKIE};
 use http::{HeaderMap, HeaderValue, Method};
 use trunkline_auth::TokenCipher;
 use trunkline_http::ApiResult;
+use trunkline_model::Timestamp;
 use trunkline_protocol::Error;
 use trunkline_repo::Repo;
 
 use crate::Site;
 
 pub(crate) const SIGN_IN: &str = "/sign-in";
-const COOKIE_LIFETIME_S: u64 = 30 * 24 * 3600;
+/// A copy of a cookie outlives signing out, so the node itself ends each session after this time.
+const COOKIE_LIFETIME_S: i64 = 12 * 3600;
 /// Browsers drop a longer one without a word.
 const COOKIE_BYTES_MAX: usize = 4000;
 
@@ -48,9 +50,21 @@ impl Sessions {
     }
 
     /// `Lax`, so that a link in a chat or on a CI page opens. No `GET` changes anything.
-    fn cookie(&self, value: &str, lifetime_s: u64) -> String {
+    fn cookie(&self, value: &str, lifetime_s: i64) -> String {
         let (name, secure) = (&self.cookie_name, if self.is_secure { "; Secure" } else { "" });
         format!("{name}={value}; Path=/; Max-Age={lifetime_s}; HttpOnly; SameSite=Lax{secure}")
+    }
+
+    /// The value of a cookie for a session that begins at `now`.
+    fn seal(&self, token: &str, now: Timestamp) -> String {
+        self.cipher.encrypt(&format!("{} {token}", now.0 + COOKIE_LIFETIME_S))
+    }
+
+    /// The token in a cookie's value, unless its session has ended.
+    fn unseal(&self, value: &str, now: Timestamp) -> Option<String> {
+        let text = self.cipher.decrypt(value)?;
+        let (end, token) = text.split_once(' ')?;
+        (now.0 < end.parse().ok()?).then(|| token.to_owned())
     }
 
     fn authorization(&self, headers: &HeaderMap, access: Access) -> Option<HeaderValue> {
@@ -61,7 +75,7 @@ impl Sessions {
         let token = cookies.find_map(|cookie| {
             let value = cookie.trim().strip_prefix(&self.cookie_name)?.strip_prefix('=')?;
             let is_allowed = access == Access::Read || self.cipher.is_signed(value, write_key?);
-            self.cipher.decrypt(value).filter(|_| is_allowed)
+            self.unseal(value, trunkline_auth::now()).filter(|_| is_allowed)
         })?;
         format!("Bearer {token}").try_into().ok()
     }
@@ -82,7 +96,7 @@ pub(crate) async fn show_token(State(web): Site, mut request: Request, next: Nex
 /// The token comes in `Authorization`, which another site cannot make a browser send. The
 /// answer is the write key.
 pub(crate) async fn sign_in(State(web): Site, Extension(repo): Extension<Repo>) -> ApiResult {
-    let encrypted = web.sessions.cipher.encrypt(&repo.context().caller().token);
+    let encrypted = web.sessions.seal(&repo.context().caller().token, trunkline_auth::now());
     if encrypted.len() > COOKIE_BYTES_MAX {
         let message = "the token is too long for a browser to keep; use one with fewer paths";
         return Err(Error::too_large(message).into());
