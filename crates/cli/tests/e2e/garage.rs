@@ -26,8 +26,15 @@ struct Garage {
 }
 
 impl Garage {
+    /// With SQLite, which is twice as fast. No test here cuts the power.
     fn start() -> Self {
+        Garage::with_engine("sqlite")
+    }
+
+    /// An empty name stands for the script's default.
+    fn with_engine(engine: &str) -> Self {
         let mut sandbox = Sandbox::new();
+        sandbox.set_variable("GARAGE_ENGINE", engine);
         // The program is installed under the real home, once for all tests.
         let mut install = std::process::Command::new(repository().join("scripts/garage"));
         let program = sandbox.finish(install.arg("install")).ok();
@@ -393,4 +400,16 @@ fn with_a_node_cut_one_way_contents_are_stored_and_read_under_load() {
 fn collecting_garbage_under_faults_loses_nothing_and_keeps_nothing_else() {
     let garage = Garage::start();
     crate::garbage::collect_garbage_under_faults(&garage.cluster(), &garage.store());
+}
+
+#[test]
+fn a_new_store_syncs_each_write_and_an_old_store_keeps_its_engine() {
+    for (first_choice, engine) in [("", "lmdb"), ("sqlite", "sqlite")] {
+        let mut garage = Garage::with_engine(first_choice);
+        garage.down();
+        garage.sandbox.set_variable("GARAGE_ENGINE", "");
+        garage.up();
+        let config: toml::Table = garage.sandbox.read("garage/node-1/garage.toml").parse().unwrap();
+        assert_eq!(config["db_engine"].as_str(), Some(engine));
+    }
 }
