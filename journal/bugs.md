@@ -469,8 +469,6 @@ covers both cases.
 - A writer with its own client can land a large file whose chunks are cut at other places than ours. Every reader gets
   the right bytes, but `status` would compute a different id and call the file modified. Refusing such a file would mean
   reading every chunk at each land. We found this by reading the code, and did not reproduce it.
-- `status` does not look inside a submodule link's folder. So `release` removes files that were put there, even without
-  `--force`.
 - A replica whose data folder is deleted while it runs goes on with its open files. From then on it has in effect an
   empty disk, and nothing reports that.
 
