@@ -75,6 +75,20 @@ impl Garage {
         BlobStore::open(&file.remove("store").unwrap().try_into::<Config>().unwrap()).unwrap()
     }
 
+    /// Makes a second bucket, and gives the path of the TOML file that describes it.
+    fn second_bucket(&self) -> String {
+        let script = r#"ask() { garage -c garage/node-1/garage.toml bucket "$@"; }
+            key=$(grep access_key_id garage/store.toml | cut -d'"' -f2)
+            ask info second || ask create second
+            ask allow --read --write second --key $key
+            for node in garage/node-*/garage.toml; do
+                [[ $(garage -c $node bucket info second) == *$key* ]]
+            done
+            sed 's/^bucket = .*/bucket = "second"/' garage/store.toml > second.toml"#;
+        wait_until("every node knows the bucket", || self.sandbox.shell(script).code() == 0);
+        self.sandbox.path("second.toml").display().to_string()
+    }
+
     /// Three replicas with short logs, and one cache.
     fn cluster(&self) -> Cluster {
         let store = self.sandbox.path("garage/store.toml");
@@ -256,14 +270,18 @@ fn snapshots_carry_the_contents_that_the_store_could_not_take() {
 fn a_backup_goes_to_s3_and_the_restored_cluster_stores_there() {
     let (garage, cluster) = (Garage::start(), Cluster::small());
     let store = garage.sandbox.path("garage/store.toml").display().to_string();
+    let backup = garage.second_bucket();
     land_variety(&cluster);
-    assert_eq!(cluster.run(&format!("backup {store} --json")).json()["seq"], 5);
+    assert_eq!(cluster.run(&format!("backup {backup} --json")).json()["seq"], 5);
     let before = everything(&cluster);
-    let cluster = destroy_and_restore(cluster, &format!("{store} --store {store}"));
+    assert_eq!(cluster.run(&format!("restore {backup} --dir other --store {backup}")).code(), 2);
+    let cluster = destroy_and_restore(cluster, &format!("{backup} --store {store}"));
     assert!(everything(&cluster) == before);
     cluster.wait_until_stored(cluster.land("After", &[("a", "three")]));
     assert!(!cluster.path("cluster/blobs").exists());
     cluster.run("verify").ok();
+    assert_eq!(cluster.run(&format!("backup {store}")).code(), 2);
+    assert_eq!(cluster.run(&format!("backup {backup} --json")).json()["lands"], 1);
 }
 
 #[test]
