@@ -263,6 +263,8 @@ fn an_import_deletes_a_file_that_an_old_version_landed_and_that_is_refused_now()
         printf %03000d 1 > .gitattributes; git add -A; git commit -qm Add; trunkline import git .
         git rm -q .gitattributes; git commit -qm Delete";
     old.shell(&cluster, script);
+    cluster.run("down --dir cluster").ok();
+    cluster.restart();
     cluster.run("import git source").ok();
     cluster.run("cat .gitattributes --at 1").ok();
     assert_ne!(cluster.run("cat .gitattributes --at 2").code(), 0);
