@@ -8,7 +8,7 @@ Tier 2. Cases: `draft-expires-early-with-a-parent-that-has-landed`.
 
 **Fix.** A version stores its own week. Reads, submits and saves test each unlanded parent for expiry. The fault suite no longer counts a version's life from a parent that has landed.
 
-**Test.** `a_version_lives_from_its_own_save_and_not_from_that_of_its_parent` in `crates/server/node/tests/replicas/drafts.rs`.
+**Test.** `a_version_lives_from_its_own_save_and_not_from_that_of_its_parent` in `crates/server/node/tests/replicas/drafts.rs`. It failed without the fix.
 
 **Attempt to break it.** None yet.
 

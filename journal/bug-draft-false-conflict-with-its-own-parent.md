@@ -8,7 +8,7 @@ Tier 2. Cases: `draft-false-conflict-with-its-own-parent`.
 
 **Fix.** On a conflict, the stack is read again if one of its parents has landed since. The rebase starts over in that case. The fault suite now checks that each conflict of a submit or a rebase has a cause outside the stack's own lands.
 
-**Test.** `a_parent_that_lands_while_the_stack_is_read_is_no_conflict` in `crates/server/replica/src/service/drafts/stack.rs` lands the parent after each possible number of reads.
+**Test.** `a_parent_that_lands_while_the_stack_is_read_is_no_conflict` in `crates/server/replica/src/service/drafts/stack.rs` lands the parent after each possible number of reads. It failed without the fix.
 
 **Attempt to break it.** None yet.
 

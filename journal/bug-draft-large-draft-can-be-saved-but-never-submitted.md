@@ -8,7 +8,7 @@ Tier 3. Cases: `draft-large-draft-can-be-saved-but-never-submitted`.
 
 **Fix.** A submit of over 4,096 changes is charged to the `upload` pool, as a large land is. The land deducts what the submit has paid already.
 
-**Test.** `a_draft_that_is_too_large_for_the_pool_of_small_lands_is_submitted` in `crates/server/node/tests/replicas/drafts.rs`.
+**Test.** `a_draft_that_is_too_large_for_the_pool_of_small_lands_is_submitted` in `crates/server/node/tests/replicas/drafts.rs`. It failed without the fix.
 
 **Attempt to break it.** None yet.
 

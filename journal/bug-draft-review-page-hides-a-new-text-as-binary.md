@@ -8,7 +8,7 @@ Tier 2. Cases: `draft-review-page-hides-a-new-text-as-binary`, `draft-rename-bri
 
 **Fix.** Both show the new lines if either side is a text. Both warn of any other binary file, of a file that is too large, and of a file that comes from another folder.
 
-**Test.** `a_review_shows_each_new_line_or_warns_that_it_does_not` in `crates/cli/tests/e2e/web/review.rs`.
+**Test.** `a_review_shows_each_new_line_or_warns_that_it_does_not` in `crates/cli/tests/e2e/web/review.rs`. It failed without the fix.
 
 **Attempt to break it.** None yet.
 

@@ -8,7 +8,7 @@ Tier 3. Cases: `draft-review-page-of-an-expired-draft-is-lost`.
 
 **Fix.** The page first asks whether the shown version, or the one that it is compared to, has expired.
 
-**Test.** `the_review_of_an_expired_draft_is_still_shown` in `crates/cli/tests/e2e/web/review.rs`.
+**Test.** `the_review_of_an_expired_draft_is_still_shown` in `crates/cli/tests/e2e/web/review.rs`. It failed without the fix.
 
 **Attempt to break it.** None yet.
 

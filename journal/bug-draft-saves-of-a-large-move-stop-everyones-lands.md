@@ -8,7 +8,7 @@ Tier 2. Cases: `draft-saves-of-a-large-move-stop-everyones-lands`, `draft-save-o
 
 **Fix.** The save asks only whether each distinct folder is a file, which lists nothing. It asks about a folder's existence only for the added paths themselves.
 
-**Test.** `a_move_of_a_large_folder_is_saved` in `crates/cli/tests/e2e/review/drafts.rs`.
+**Test.** `a_move_of_a_large_folder_is_saved` in `crates/cli/tests/e2e/review/drafts.rs`. It failed without the fix.
 
 **Attempt to break it.** None yet.
 

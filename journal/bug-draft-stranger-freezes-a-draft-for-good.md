@@ -8,7 +8,7 @@ Tier 2. Cases: `draft-stranger-freezes-a-draft-for-good`, `draft-owner-who-saved
 
 **Fix.** From feature level 3, the record counts the bytes of each person. Everybody except the creator, required checks and owners who are not authors has a limit of their own. A vote without comments has extra room, and an owner's bare block may use the whole history.
 
-**Test.** `a_stranger_who_becomes_an_author_leaves_room_for_the_creator_and_for_other_reviewers` and `an_owner_who_is_an_author_can_block_a_draft_that_its_creator_has_filled` in `crates/server/state/tests/rule/drafts.rs`.
+**Test.** `a_stranger_who_becomes_an_author_leaves_room_for_the_creator_and_for_other_reviewers` and `an_owner_who_is_an_author_can_block_a_draft_that_its_creator_has_filled` in `crates/server/state/tests/rule/drafts.rs`. They failed without the fix.
 
 **Attempt to break it.** None yet.
 

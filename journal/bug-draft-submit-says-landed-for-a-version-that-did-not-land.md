@@ -8,7 +8,7 @@ Tier 1. Cases: `draft-submit-says-landed-for-a-version-that-did-not-land`.
 
 **Fix.** A submit of a landed draft succeeds only if the named version or its clean rebase landed, and is `stale` otherwise. `--follow` sends the submit again once it sees the land. The page names the version that replaced a parent.
 
-**Test.** `a_submit_does_not_report_the_land_of_another_version_as_its_own` in `crates/cli/tests/e2e/review/hostile.rs`. It failed without the fix. `a_parent_that_was_replaced_is_not_said_to_have_landed` in `crates/cli/tests/e2e/web/review.rs` covers the page.
+**Test.** `a_submit_does_not_report_the_land_of_another_version_as_its_own` in `crates/cli/tests/e2e/review/hostile.rs`. It failed without the fix. `a_parent_that_was_replaced_is_not_said_to_have_landed` in `crates/cli/tests/e2e/web/review.rs` covers the page, and `follow_fails_if_another_version_lands` in `crates/cli/tests/e2e/review/waiting.rs` covers the command.
 
 **Attempt to break it.** None yet.
 

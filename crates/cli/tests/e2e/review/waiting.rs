@@ -104,3 +104,21 @@ fn a_stranger_cannot_end_a_waiting_submit_by_another_submit_or_by_a_rebase() {
     olga.vote("fix", "d1", "approve");
     wait_for_land(&ada, "fix");
 }
+
+#[test]
+fn follow_fails_if_another_version_lands() {
+    let cluster = Cluster::small();
+    let bob = Person::named(&cluster, "bob");
+    cluster.land("Start", &[("app/POLICY", "owners = ['olga']")]);
+    Person::admin(&cluster).save("fix", &[("app/a", "1")]);
+    std::thread::scope(|scope| {
+        let follower = scope.spawn(|| {
+            cluster.shell("trunkline submit d1 --follow >/dev/null 2>&1 || echo failed").ok()
+        });
+        wait_until("the submit waits", || !bob.draft("fix")["waiting"].is_null());
+        // The command may see the cancellation first or the land first, and must fail either way.
+        bob.save("fix", &[("notes", "other")]);
+        bob.submit("fix").ok();
+        assert_eq!(follower.join().unwrap(), "failed\n");
+    });
+}
