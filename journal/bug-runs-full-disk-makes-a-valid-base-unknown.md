@@ -8,7 +8,7 @@ Tier 2. Cases: `runs-full-disk-makes-a-valid-base-unknown`.
 
 **Fix.** The state counts how often it is opened or replaced. Every request compares the count at its start and at its end, and answers `unavailable` if the count has changed. Streams of objects and waiting submits make the same check.
 
-**Test.** `a_base_is_not_refused_by_a_state_that_went_back_during_the_land` in `tools/simulation/tests/simulation/disks.rs`.
+**Test.** `a_base_is_not_refused_by_a_state_that_went_back_during_the_land` in `tools/simulation/tests/simulation/disks.rs`. It failed without the fix.
 
 **Attempt to break it.** None yet.
 

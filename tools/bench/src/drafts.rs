@@ -157,7 +157,7 @@ impl Reviews {
     async fn save(&self, random: &mut Random) -> Result<SavedDraft> {
         // Bases follow the head, so that the replicas keep building new views.
         if random.chance(0.2) {
-            let head: Value = self.pool.get("/v1/head").await?.json()?;
+            let head: Value = self.pool.get("/v1/head?min=0").await?.json()?;
             self.head.fetch_max(head["seq"].as_u64().unwrap_or(0), Ordering::Relaxed);
         }
         let (id, project) =

@@ -53,6 +53,7 @@ pub(crate) struct Land {
     /// Of acknowledged lands.
     pub old_contents: Vec<Object>,
     pub first_sent: Duration,
+    pub last_sent: Duration,
     pub verdict: Option<(Duration, Verdict)>,
 }
 
@@ -145,6 +146,7 @@ impl Clients {
             self.record.lands.push(self.draft(seen, now, random));
         }
         let answer = if let Some(index) = unsettled {
+            self.record.lands[index].last_sent = now;
             // A retry never pauses, or an answer could come long after the land was accepted.
             let is_first = self.record.lands[index].first_sent == now;
             let delivery = match random.random_range(0..10) {
@@ -195,6 +197,7 @@ impl Clients {
             new_contents,
             old_contents,
             first_sent: now,
+            last_sent: now,
             verdict: None,
         }
     }

@@ -153,7 +153,8 @@ impl Engine for Database {
         if self.folder.bug == Some(Bug::SnapshotWithoutContents)
             && table == Table::Contents as usize
         {
-            rows.retain(|(_, value)| value.is_empty());
+            // The state's own markers stay, or it would notice the loss when it opens.
+            rows.retain(|(key, value)| value.is_empty() || key.starts_with(b"\xff"));
         }
         let mut writes = rows.iter().map(|(key, value)| (table, &key[..], Some(&value[..])));
         self.commit(&mut writes, Durability::Synced)

@@ -19,6 +19,10 @@ impl World {
 
     /// `kill -9`: connections close, and unsynced writes stay.
     pub fn kill(&mut self, host: usize) {
+        let states = Vec::from_iter(self.hosts[host].process.iter().map(|it| it.state.clone()));
+        let applied = self.applied_lands(&states);
+        self.applied_by_killed.extend(applied);
+        drop(states);
         self.hosts[host].kill();
     }
 
@@ -37,6 +41,11 @@ impl World {
     /// Kills the process and swaps its disk's contents.
     pub fn replace_disk(&mut self, host: usize, image: Image) {
         self.kill(host);
+        self.replace_disk_under_process(host, image);
+    }
+
+    /// Swaps the disk's contents, and leaves the process running.
+    pub fn replace_disk_under_process(&mut self, host: usize, image: Image) {
         self.hosts[host].disk.replace(image);
         self.hosts[host].has_forgotten = true;
     }

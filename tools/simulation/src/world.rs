@@ -1,6 +1,7 @@
 //! Hosts, network and clients, stepped together.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use tokio::sync::oneshot::error::TryRecvError;
 use trunkline_consensus::{Config, Consensus, Member, MemberStatus, Role, Status};
 use trunkline_replica::{Limits, Replica, State};
 use trunkline_repo::RequestContext;
-use trunkline_state::StateInfo;
+use trunkline_state::{StateInfo, find_change};
 use trunkline_store::BlobStore;
 
 use crate::check::{self, Violation};
@@ -20,7 +21,7 @@ use crate::clients::{Clients, Land, Verdict};
 use crate::disk::Disk;
 use crate::host::Host;
 use crate::network::Network;
-use crate::requests::ADMIN;
+use crate::requests::{ADMIN, change_id};
 use crate::reviews::{self, Reviewers};
 use crate::store::{Store, StoreHealth};
 
@@ -77,6 +78,8 @@ pub struct World {
     pub(crate) reviewers: Reviewers,
     pub(crate) random: StdRng,
     pub(crate) options: Options,
+    /// The lands that processes had applied when they were killed.
+    pub(crate) applied_by_killed: BTreeSet<(usize, u64)>,
     now: Duration,
 }
 
@@ -91,6 +94,7 @@ impl World {
             reviewers: Reviewers::default(),
             random: StdRng::seed_from_u64(seed),
             options,
+            applied_by_killed: BTreeSet::new(),
             now: Duration::ZERO,
         };
         let members: Vec<Member> =
@@ -201,8 +205,20 @@ impl World {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let outcome = self.hosts[host].call(request);
+        let outcome = self.start_call(host, request);
         self.wait_for(outcome)
+    }
+
+    /// Like [`Self::call`], without the wait.
+    pub fn start_call<F>(
+        &self,
+        host: usize,
+        request: impl FnOnce(Consensus) -> F,
+    ) -> Receiver<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        self.hosts[host].call(request)
     }
 
     /// Starts a request of an administrator on a replica, with a connection to the blob store.
@@ -276,16 +292,42 @@ impl World {
         self.hosts[host].disk.contents().cached.log.length()
     }
 
-    /// Lets time pass, and counts the lands that are acknowledged meanwhile. A land is not counted
-    /// if a replica had given the same acknowledgement before this call, and that answer was lost.
-    pub fn count_new_lands_within_ms(&mut self, duration_ms: u64) -> usize {
+    /// Lets `grace_ms` pass for answers that are on their way, and then counts the lands that are
+    /// acknowledged within `duration_ms`.
+    ///
+    /// The retry of a land that is on the trunk needs no quorum, so it is not counted. That is known
+    /// in two cases. Either a replica gave the same acknowledgement in time, and that answer was lost.
+    /// Or a replica applied the land in time, and its client sent it again after this call.
+    ///
+    /// Nor is a land counted that a process had applied when it was killed. A follower that has the
+    /// verdict waits a moment for that land, which a dead leader never sends.
+    pub fn count_new_lands_within_ms(&mut self, grace_ms: u64, duration_ms: u64) -> usize {
+        let called = self.now;
+        self.run_for_ms(grace_ms);
         let (lost, began) = (self.clients.lost_acknowledgements.clone(), self.now);
+        let applied = self.applied_lands(&self.running_states());
         self.run_for_ms(duration_ms);
         let is_new = |(index, land): &(usize, &Land)| match land.verdict {
-            Some((at, Verdict::Landed(seq))) => at > began && !lost.contains(&(*index, seq)),
+            Some((at, Verdict::Landed(seq))) if at > began => {
+                let is_retry = land.last_sent > land.first_sent.max(called);
+                let land = &(*index, seq);
+                !(lost.contains(land)
+                    || is_retry && applied.contains(land)
+                    || self.applied_by_killed.contains(land))
+            }
             _ => false,
         };
         self.clients.record.lands.iter().enumerate().filter(is_new).count()
+    }
+
+    /// The place in the record and the number of each land that one of these states holds.
+    pub(crate) fn applied_lands(&self, states: &[State]) -> BTreeSet<(usize, u64)> {
+        let mut applied = BTreeSet::new();
+        for tables in states.iter().filter_map(|state| state.tables().ok()) {
+            let number = |index| Some((index, find_change(&*tables, &change_id(index)).ok()??.0));
+            applied.extend((0..self.clients.record.lands.len()).filter_map(number));
+        }
+        applied
     }
 
     /// When each land was acknowledged.

@@ -220,5 +220,5 @@ fn the_head_never_goes_back_from_one_command_to_the_next() {
     assert_eq!(cluster.run("head").ok(), "2\n");
     while_down("rm -r cluster/replica-1/data; mv old cluster/replica-1/data");
     assert_eq!(cluster.run("head --cache-dir cache-new").ok(), "1\n");
-    assert_eq!(cluster.run("head").code(), 75);
+    assert_eq!(cluster.run("head --json").error_json(1)["error"], "wrong_trunk");
 }

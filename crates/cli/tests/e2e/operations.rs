@@ -183,7 +183,8 @@ fn the_override_asks_every_survivor_about_its_token_and_lost_tokens_can_be_revok
     let revoked = cluster.run("token create --name gone --role admin").ok();
     cluster.run("token revoke gone").ok();
     let is_let_in = |token: &str| {
-        cluster.curl("replica-1", "/v1/head", &["--oauth2-bearer", token.trim()]).status == 200
+        cluster.curl("replica-1", "/v1/head?min=0", &["--oauth2-bearer", token.trim()]).status
+            == 200
     };
     wait_until("the survivor has heard of it", || !is_let_in(&revoked));
     cluster.stop("replica-1", Signal::TERM);
@@ -234,7 +235,7 @@ fn caches_forget_the_lands_that_the_operator_gave_up() {
     cluster.run(&format!("cluster accept-data-loss --yes --url {}", survivor.url)).ok();
 
     wait_until("the running cache's head is the survivor's", || {
-        let answer = cluster.get("cache-1", "/v1/head");
+        let answer = cluster.get("cache-1", "/v1/head?min=0");
         answer.status == 200 && answer.json()["seq"] == 1
     });
     for seq in 2..=4 {

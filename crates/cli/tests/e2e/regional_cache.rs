@@ -258,10 +258,10 @@ fn a_land_is_fetched_ahead_and_stays_readable_with_the_origin_gone() {
     cluster.stop("replica-1", Signal::KILL);
     fs::remove_dir_all(cluster.path("cluster/blobs")).unwrap();
     cluster.expect_checkout("machine", head, 0..100);
-    assert_eq!(cluster.get("cache-1", "/v1/head").json()["seq"], head);
+    assert_eq!(cluster.get("cache-1", "/v1/head?min=0").json()["seq"], head);
     assert_eq!(cluster.get("cache-1", "/v1/changeset/1").json()["change_id"], "change-1");
     assert_eq!(cluster.get("cache-1", "/v1/change/change-1").json()["seq"], head);
-    for unknowable in ["/v1/head?fresh=true", "/v1/head?min=2", "/v1/tree/2/"] {
+    for unknowable in ["/v1/head", "/v1/head?fresh=true", "/v1/head?min=2", "/v1/tree/2/"] {
         assert_eq!(cluster.get("cache-1", unknowable).status, 503, "{unknowable}");
     }
 }
@@ -341,7 +341,7 @@ fn a_cache_that_restarts_without_a_quorum_gives_no_head_that_it_cannot_vouch_for
     let _cache = Running::start(cluster.command(&command[0]).args(&command[1..]));
     wait_until("it reads", || cluster.get("cache-1", &format!("/v1/tree/{head}/")).status == 200);
     cluster.expect_files("cache-1", head, 0..10);
-    assert_eq!(cluster.get("cache-1", "/v1/head").status, 503);
+    assert_eq!(cluster.get("cache-1", "/v1/head?min=0").status, 503);
     wait_until("it says why", || {
         let mut status = cluster.command(env!("CARGO_BIN_EXE_trunkline"));
         status.args(["cluster", "status", "--dir", "cluster"]);
@@ -349,8 +349,8 @@ fn a_cache_that_restarts_without_a_quorum_gives_no_head_that_it_cannot_vouch_for
     });
 
     cluster.restart();
-    wait_until("it gives a head", || cluster.get("cache-1", "/v1/head").status == 200);
-    assert_eq!(cluster.get("cache-1", "/v1/head").json()["seq"], head);
+    wait_until("it gives a head", || cluster.get("cache-1", "/v1/head?min=0").status == 200);
+    assert_eq!(cluster.get("cache-1", "/v1/head?min=0").json()["seq"], head);
 }
 
 #[test]

@@ -8,8 +8,9 @@ use trunkline_protocol::wire::{
     MissingDraftBlobsCall, RevisionsCall, StatusCall, UploadCall, ViewCall,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Blame, BlameRequest, Error, Freshness, LandRequest, LogRequest,
-    Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, Result, Status, Summary,
+    AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, LandRequest,
+    LogRequest, Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, Result,
+    Status, Summary,
 };
 
 use crate::Client;
@@ -29,11 +30,26 @@ impl Client {
     /// Like [`Self::head`], and not below `min` either.
     pub async fn head_at_least(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
         let (floor, freshness) = self.floor().demand(freshness);
-        let head = self.asking_for(freshness).call(HeadCall(min.max(floor), freshness)).await?;
-        Ok(match freshness {
-            Freshness::Known => self.floor().raise(head),
-            Freshness::Confirmed => self.floor().confirm(head),
-        })
+        let failure =
+            match self.asking_for(freshness).call(HeadCall(min.max(floor), freshness)).await {
+                Ok(head) if freshness == Freshness::Known => return Ok(self.floor().raise(head)),
+                Ok(head) => return Ok(self.floor().confirm(head)),
+                Err(failure) => failure,
+            };
+        // A node that is below the floor may only lag. If a quorum is below it, no retry will help.
+        if failure.seq.is_some_and(|readable| readable < floor)
+            && self.floor().is_saved()
+            && let Ok(head) = self.quorum_head().await
+            && head < floor
+        {
+            let message = format!(
+                "this machine has seen trunk {floor}, but the trunk now ends at {head}, so the \
+                 cluster has lost lands; to accept that, run `trunkline daemon stop` and delete \
+                 `heads` in this machine's cache folder"
+            );
+            return Err(Error::new(ErrorCode::WrongTrunk, message));
+        }
+        Err(failure)
     }
 
     /// The head that a quorum confirms, even if it is below the floor. It can be below a number

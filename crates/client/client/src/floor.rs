@@ -58,6 +58,11 @@ impl HeadFloor {
         HeadFloor(Arc::new(Mutex::new(FloorState { is_in_doubt: true, ..FloorState::default() })))
     }
 
+    /// Whether the floor is kept in a file, and so outlives this process.
+    pub(crate) fn is_saved(&self) -> bool {
+        self.0.lock().file.is_some()
+    }
+
     /// The highest number seen.
     pub fn get(&self) -> Seq {
         self.raise(Seq::ZERO)

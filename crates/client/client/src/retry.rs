@@ -18,6 +18,11 @@ const PAUSE_MIN: Duration = Duration::from_millis(10);
 const OVERLOAD_PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 
+/// Whether the node has said that it will go on refusing for longer than a client pauses.
+pub(crate) fn is_long_refusal(error: &Error) -> bool {
+    error.retry_after_s.is_some_and(|seconds| u64::from(seconds) > PAUSE_MAX.as_secs())
+}
+
 /// Decides whether and when to try again.
 pub(crate) struct Backoff {
     retry_policy: RetryPolicy,
@@ -57,6 +62,9 @@ impl Backoff {
             return matches!(self.retry_policy, RetryPolicy::For(_)).then(Instant::now);
         }
         self.failures += 1;
+        if is_long_refusal(error) {
+            return None;
+        }
         // During an upgrade, another node may support the request.
         let may_pass_elsewhere =
             error.code == ErrorCode::Unsupported && self.failures < self.node_count;
@@ -203,7 +211,9 @@ impl Client {
                         best_error.map_or("another node is unresponsive".into(), |it| it.message);
                     return Err(Error::unavailable(format!("{error}; also, {other}")));
                 }
-                None if error.made_progress == Some(true) => return Err(error),
+                None if error.made_progress == Some(true) || is_long_refusal(&error) => {
+                    return Err(error);
+                }
                 None => return Err(best_error.unwrap_or(error)),
             }
         }

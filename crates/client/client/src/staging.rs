@@ -20,6 +20,7 @@ use trunkline_model::{
 use trunkline_protocol::{Error, ErrorCode, LandRequest, NewChangeset, PackedObject, Result};
 
 use crate::Client;
+use crate::retry::is_long_refusal;
 use crate::upload_routes::{UploadRoutes, UploadSlot};
 
 /// Each node on the way receives a whole batch before it passes the batch on, so a batch must take
@@ -208,7 +209,11 @@ impl BatchUpload {
         let deadline = Instant::now() + OVERLOAD_PATIENCE;
         loop {
             match self.attempt().await {
-                Err(error) if error.code == ErrorCode::Overloaded && Instant::now() < deadline => {
+                Err(error)
+                    if error.code == ErrorCode::Overloaded
+                        && !is_long_refusal(&error)
+                        && Instant::now() < deadline =>
+                {
                     sleep(OVERLOAD_PAUSE).await;
                 }
                 outcome => return outcome,

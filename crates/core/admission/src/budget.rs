@@ -31,7 +31,7 @@ const OPEN_REQUEST_BYTES: usize = 8 << 10;
 /// the last clone is dropped.
 ///
 /// Charge before the work starts. Waits for a turn and for memory end with a refusal after
-/// `queue_wait_ms`. Waits for threads and fetches last as long as the request does, because those
+/// `queue_wait_ms`. Waits for threads, fetches and the log last as long as the request does, because those
 /// are always released soon.
 #[derive(Clone)]
 pub struct Budget(Option<Arc<Request>>);
@@ -174,6 +174,13 @@ impl Budget {
         Ok(())
     }
 
+    /// Waits for room in the log. An entry counts as at most half of the caller's share, so that it
+    /// fits beside the entries of other callers.
+    pub fn log_room(&self, entry_bytes: usize) -> Acquire {
+        let half_share = self.pool(Resource::LogBytes).0.share().div_ceil(2);
+        self.acquire(Resource::LogBytes, entry_bytes.min(half_share))
+    }
+
     /// Charges part of a response until it has been sent, however slowly the caller reads.
     pub fn charge_until_sent(&self, bytes: Bytes) -> Result<Bytes, Refusal> {
         let permit = self.try_reserve(bytes.len())?;
@@ -224,12 +231,17 @@ impl Budget {
     /// Counts bytes that are stored before any land has been accepted for them.
     pub fn spend_upload_quota(&self, bytes: u64) -> Result<(), Refusal> {
         match self.0.as_deref() {
-            Some(Request { node, caller, is_administrator: false, .. })
-                if !node.upload_quota.spend(caller, bytes) =>
-            {
-                Err(Refusal::QuotaUsed { bytes_per_day: node.upload_quota.per_day })
+            Some(Request { node, caller, is_administrator: false, .. }) => {
+                node.upload_quota.spend(caller, bytes)
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Gives back quota that was spent for bytes which were not stored after all.
+    pub fn refund_upload_quota(&self, bytes: u64) {
+        if let Some(Request { node, caller, is_administrator: false, .. }) = self.0.as_deref() {
+            node.upload_quota.refund(caller, bytes);
         }
     }
 
@@ -363,6 +375,24 @@ mod tests {
         admit(&node, "bob", Workload::Upload).charge_rows(300_000).await.unwrap();
         drop(first);
         second.charge_rows(300_000).await.unwrap();
+    }
+
+    #[test]
+    fn a_caller_holds_a_small_part_of_the_log_and_leaves_room_for_others() {
+        let node = Admission::new(&Limits::default());
+        let take = |caller, workload, bytes| {
+            let mut wait = std::pin::pin!(admit(&node, caller, workload).log_room(bytes));
+            match wait.as_mut().poll(&mut std::task::Context::from_waker(std::task::Waker::noop()))
+            {
+                std::task::Poll::Ready(permit) => Some(permit),
+                std::task::Poll::Pending => None,
+            }
+        };
+        let fill = |workload| std::iter::from_fn(move || take("ada", workload, 64 << 10));
+        let workloads = [Workload::Land, Workload::Upload, Workload::Draft];
+        let held = Vec::from_iter(workloads.into_iter().flat_map(fill));
+        assert_eq!(held.iter().map(Permit::amount).sum::<usize>(), 6 * MIB);
+        assert!(workloads.iter().all(|workload| take("bob", *workload, 4 * MIB).is_some()));
     }
 
     #[test]

@@ -10,6 +10,12 @@ const SMALL_LAND_BYTES_MAX: u64 = 256 << 10;
 /// Requests without a token are limited by their connections, so this only has to be large enough.
 const ANONYMOUS_REQUESTS: usize = 1024;
 
+// The log takes 64 MiB of unapplied entries from all callers together. One caller's three shares on
+// five replicas stay under half of that.
+const LAND_LOG_BYTES: usize = 1536 << 10;
+const UPLOAD_LOG_BYTES: usize = 3584 << 10;
+const DRAFT_LOG_BYTES: usize = 1 << 20;
+
 /// How many requests about drafts one caller may have open while another caller's lands queue.
 pub(crate) const DRAFTS_WHILE_LANDS_QUEUE: usize = 16;
 
@@ -73,16 +79,32 @@ pub enum Resource {
     /// Files and folders of lands that are on their way through the log. Every replica works
     /// through those one land at a time, so they are a queue in front of all other lands.
     Rows,
+    /// Bytes of entries that a replica has proposed, and that the log has not answered yet.
+    LogBytes,
 }
 
 impl Resource {
-    pub(crate) const ALL: [Resource; 6] =
-        [Self::Requests, Self::Running, Self::Memory, Self::Threads, Self::Fetches, Self::Rows];
+    pub(crate) const ALL: [Resource; 7] = [
+        Self::Requests,
+        Self::Running,
+        Self::Memory,
+        Self::Threads,
+        Self::Fetches,
+        Self::Rows,
+        Self::LogBytes,
+    ];
 
     /// The word for it in messages and metrics.
     pub fn name(self) -> &'static str {
-        ["open requests", "running requests", "memory", "threads", "fetches", "index rows"]
-            [self as usize]
+        [
+            "open requests",
+            "running requests",
+            "memory",
+            "threads",
+            "fetches",
+            "index rows",
+            "log bytes",
+        ][self as usize]
     }
 }
 
@@ -266,6 +288,11 @@ impl Limits {
             Resource::Threads => cores.saturating_mul(cores_percent).div_ceil(100),
             Resource::Fetches => self.fetch_objects,
             Resource::Rows => self.land_rows,
+            Resource::LogBytes => match workload {
+                Workload::Land => LAND_LOG_BYTES,
+                Workload::Upload => UPLOAD_LOG_BYTES,
+                _ => DRAFT_LOG_BYTES,
+            },
         };
         share.max(1)
     }

@@ -29,14 +29,25 @@ pub enum Refusal {
         /// The caller's share.
         limit_bytes: usize,
     },
-    /// The caller has stored its daily quota ahead of lands. The quota refills too slowly for a client
-    /// to wait for it, so this refusal is final.
+    /// The caller has stored its daily quota ahead of lands. This is no verdict, because another copy
+    /// of the request may have spent that quota, and may be landing.
     #[error(
         "this token has used its upload quota, which refills by {} MiB an hour; land fewer new \
          contents, try again later, or ask an operator to raise `upload_bytes_per_day`",
         (.bytes_per_day / 24).div_ceil(1 << 20)
     )]
     QuotaUsed {
+        /// The quota.
+        bytes_per_day: u64,
+        /// How long the quota takes to refill enough for this request.
+        wait_s: u32,
+    },
+    /// The request alone stores more than a whole day's quota.
+    #[error(
+        "this request stores more than a token's upload quota of {bytes_per_day} bytes a day; land \
+         fewer new contents, or ask an operator to raise `upload_bytes_per_day`"
+    )]
+    AboveQuota {
         /// The quota.
         bytes_per_day: u64,
     },

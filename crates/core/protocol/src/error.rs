@@ -152,6 +152,9 @@ pub struct Error {
     /// The next attempt continues from there, so the caller should not give up.
     #[n(9)]
     pub made_progress: Option<bool>,
+    /// Of a used upload quota: how long this node will go on refusing the request.
+    #[n(10)]
+    pub retry_after_s: Option<u32>,
 }
 
 /// All that keeps a change from landing.
@@ -169,6 +172,7 @@ impl Error {
             seq: None,
             needs: None,
             made_progress: None,
+            retry_after_s: None,
         }
     }
 
@@ -271,7 +275,13 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
             Refusal::ShareUsed(..) | Refusal::TotalMemoryUsed => ErrorCode::Overloaded,
-            Refusal::TooLarge { .. } | Refusal::QuotaUsed { .. } => ErrorCode::TooLarge,
+            Refusal::TooLarge { .. } | Refusal::AboveQuota { .. } => ErrorCode::TooLarge,
+            Refusal::QuotaUsed { wait_s, .. } => {
+                return Error {
+                    retry_after_s: Some(wait_s),
+                    ..Error::overloaded(refusal.to_string())
+                };
+            }
             Refusal::Cancelled => ErrorCode::Unavailable,
         };
         Error::new(code, refusal.to_string())

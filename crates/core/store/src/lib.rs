@@ -14,6 +14,6 @@ mod blob;
 mod disk;
 mod single_flight;
 
-pub use blob::{BlobStore, Config, Error, ReadResult, S3Config};
+pub use blob::{BlobStore, Config, Error, FOUNDERS, ReadResult, S3Config};
 pub use disk::DiskCache;
 pub use single_flight::{FetchClaim, FetchReceiver, SingleFlight};

@@ -123,7 +123,10 @@ impl Node {
                 None => Ok(Response::Done),
             },
             Request::Override(order) => {
-                self.overrides.send_replace(Some(order));
+                // A leader may have been elected since the order was decided.
+                if !self.route.borrow().has_leader() {
+                    self.overrides.send_replace(Some(order));
+                }
                 Ok(Response::Done)
             }
         }

@@ -12,12 +12,15 @@ use crate::guard;
 use crate::node::{Node, Route, Stage};
 use crate::peer::Floor;
 use crate::session::{Ending, Session};
+use crate::types::ReplicaId;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Runs until the replica is stopped, beginning with what came of opening the disk.
 pub(crate) async fn supervise(node: Arc<Node>, opened: io::Result<Option<Disk>>) {
     let mut next = opened.map_err(|error| Fault::from(&error));
+    // What this process has promised, and under which id.
+    let mut promised: Option<(ReplicaId, Floor)> = None;
     while !node.stop.is_cancelled() {
         let step = async {
             match next {
@@ -33,7 +36,13 @@ pub(crate) async fn supervise(node: Arc<Node>, opened: io::Result<Option<Disk>>)
         };
         let Some(step) = node.stop.run_until_cancelled(step).await else { break };
         next = Err(match step {
-            Ok((disk, floor)) => use_disk(&node, disk, floor).await,
+            Ok((disk, floor)) => {
+                let remembered = promised.filter(|(id, _)| *id == disk.id).map(|(_, floor)| floor);
+                let mut floor = floor.or(remembered);
+                let fault = use_disk(&node, &disk, &mut floor).await;
+                promised = floor.map(|floor| (disk.id, floor.raised_to(disk.log.written_floor())));
+                fault
+            }
             Err(error) => Fault::from(&error),
         });
     }
@@ -60,14 +69,14 @@ async fn reopen(node: &Node, cause: &str) -> io::Result<(Disk, Option<Floor>)> {
     }
 }
 
-/// Returns once nothing uses the disk any more.
-async fn use_disk(node: &Arc<Node>, disk: Disk, floor: Option<Floor>) -> Fault {
+/// Returns once nothing uses the disk any more. `floor` is then the last floor that the replica had.
+async fn use_disk(node: &Arc<Node>, disk: &Disk, floor: &mut Option<Floor>) -> Fault {
     let writer = tokio::spawn(disk.log.clone().write_until_closed(node.config.log_cache_bytes));
     let fault = tokio::select! {
         biased;
         () = node.stop.cancelled() => Fault::Failed("the replica is stopping".into()),
         fault = disk.alarm.raised() => fault,
-        Err(error) = run_sessions(node, &disk, floor) => {
+        Err(error) = run_sessions(node, disk, floor) => {
             disk.alarm.raise(&error);
             disk.alarm.raised().await
         }
@@ -75,6 +84,9 @@ async fn use_disk(node: &Arc<Node>, disk: Disk, floor: Option<Floor>) -> Fault {
     match &fault {
         Fault::Damaged(cause) => node.wait_as(Role::Rebuilding, cause),
         Fault::Failed(_) => node.wait_as(Role::Recovering, "the log to close"),
+    }
+    if let Ok(session) = node.session() {
+        *floor = Some(session.floor());
     }
     leave_raft(node, Stage::Closed).await;
     disk.log.close();
@@ -85,24 +97,25 @@ async fn use_disk(node: &Arc<Node>, disk: Disk, floor: Option<Floor>) -> Fault {
 async fn run_sessions(
     node: &Arc<Node>,
     disk: &Disk,
-    floor: Option<Floor>,
+    last_floor: &mut Option<Floor>,
 ) -> io::Result<Infallible> {
     let mut overrides = node.overrides.subscribe();
     node.set_stage(Stage::Guarded(disk.clone()));
-    let mut floor = match floor {
+    let mut floor = match *last_floor {
         Some(floor) => floor,
         None => tokio::select! {
             biased;
-            order = guard::next_override(&mut overrides) => order.carry_out(disk).await?,
+            order = guard::next_override(&mut overrides, disk) => order.carry_out(disk).await?,
             floor = guard::find_floor(node, disk) => floor,
         },
     };
     loop {
+        *last_floor = Some(floor);
         let session = Session::start(node, disk.clone(), floor).await?;
         node.set_stage(Stage::Running(session.clone()));
         let ending = tokio::select! {
             biased;
-            order = guard::next_override(&mut overrides) => Ending::Overridden(order),
+            order = guard::next_override(&mut overrides, disk) => Ending::Overridden(order),
             ending = session.run(node) => ending?,
         };
         floor = session.floor();

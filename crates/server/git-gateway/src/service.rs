@@ -33,8 +33,11 @@ impl GitGateway {
         open: impl FnOnce(Client) -> Stream<T>,
     ) -> Stream<T> {
         let charge = |client| {
-            context.budget.keep(context.budget.try_reserve(RELAYED_STREAM_BYTES)?);
-            Ok(open(client))
+            // One request may open many streams in turn, so each is charged only while it lives.
+            let memory = context.budget.try_reserve(RELAYED_STREAM_BYTES)?;
+            Ok(open(client).inspect(move |_| {
+                let _charged = &memory;
+            }))
         };
         stream::once(future::ready(self.relay(context).and_then(charge))).try_flatten().boxed()
     }

@@ -30,7 +30,7 @@ impl IntoResponse for ApiError {
             let versions = VersionRange::SUPPORTED.to_string().try_into();
             response.headers_mut().insert(VERSION_HEADER, versions.expect("digits fit a header"));
         } else if error.is_retryable() {
-            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+            response.headers_mut().insert(RETRY_AFTER, error.retry_after_s.unwrap_or(1).into());
         } else if error.code == ErrorCode::Unauthenticated {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

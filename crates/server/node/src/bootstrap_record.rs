@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
-use trunkline_store::{self as store, BlobStore};
+use trunkline_store::{self as store, BlobStore, FOUNDERS};
 
 use crate::{ReplicaConfig, ReplicaError};
 
-const NOTES: &str = "founders";
 /// The store may have been started only just now.
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -28,7 +27,7 @@ impl BootstrapRecord {
         config: &ReplicaConfig,
         trunk: &str,
     ) -> Result<Self, ReplicaError> {
-        let note = format!("{NOTES}/{trunk}/{}", config.name);
+        let note = format!("{FOUNDERS}/{trunk}/{}", config.name);
         let store = BlobStore::open(&config.store)?;
         match patiently(|| store.get_named(&note)).await? {
             Some(_) => Err(ReplicaError::AlreadyBootstrapped(config.name.clone())),
@@ -47,7 +46,7 @@ impl BootstrapRecord {
 /// with the mount, after the replicas had dropped it.
 pub(crate) fn recognise_store(store: &store::Config) -> Result<(), ReplicaError> {
     match store {
-        store::Config::Folder(folder) if !folder.join(NOTES).is_dir() => {
+        store::Config::Folder(folder) if !folder.join(FOUNDERS).is_dir() => {
             Err(ReplicaError::StoreMissing(folder.clone()))
         }
         _ => Ok(()),

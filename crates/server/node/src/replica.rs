@@ -141,7 +141,7 @@ pub async fn run_replica(
     let server = Server::bind(&config.server)?.with_limits(config.admission).merge(web);
     let key = SigningKey::load(&config.signing_key)?;
     recognise_store(&config.store)?;
-    let store = BlobStore::open(&config.store)?;
+    let store = BlobStore::open_for_node(&config.store)?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
     let anchor = Anchor::new(format_mark(&config.data_dir, *FORMATS.end())).map_err(in_folder)?;
     let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
@@ -270,7 +270,7 @@ fn check_no_foreign_files(data_dir: &Path) -> io::Result<()> {
 
 fn is_log_file(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    name == "LOCK"
+    ["LOCK", "damaged"].contains(&&*name)
         || [".raftlog", ".rewrite", ".raftlog.reserved"].iter().any(|it| name.ends_with(it))
 }
 

@@ -6,8 +6,9 @@ use bytes::Bytes;
 
 use crate::transaction::Transaction;
 use crate::{
-    Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, Refusal, Reply, StateInfo, Tables,
-    Writes, backlog, check_feature_level, drafts, policies, rule, staging, tokens, uploads, weeks,
+    Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
+    StateInfo, Tables, Writes, backlog, check_feature_level, drafts, policies, rule, staging,
+    tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -21,6 +22,8 @@ pub struct Applied {
     pub info: StateInfo,
     /// What the accepted lands did to the policies, in order.
     pub policy_edits: Vec<PolicyEdit>,
+    /// What the accepted lands added to the backlog, in order.
+    pub queued_batches: Vec<QueuedBatch>,
 }
 
 /// Applies log entries in order.
@@ -48,8 +51,9 @@ pub fn apply(tables: &dyn Tables, entries: &[Bytes]) -> io::Result<Applied> {
         replies.push(reply);
     }
     let policy_edits = std::mem::take(&mut state.policy_edits);
+    let queued_batches = std::mem::take(&mut state.queued_batches);
     let (writes, info) = state.finish();
-    Ok(Applied { writes, replies, info, policy_edits })
+    Ok(Applied { writes, replies, info, policy_edits, queued_batches })
 }
 
 /// Decides from an entry's header alone whether its command is applied.

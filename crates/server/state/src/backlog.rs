@@ -10,7 +10,7 @@ use trunkline_model::ObjectId;
 
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
-use crate::{Backlog, BatchNumber, InlineObject, Table, Tables};
+use crate::{Backlog, BatchNumber, InlineObject, Table, Tables, TokenId};
 
 /// The contents that one land brought.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
@@ -20,6 +20,17 @@ pub struct BacklogBatch {
     pub objects: Vec<ObjectId>,
     #[n(1)]
     bytes: u64,
+}
+
+/// A batch that has just joined the backlog. This is not part of the state.
+#[derive(Debug)]
+pub struct QueuedBatch {
+    /// The name of the token that landed it, or of the limited administrator who created that token.
+    pub account: String,
+    /// The batch's number.
+    pub number: BatchNumber,
+    /// The packed size of its objects.
+    pub bytes: u64,
 }
 
 fn batch_key(number: BatchNumber) -> Vec<u8> {
@@ -42,7 +53,7 @@ pub fn backlog_object(tables: &dyn Tables, id: ObjectId) -> io::Result<Option<In
     Ok(tables.get(Table::Contents, &object_key(id))?.map(|packed| InlineObject { id, packed }))
 }
 
-pub(crate) fn queue(state: &mut Transaction<'_>, objects: Vec<InlineObject>) {
+pub(crate) fn queue(state: &mut Transaction<'_>, token: TokenId, objects: Vec<InlineObject>) {
     if objects.is_empty() {
         return;
     }
@@ -54,6 +65,8 @@ pub(crate) fn queue(state: &mut Transaction<'_>, objects: Vec<InlineObject>) {
     backlog.last += 1;
     backlog.objects += batch.objects.len() as u64;
     backlog.bytes += batch.bytes;
+    let account = token.issuer.map_or(token.name, |issuer| issuer.name);
+    state.queued_batches.push(QueuedBatch { account, number: backlog.last, bytes: batch.bytes });
     state.put(Table::Pending, &batch_key(state.info.backlog.last), &batch);
     for object in objects {
         state.set(Table::Contents, &object_key(object.id), Some(object.packed));

@@ -54,7 +54,7 @@ mod uploads;
 mod weeks;
 
 pub use apply::{Applied, apply};
-pub use backlog::{BacklogBatch, backlog_object};
+pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
     Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, EntryHeader, FEATURE_LEVEL,
     Fragment, InlineObject, NewVersion, PolicyEdit, PreparedLand, STAGING_FEATURE_LEVEL,

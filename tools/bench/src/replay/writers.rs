@@ -69,7 +69,7 @@ impl Writers {
 
         // As tasks, since on one core the handshakes of 10,000 writers would outlast the start time.
         let greet = |pool: Arc<Pool>| async move {
-            pool.get("/v1/head").await?.json::<serde::de::IgnoredAny>().map(drop)
+            pool.get("/v1/head?min=0").await?.json::<serde::de::IgnoredAny>().map(drop)
         };
         let greetings = stream::iter(pools.values()).map(Ok).try_for_each_concurrent(200, |pool| {
             let greeting = tokio::spawn(greet(Arc::clone(pool)));

@@ -113,7 +113,7 @@ pub(super) async fn old_views(target: &Target) -> Result<Findings> {
     sleep(target.length / 3).await;
     let mut all = Vec::new();
     for url in target.cache_and_leader() {
-        all.push(status_of(get(&api, url, "/v1/head")).await);
+        all.push(status_of(get(&api, url, "/v1/head?min=0")).await);
         let numbers = last - count as u64 + 1..=last;
         let manifest =
             |at| target.protocol.post(&api, url, &target.protocol.manifest(at, "projects/000"));
@@ -149,7 +149,7 @@ async fn read_long_messages(
     lands: &RangeInclusive<u64>,
 ) -> Result<Findings> {
     let (api, stalled) = (attacker.http2()?, attacker.stalled_http2()?);
-    get_unread(&stalled, attacker, format!("{url}/v1/head")).send().await?;
+    get_unread(&stalled, attacker, format!("{url}/v1/head?min=0")).send().await?;
     let unread = |route| get_unread(&stalled, attacker, format!("{url}{route}"));
     let numbers = || lands.clone().rev().cycle();
     let watches = numbers().take(target.scaled(1000)).map(|from| format!("/v1/watch?from={from}"));
@@ -191,7 +191,7 @@ pub(super) async fn many_connections(target: &Target) -> Result<Findings> {
     let attacker = target.new_token("attacker", &["--role=read"]).await?;
     let connect = async |_| {
         let api = attacker.http2()?;
-        anyhow::Ok((status_of(get(&api, target.cache(), "/v1/head")).await, api))
+        anyhow::Ok((status_of(get(&api, target.cache(), "/v1/head?min=0")).await, api))
     };
     let connections = stream::iter(0..target.scaled(10_000)).map(connect).buffer_unordered(64);
     let connections: Vec<_> = connections.try_collect().await?;
@@ -309,7 +309,7 @@ pub(super) async fn many_tokens(target: &Target) -> Result<Findings> {
         let child = new_token(&admin, &target.dir, &name, &["--role=read"]).await?;
         let client = child.stalled_http2()?;
         let url = |route| format!("{}{route}", target.cache());
-        get_unread(&client, &child, url("/v1/head".into())).send().await?;
+        get_unread(&client, &child, url("/v1/head?min=0".into())).send().await?;
         let routes = [format!("/v1/file/{at}/held"), format!("/v1/file/{small}/held-small")];
         let routes = routes.iter().cycle().take(target.scaled(1000));
         requests.extend(routes.map(|route| get_unread(&client, &child, url(route.clone()))));
@@ -352,7 +352,8 @@ pub(super) async fn idle_connections(target: &Target) -> Result<Findings> {
     let newcomers = async {
         while Instant::now() < deadline {
             let api = target.reader.http1()?;
-            let head = async { expect_ok(status_of(get(&api, target.cache(), "/v1/head")).await) };
+            let head =
+                async { expect_ok(status_of(get(&api, target.cache(), "/v1/head?min=0")).await) };
             target.tally.record("new connections", head).await;
             sleep(Duration::from_millis(200)).await;
         }

@@ -65,6 +65,41 @@ fn a_full_disk_acknowledges_nothing_and_returns_by_itself() -> Outcome {
     world.finish()
 }
 
+#[test]
+fn a_disk_that_was_full_for_a_moment_needs_no_answer_from_a_dead_replica() -> Outcome {
+    for place in 0..2 {
+        let (mut world, hosts) = cluster::<3>()?;
+        world.kill(hosts[2]);
+        world.set_disk_full(hosts[place], true);
+        assert_no_lands(&mut world);
+        world.set_disk_full(hosts[place], false);
+        world.settle()?;
+        assert_lands(&mut world);
+        world.finish()?;
+    }
+    Ok(())
+}
+
+/// The process remembers its promises, although the disk that it opens again has forgotten them.
+#[test]
+fn a_disk_that_comes_back_older_after_a_failure_helps_to_elect_nobody_who_lacks_lands() -> Outcome {
+    let (mut world, [leader, witness, behind]) = cluster()?;
+    let before = world.copy_disk(witness);
+    world.cut(&[behind], &[leader, witness]);
+    assert_lands(&mut world);
+    world.set_disk_full(witness, true);
+    world.run_until("its log has failed", |world| has_role(world, witness, Role::Failed))?;
+    // The first attempt to reopen the disk makes the state fail too.
+    world.run_for_ms(1500);
+    world.kill(leader);
+    world.replace_disk_under_process(witness, before);
+    world.set_disk_full(witness, false);
+    world.heal();
+    assert_no_lands(&mut world);
+    world.start(leader);
+    world.finish()
+}
+
 /// The land confirms its base, and then waits for the blob store while the state goes back.
 #[test]
 fn a_base_is_not_refused_by_a_state_that_went_back_during_the_land() -> Outcome {

@@ -40,8 +40,7 @@ fn lands_within_ms(world: &mut World, duration_ms: u64) -> usize {
 /// Lets answers that are already on their way arrive, and then sees no new land for ten seconds.
 #[track_caller]
 fn assert_no_lands(world: &mut World) {
-    world.run_for_ms(100);
-    assert_eq!(world.count_new_lands_within_ms(10_000), 0);
+    assert_eq!(world.count_new_lands_within_ms(100, 10_000), 0);
 }
 
 #[track_caller]

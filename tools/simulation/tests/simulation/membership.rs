@@ -69,3 +69,56 @@ fn a_removal_that_would_lose_the_majority_is_refused() -> Outcome {
     assert_lands(&mut world);
     world.finish()
 }
+
+fn is_ready(world: &World, host: usize) -> bool {
+    world.status(host).is_some_and(|status| status.role.is_ready())
+}
+
+#[test]
+fn a_replaced_machine_that_returns_does_not_oust_its_successor() -> Outcome {
+    let (mut world, [leader, old, other]) = cluster()?;
+    world.kill(old);
+    let (new, _) = world.add_host(&format!("r{old}"));
+    world.start(new);
+    world.settle()?;
+    world.start(old);
+    world.run_for_ms(5000);
+    assert!(!is_ready(&world, old));
+    assert_eq!(voters(&world, leader)[old], format!("r{old}@{new}"));
+    world.kill(old);
+    world.kill(other);
+    assert_lands(&mut world);
+    world.finish()
+}
+
+#[test]
+fn a_successor_that_was_ousted_while_it_was_cut_off_notices_and_rejoins() -> Outcome {
+    let (mut world, [leader, old, other]) = cluster()?;
+    world.kill(old);
+    let (new, _) = world.add_host(&format!("r{old}"));
+    world.start(new);
+    world.settle()?;
+    world.cut(&[new], &[leader, old, other]);
+    world.start(old);
+    world.run_until("the old machine is a member", |world| is_ready(world, old))?;
+    world.heal();
+    world.run_until("the successor notices", |world| !is_ready(world, new))?;
+    world.kill(old);
+    world.settle()?;
+    assert_eq!(voters(&world, leader)[old], format!("r{old}@{new}"));
+    world.finish()
+}
+
+/// It would hear of no later revocation.
+#[test]
+fn a_removed_replica_that_keeps_running_stops_answering() -> Outcome {
+    for place in 0..2 {
+        let (mut world, hosts) = cluster::<3>()?;
+        let (removed, name) = (hosts[place], format!("r{}", hosts[place]));
+        world.call(hosts[2], |replica| async move { replica.remove_member(&name).await }).unwrap();
+        world.run_until("it notices", |world| !is_ready(world, removed))?;
+        world.kill(removed);
+        world.finish()?;
+    }
+    Ok(())
+}

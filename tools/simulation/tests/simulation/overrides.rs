@@ -1,8 +1,9 @@
 //! The cases that need the operator: each stays stopped without the override, and goes on with it.
 
-use trunkline_simulation::{Image, World};
+use trunkline_consensus::Role;
+use trunkline_simulation::{Image, Options, World};
 
-use crate::{Outcome, assert_lands, assert_no_lands, cluster, lands_within_ms};
+use crate::{Outcome, assert_lands, assert_no_lands, busy_cluster, cluster, lands_within_ms};
 
 fn needs_the_override(world: &mut World, host: usize) {
     assert_no_lands(world);
@@ -91,5 +92,33 @@ fn trees_that_were_derived_from_lands_that_were_given_up_are_not_served() -> Out
     world.settle()?;
     world.direct_clients_to(&[leader]);
     world.run_until("the first checkpoint is passed again", |world| world.head(leader) > 300)?;
+    world.finish()
+}
+
+#[test]
+fn two_overrides_at_once_choose_the_same_survivor() -> Outcome {
+    (1..=8).try_for_each(two_overrides_at_once)
+}
+
+fn two_overrides_at_once(seed: u64) -> Outcome {
+    let (mut world, hosts) = busy_cluster::<5>(seed, Options::new(5))?;
+    let [leader, first, second, ..] = hosts;
+    // The survivors' logs become equal, because no client reaches a running replica.
+    world.kill(hosts[3]);
+    world.kill(hosts[4]);
+    world.direct_clients_to(&[hosts[3]]);
+    world.run_for_ms(5000);
+    world.kill(leader);
+    world.run_for_ms(2000);
+    world.direct_clients_to(&[first, second]);
+    let orders = [first, second].map(|host| {
+        world.start_call(host, |replica| async move {
+            replica.accept_data_loss(Default::default()).await
+        })
+    });
+    assert!(orders.map(|order| world.wait_for(order)).contains(&Ok(())));
+    assert_lands(&mut world);
+    let leads = |host| world.status(host).is_some_and(|status| status.role == Role::Leader);
+    assert!(leads(first) != leads(second));
     world.finish()
 }

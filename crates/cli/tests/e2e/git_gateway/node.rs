@@ -269,3 +269,18 @@ fn a_gateway_whose_disk_is_full_waits_for_room_and_goes_on() {
     assert_eq!(cluster.read("app/a"), "new");
     cluster.shell(&format!("kill -0 {pid}")).ok();
 }
+
+#[test]
+fn a_diff_of_many_files_is_the_same_as_on_a_cache() {
+    let cluster = for_git(Cluster::with("--replicas 1 --caches 1"));
+    let names = Vec::from_iter((0..40).map(|number| format!("many/{number}")));
+    for age in ["old", "new"] {
+        let texts = Vec::from_iter(names.iter().map(|name| format!("{age} {name}\n")));
+        cluster.land(age, &Vec::from_iter(names.iter().zip(&texts).map(|(a, b)| (&a[..], &b[..]))));
+    }
+    let token = cluster.new_token("--name script --role read");
+    let diff = |node| cluster.curl(node, "/v1/diff/1/2/many", &["--oauth2-bearer", &token]);
+    wait_until("the gateway knows land 2", || diff("git-1").status != 503);
+    wait_until("the cache knows land 2", || diff("cache-1").status == 200);
+    assert_eq!(diff("git-1").body, diff("cache-1").body);
+}

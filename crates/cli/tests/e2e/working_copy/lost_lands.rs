@@ -24,7 +24,7 @@ fn lose_later_lands(cluster: &Cluster) -> Running {
     wait_until("it is back", || cluster.get("replica-1", "/v1/status").status == 200);
     cluster.run(&format!("cluster accept-data-loss --yes --url {}", survivor.url)).ok();
     wait_until("the cache has the survivor's head", || {
-        let answer = cluster.get("cache-1", "/v1/head");
+        let answer = cluster.get("cache-1", "/v1/head?min=0");
         answer.status == 200 && answer.json()["seq"] == 1
     });
     running
@@ -108,4 +108,19 @@ fn a_lost_version_of_a_draft_is_not_taken_for_the_one_that_lands() {
     assert_eq!(cluster.run_in("work", "submit").code(), 1);
     cluster.shell("cd work; trunkline submit d1; trunkline pull; trunkline land").ok();
     assert_eq!(cluster.run("cat a").ok(), "newer\n");
+}
+
+#[test]
+fn a_machine_that_saw_a_lost_land_is_told_how_to_go_on() {
+    let cluster = before_a_loss();
+    elsewhere(&cluster, "echo lost > a");
+    cluster.run("checkout before").ok();
+    let _survivor = lose_later_lands(&cluster);
+    let refusal = cluster.run("checkout after --json").error_json(1);
+    assert_eq!(refusal["error"], "wrong_trunk");
+    assert!(refusal["message"].as_str().unwrap().contains("delete `heads`"), "{refusal}");
+
+    cluster.shell("trunkline daemon stop; rm -r $TRUNKLINE_CACHE_DIR/heads").ok();
+    cluster.run("checkout after").ok();
+    assert_eq!(cluster.shell("cat after/a").ok(), "kept\n");
 }

@@ -1,12 +1,13 @@
 //! Where the blob store is, and how a node connects to it.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
@@ -66,9 +67,12 @@ pub(super) struct Backend {
 }
 
 impl Config {
-    pub(super) fn connect(&self) -> Result<Backend, Error> {
+    pub(super) fn connect(
+        &self,
+        open_folder: fn(&Path) -> io::Result<Folder>,
+    ) -> Result<Backend, Error> {
         match self {
-            Config::Folder(path) => open_folder(path).map_err(|cause| {
+            Config::Folder(path) => open_folder(path).and_then(folder_backend).map_err(|cause| {
                 Error::Config(format!("cannot use the folder {}: {cause}", path.display()))
             }),
             Config::S3(s3) if s3.endpoints.is_empty() || s3.requests_max == 0 => {
@@ -89,10 +93,15 @@ impl Config {
     }
 }
 
-fn open_folder(path: &Path) -> std::io::Result<Backend> {
-    let folder = Folder::open(path)?;
+fn folder_backend(folder: Folder) -> io::Result<Backend> {
+    // `LocalFileSystem::new_with_prefix` would fail if the folder's volume is not mounted.
+    let prefix =
+        object_store::path::Path::from_absolute_path(&folder.path).map_err(io::Error::other)?;
     Ok(Backend {
-        endpoints: vec![Arc::new(LocalFileSystem::new_with_prefix(&folder.path)?.with_fsync(true))],
+        endpoints: vec![Arc::new(PrefixStore::new(
+            LocalFileSystem::new().with_fsync(true),
+            prefix,
+        ))],
         reads_max: FOLDER_READS_MAX,
         writes_max: folder::THREADS,
         folder: Some(folder),

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use trunkline_model::Object;
 
 use super::endpoints::TIMEOUT;
-use super::{Area, Error, staging};
+use super::{Area, Error, FOUNDERS, staging};
 
 /// Each thread writes one batch at a time. An fsync of the Raft log may wait behind all those
 /// batches.
@@ -29,9 +29,26 @@ pub(super) const THREADS: usize = 8;
 const BATCH_OBJECTS: usize = 32;
 const BATCH_BYTES: usize = 512 << 10;
 
+/// The subfolder by which a trunk's blob store is told from a bare mount point, if it must have one.
+#[derive(Clone)]
+pub(super) struct Mark(Option<PathBuf>);
+
+impl Mark {
+    pub(super) fn check(&self) -> io::Result<()> {
+        match &self.0 {
+            Some(mark) if !mark.is_dir() => Err(io::Error::other(format!(
+                "{} is missing, so the volume seems not to be mounted",
+                mark.display()
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
 /// A folder of objects, with a subfolder for each first byte of an id.
 pub(super) struct Folder {
     pub(super) path: PathBuf,
+    pub(super) mark: Mark,
     threads: Arc<Semaphore>,
     /// The week whose staging folder was most recently made durable.
     prepared_week: Mutex<Option<u64>>,
@@ -48,11 +65,23 @@ impl Folder {
         (0..THREADS).for_each(|number| _ = fs::create_dir_all(temporary_folder(path, number)));
         let path = path.canonicalize()?;
         path.ancestors().take(2).try_for_each(sync)?;
-        Ok(Folder {
-            path,
-            threads: Arc::new(Semaphore::new(THREADS)),
-            prepared_week: Mutex::default(),
-        })
+        Ok(Folder::new(path, Mark(None)))
+    }
+
+    /// Opens a trunk's folder, which is used only while it has its mark. Without the mark, this
+    /// creates nothing.
+    pub(super) fn open_marked(path: &Path) -> io::Result<Self> {
+        let path = match path.join(FOUNDERS).is_dir() {
+            true => Folder::open(path)?.path,
+            false => std::path::absolute(path)?,
+        };
+        let mark = Mark(Some(path.join(FOUNDERS)));
+        Ok(Folder::new(path, mark))
+    }
+
+    fn new(path: PathBuf, mark: Mark) -> Self {
+        let (threads, prepared_week) = (Arc::new(Semaphore::new(THREADS)), Mutex::default());
+        Folder { path, mark, threads, prepared_week }
     }
 
     pub(super) async fn put_all(&self, area: Area, objects: Vec<Object>) -> Result<(), Error> {
@@ -82,8 +111,9 @@ impl Folder {
 
     /// Deletes the staging folders of the weeks before `first_kept`, and returns those weeks.
     pub(super) async fn delete_weeks_before(&self, first_kept: u64) -> Result<Vec<u64>, Error> {
-        let path = self.path.clone();
+        let (path, mark) = (self.path.clone(), self.mark.clone());
         let delete = move || {
+            mark.check()?;
             let entries = match fs::read_dir(path.join(staging::PREFIX)) {
                 Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
                 entries => entries?.collect::<io::Result<Vec<_>>>()?,
@@ -108,7 +138,14 @@ impl Folder {
     ) -> Result<(), Error> {
         let one = |batch: Vec<T>| async move {
             let (path, permit) = (self.path.clone(), self.threads.clone().acquire_owned().await);
-            let work = move || (work(&path, &batch), permit).0;
+            let mark = self.mark.clone();
+            let work = move || {
+                let _permit = permit;
+                // What is written beneath a mount point goes out of sight when the volume is back.
+                mark.check()?;
+                work(&path, &batch)?;
+                mark.check()
+            };
             tokio::task::spawn_blocking(work).await?
         };
         let mut outcomes = stream::iter(batches).map(one).buffer_unordered(THREADS);

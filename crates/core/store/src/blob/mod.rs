@@ -24,6 +24,9 @@ use endpoints::EndpointPool;
 use folder::Folder;
 pub use read::ReadResult;
 
+/// The prefix of the records that bootstrapping a trunk leaves in its blob store.
+pub const FOUNDERS: &str = "founders";
+
 /// Why the blob store gave no answer. An object that it lacks is not an error.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum Error {
@@ -101,7 +104,14 @@ impl BlobStore {
     /// Checks the configuration, and creates a local folder. It sends no request, so a node can
     /// start while the store is down.
     pub fn open(config: &Config) -> Result<Self, Error> {
-        config.connect().map(Self::new)
+        config.connect(Folder::open).map(Self::new)
+    }
+
+    /// Like [`Self::open`], for a node of a trunk that has been bootstrapped. A folder without
+    /// [`FOUNDERS`] may be a bare mount point, so it is then unavailable: it takes no object, and it
+    /// reports none as absent.
+    pub fn open_for_node(config: &Config) -> Result<Self, Error> {
+        config.connect(Folder::open_marked).map(Self::new)
     }
 
     /// A store made of the given endpoints. All must serve the same objects and put them

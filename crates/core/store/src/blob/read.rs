@@ -73,7 +73,17 @@ impl BlobStore {
         };
         let _permit = self.reads.permits.acquire().await.expect("the semaphore is never closed");
         counter!("trunkline_store_reads_total").increment(ids.len() as u64);
-        let read = move |id| (id, verify(id, read_file(&folder.path.join(area.key(id)))));
+        let read = move |id| {
+            let found = match read_file(&folder.path.join(area.key(id))) {
+                Ok(None) => folder
+                    .mark
+                    .check()
+                    .map(|()| None)
+                    .map_err(|cause| Error::Unavailable(cause.to_string())),
+                found => found,
+            };
+            (id, verify(id, found))
+        };
         let batch = ids.clone();
         let answers = tokio::task::spawn_blocking(move || batch.into_iter().map(read).collect());
         answers.await.unwrap_or_else(|cause| all_failed(ids, &cause))

@@ -32,7 +32,9 @@ pub(crate) async fn accept_data_loss(node: &Node, asker: Bytes) -> Result<(), Er
     for witness in &reports {
         tell(node, witness, Request::Vouch(asker.clone())).await?;
     }
-    let Some(best) = reports.iter().filter(|r| r.log.is_some()).max_by_key(|r| r.log) else {
+    // The id breaks a tie, so that overrides which run at once on two replicas choose the same one.
+    let Some(best) = reports.iter().filter(|r| r.log.is_some()).max_by_key(|r| (r.log, r.id))
+    else {
         let advice = "no replica within reach has a log to go on from; restore from a backup";
         return Err(Error::Refused(advice.into()));
     };
@@ -60,10 +62,16 @@ pub(crate) fn era(term: u64) -> u64 {
     term / TERM_LEAP
 }
 
-pub(crate) async fn next_override(overrides: &mut watch::Receiver<Option<Override>>) -> Override {
+/// Skips an order for an era that the disk has reached, because another override has then come first.
+pub(crate) async fn next_override(
+    overrides: &mut watch::Receiver<Option<Override>>,
+    disk: &Disk,
+) -> Override {
     loop {
         overrides.changed().await.expect("the node outlives its supervisor");
-        if let Some(order) = *overrides.borrow_and_update() {
+        if let Some(order) = *overrides.borrow_and_update()
+            && era(order.floor.term) > era(disk.log.term_and_committed().0)
+        {
             return order;
         }
     }

@@ -18,6 +18,9 @@
 //!
 //! **A survey**, when no leader can commit without it: see `survey`.
 //!
+//! A process that opens its disk again after a failure needs neither, because it remembers its floor
+//! and all that it has written since.
+//!
 //! An empty or damaged disk takes a new id, which has promised nothing, and needs a marker.
 
 mod forced;

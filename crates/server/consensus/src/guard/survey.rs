@@ -52,7 +52,7 @@ fn report_on(node: &Node, disk: &Disk) -> Report {
 pub(crate) async fn floor_from_survey(node: &Node, disk: &Disk) -> Result<Floor, String> {
     let first = ask_all_voters(node, disk).await?;
     let second = ask_all_voters(node, disk).await?;
-    Ok(Floor { term: first.term.max(second.term), log: first.log.max(second.log) })
+    Ok(first.raised_to(second))
 }
 
 /// The voters are those that the best log names, since this disk's list may be old.

@@ -13,7 +13,7 @@ use protobuf::well_known_types::BytesValue;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 use rustix::fs::{Advice, fadvise};
 
-use super::{LogStore, LogWrite, StoredLog};
+use super::{LogStore, LogWrite, StoredLog, replay_panic};
 use crate::Anchor;
 use crate::types::damaged;
 
@@ -28,8 +28,11 @@ const BATCH_BYTES_MAX: usize = 4 << 20;
 /// anyway, and the next write is quicker in pages that were just freed. A smaller write would not repay
 /// reading the file's last page again. See journal/075-uploads-beside-the-log.md.
 const UNCACHED_WRITE_BYTES: usize = 256 << 10;
-/// Where a file's header has its alignment: after a magic text and the version.
-const ALIGNMENT_AT: usize = 53 + 8;
+/// Where a file's header has its version: after a magic text. The alignment follows it.
+const VERSION_AT: usize = 53;
+/// The only version whose header has an alignment. The engine gives version 1 to an empty file that
+/// it finds, such as one that a full disk has left.
+const VERSION_WITH_ALIGNMENT: [u8; 8] = 2u64.to_be_bytes();
 const INDEX_BYTES: usize = size_of::<u64>();
 
 /// `raft-engine` stores protobuf messages; ours is the index followed by the entry.
@@ -209,7 +212,7 @@ fn open_engine(folder: &Path) -> io::Result<Engine> {
     fs::File::open(folder.join(".."))?.sync_all()?;
     check_alignments(folder)?;
     let dir = folder.to_str().ok_or_else(|| io::Error::other("the log's path is not UTF-8"))?;
-    Engine::open(raft_engine::Config {
+    let config = raft_engine::Config {
         dir: dir.to_owned(),
         // Contents arrive compressed.
         batch_compression_threshold: ReadableSize(0),
@@ -218,17 +221,18 @@ fn open_engine(folder: &Path) -> io::Result<Engine> {
         purge_threshold: ReadableSize::mb(768),
         recovery_threads: 1,
         ..Default::default()
-    })
-    .map_err(to_io_error)
+    };
+    replay_panic::guard(folder, || Engine::open(config).map_err(to_io_error))
 }
 
 /// No checksum covers a file's alignment, and `raft-engine` allocates by it. It always writes 0.
 fn check_alignments(folder: &Path) -> io::Result<()> {
     for path in fs::read_dir(folder)?.flatten().map(|entry| entry.path()) {
-        let mut header = [0; ALIGNMENT_AT + 8];
+        let mut header = [0; VERSION_AT + 16];
         // Any other damage to the header is for the engine to judge.
         if fs::File::open(&path).and_then(|file| file.read_exact_at(&mut header, 0)).is_ok()
             && header.starts_with(b"RAFT-LOG-FILE-HEADER")
+            && header[VERSION_AT..].starts_with(&VERSION_WITH_ALIGNMENT)
             && !header.ends_with(&[0; 8])
         {
             return Err(damaged(format!("the header of {} is garbled", path.display())));

@@ -2,6 +2,7 @@
 
 mod disk_log;
 mod raft_storage;
+mod replay_panic;
 mod store;
 mod window;
 
@@ -22,6 +23,7 @@ use window::{Window, size_of_entry};
 
 use crate::alarm::Alarm;
 use crate::encoding::{Mirrored, decode, encode, mirror};
+use crate::peer::Floor;
 use crate::types::{Entry, LogId, ReplicaId, StoredMembership, Types, Vote, damaged};
 
 /// The most that one read, and so one append to a peer, carries beyond its first entry.
@@ -52,6 +54,10 @@ impl Header {
         self.vote.map_or(0, |vote| vote.leader_id.term)
     }
 
+    fn floor(&self) -> Floor {
+        Floor { term: self.term(), log: self.last }
+    }
+
     fn indexes(&self) -> Range<u64> {
         self.purged.next_index()..self.last.next_index()
     }
@@ -64,6 +70,8 @@ struct State {
     memberships: Vec<StoredMembership>,
     /// Entries before this index are durable.
     written_end: u64,
+    /// The term and the last entry of the last write that succeeded.
+    written: Floor,
     waiters: Vec<IOFlushed<Types>>,
     /// Once set, nothing more is written or acknowledged.
     closed: bool,
@@ -91,6 +99,7 @@ impl Log {
             window: Window::on_disk(header.indexes(), size_bytes),
             memberships: Vec::new(),
             written_end: header.indexes().end,
+            written: header.floor(),
             waiters: Vec::new(),
             closed: false,
             header,
@@ -120,6 +129,12 @@ impl Log {
 
     pub fn last(&self) -> Option<LogId> {
         self.state.lock().header.last
+    }
+
+    /// Covers every promise that was made with this log, since each waits for a write. The header
+    /// in memory would not do: it counts entries that no replica may ever have written.
+    pub fn written_floor(&self) -> Floor {
+        self.state.lock().written
     }
 
     pub fn term_and_committed(&self) -> (u64, Option<LogId>) {
@@ -215,7 +230,7 @@ impl Log {
         metrics::histogram!("trunkline_log_write_seconds").record(started.elapsed());
 
         let mut state = self.state.lock();
-        state.written_end = indexes.end;
+        (state.written_end, state.written) = (indexes.end, header.floor());
         let cache_from = state.window.start_of_tail(u64::MAX, cache_bytes);
         state.window.uncache_before(cache_from.min(indexes.end));
         Ok(())

@@ -15,6 +15,13 @@ pub(crate) struct Floor {
     pub log: Option<LogId>,
 }
 
+impl Floor {
+    /// The lowest floor that is as strict as both.
+    pub fn raised_to(self, other: Floor) -> Floor {
+        Floor { term: self.term.max(other.term), log: self.log.max(other.log) }
+    }
+}
+
 /// How far a replica is. An empty or damaged disk reports nothing but its name and address.
 #[derive(Clone, Default, Encode, Decode)]
 pub(crate) struct Report {

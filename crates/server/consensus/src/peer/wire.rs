@@ -137,6 +137,9 @@ pub(crate) enum LeaderRequest {
         id: ReplicaId,
         #[n(1)]
         member: Member,
+        /// Set if the replica has been a member under this id. It then replaces no running member.
+        #[n(2)]
+        is_returning: Option<bool>,
     },
     #[n(4)]
     AddMember(#[n(0)] Member),

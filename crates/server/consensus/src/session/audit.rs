@@ -35,7 +35,8 @@ pub(super) async fn write_checkpoints(session: &Session, node: &Node) -> Infalli
     }
 }
 
-/// Makes the replica ready, and keeps it so only while its state agrees with its peers'.
+/// Makes the replica ready, and keeps it so only while it is a member and its state agrees with its
+/// peers'.
 pub(super) async fn recover_then_audit(session: &Session, node: &Node) -> io::Error {
     if !node.status.borrow().role.is_ready() {
         recovery::catch_up(session, node).await;
@@ -44,6 +45,10 @@ pub(super) async fn recover_then_audit(session: &Session, node: &Node) -> io::Er
     let mut is_disputed = false;
     let mut checkpoint = session.disk.progress.last_checkpoint();
     loop {
+        if recovery::is_left_out(session, node).await {
+            node.wait_as(Role::Recovering, "the leader to make it a member again");
+            recovery::catch_up(session, node).await;
+        }
         if let Some((at, digest)) = checkpoint.filter(|_| checkpoint != confirmed) {
             match compare(session, node, at, digest).await {
                 Finding::Confirmed => (confirmed, is_disputed) = (checkpoint, false),

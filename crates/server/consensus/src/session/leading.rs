@@ -27,7 +27,9 @@ impl Session {
                 Ok(Response::Position(*read.map_err(Error::unavailable)?.read_log_id().log_id()))
             }
             LeaderRequest::Marker => self.write_marker().await.map(Response::Position),
-            LeaderRequest::Join { id, member } => self.join(id, member).await,
+            LeaderRequest::Join { id, member, is_returning } => {
+                self.join(id, member, is_returning == Some(true)).await
+            }
             LeaderRequest::AddMember(member) => {
                 self.add_member(node.new_replica_id(), member).await
             }

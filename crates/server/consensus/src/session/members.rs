@@ -33,19 +33,31 @@ pub(super) async fn finish_changes(session: &Session, node: &Node) -> Infallible
             session.settled_membership().await.ok();
         }
         if membership.get_node(&id).is_some() && !is_voter(&membership, id) {
-            let member = node.config.me.clone();
-            ask_leader(node, LeaderRequest::Join { id, member }).await.ok();
+            ask_leader(node, session.join_request(node)).await.ok();
         }
     }
 }
 
 impl Session {
-    pub(super) async fn join(&self, id: ReplicaId, member: Member) -> Result<Response, Error> {
+    pub(super) fn join_request(&self, node: &Node) -> LeaderRequest {
+        let is_returning = self.disk.progress.applied().map(|_| true);
+        LeaderRequest::Join { id: self.disk.id, member: node.config.me.clone(), is_returning }
+    }
+
+    pub(super) async fn join(
+        &self,
+        id: ReplicaId,
+        member: Member,
+        is_returning: bool,
+    ) -> Result<Response, Error> {
         let _turn = self.membership_change.lock().await;
         let membership = self.settled_membership().await?;
         let mut rivals = ids_named(&membership, &member.name);
         if rivals.is_empty() {
             return Err(Error::Refused(format!("{:?} to be added as a member", member.name)));
+        }
+        if is_returning && membership.get_node(&id) != Some(&member) {
+            self.expect_no_running_rival(&membership, &member).await?;
         }
         rivals.remove(&id);
         let voters: BTreeSet<ReplicaId> = membership.voter_ids().collect();
@@ -63,6 +75,25 @@ impl Session {
             self.change(Change::ReplaceAllVoters(voters)).await?;
         }
         Ok(Response::Done)
+    }
+
+    /// A machine that was replaced may boot again, and must not oust its successor. Its id cannot be
+    /// banned, because a member's disk may be rolled back to an earlier id.
+    async fn expect_no_running_rival(
+        &self,
+        membership: &Membership,
+        member: &Member,
+    ) -> Result<(), Error> {
+        let is_rival = |it: &Member| it.name == member.name && it.address != member.address;
+        let rivals = Vec::from_iter(membership.nodes().filter(|(_, it)| is_rival(it)));
+        let running = || rivals.iter().find(|(id, _)| **id == self.disk.id || self.is_alive(**id));
+        if !rivals.is_empty() && running().is_none() {
+            // A leader that has only just begun has not heard from anyone yet.
+            sleep(CHECK_INTERVAL).await;
+        }
+        running().map_or(Ok(()), |(_, Member { name, address })| {
+            Err(Error::Refused(format!("the replica at {address} to stop, which is {name:?} now")))
+        })
     }
 
     /// The new member starts as a learner that does not exist. A replica of that name replaces it.

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Session;
 use crate::guard::floor_from_survey;
-use crate::node::Node;
+use crate::node::{Node, Route};
 use crate::peer::{Lane, LeaderRequest, Request, Response};
 use crate::route::ask_leader;
 use crate::types::is_voter;
@@ -17,6 +17,7 @@ use crate::{Error, Role};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const RESURVEY_INTERVAL: Duration = Duration::from_secs(1);
+const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(1);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns once this replica is the voter of its name, and has applied an entry newer than its
@@ -36,15 +37,23 @@ pub(super) async fn catch_up(session: &Session, node: &Node) {
 }
 
 async fn try_to_catch_up(session: &Session, node: &Node) -> Result<bool, Error> {
-    let (disk, member) = (&session.disk, node.config.me.clone());
-    let Response::Done =
-        find_and_ask_leader(node, LeaderRequest::Join { id: disk.id, member }).await?
-    else {
+    let disk = &session.disk;
+    let Response::Done = find_and_ask_leader(node, session.join_request(node)).await? else {
         return Ok(false);
     };
     let marker = ask_leader(node, LeaderRequest::Marker).await?.position()?;
     let applied = timeout(CATCH_UP_TIMEOUT, disk.progress.wait_until_applied(marker)).await;
     Ok(applied.is_ok() && is_voter(&disk.membership(), disk.id))
+}
+
+/// Whether the other replicas have a leader that does not count this one as a voter. Nobody tells a
+/// replica that it was removed or replaced. It only stops hearing from the leader.
+pub(super) async fn is_left_out(session: &Session, node: &Node) -> bool {
+    if *node.route.borrow() != Route::CutOff {
+        return false;
+    }
+    let answer = timeout(MEMBERSHIP_TIMEOUT, find_and_ask_leader(node, session.join_request(node)));
+    matches!(answer.await, Ok(Ok(Response::StillLearning) | Err(Error::Refused(_))))
 }
 
 /// A replica that is not yet a member hears from no leader, so it has to ask around.

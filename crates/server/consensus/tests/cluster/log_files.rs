@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -124,4 +125,43 @@ async fn damage_at_the_end_of_an_older_file_is_damage_too() {
         let error = read_back(&folder).await.unwrap_err();
         assert_eq!(error.kind(), ErrorKind::InvalidData, "at {at}: {error}");
     }
+}
+
+async fn append(folder: &Path, indexes: Range<u64>) {
+    let log = DiskLog::new(folder);
+    log.open().await.unwrap();
+    let (first_index, header) = (indexes.start, entry(indexes.end));
+    let entries = indexes.map(entry).collect();
+    log.write(LogWrite { first_index, entries, keep_from: 1, header }).await.unwrap();
+    log.close().await;
+}
+
+/// A full disk leaves such a file, and the engine then gives it a header without an alignment.
+#[tokio::test]
+async fn an_empty_newest_file_is_no_damage_at_any_later_start() {
+    let scratch = tempfile::tempdir().unwrap();
+    append(scratch.path(), 1..5).await;
+    fs::write(scratch.path().join("0000000000000002.raftlog"), "").unwrap();
+    append(scratch.path(), 5..10).await;
+    assert_eq!(read_back(scratch.path()).await.unwrap(), 10);
+}
+
+#[tokio::test]
+async fn a_gap_between_two_files_is_damage_at_the_next_start() {
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = &scratch.path().join("log");
+    let first_file = folder.join("0000000000000001.raftlog");
+    append(folder, 1..5).await;
+    let older = fs::read(&first_file).unwrap();
+    append(folder, 5..10).await;
+    fs::copy(folder.join("0000000000000001.rewrite"), folder.join("0000000000000002.raftlog"))
+        .unwrap();
+    append(folder, 10..15).await;
+    fs::write(first_file, older).unwrap();
+
+    // The engine panics, which ends the process in a release build.
+    assert!(read_back(folder).await.is_err());
+    assert_eq!(read_back(folder).await.unwrap_err().kind(), ErrorKind::InvalidData);
+    DiskLog::new(folder).discard().await.unwrap();
+    assert_eq!(read_back(folder).await.unwrap(), 0);
 }

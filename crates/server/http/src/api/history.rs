@@ -24,7 +24,8 @@ use crate::api_error::ApiResult;
 struct HeadQuery {
     /// The highest number that you have seen. The answer is never lower.
     min: Option<u64>,
-    /// Ask the quorum, so that the answer covers every land acknowledged before this request.
+    /// Ask the quorum, so that the answer covers every land acknowledged before this request. This
+    /// is the default unless you send `min`.
     fresh: Option<bool>,
 }
 
@@ -45,6 +46,8 @@ fn freshness(fresh: Option<bool>) -> Freshness {
     responses((status = 200, description = "The head", body = Number)))]
 pub(super) async fn head(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult<Json<Number>> {
     let HeadQuery { min, fresh } = url::query(&uri)?;
+    // Without `min`, a node cannot know which head the client has seen on another node.
+    let fresh = fresh.or(Some(min.is_none()));
     Ok(Json(repo.head(Seq(min.unwrap_or(0)), freshness(fresh)).await?.into()))
 }
 

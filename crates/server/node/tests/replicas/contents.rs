@@ -8,6 +8,7 @@ use trunkline_model::{Change, Chunk, Content, FileEntry, Mode, ObjectId, Seq, pa
 use trunkline_protocol::{
     AdminReply, AdminRequest, ErrorCode, LandRequest, ObjectRequester, PackedObject, Result, Role,
 };
+use trunkline_store::{BlobStore, Config};
 
 use crate::harness::{Cluster, cat, draft, grant, many_files, path, request, settled, until};
 
@@ -156,9 +157,13 @@ async fn a_large_land_that_is_sure_to_conflict_stores_nothing() {
 }
 
 pub async fn writer(admin: &Client, name: &str) -> Client {
+    admin.with_token(&create_token(admin, name).await.unwrap()).unwrap()
+}
+
+async fn create_token(admin: &Client, name: &str) -> Result<String> {
     let create = AdminRequest::CreateToken { grant: grant(name, Role::Land, &[]), lifetime_s: 600 };
-    match admin.admin(create).await {
-        Ok(AdminReply::Token(token)) => admin.with_token(&token).unwrap(),
+    match admin.admin(create).await? {
+        AdminReply::Token(token) => Ok(token),
         _ => panic!("no token was made"),
     }
 }
@@ -177,8 +182,12 @@ async fn what_a_token_stores_ahead_of_a_verdict_counts_against_its_own_quota() {
         [ada.upload(land("c", 3).objects).await.err(), ada.land(land("c", 3)).await.err()]
     {
         let refusal = refusal.unwrap();
-        assert!(refusal.message.contains("upload_bytes_per_day") && !refusal.is_retryable());
+        // Another copy of the request may be landing, so a used quota is never a verdict.
+        assert!(refusal.message.contains("upload_bytes_per_day"));
+        assert_eq!(refusal.code, ErrorCode::Overloaded);
     }
+    let over_a_day = (4..7).flat_map(|seed| land("c", seed).objects).collect();
+    assert_eq!(ada.upload(over_a_day).await.unwrap_err().code, ErrorCode::TooLarge);
     ada.land(request("small", 0, &[("small", "an everyday land")])).await.unwrap();
     bob.upload(land("c", 3).objects).await.unwrap();
     for seed in 4..8 {
@@ -192,10 +201,13 @@ pub async fn land_large_file(client: &Client, name: &str) -> Result<(Seq, FileEn
     Ok((staging.land(Seq::ZERO, naming(name, file).stack).await?, file))
 }
 
+fn large_file(name: &str) -> FileSource {
+    FileSource::Bytes((0..15).flat_map(|seed| incompressible(name, seed)[0].1.clone()).collect())
+}
+
 pub async fn upload_large_file(client: &Client, name: &str) -> Result<(Staging, FileEntry)> {
-    let bytes: Vec<u8> = (0..15).flat_map(|seed| incompressible(name, seed)[0].1.clone()).collect();
     let mut staging = client.stage();
-    let file = staging.add(FileSource::Bytes(bytes.into()), Mode::File).await?;
+    let file = staging.add(large_file(name), Mode::File).await?;
     Ok((staging, file))
 }
 
@@ -279,4 +291,125 @@ async fn a_large_file_that_has_landed_is_not_sent_again_even_after_its_uploads_h
     ada.upload(marker).await.unwrap();
     until(async || ada.missing_blobs(blobs.clone()).await.unwrap().pop()).await;
     assert_eq!(land_large_file(&ada, "copy").await.unwrap().0, Seq(2));
+}
+
+#[tokio::test]
+async fn attempts_without_a_majority_cost_no_quota() {
+    let mut cluster = Cluster::create(3, &[]).await;
+    cluster.configs[0].admission.upload_bytes_per_day = 2_000_000;
+    cluster.start_all().await;
+    let token = create_token(&cluster.client, "ada").await.unwrap();
+    let ada = cluster.only(0).with_token(&token).unwrap();
+    let objects = || request("unused", 0, &incompressible("a", 1)).objects;
+    for at in 1..3 {
+        cluster.stop(at).await;
+    }
+    for _ in 0..3 {
+        assert_eq!(ada.upload(objects()).await.unwrap_err().code, ErrorCode::Unavailable);
+    }
+    cluster.start_all().await;
+    settled(async || ada.upload(objects()).await).await.unwrap();
+}
+
+#[tokio::test]
+async fn one_token_cannot_fill_the_backlog_through_any_number_of_replicas() {
+    let mut cluster = Cluster::create(3, &[]).await;
+    cluster.set_store_down(true);
+    cluster.configs.iter_mut().for_each(|config| config.limits.backlog_bytes_max = 100_000);
+    cluster.start_all().await;
+    let greedy = create_token(&cluster.client, "greedy").await.unwrap();
+    let noise = &incompressible("unused", 0)[0].1;
+    for (number, bytes) in noise.chunks(10_000).enumerate().take(12) {
+        let node = cluster.only(number % 3).with_token(&greedy).unwrap();
+        let land = request(&format!("{number}"), 0, &[(format!("{number}"), bytes)]);
+        let verdict = until(async || {
+            node.quorum_head().await.ok()?;
+            let verdict = node.land(land.clone()).await.map(drop).map_err(|it| it.code);
+            (verdict != Err(ErrorCode::Unavailable)).then_some(verdict)
+        });
+        assert_eq!(verdict.await, if number < 5 { Ok(()) } else { Err(ErrorCode::Overloaded) });
+    }
+    let modest = writer(&cluster.client, "modest").await;
+    modest.land(request("small", 0, &[("small", "one line")])).await.unwrap();
+}
+
+/// Lands a large file, and then has the blob store lose one of its chunks.
+async fn lose_a_chunk(cluster: &Cluster) {
+    let (_, file) = land_large_file(&cluster.client, "original").await.unwrap();
+    assert_file_reaches_the_store(cluster, file).await;
+    // This many files make a checkpoint. Only derived data tells of their contents.
+    let files = Vec::from_iter((0..1100).map(|number| (format!("markers/{number}"), "marker")));
+    let marker = request("markers", 1, &files);
+    let blobs = vec![Chunk { blob: marker.objects[0].id, size: 6 }];
+    cluster.client.land(marker).await.unwrap();
+    let missing = async || cluster.client.missing_blobs(blobs.clone()).await.unwrap();
+    until(async || missing().await.is_empty().then_some(())).await;
+
+    let list = cluster.store().get(file.content.into()).await.unwrap().unwrap();
+    let Ok(Content::Chunked(list)) = file.open(list.unpack()) else { panic!("it is no list") };
+    let chunk = list.0[1].blob;
+    let held = || cluster.client.objects(vec![chunk], ObjectRequester::LocalOnly);
+    until(async || held().next().await?.err().filter(|it| it.code == ErrorCode::NotFound)).await;
+    fs::remove_file(cluster.store_folder().join(BlobStore::key(chunk))).unwrap();
+}
+
+#[tokio::test]
+async fn landing_a_large_file_again_repairs_a_chunk_that_the_store_has_lost() {
+    let cluster = Cluster::start(1).await;
+    lose_a_chunk(&cluster).await;
+    let (_, file) = land_large_file(&cluster.client, "copy").await.unwrap();
+    assert_file_reaches_the_store(&cluster, file).await;
+}
+
+#[tokio::test]
+async fn uploading_all_of_a_large_file_repairs_a_chunk_that_the_store_has_lost() {
+    let cluster = Cluster::start(1).await;
+    lose_a_chunk(&cluster).await;
+    let mut staging = cluster.client.stage();
+    staging.send_known_blobs();
+    let file = staging.add(large_file("copy"), Mode::File).await.unwrap();
+    staging.land(Seq::ZERO, naming("copy", file).stack).await.unwrap();
+    assert_file_reaches_the_store(&cluster, file).await;
+}
+
+#[tokio::test]
+async fn a_bare_mount_point_takes_no_contents_and_denies_none() {
+    let cluster = Cluster::start(1).await;
+    let (node, folder) = (cluster.only(0), cluster.store_folder());
+    let (file, objects) = pack_content(b"only on the volume", Mode::File);
+    cluster.store().put_all(objects).await.unwrap();
+    let staged = request("unused", 0, &[("a", "staged")]).objects;
+    settled(async || node.upload_for_draft(staged.clone()).await).await.unwrap();
+
+    let volume = folder.with_extension("unmounted");
+    fs::rename(&folder, &volume).unwrap();
+    // An earlier version, or another command, has left the store's subfolders beneath the mount.
+    BlobStore::open(&Config::Folder(folder.clone())).unwrap();
+    assert_eq!(node.land(naming("copy", file)).await.unwrap_err().code, ErrorCode::Unavailable);
+    let objects = request("unused", 0, &[("a", "not for the mount point")]).objects;
+    for _ in 0..2 {
+        let refusal = node.upload_for_draft(objects.clone()).await.unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::Unavailable);
+    }
+
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(volume, folder).unwrap();
+    assert_eq!(cluster.client.land(naming("copy", file)).await, Ok(Seq(1)));
+}
+
+#[tokio::test]
+async fn saves_that_the_store_refuses_cost_no_quota() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].admission.upload_bytes_per_day = 2_000_000;
+    cluster.start_all().await;
+    let (ada, folder) = (writer(&cluster.only(0), "ada").await, cluster.store_folder());
+    let small = request("unused", 0, &[("a", "staged")]).objects;
+    settled(async || ada.upload_for_draft(small.clone()).await).await.unwrap();
+    let objects = || request("unused", 0, &incompressible("a", 1)).objects;
+    fs::rename(&folder, folder.with_extension("away")).unwrap();
+    for _ in 0..3 {
+        assert_eq!(ada.upload_for_draft(objects()).await.unwrap_err().code, ErrorCode::Unavailable);
+    }
+    fs::rename(folder.with_extension("away"), folder).unwrap();
+    settled(async || ada.upload_for_draft(objects()).await).await.unwrap();
 }

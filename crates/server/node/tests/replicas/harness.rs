@@ -156,8 +156,12 @@ impl Cluster {
         BlobStore::open(&self.working_store()).unwrap()
     }
 
+    pub fn store_folder(&self) -> PathBuf {
+        self.folder.path().join("blobs")
+    }
+
     fn working_store(&self) -> trunkline_store::Config {
-        trunkline_store::Config::Folder(self.folder.path().join("blobs"))
+        trunkline_store::Config::Folder(self.store_folder())
     }
 
     /// A store that is down is an S3 endpoint at which nothing listens.

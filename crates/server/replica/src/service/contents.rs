@@ -31,7 +31,7 @@ const PLAIN_BYTES_MAX: usize = 4 << 30;
 /// under 14 GiB.
 pub(super) const LOGGED_OBJECT_BYTES_MAX: usize = 2 << 20;
 /// A land is answered within seconds even if the store hangs. What was found by then is remembered.
-const STORE_SILENCE_MAX: Duration = Duration::from_secs(3);
+pub(super) const STORE_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// Contents move between uploads, staging and the permanent keys in batches of about this size.
 pub(super) const MOVE_BATCH_BYTES: usize = 8 << 20;
 /// Bounds the time of a batch of small contents, so that a request can report its progress in time.
@@ -159,6 +159,7 @@ impl Contents {
             if is_plain_blob(&file, receipt.and_then(|receipt| receipt.blob_size))
                 || is_plain_blob(&file, replica.stored_blobs.get(&id))
                 || derived.has_landed(&file).unwrap_or(false)
+                    && !is_sent_again(live, &file, receipt).map_err(disk_error)?
             {
                 continue;
             }
@@ -316,6 +317,20 @@ impl Contents {
     pub(super) fn are_all_found(&self) -> bool {
         self.sought.is_empty()
     }
+}
+
+/// Whether a large file's chunk list is in an upload that is not stored yet. Chunks may have been
+/// sent with it as a repair. They must be sought, or the land would not name their uploads.
+fn is_sent_again(
+    live: &LiveState,
+    file: &FileEntry,
+    receipt: Option<UploadReceipt>,
+) -> io::Result<bool> {
+    let Some(number) = receipt.and_then(|receipt| receipt.upload).filter(|_| file.is_chunked())
+    else {
+        return Ok(false);
+    };
+    Ok(Upload::read(live, number)?.is_none_or(|upload| upload.status != UploadStatus::Stored))
 }
 
 /// How many of the last files to read from the blob store at once.

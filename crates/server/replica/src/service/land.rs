@@ -135,7 +135,7 @@ async fn decide(
             Step::Landed(seq) => return Ok(seq),
             Step::Ready(ready) => {
                 budget.charge_rows(cost.rows as usize + asserted_rows).await?;
-                let entry = propose_ahead(replica, budget, *ready).await?;
+                let entry = propose_ahead(replica, context, *ready).await?;
                 return propose_judged(replica, budget, &gate, judgement, entry, cost).await;
             }
             Step::Oversized(mut candidate) => {
@@ -290,12 +290,13 @@ fn is_sure_to_be_refused(proposal: &Proposal, live: &LiveState) -> bool {
 }
 
 /// Proposes all of a land but its last entry, and returns that entry.
-async fn propose_ahead(replica: &Replica, budget: &Budget, ready: Ready) -> Result<Bytes> {
+async fn propose_ahead(replica: &Replica, context: &RequestContext, ready: Ready) -> Result<Bytes> {
     let Ready { entries, has_contents, long_proposal } = ready;
-    if has_contents && replica.state.info().backlog.bytes >= replica.limits.backlog_bytes_max {
-        return Err(Error::overloaded("the blob store is down or far behind; retry shortly"));
+    let budget = &context.budget;
+    if has_contents {
+        check_backlog(replica, context.caller())?;
     }
-    let staged = propose_fragments(replica, entries.ahead);
+    let staged = propose_fragments(replica, budget, entries.ahead);
     // All other lands wait while the log judges this one. So read a long land's rows from disk now,
     // to make that wait short.
     let preload = async {
@@ -308,9 +309,30 @@ async fn propose_ahead(replica: &Replica, budget: &Budget, ready: Ready) -> Resu
     Ok(entries.verdict)
 }
 
+/// A token may add to the backlog only while it holds less than is free, so room stays for others.
+fn check_backlog(replica: &Replica, caller: &Caller) -> Result<()> {
+    let used_bytes = replica.state.info().backlog.bytes;
+    let free_bytes = replica.limits.backlog_bytes_max.saturating_sub(used_bytes);
+    let held_bytes = match caller.grant.is_full_admin() {
+        true => 0,
+        false => replica.state.backlog_bytes_of(caller.account()),
+    };
+    if held_bytes >= free_bytes {
+        return Err(Error::overloaded("the blob store is down or far behind; retry shortly"));
+    }
+    Ok(())
+}
+
 /// Stages the fragments of a long land, or of a long save of a draft.
-pub(super) async fn propose_fragments(replica: &Replica, fragments: Vec<Command>) -> Result<()> {
-    let send = |command: Command| async move { replica.propose(command.encode()).await.map(drop) };
+pub(super) async fn propose_fragments(
+    replica: &Replica,
+    budget: &Budget,
+    fragments: Vec<Command>,
+) -> Result<()> {
+    let send = |command: Command| async move {
+        let reply = replica.propose_for(budget, command.encode(), Duration::ZERO).await?;
+        reply.map(drop).map_err(refusal_error)
+    };
     stream::iter(fragments).map(Ok).try_for_each_concurrent(FRAGMENTS_AT_ONCE, send).boxed().await
 }
 
@@ -324,7 +346,7 @@ async fn propose_judged(
     cost: LandCost,
 ) -> Result<Seq> {
     for _ in 0..JUDGEMENTS_MAX {
-        match propose_verdict(replica, judgement.mark(&entry)?, cost).await? {
+        match propose_verdict(replica, budget, judgement.mark(&entry)?, cost).await? {
             Ok(Outcome::Landed(seq)) => return Ok(seq),
             Ok(other) => return Err(unexpected(other)),
             Err(Refusal::PolicyChanged) => {

@@ -262,6 +262,18 @@ impl Replica {
         self.propose_slow(command, Duration::ZERO).await?.map_err(refusal_error)
     }
 
+    /// Like [`Self::propose_slow`], for a caller who can send many or long commands. It waits until
+    /// the command fits into the caller's share of the log.
+    async fn propose_for(&self, budget: &Budget, command: Bytes, work: Duration) -> Result<Reply> {
+        let (room, replica) = (budget.log_room(command.len()).await, self.clone());
+        // The log cannot take an entry back, so the caller stays charged even if it hangs up.
+        let proposal = tokio::spawn(async move {
+            let _room = room;
+            replica.propose_slow(command, work).await
+        });
+        proposal.await.map_err(|_| Error::unavailable("this replica is stopping; try another"))?
+    }
+
     /// Proposes a command that may take as long as `work` to apply. A refusal is in the reply.
     async fn propose_slow(&self, command: Bytes, work: Duration) -> Result<Reply> {
         // Boxed, because the nested futures of a land would otherwise exceed the compiler's limit.

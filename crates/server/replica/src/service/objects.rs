@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use metrics::counter;
 use tokio::time::timeout;
-use trunkline_admission::Permit;
+use trunkline_admission::{Budget, Permit};
 use trunkline_derived::DerivedData;
 use trunkline_model::{Object, ObjectId};
 use trunkline_protocol::{Error, ObjectRequester, PackedObject, Result, Stream};
@@ -150,10 +150,7 @@ impl Search {
     }
 
     async fn ask_store(&mut self) -> Result<Vec<Object>> {
-        let wanted = self.not_here.len().min(STORE_BATCH_OBJECTS);
-        let permit = self.context.budget.fetches(wanted * FETCHES_PER_OBJECT).await;
-        let count = permit.amount().div_ceil(FETCHES_PER_OBJECT);
-        let ids = self.not_here.split_off(self.not_here.len() - count);
+        let (ids, permit) = fetch_batch(&self.context.budget, &mut self.not_here).await;
         let mut answers = self.replica.store.get_all(ids).concat().await;
         if self.includes_staged {
             self.add_staged(&mut answers).await;
@@ -223,6 +220,16 @@ impl Search {
         self.is_second_look = true;
         Ok(())
     }
+}
+
+/// Waits for the right to read some of these ids from the blob store, and takes them off the list.
+pub(super) async fn fetch_batch(
+    budget: &Budget,
+    ids: &mut Vec<ObjectId>,
+) -> (Vec<ObjectId>, Permit) {
+    let permit = budget.fetches(ids.len().min(STORE_BATCH_OBJECTS) * FETCHES_PER_OBJECT).await;
+    let count = permit.amount().div_ceil(FETCHES_PER_OBJECT);
+    (ids.split_off(ids.len() - count), permit)
 }
 
 fn count_served(source: &'static str, objects: Vec<Object>) -> Vec<Object> {

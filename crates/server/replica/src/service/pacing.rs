@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, timeout, timeout_at};
+use trunkline_admission::Budget;
 use trunkline_derived::DerivedData;
 use trunkline_model::LandCost;
 use trunkline_protocol::{Result, Role};
@@ -32,12 +33,13 @@ const CHARGE_AFTER_VERDICT_MAX: Duration = Duration::from_secs(10);
 /// Proposes the entry that judges a land. A large land waits for its turn first.
 pub(super) async fn propose_verdict(
     replica: &Replica,
+    budget: &Budget,
     entry: Bytes,
     cost: LandCost,
 ) -> Result<Reply> {
     let work = WORK_PER_MIB * (cost.memory_bytes() >> 20) as u32;
     if cost.rows <= LARGE_LAND_ROWS {
-        return replica.propose_slow(entry, work).await;
+        return replica.propose_for(budget, entry, work).await;
     }
     let (state, deadline) = (&replica.state, Instant::now() + TURN_PATIENCE);
     let mut next_turn = 0;
@@ -51,7 +53,7 @@ pub(super) async fn propose_verdict(
         }
         let turn = state.info().turn;
         let entry = EntryHeader::for_turn(&entry, turn).map_err(disk_error)?;
-        match replica.propose_slow(entry, work).await? {
+        match replica.propose_for(budget, entry, work).await? {
             Err(Refusal::TurnTaken) => next_turn = turn + 1,
             reply => return Ok(reply),
         }

@@ -82,14 +82,15 @@ fn start_or_join(
     if objects.is_empty() {
         return Ok(joined);
     }
-    uploads::charge_and_log(context, &objects)?;
+    let charge = uploads::charge_and_log(context, &objects)?;
     let (progress, write) = watch::channel(None);
     under_way.extend(objects.iter().map(|object| ((week, object.id()), write.clone())));
     joined.push(write);
     // The write stays charged to the caller, and the blob store's own time limit ends it.
     let (replica, budget) = (replica.clone(), context.budget.clone());
     tokio::spawn(async move {
-        let outcome = write_groups(&replica, week, &objects, &progress).await;
+        let outcome = write_groups(&replica, week, &objects, &charge, &progress).await;
+        drop(charge);
         let mut under_way = replica.staging_writes.0.lock();
         for object in &objects {
             under_way.remove(&(week, object.id()));
@@ -104,10 +105,12 @@ async fn write_groups(
     replica: &Replica,
     week: Week,
     objects: &[Object],
+    charge: &uploads::QuotaCharge,
     progress: &watch::Sender<Option<Result<()>>>,
 ) -> Result<()> {
     for group in objects.chunks(GROUP_OBJECTS) {
         replica.store.stage_all(week, group.to_vec()).await?;
+        charge.keep(uploads::quota_bytes(group));
         group.iter().for_each(|object| remember_staged(replica, week, object));
         let bytes = group.iter().map(|object| object.packed().len() as u64).sum();
         counter!("trunkline_staged_bytes_total").increment(bytes);

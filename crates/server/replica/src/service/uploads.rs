@@ -1,19 +1,25 @@
 //! Takes contents ahead of a land. They go through the log, so they are durable on a quorum without
 //! the blob store, and every replica can find them.
 
+use std::collections::HashSet;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use tokio::time::timeout;
+use trunkline_admission::Budget;
 use trunkline_model::{Chunk, ChunkList, ContentId, FileEntry, Mode, Object, ObjectId};
-use trunkline_protocol::{Error, PackedObject, Result, Role};
+use trunkline_protocol::{Error, ErrorCode, PackedObject, Result, Role};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Command, Outcome, StateInfo, UploadNumber, UploadReceipt, UploadedObject};
+use trunkline_state::{
+    Command, Outcome, StateInfo, UploadNumber, UploadReceipt, UploadedObject, unstored_object,
+};
 
-use super::contents::{LOGGED_OBJECT_BYTES_MAX, logged_bytes, verify};
+use super::contents::{LOGGED_OBJECT_BYTES_MAX, STORE_SILENCE_MAX, logged_bytes, verify};
+use super::objects::fetch_batch;
 use super::{Replica, disk_error, unexpected};
-use crate::state::LiveState;
+use crate::state::{LiveState, refusal_error};
 
 /// A small land waits behind at most this many entries of uploads from each replica. Twice as many made
 /// an upload a tenth faster, and took small lands beyond 100 ms.
@@ -65,18 +71,46 @@ pub(super) async fn missing_blobs(
     check_role(context)?;
     replica.check_ready()?;
     let look = move |replica: &Replica, live: &LiveState| {
-        let (derived, mut missing) = (replica.derived.current(), Vec::new());
+        let (derived, mut missing, mut stored) =
+            (replica.derived.current(), Vec::new(), Vec::new());
         for Chunk { blob, size } in blobs {
             let file =
                 FileEntry { content: ContentId(blob.0), size: size.into(), mode: Mode::File };
             let is_uploaded = UploadReceipt::read(live, blob).map_err(disk_error)?.is_some();
             if !is_uploaded && !derived.has_landed(&file).unwrap_or(false) {
                 missing.push(blob);
+            } else if unstored_object(live, blob).map_err(disk_error)?.is_none() {
+                stored.push(blob);
             }
         }
-        Ok(missing)
+        Ok((missing, stored))
     };
-    replica.compute(&context.budget, look).await
+    let (mut missing, stored) = replica.compute(&context.budget, look).await?;
+    // The blob store may have lost or damaged a blob since. Sending it again repairs that, and is
+    // also the way to land while the blob store does not answer.
+    let intact = find_intact(replica, &context.budget, stored.clone()).await;
+    missing.extend(stored.into_iter().filter(|id| !intact.contains(id)));
+    Ok(missing)
+}
+
+/// The objects of which the blob store gives an intact copy in time.
+async fn find_intact(
+    replica: &Replica,
+    budget: &Budget,
+    mut ids: Vec<ObjectId>,
+) -> HashSet<ObjectId> {
+    let mut intact = HashSet::new();
+    let read_all = async {
+        while !ids.is_empty() {
+            let (batch, _permit) = fetch_batch(budget, &mut ids).await;
+            let mut answers = replica.store.get_all(batch).flat_map(stream::iter);
+            while let Some((id, answer)) = answers.next().await {
+                intact.extend(matches!(answer, Ok(Some(_))).then_some(id));
+            }
+        }
+    };
+    let _ = timeout(STORE_SILENCE_MAX, read_all).await;
+    intact
 }
 
 fn check_role(context: &RequestContext) -> Result<()> {
@@ -93,16 +127,22 @@ pub(super) async fn replicate(
     objects: Vec<Object>,
 ) -> Result<Vec<UploadNumber>> {
     wait_for_room(replica).await?;
-    charge_and_log(context, &objects)?;
+    // Without a majority nothing can be stored, and the caller's retries must cost no quota.
+    replica.confirm().await?;
+    let charge = charge_and_log(context, &objects)?;
     let bytes: usize = objects.iter().map(|object| object.packed().len()).sum();
     // Only the chunk list of a file far above the default size limit is too long for the log.
     let (too_long, objects): (Vec<_>, Vec<_>) =
         objects.into_iter().partition(|object| object.packed().len() > LOGGED_OBJECT_BYTES_MAX);
     if !too_long.is_empty() {
-        replica.store.put_all(too_long).await?;
+        let quota_bytes = quota_bytes(&too_long);
+        charge.keep(quota_bytes);
+        let stored = replica.store.put_all(too_long).await;
+        stored.inspect_err(|_| charge.refund(quota_bytes))?;
     }
     let entries = stream::iter(entries(objects, replica.entry_bytes));
-    let numbers = entries.map(|entry| propose(replica, entry)).buffer_unordered(ENTRIES_AT_ONCE);
+    let numbers =
+        entries.map(|entry| propose(replica, &charge, entry)).buffer_unordered(ENTRIES_AT_ONCE);
     let numbers = numbers.try_collect().await?;
     counter!("trunkline_uploaded_bytes_total").increment(bytes as u64);
     Ok(numbers)
@@ -117,37 +157,76 @@ async fn wait_for_room(replica: &Replica) -> Result<()> {
 }
 
 /// Charges the caller's quota, and logs who sent the objects, because no land may ever name them.
-pub(super) fn charge_and_log(context: &RequestContext, objects: &[Object]) -> Result<()> {
-    let bytes: usize = objects.iter().map(|it| STORED_BYTES_MIN.max(it.packed().len())).sum();
-    context.budget.spend_upload_quota(bytes as u64)?;
+pub(super) fn charge_and_log(context: &RequestContext, objects: &[Object]) -> Result<QuotaCharge> {
+    let bytes = quota_bytes(objects);
+    context.budget.spend_upload_quota(bytes)?;
     let ids = Vec::from_iter(objects.iter().map(|it| format!("{:.12}", it.id().to_string())));
     let token = &context.caller().grant.name;
     tracing::info!(token, bytes, objects = ids.join(","), "storing contents ahead of a land");
-    Ok(())
+    Ok(QuotaCharge { budget: context.budget.clone(), unused_bytes: bytes.into() })
+}
+
+pub(super) fn quota_bytes(objects: &[Object]) -> u64 {
+    objects.iter().map(|object| STORED_BYTES_MIN.max(object.packed().len()) as u64).sum()
+}
+
+/// Upload quota that a request has spent. Dropping it refunds the part that was not kept.
+pub(super) struct QuotaCharge {
+    budget: Budget,
+    unused_bytes: AtomicU64,
+}
+
+impl QuotaCharge {
+    pub(super) fn keep(&self, bytes: u64) {
+        self.unused_bytes.fetch_sub(bytes, Ordering::Relaxed);
+    }
+
+    /// Undoes [`Self::keep`].
+    fn refund(&self, bytes: u64) {
+        self.unused_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+}
+
+impl Drop for QuotaCharge {
+    fn drop(&mut self) {
+        self.budget.refund_upload_quota(*self.unused_bytes.get_mut());
+    }
 }
 
 /// Groups objects into entries of up to `entry_bytes`. A larger object gets an entry of its own.
-fn entries(objects: Vec<Object>, entry_bytes: usize) -> Vec<Vec<UploadedObject>> {
+fn entries(objects: Vec<Object>, entry_bytes: usize) -> Vec<Vec<Object>> {
     let (mut entries, mut bytes) = (Vec::<Vec<_>>::new(), 0);
-    for object in &objects {
-        bytes += logged_bytes(object);
+    for object in objects {
+        bytes += logged_bytes(&object);
         match entries.last_mut() {
-            Some(entry) if bytes <= entry_bytes => entry.push(object.into()),
+            Some(entry) if bytes <= entry_bytes => entry.push(object),
             _ => {
-                entries.push(vec![object.into()]);
-                bytes = logged_bytes(object);
+                bytes = logged_bytes(&object);
+                entries.push(vec![object]);
             }
         }
     }
     entries
 }
 
-async fn propose(replica: &Replica, objects: Vec<UploadedObject>) -> Result<UploadNumber> {
+async fn propose(
+    replica: &Replica,
+    charge: &QuotaCharge,
+    objects: Vec<Object>,
+) -> Result<UploadNumber> {
     let _permit = replica.upload_entries.acquire().await.expect("the semaphore is never closed");
     // If uploads outran the state's disk, applying would stop for a flush, and every land with it.
     let flushed = timeout(BACKLOG_PATIENCE, replica.state.upload_buffer_has_room()).await;
     flushed.map_err(|_| Error::overloaded("this replica's disk is far behind; retry shortly"))?;
-    match replica.propose(Command::Upload(objects).encode()).await? {
+    let quota_bytes = quota_bytes(&objects);
+    charge.keep(quota_bytes);
+    let entry = Command::Upload(objects.iter().map(UploadedObject::from).collect()).encode();
+    let reply = replica.propose_for(&charge.budget, entry, Duration::ZERO).await;
+    // After any other failure, the entry may still be committed.
+    if reply.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded) {
+        charge.refund(quota_bytes);
+    }
+    match reply?.map_err(refusal_error)? {
         Outcome::Uploaded(number) => Ok(number),
         other => Err(unexpected(other)),
     }

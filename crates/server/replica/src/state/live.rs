@@ -19,6 +19,7 @@ use trunkline_protocol::{ChangesPage, Landed};
 use trunkline_state::{InlineObject, KeyRange, LandRecord, Table, Tables, Writes, unstored_object};
 
 use super::flush_marker::FlushMarker;
+use super::ingestion_marker::IngestionMarker;
 use super::limits::RECENT_LANDS_BYTES;
 use super::row_cache::RowCache;
 use super::{META_KEY, summary};
@@ -28,7 +29,7 @@ pub(crate) struct LiveState {
     unflushed: RwLock<Unflushed>,
     row_cache: RowCache,
     /// Held through a flush, so that flushes reach the database in order.
-    marker: Mutex<FlushMarker>,
+    markers: Mutex<(FlushMarker, IngestionMarker)>,
     /// After a failure nothing more is written, until the state is reopened.
     failure: FirstFailure,
     recent_lands: Cache<Seq, Arc<Landed>, LandWeight>,
@@ -73,7 +74,10 @@ impl Weighter<(Seq, u64), Arc<ChangesPage>> for LandWeight {
 impl LiveState {
     pub(super) fn new(database: Database) -> io::Result<Self> {
         Ok(LiveState {
-            marker: Mutex::new(FlushMarker::verify(&database)?),
+            markers: Mutex::new((
+                FlushMarker::verify(&database)?,
+                IngestionMarker::verify(&database)?,
+            )),
             database,
             unflushed: RwLock::default(),
             row_cache: RowCache::new(),
@@ -104,20 +108,21 @@ impl LiveState {
 
     /// Makes all writes so far durable.
     pub(super) fn flush(&self) -> io::Result<()> {
-        self.flush_under(&mut self.marker.lock())
+        self.flush_under(&mut self.markers.lock())
     }
 
     /// Flushes, and returns the log's position and every table as of that flush.
     pub(super) fn freeze(&self) -> io::Result<(Bytes, Vec<Rows>)> {
-        let mut marker = self.marker.lock();
-        self.flush_under(&mut marker)?;
+        let mut markers = self.markers.lock();
+        self.flush_under(&mut markers)?;
         let meta = self.get_flushed(Table::Metadata, META_KEY)?;
         let tables =
             (0..Table::ALL.len()).map(|table| self.database.scan(table, (Unbounded, Unbounded)));
         Ok((meta.ok_or(io::Error::other("the state is empty"))?, tables.collect()))
     }
 
-    fn flush_under(&self, marker: &mut FlushMarker) -> io::Result<()> {
+    fn flush_under(&self, markers: &mut (FlushMarker, IngestionMarker)) -> io::Result<()> {
+        let (flush_marker, ingestion_marker) = markers;
         self.check()?;
         let writes = {
             let mut unflushed = self.unflushed.write();
@@ -140,10 +145,11 @@ impl LiveState {
         let ahead = rows.extract_if(.., |(table, _, value)| *table == contents && value.is_some());
         let ahead = Vec::from_iter(ahead.filter_map(|(_, key, value)| Some((key, value?))));
         if !ahead.is_empty() {
-            self.database.ingest(contents, &ahead).map_err(|cause| self.fail(cause))?;
+            let ingested = ingestion_marker.ingest(&self.database, &ahead);
+            rows.push(ingested.map_err(|cause| self.fail(cause))?);
         }
         if !rows.is_empty() {
-            marker.commit(&self.database, &rows).map_err(|cause| self.fail(cause))?;
+            flush_marker.commit(&self.database, &rows).map_err(|cause| self.fail(cause))?;
         }
         // The log is truncated behind a flush, so a flush that a restart would not find must fail.
         if !self.database.is_on_disk() {
@@ -153,6 +159,12 @@ impl LiveState {
         // `writes` still refers to the rows, so they are not freed while readers wait for the lock.
         self.unflushed.write().flushing = Arc::default();
         Ok(())
+    }
+
+    /// Reads every row, so that the engine verifies the checksum of every block.
+    pub(super) fn verify_all(&self) -> io::Result<()> {
+        let scan = |table| self.database.scan(table, (Unbounded, Unbounded));
+        (0..Table::ALL.len()).flat_map(scan).try_for_each(|row| row.map(drop))
     }
 
     /// Records a failure, so that the next batch reports it and the replica leaves the cluster.

@@ -3,8 +3,10 @@
 //! The folder holds numbered databases, and one of them is current. Installing a peer's snapshot
 //! fills the next number and then makes that number current, so a crash leaves one or the other.
 
+mod backlog_shares;
 mod convert;
 mod flush_marker;
+mod ingestion_marker;
 mod limits;
 mod live;
 mod restore;
@@ -34,6 +36,7 @@ use trunkline_state::{
     encode_reply, policies_in_force, revocations,
 };
 
+use backlog_shares::BacklogShares;
 pub(crate) use convert::{proposal_error, refusal_error, summary, token_id};
 use limits::{
     FLUSH_BEHIND_BYTES, FLUSH_EARLY_BYTES, FLUSH_INTERVAL, UNFLUSHED_BYTES_MAX, UPLOAD_BUFFER_BYTES,
@@ -80,6 +83,7 @@ struct Shared {
     opening: Mutex<()>,
     open_count: AtomicU64,
     progress: watch::Sender<Progress>,
+    backlog_shares: Mutex<BacklogShares>,
     waiters: Mutex<Vec<Waiter>>,
     flush_wanted: Notify,
     flush_ended: Notify,
@@ -101,6 +105,7 @@ impl State {
             opening: Mutex::default(),
             open_count: AtomicU64::new(0),
             progress: watch::Sender::default(),
+            backlog_shares: Mutex::default(),
             waiters: Mutex::default(),
             flush_wanted: Notify::new(),
             flush_ended: Notify::new(),
@@ -138,6 +143,11 @@ impl State {
     /// Whether a read or a flush has failed. The log learns of that when it next applies a batch.
     pub(crate) fn has_failed(&self) -> bool {
         self.live().is_ok_and(|live| live.check().is_err())
+    }
+
+    /// The bytes of the backlog that came with the lands of one account.
+    pub(crate) fn backlog_bytes_of(&self, account: &str) -> u64 {
+        self.0.backlog_shares.lock().bytes_of(account)
     }
 
     /// How often the state has been opened or replaced. At any other time it only moves forward.
@@ -240,6 +250,7 @@ impl State {
     /// Opens the state if it is closed or has failed. The log then replays what was not flushed.
     fn open(&self) -> io::Result<Arc<LiveState>> {
         let _opening = self.0.opening.lock();
+        let mut may_be_damaged = false;
         if let Ok(live) = self.live() {
             match live.check() {
                 Ok(()) => return Ok(live),
@@ -249,12 +260,20 @@ impl State {
                 {
                     return Err(cause);
                 }
-                Err(_) => *self.0.live.write() = None,
+                Err(cause) => {
+                    // The engine reports a bad checksum that its compaction has met as a failed write.
+                    may_be_damaged = cause.kind() != ErrorKind::StorageFull;
+                    *self.0.live.write() = None;
+                }
             }
         }
         let generation = self.0.folder.current()?;
         self.0.folder.remove_all_but(generation)?;
-        self.adopt(LiveState::new(Database::open(&self.0.folder, generation)?)?)
+        let live = LiveState::new(Database::open(&self.0.folder, generation)?)?;
+        if may_be_damaged {
+            live.verify_all()?;
+        }
+        self.adopt(live)
     }
 
     fn adopt(&self, live: LiveState) -> io::Result<Arc<LiveState>> {
@@ -267,6 +286,7 @@ impl State {
             generation: live.database.generation(),
         };
         let live = Arc::new(live);
+        *self.0.backlog_shares.lock() = BacklogShares::default();
         // The count rises first, so that whoever has read the new state also sees the new count.
         self.0.open_count.fetch_add(1, Ordering::SeqCst);
         let replaced = self.0.live.write().replace(live.clone());
@@ -284,6 +304,8 @@ impl State {
         let mut applied = applied.map_err(|cause| live.fail(cause))?;
         applied.writes.set(Table::Metadata, META_KEY, meta);
         let waiting_bytes = live.write(applied.writes);
+        let stored_through = applied.info.backlog.stored_through;
+        self.0.backlog_shares.lock().update(applied.queued_batches, stored_through);
 
         let mut progress = self.progress();
         if progress.info.revocations_version != applied.info.revocations_version {

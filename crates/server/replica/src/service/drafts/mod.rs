@@ -20,6 +20,7 @@ use async_trait::async_trait;
 use metrics::counter;
 pub(super) use stack::{CHANGE_MEMORY_BYTES, ancestry};
 use tokio::time::timeout;
+use trunkline_admission::Budget;
 use trunkline_model::{
     ChangeId, DraftChange, DraftState, DraftVersion, EventNumber, Page, RepoPath, RetryId,
     VersionNumber, codec,
@@ -177,17 +178,18 @@ async fn record(
     let (token, actor, time) = (Some(token_id(caller)), caller.actor(), trunkline_auth::now());
     let command = DraftCommand { token, actor, time, id: id.clone(), retry_id, operation };
     context.budget.spend_upload_quota(codec::encoded_len(&command).max(RECORD_BYTES_MIN) as u64)?;
-    propose(replica, command).await
+    propose(replica, &context.budget, command).await
 }
 
 /// Returns once this replica has applied the command, so that the caller can read its effect.
 async fn propose(
     replica: &Replica,
+    budget: &Budget,
     command: DraftCommand,
 ) -> Result<Result<DraftReceipt, Refusal>> {
     let entries = command.into_entries(replica.entry_bytes);
-    propose_fragments(replica, entries.ahead).await?;
-    let receipt = match replica.propose_slow(entries.verdict, Duration::ZERO).await? {
+    propose_fragments(replica, budget, entries.ahead).await?;
+    let receipt = match replica.propose_for(budget, entries.verdict, Duration::ZERO).await? {
         Ok(Outcome::Drafted(receipt)) => receipt,
         Ok(other) => return Err(unexpected(other)),
         Err(refusal) => return Ok(Err(refusal)),

@@ -168,7 +168,7 @@ async fn try_to_land(replica: &Replica, id: &ChangeId) -> Result<Vec<ChangeId>> 
         retry_id: waiting.retry_id.step("cancel"),
         operation: DraftOperation::CancelWait { submit: waiting.retry_id, reason },
     };
-    propose(replica, command).await.map(|_| Vec::new())
+    propose(replica, &Budget::unlimited(), command).await.map(|_| Vec::new())
 }
 
 /// The submitter's token, as far as it matters now. Its paths were checked when it submitted, and

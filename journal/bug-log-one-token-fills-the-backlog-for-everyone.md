@@ -1,0 +1,15 @@
+# One token could fill the backlog for every other token
+
+Tier 2. Cases: `log-one-token-fills-the-backlog-for-everyone`.
+
+**How it showed.** One token landed faster than a slow blob store could write, and all 40 one-line lands of another token were refused.
+
+**Cause.** A replica compared only the whole backlog with its limit, and the greedy token took any room that appeared.
+
+**Fix.** Every replica counts each token's part of the backlog as it applies lands. A token may add contents only while it holds less than is free. Administrators without a path limit are exempt.
+
+**Test.** `one_token_cannot_fill_the_backlog_through_any_number_of_replicas` in `crates/server/node/tests/replicas/contents.rs`. It failed without the fix.
+
+**Attempt to break it.** None yet.
+
+**Cost.** While the blob store is down, one token can use only half of `backlog_bytes_max`.
