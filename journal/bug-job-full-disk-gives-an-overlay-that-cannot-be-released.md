@@ -8,7 +8,7 @@ Tier 3. Cases: `job-full-disk-gives-an-overlay-that-cannot-be-released`.
 
 **Fix.** The node cache refuses an overlay that turns out to be read-only. A forced release unmounts even if it cannot write the mark.
 
-**Test.** `a_full_disk_never_gives_a_read_only_overlay` in `crates/cli/tests/e2e/node_cache.rs`.
+**Test.** `a_full_disk_never_gives_a_read_only_overlay` in `crates/cli/tests/e2e/node_cache.rs`. It failed without the fix.
 
 **Attempt to break it.** None yet.
 

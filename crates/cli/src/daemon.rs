@@ -5,7 +5,6 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::Command;
 
-use rustix::fs::Mode;
 use trunkline_daemon::calls::Access;
 use trunkline_daemon::{Address, DaemonClient, Failure};
 
@@ -57,11 +56,9 @@ fn client_with(settings: &Settings, access: Option<Access>) -> DaemonClient {
 
 /// Gives a folder that the daemon has made the mode that this process would have given it.
 pub fn apply_umask(folder: &Path) -> trunkline_working_copy::Result<()> {
-    let umask = rustix::process::umask(Mode::RWXG | Mode::RWXO);
-    rustix::process::umask(umask);
     let failed = |cause| trunkline_working_copy::Error::io(folder, cause);
     let mode = folder.metadata().map_err(failed)?.mode();
-    let wanted = mode & !0o777 | 0o777 & !umask.bits();
+    let wanted = mode & !0o777 | 0o777 & !trunkline_daemon::own_umask();
     if mode != wanted {
         fs::set_permissions(folder, Permissions::from_mode(wanted)).map_err(failed)?;
     }

@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use trunkline_checkout::UpperFolder;
 use trunkline_client::{Client, Staging};
 use trunkline_daemon::calls::{self, Call};
-use trunkline_daemon::{DaemonClient, Failure, Resources};
+use trunkline_daemon::{DaemonClient, Failure};
 use trunkline_model::{
     Change, ChangeId, ChangesetId, FileChange, FileEntry, Object, RepoPath, Revision, RevisionName,
     Selection, Seq, TrunkId, VersionNumber,
@@ -102,8 +102,10 @@ impl<'a> NodeHost<'a> {
         draft: Option<VersionNumber>,
         may_create: bool,
     ) -> Result<calls::Mounted> {
-        let (root, resources) = (trunkline_daemon::real_path(folder), Some(Resources::own()));
-        self.call(calls::StartMount { root, at, may_create, resources, draft })
+        let root = trunkline_daemon::real_path(folder);
+        let call =
+            |resources| calls::StartMount { root: root.clone(), at, may_create, resources, draft };
+        self.ask_daemon(|daemon| daemon.call_with_resources(call))
     }
 
     /// The trunk number that a revision is based on.
@@ -131,13 +133,20 @@ impl<'a> NodeHost<'a> {
     }
 
     fn call<C: Call>(&self, call: C) -> Result<C::Reply> {
+        self.ask_daemon(|daemon| daemon.call(&call))
+    }
+
+    fn ask_daemon<T>(
+        &self,
+        ask: impl FnOnce(&mut DaemonClient) -> Result<T, Failure>,
+    ) -> Result<T> {
         self.client()?;
         let mut slot = self.daemon.lock().unwrap_or_else(PoisonError::into_inner);
         let daemon = match &mut *slot {
             Some(daemon) => daemon,
             none => none.insert(self.context.settings().and_then(daemon::client).map_err(local)?),
         };
-        match daemon.call(&call) {
+        match ask(daemon) {
             Err(Failure::Trunk(error)) => Err(error.into()),
             Err(lost @ Failure::Lost) => {
                 let message = format!("{lost}; see its log");

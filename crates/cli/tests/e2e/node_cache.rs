@@ -482,25 +482,17 @@ fn a_checkout_that_is_mounted_in_another_namespace_is_not_resumed() {
 
 #[test]
 fn a_full_disk_never_gives_a_read_only_overlay() {
-    if !needs::root() {
+    if !(needs::root() && needs::programs(&["mkfs.ext4"])) {
         return;
     }
     let cluster = Cluster::small();
     cluster.land("Start", &[("file", "old\n")]);
-    cluster.shell("mkdir disk").ok();
-    for inodes in 8.. {
-        let script = format!(
-            "mount -t tmpfs -o nr_inodes={inodes} disk disk
-            trunkline checkout disk/job --method overlay >&2 && echo made || true
-            mount -o remount,nr_inodes=1000 disk
-            if [ -e disk/job ]; then echo new > disk/job/file; trunkline release --force disk/job >&2; fi
-            umount --lazy disk"
-        );
-        if cluster.shell(&script).ok() == "made\n" {
-            break;
-        }
-        assert!(inodes < 100, "no checkout succeeds");
-    }
+    // The disk gets one more free inode for each attempt, until a checkout succeeds.
+    let script = "mkdir disk; mkfs.ext4 -q -N 64 image 8m >&2; mount image disk
+        for n in $(seq 100); do touch disk/$n 2> /dev/null || break; done
+        until trunkline checkout disk/job --method overlay >&2; do rm disk/$((--n)); done
+        rm disk/[0-9]*; echo new > disk/job/file; trunkline release --force disk/job";
+    cluster.shell(script).ok();
 }
 
 #[test]
@@ -530,4 +522,84 @@ fn a_plain_checkout_reports_the_bytes_of_a_last_file_that_fills_whole_messages()
         trunkline land -m Large; trunkline daemon stop; rm -r ../cache";
     cluster.shell(make).ok();
     assert!(fetched_bytes(&cluster, "job --method plain") > 4 << 17);
+}
+
+/// A cluster whose node cache keeps everything on an ext4 disk of 16 MiB, in the file `image`.
+fn cluster_with_small_cache_disk() -> Option<Cluster> {
+    (needs::root() && needs::programs(&["mkfs.ext4"])).then(|| {
+        let mut cluster = Cluster::small();
+        cluster.set_variable("TRUNKLINE_CACHE_MEMORY_BYTES", 0);
+        cluster.shell("mkdir -p cache; mkfs.ext4 -q -m 0 image 16m; mount image cache").ok();
+        cluster
+    })
+}
+
+#[test]
+fn an_overlay_shows_no_bytes_that_the_caches_disk_has_damaged() {
+    let Some(cluster) = cluster_with_small_cache_disk() else { return };
+    let text = "allow_login = false\n".repeat(20);
+    cluster.land("Start", &[("config", &text)]);
+    cluster.shell("trunkline checkout first --method plain; sync -f cache").ok();
+    let blocks = fs::read(cluster.path("image")).unwrap();
+    let at = blocks.windows(text.len()).position(|it| it == text.as_bytes()).unwrap();
+    let disk = fs::File::options().write(true).open(cluster.path("image")).unwrap();
+    disk.write_all_at(b"allow_login = true ", at as u64).unwrap();
+    let open = format!("/proc/{}/fd", daemon_pid(&cluster).unwrap().as_raw_nonzero());
+    for path in fs::read_dir(open).unwrap().map(|entry| entry.unwrap().path()) {
+        if let Some(file) = path.is_file().then(|| fs::File::open(path).ok()).flatten() {
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        }
+    }
+    cluster.run("checkout second --method overlay").ok();
+    assert_eq!(cluster.read("second/config"), text);
+}
+
+#[test]
+fn a_node_cache_whose_disk_is_full_drops_what_no_job_uses() {
+    let Some(cluster) = cluster_with_small_cache_disk() else { return };
+    for job in 0..4 {
+        let files = (0..4).map(|n| (format!("{job}/{n}"), format!("{job} {n}\n").repeat(125_000)));
+        let files = Vec::from_iter(files);
+        cluster.land("Part", &Vec::from_iter(files.iter().map(|(path, text)| (&**path, &**text))));
+    }
+    // Each job needs 2 MB. Another program leaves 5 MB, which is less than the cache's capacity.
+    let script = "cat /dev/zero > cache/filler || truncate -s -5M cache/filler
+        for job in 0 1 2 3; do trunkline checkout job$job $job --method plain; done";
+    cluster.shell(script).ok();
+}
+
+#[test]
+fn a_daemon_that_was_started_without_a_network_makes_way() {
+    if !(needs::root() && needs::programs(&["unshare"])) {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("file", "text")]);
+    assert_eq!(cluster.shell("unshare --net trunkline checkout inside").code(), 75);
+    cluster.run("checkout outside").ok();
+    let daemon = daemon_pid(&cluster);
+    cluster.shell("unshare --net trunkline checkout inside").ok();
+    assert_eq!(daemon_pid(&cluster), daemon);
+}
+
+#[test]
+fn a_less_restricted_command_accepts_the_next_daemon_whoever_starts_it() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("file", "text")]);
+    let (cache, manifest) = (cluster.path("cache"), cluster.manifest());
+    let address = trunkline_daemon::Address::Private(cache.clone());
+    // Each daemon is as if a job under a limit had been the first to start it.
+    let launcher = move || {
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", "ulimit -n 200; exec \"$@\"", "sh", env!("CARGO_BIN_EXE_trunkline")]);
+        command.args(["daemon", "serve", "--cache-dir"]).arg(&cache).env_clear();
+        command.env("TRUNKLINE_CONFIG", "/dev/null");
+        Ok(command)
+    };
+    let urls = vec![cluster.node("cache-1").url];
+    let (token, ca_file, cache_bytes) = (manifest.token, None, None);
+    let access = trunkline_daemon::calls::Access { token, urls, ca_file, cache_bytes };
+    let mut client = trunkline_daemon::DaemonClient::new(address, Some(access), Box::new(launcher));
+    let (at, everything) = (Default::default(), trunkline_model::Selection::everything());
+    client.check_out(&cluster.path("job"), at, &everything, Default::default()).unwrap();
 }

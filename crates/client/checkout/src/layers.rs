@@ -144,6 +144,12 @@ impl DormantCheckout {
         Ok(Origin { trunk: current.map_or(origin.trunk, |current| current.trunk), ..origin })
     }
 
+    /// The umask with which the checkout was made, as the mode of a folder from then still shows it.
+    pub fn umask(&self) -> Result<u32> {
+        let layers = self.root.join(LAYERS);
+        Ok(!layers.metadata().at(&layers)?.mode() & 0o777)
+    }
+
     /// The folder that holds the working copy's state and its changed files.
     pub fn upper_folder(&self) -> PathBuf {
         upper(&self.root)

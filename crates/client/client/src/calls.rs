@@ -158,6 +158,13 @@ impl Client {
         }
         let mut answer = Ok(None);
         for url in self.status().await?.git_gateways.unwrap_or_default() {
+            // A proxy connects only to the configured nodes.
+            if self.shared.has_proxy() {
+                return Err(Error::unsupported(
+                    "a Git id cannot be looked up through a shared node cache; name the land by its \
+                     number, or unset TRUNKLINE_DAEMON",
+                ));
+            }
             answer = self.only(&url)?.call(FindGitCommitCall(digits.to_owned())).await;
             if !answer.as_ref().is_err_and(Error::is_retryable) {
                 break;

@@ -150,6 +150,8 @@ messages! {
         #[n(3)] resources: Option<Resources>,
         /// A draft's version to lay over that number.
         #[n(8)] draft: Option<VersionNumber>,
+        /// The umask for the files of an overlay.
+        #[n(9)] umask: Option<u32>,
     }
     /// The files of a checkout.
     CheckoutListing {
@@ -163,6 +165,8 @@ messages! {
         #[n(3)] is_overlay: bool,
         /// What has crossed the wire for the checkout so far.
         #[n(4)] fetched_bytes: u64,
+        /// The umask that an overlay gets. An older daemon knows none, and acts as if it were 022.
+        #[n(5)] umask: Option<u32>,
     }
     /// Waits until the layers of the overlay are ready.
     FetchLayers {}

@@ -9,14 +9,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
-use trunkline_admission::FairPool;
 use trunkline_model::TrunkId;
 use trunkline_protocol::{Error, PackedObject};
 
 use crate::bundle::Bundle;
 use crate::bundle_index::BundleIndex;
+use crate::in_flight::InFlightBytes;
 use crate::limits::{
-    BUNDLE_CAPACITY_DIVISOR, DESCRIPTORS_PER_SEGMENT, IDLE_MEMORY_DIVISOR, IN_FLIGHT_BYTES_MAX,
+    BUNDLE_CAPACITY_DIVISOR, DESCRIPTORS_PER_SEGMENT, DISK_DIVISOR, IDLE_MEMORY_DIVISOR,
     SEGMENTS_MAX,
 };
 use crate::memory::MemoryStore;
@@ -33,11 +33,15 @@ pub(crate) struct CacheState {
     /// `None` if all segments are kept on the disk.
     pub memory: Option<Arc<MemoryStore>>,
     capacity_bytes: AtomicU64,
+    /// What the size of the disk allows.
+    capacity_bytes_max: u64,
     /// How many segments one caller may pin.
     pub pinned_segments_max: u64,
     pub segments: Mutex<SegmentIndex>,
     pub bundles: Mutex<BundleIndex>,
-    pub in_flight_bytes: Arc<FairPool>,
+    pub in_flight_bytes: InFlightBytes,
+    /// How often a write has found the disk full.
+    pub full_disk_count: AtomicU64,
 }
 
 impl NodeCache {
@@ -47,6 +51,8 @@ impl NodeCache {
     /// needs the right to mount a tmpfs. Without it, and beyond that limit, segments are on the disk.
     pub fn open(folder: &Path, capacity_bytes: u64, memory_bytes: u64) -> io::Result<Self> {
         make_folder(folder)?;
+        let disk = rustix::fs::statvfs(folder)?;
+        let disk_bytes = disk.f_blocks.saturating_mul(disk.f_frsize);
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let pinned_segments_max = (descriptors / DESCRIPTORS_PER_SEGMENT).max(1);
         let mut segments = SegmentIndex::default();
@@ -55,10 +61,13 @@ impl NodeCache {
             folder: folder.to_owned(),
             memory: (memory_bytes > 0).then(|| MemoryStore::mount(memory_bytes).ok()).flatten(),
             capacity_bytes: 0.into(),
+            // A file system without a limit reports the size 0.
+            capacity_bytes_max: if disk_bytes == 0 { u64::MAX } else { disk_bytes / DISK_DIVISOR },
             pinned_segments_max,
             segments: Mutex::new(segments),
             bundles: Mutex::new(BundleIndex::load(folder)?),
-            in_flight_bytes: FairPool::new(IN_FLIGHT_BYTES_MAX as usize),
+            in_flight_bytes: InFlightBytes::new(),
+            full_disk_count: 0.into(),
         }));
         cache.set_capacity(capacity_bytes);
         cache.evict();
@@ -67,11 +76,13 @@ impl NodeCache {
 
     /// The cache as seen from one trunk, with misses going to `upstream`.
     pub fn contents(&self, trunk: TrunkId, upstream: Arc<dyn Upstream>) -> CachedContents {
-        CachedContents { cache: self.clone(), trunk, upstream, caller: "".into() }
+        let (caller, pin_quota) = Default::default();
+        CachedContents { cache: self.clone(), trunk, upstream, caller, pin_quota }
     }
 
     /// Takes effect with the next eviction.
     pub fn set_capacity(&self, capacity_bytes: u64) {
+        let capacity_bytes = capacity_bytes.min(self.0.capacity_bytes_max);
         // Every call of a command comes here, and should not wait for the index.
         if self.0.capacity_bytes.swap(capacity_bytes, Ordering::Relaxed) != capacity_bytes {
             self.0.segments.lock().capacity_bytes = self.segment_capacity_bytes();
@@ -114,6 +125,26 @@ impl NodeCache {
         metrics::gauge!("trunkline_cache_disk_bytes").set(cached_bytes as f64);
         evicted_bundles.iter().for_each(|bundle| bundle.remove());
         drop(evicted_segments);
+    }
+
+    /// Evicts every segment that no caller has pinned.
+    pub fn evict_idle_segments(&self) {
+        let evicted = self.0.segments.lock().evict(0);
+        drop(evicted);
+    }
+
+    /// If `cause` says that the disk is full, frees all that nobody uses, and returns `true`. Other
+    /// programs fill the disk too, so keeping to the capacity is not enough.
+    pub(crate) fn make_room_after(&self, cause: &io::Error) -> bool {
+        let is_full =
+            matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        if is_full {
+            let evicted = self.0.bundles.lock().evict(0);
+            evicted.iter().for_each(|bundle| bundle.remove());
+            self.evict_idle_segments();
+            self.0.full_disk_count.fetch_add(1, Ordering::Relaxed);
+        }
+        is_full
     }
 
     /// A file on the cache's disk that no path reaches.
@@ -181,6 +212,7 @@ impl NodeCache {
     }
 
     pub(crate) fn disk_error(&self, cause: &io::Error) -> Error {
+        self.make_room_after(cause);
         let folder = self.0.folder.display();
         Error::unavailable(format!("cannot use the node cache in {folder}: {cause}"))
     }

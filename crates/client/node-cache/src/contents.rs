@@ -1,14 +1,17 @@
 //! The cache as seen from one trunk: files, ranges and objects, fetched if they are missing.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use trunkline_admission::CallerName;
 use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, UnpackedObject};
-use trunkline_protocol::{Error, PackedObject, Result, Stream};
+use trunkline_protocol::{Error, ErrorCode, PackedObject, Result, Stream};
 
 use crate::bundle_index::BundleReader;
 use crate::fetch::{self, Sources, wrong_size};
+use crate::in_flight::Caller;
 use crate::limits::{ATTEMPTS_MAX, SEGMENT_BYTES};
 use crate::segment::{Segment, damaged, stored_bytes};
 use crate::segment_index::{Key, Lookup, SlotAddress, Wanted};
@@ -20,21 +23,35 @@ pub trait Upstream: Send + Sync + 'static {
     fn objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>>;
 }
 
+/// Limits how many segments a caller pins at once. Each is an open file of this process.
+pub trait PinQuota: Send + Sync + 'static {
+    /// Grants `count` segments until the result is dropped. [`ErrorCode::TooLarge`] means that the
+    /// caller can never have so many.
+    fn take(&self, count: u64) -> BoxFuture<'_, Result<Box<dyn Send + Sync>>>;
+}
+
 /// One trunk's contents in a node cache. Cloning is cheap.
 #[derive(Clone)]
 pub struct CachedContents {
     pub(crate) cache: NodeCache,
     pub(crate) trunk: TrunkId,
     pub(crate) upstream: Arc<dyn Upstream>,
-    pub(crate) caller: CallerName,
+    pub(crate) caller: Caller,
+    pub(crate) pin_quota: Option<Arc<dyn PinQuota>>,
 }
 
 impl CachedContents {
     /// Gives this caller's fetches a fair share of their own, so that they queue behind no other
     /// caller's. All users who are not named count as one caller.
     #[must_use]
-    pub fn for_caller(self, caller: CallerName) -> Self {
-        CachedContents { caller, ..self }
+    pub fn for_caller(self, user: CallerName, container: CallerName) -> Self {
+        CachedContents { caller: Caller { user, container }, ..self }
+    }
+
+    /// Charges `quota` for the segments of the files that this caller pins.
+    #[must_use]
+    pub fn with_pin_quota(self, quota: Arc<dyn PinQuota>) -> Self {
+        CachedContents { pin_quota: Some(quota), ..self }
     }
 
     /// How many of these files, from the first, may be pinned at once. Each segment is an open file.
@@ -50,11 +67,22 @@ impl CachedContents {
     /// Brings any number of files into the cache, and pins none.
     pub async fn prefetch(&self, mut files: &[FileEntry]) -> Result<()> {
         while !files.is_empty() {
-            let (now, later) = files.split_at(self.pinnable_count(files.iter()));
-            self.pin(now).await?;
-            files = later;
+            let (_, count) = self.pin_first(files).await?;
+            files = &files[count..];
         }
         Ok(())
+    }
+
+    /// Pins as many of the files as the caller may, from the first and at least one, and gives their
+    /// count. That depends on how earlier callers have spread the files over segments.
+    pub async fn pin_first(&self, files: &[FileEntry]) -> Result<(PinnedFiles, usize)> {
+        let mut count = self.pinnable_count(files.iter()).max(1).min(files.len());
+        loop {
+            match self.pin(&files[..count]).await {
+                Err(refusal) if refusal.code == ErrorCode::TooLarge && count > 1 => count /= 2,
+                other => return Ok((other?, count)),
+            }
+        }
     }
 
     /// Brings these files into the cache, each in one piece, and keeps them there while the result
@@ -67,7 +95,8 @@ impl CachedContents {
             };
             Wanted { key, size: Some(file.size) }
         };
-        let pinned = self.pin_keys(&Vec::from_iter(files.iter().map(wanted))).await?;
+        let wanted = Vec::from_iter(files.iter().map(wanted));
+        let pinned = self.pin_keys(&wanted, self.pin_quota.as_deref()).await?;
         let matches = |(index, file): &(usize, &FileEntry)| {
             let slots = pinned.slots(*index);
             slots.iter().all(|slot| slot.kind == ObjectKind::Blob)
@@ -89,7 +118,8 @@ impl CachedContents {
             if wanted.is_empty() {
                 return Ok(found.into_iter().flatten().collect());
             }
-            let pinned = self.pin_keys(&wanted).await?;
+            // These pins end as soon as the objects are there, so they need no quota.
+            let pinned = self.pin_keys(&wanted, None).await?;
             for (index, object) in found.iter_mut().filter(|object| object.is_none()).enumerate() {
                 *object = self.read_slot(pinned.address(index));
             }
@@ -158,9 +188,15 @@ impl CachedContents {
         object
     }
 
-    async fn pin_keys(&self, wanted: &[Wanted]) -> Result<PinnedFiles> {
+    async fn pin_keys(
+        &self,
+        wanted: &[Wanted],
+        quota: Option<&dyn PinQuota>,
+    ) -> Result<PinnedFiles> {
         // Kept until the next attempt has its own pins, so that what did arrive is not evicted.
         let mut last_attempt: Option<PinnedFiles> = None;
+        let (mut charge, mut granted_count) = (None, 0);
+        let full_disk_count = || self.cache.0.full_disk_count.load(Ordering::Relaxed);
         for attempt in 0..ATTEMPTS_MAX {
             // The last attempts depend neither on the folder, which may be damaged, nor on other
             // callers, who can make their own fetches fail as often as they like.
@@ -169,21 +205,37 @@ impl CachedContents {
                 true => Sources::BundlesAndUpstream,
                 false => Sources::UpstreamOnly,
             };
-            let Lookup { addresses, pins, plans } =
-                self.cache.0.segments.lock().pin(self.trunk, wanted, is_early);
+            let Lookup { addresses, pins, plans } = loop {
+                let (quota, count) = {
+                    let mut segments = self.cache.0.segments.lock();
+                    match quota.map(|quota| (quota, segments.count(self.trunk, wanted, is_early))) {
+                        Some((quota, count)) if count > granted_count => (quota, count),
+                        _ => break segments.pin(self.trunk, wanted, is_early),
+                    }
+                };
+                drop(charge.take());
+                (charge, granted_count) = (Some(quota.take(count).await?), count);
+            };
             let missing: usize = plans.iter().map(|plan| plan.wanted.len()).sum();
             metrics::counter!("trunkline_cache_hits_total")
                 .increment((wanted.len() - missing) as u64);
             let mut pinned = PinnedFiles::new(self.cache.clone(), pins, addresses);
+            pinned.first_written = plans.first().map(|plan| plan.segment.number);
+            let full_disk_count_before = full_disk_count();
             // Nothing may be awaited before this, or a cancelled caller would leave plans unwritten.
             let fetch = fetch::start(self, plans, sources);
             pinned.fetched_bytes = last_attempt.take().map_or(0, |last| last.fetched_bytes);
-            pinned.fetched_bytes += fetch.await?;
+            match fetch.await {
+                // The write that failed has made room, so the missing segments are planned again.
+                Err(_) if is_early && full_disk_count() > full_disk_count_before => {}
+                other => pinned.fetched_bytes += other?,
+            }
             let mut is_usable = true;
             for segment in pinned.pinned_segments() {
                 is_usable &= self.wait_until_usable(segment).await;
             }
             if is_usable {
+                pinned.charge = charge;
                 return Ok(pinned);
             }
             last_attempt = Some(pinned);

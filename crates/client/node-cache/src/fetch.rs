@@ -12,15 +12,13 @@ use foldhash::HashMap;
 use futures::future::{BoxFuture, join, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
-use trunkline_admission::Permit;
 use trunkline_model::{DamagedObject, ObjectId, UnpackedObject};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
 use crate::bundle_index::{BundleReader, BundledObject};
+use crate::in_flight::Reservation;
 use crate::large::{self, LargeFile};
-use crate::limits::{
-    BLOCK_BYTES, IN_FLIGHT_BYTES_MAX, REQUEST_BYTES_MAX, REQUESTS_AT_ONCE, SMALL_OBJECT_BYTES_MAX,
-};
+use crate::limits::{BLOCK_BYTES, REQUEST_BYTES_MAX, REQUESTS_AT_ONCE, SMALL_OBJECT_BYTES_MAX};
 use crate::segment::{Segment, SegmentBody, Slot, SlotStorage};
 use crate::segment_index::{Key, SegmentPlan, Wanted};
 use crate::{CachedContents, NodeCache};
@@ -74,6 +72,7 @@ struct IncomingSegment {
     pending: PendingSegment,
     objects: Vec<IncomingObject>,
     awaited_count: usize,
+    bytes: u64,
 }
 
 struct IncomingObject {
@@ -122,7 +121,8 @@ pub(crate) fn start(
         }
         let request = requests.last_mut().expect("one was just made");
         request.bytes += bytes;
-        request.segments.push(IncomingSegment { pending, objects, awaited_count: wanted.len() });
+        let awaited_count = wanted.len();
+        request.segments.push(IncomingSegment { pending, objects, awaited_count, bytes });
     }
     let contents = contents.clone();
     let task = tokio::spawn(async move {
@@ -136,8 +136,20 @@ pub(crate) fn start(
 }
 
 async fn fetch(contents: &CachedContents, request: Request, sources: Sources) -> Result<u64> {
-    let Request { mut segments, bytes } = request;
-    let _permit = reserve(contents, bytes).await;
+    let (mut left, mut received_bytes) = (request.segments, 0);
+    while !left.is_empty() {
+        let room = reserve(contents, left.iter().map(|segment| segment.bytes).collect()).await;
+        let segments = left.drain(..room.count).collect();
+        received_bytes += fetch_segments(contents, segments, sources).await?;
+    }
+    Ok(received_bytes)
+}
+
+async fn fetch_segments(
+    contents: &CachedContents,
+    mut segments: Vec<IncomingSegment>,
+    sources: Sources,
+) -> Result<u64> {
     segments.retain(|segment| !segment.pending.is_abandoned());
     if sources == Sources::BundlesAndUpstream {
         segments.iter_mut().for_each(|segment| find_in_bundles(contents, segment));
@@ -273,10 +285,9 @@ pub(crate) async fn sum(fetches: Vec<BoxFuture<'_, Result<u64>>>, at_once: usize
     Ok(total)
 }
 
-/// Waits until the caller may have this many more bytes in flight.
-pub(crate) async fn reserve(contents: &CachedContents, bytes: u64) -> Permit {
-    let bytes = bytes.min(IN_FLIGHT_BYTES_MAX) as usize;
-    contents.cache.0.in_flight_bytes.acquire(&contents.caller, bytes).await
+/// Waits until the caller may have at least the first of these parts in flight.
+pub(crate) async fn reserve(contents: &CachedContents, part_bytes: Vec<u64>) -> Reservation {
+    contents.cache.0.in_flight_bytes.reserve(&contents.caller, part_bytes).await
 }
 
 /// The objects that upstream sends for one request. They are counted as they arrive.

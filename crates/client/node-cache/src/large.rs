@@ -64,8 +64,8 @@ async fn fetch_file(
     // A file that fills the bundles' capacity would evict all others, and then its own first chunks.
     let is_bundled = size < contents.cache.bundle_capacity_bytes();
     let target = Arc::new(file.try_clone().map_err(disk_error)?);
-    let fetch_run = |run| fetch_chunks(contents, &pending, &target, run, is_bundled).boxed();
-    let runs = chunks.chunks(CHUNKS_IN_REQUEST).map(fetch_run);
+    let fetch_one = |run| fetch_run(contents, &pending, &target, run, is_bundled).boxed();
+    let runs = chunks.chunks(CHUNKS_IN_REQUEST).map(fetch_one);
     let received_bytes = sum(runs.collect(), REQUESTS_AT_ONCE).await?;
     if pending.is_abandoned() {
         // The file may have holes.
@@ -84,18 +84,31 @@ async fn fetch_file(
     Ok(received_bytes)
 }
 
-async fn fetch_chunks(
+async fn fetch_run(
     contents: &CachedContents,
     pending: &PendingSegment,
+    file: &Arc<File>,
+    mut left: &[PlacedChunk],
+    is_bundled: bool,
+) -> Result<u64> {
+    let mut received_bytes = 0;
+    while !left.is_empty() {
+        let room = reserve(contents, left.iter().map(|it| u64::from(it.0.size)).collect()).await;
+        if pending.is_abandoned() {
+            break;
+        }
+        let chunks = left.split_off(..room.count).expect("room is reserved only for these");
+        received_bytes += fetch_chunks(contents, file, chunks, is_bundled).await?;
+    }
+    Ok(received_bytes)
+}
+
+async fn fetch_chunks(
+    contents: &CachedContents,
     file: &Arc<File>,
     chunks: &[PlacedChunk],
     is_bundled: bool,
 ) -> Result<u64> {
-    let bytes = chunks.iter().map(|(chunk, _)| u64::from(chunk.size)).sum();
-    let _permit = reserve(contents, bytes).await;
-    if pending.is_abandoned() {
-        return Ok(0);
-    }
     // A file may hold the same chunk many times.
     let mut places = HashMap::<ObjectId, Vec<PlacedChunk>>::default();
     for placed in chunks {

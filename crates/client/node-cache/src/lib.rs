@@ -21,6 +21,7 @@ mod bundle_index;
 mod cache;
 mod contents;
 mod fetch;
+mod in_flight;
 mod large;
 mod limits;
 mod memory;
@@ -29,7 +30,7 @@ mod segment;
 mod segment_index;
 
 pub use cache::NodeCache;
-pub use contents::{CachedContents, Upstream};
+pub use contents::{CachedContents, PinQuota, Upstream};
 pub use limits::{BLOCK_BYTES, SMALL_OBJECT_BYTES_MAX};
 pub use memory::{MemoryFile, MemoryFileName, default_memory_bytes};
 pub use pinned::{FileCopier, FileLocation, PinnedFiles};

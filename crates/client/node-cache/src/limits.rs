@@ -27,6 +27,8 @@ pub(crate) const MEMORY_DIVISOR: u64 = 4;
 /// Segments that no job uses may take this fraction of the memory limit. The rest is for running jobs.
 pub(crate) const IDLE_MEMORY_DIVISOR: u64 = 2;
 
+/// The capacity is at most this fraction of the cache's disk, which the jobs often need too.
+pub(crate) const DISK_DIVISOR: u64 = 2;
 /// Bundles may take at least this fraction of the capacity. An object from a bundle must be unpacked
 /// again, which is most of the cost of a miss, so segments get the larger share.
 pub(crate) const BUNDLE_CAPACITY_DIVISOR: u64 = 8;
@@ -34,8 +36,8 @@ pub(crate) const BUNDLE_CAPACITY_DIVISOR: u64 = 8;
 /// its jobs' time on bundles that are evicted within seconds.
 pub(crate) const BUNDLE_TURNOVER_MIN: Duration = Duration::from_secs(600);
 
-/// The most uncompressed bytes that one caller may have requested and not yet written. All callers
-/// together may have twice as many. This bounds the heap.
+/// The most uncompressed bytes that one user may have requested and not yet written. All users
+/// together may have twice as many, and one container half as many. This bounds the heap.
 pub(crate) const IN_FLIGHT_BYTES_MAX: u64 = 256 << 20;
 /// The uncompressed bytes in one request.
 pub(crate) const REQUEST_BYTES_MAX: u64 = 64 << 20;

@@ -18,6 +18,10 @@ pub struct PinnedFiles {
     pins: Vec<Pin>,
     addresses: Vec<SlotAddress<u32>>,
     pub(crate) fetched_bytes: u64,
+    /// The segments from this number on were written for this caller.
+    pub(crate) first_written: Option<u64>,
+    /// What the caller's [`PinQuota`](crate::PinQuota) has granted.
+    pub(crate) charge: Option<Box<dyn Send + Sync>>,
 }
 
 /// Where the kernel can read a file's bytes.
@@ -36,7 +40,7 @@ pub enum FileLocation {
 
 impl PinnedFiles {
     pub(crate) fn new(cache: NodeCache, pins: Vec<Pin>, addresses: Vec<SlotAddress<u32>>) -> Self {
-        PinnedFiles { cache, pins, addresses, fetched_bytes: 0 }
+        PinnedFiles { cache, pins, addresses, fetched_bytes: 0, first_written: None, charge: None }
     }
 
     /// What crossed the network for this caller, leaving out the fetches of others that it joined.
@@ -47,6 +51,25 @@ impl PinnedFiles {
     /// A new file on the cache's disk, which no path reaches.
     pub fn nameless_file(&self) -> io::Result<File> {
         self.cache.nameless_file()
+    }
+
+    /// If `cause` says that the cache's disk is full, frees all that nobody uses, and returns `true`.
+    pub fn make_room_after(&self, cause: &io::Error) -> bool {
+        self.cache.make_room_after(cause)
+    }
+
+    /// Hashes the files that have been lying on the disk, and says whether all are undamaged. The
+    /// cache drops the others, so pinning them again fetches them again. This blocks.
+    pub fn verify_files_on_disk(&self) -> bool {
+        let (mut copier, mut is_intact) = (self.copier(), true);
+        for (index, address) in self.addresses.iter().enumerate() {
+            let number = self.pins[address.segment as usize].segment.number;
+            let is_new = self.first_written.is_some_and(|first| number >= first);
+            if !is_new && self.locate(index).1.is_none() {
+                is_intact &= copier.copy(index, &mut io::sink()).is_ok();
+            }
+        }
+        is_intact
     }
 
     /// The segments' files. They must not be written.
@@ -81,9 +104,9 @@ impl PinnedFiles {
 
     /// For a mounted checkout, which may live long. It keeps only the pins of segments that it uses
     /// for the most part, so that a few files from each segment cannot tie up the whole cache. It
-    /// keeps none if descriptors are short. Both values are then good only for dropping.
+    /// keeps none if descriptors are short, and so needs no quota. Both values are then good only for dropping.
     pub fn split_off_sparsely_used(&mut self) -> PinnedFiles {
-        self.addresses = Vec::new();
+        (self.addresses, self.charge) = (Vec::new(), None);
         let is_short = self.cache.0.segments.lock().has_too_many();
         let is_sparse =
             |pin: &mut Pin| is_short || pin.used_bytes < body(&pin.segment).stored_bytes() / 2;

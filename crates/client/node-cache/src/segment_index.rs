@@ -118,6 +118,22 @@ impl SegmentIndex {
         self.charged_bytes
     }
 
+    /// The most segments that [`Self::pin`] would now pin.
+    pub fn count(&self, trunk: TrunkId, wanted: &[Wanted], may_join: bool) -> u64 {
+        let (mut found, mut large_count, mut missing_bytes) = (BTreeSet::new(), 0, 0);
+        let is_usable = |SlotAddress { segment, .. }: &&SlotAddress<u64>| {
+            may_join || self.segments[segment].segment.outcome.initialized()
+        };
+        for one in wanted {
+            match self.addresses.get(&(trunk, one.key)).filter(is_usable) {
+                Some(address) => drop(found.insert(address.segment)),
+                None if matches!(one.key, Key::LargeFile(_)) => large_count += 1,
+                None => missing_bytes += stored_bytes(one.size.unwrap_or(SIZE_GUESS_BYTES)).max(1),
+            }
+        }
+        found.len() as u64 + large_count + missing_bytes.div_ceil(SEGMENT_BYTES)
+    }
+
     /// Finds and pins everything that is wanted, and plans segments for what is missing. Objects are
     /// laid out in the order given, so that neighbouring files are evicted together.
     ///

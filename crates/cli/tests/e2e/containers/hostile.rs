@@ -57,6 +57,7 @@ fn begin(method: Method) -> BeginCheckout {
         method,
         resources: None,
         draft: None,
+        umask: None,
     }
 }
 
@@ -514,4 +515,53 @@ fn a_connection_ends_with_its_job_although_the_jobs_fuse_server_never_answers() 
             closed.read(&mut [0]).is_ok() && closing.is_finished()
         });
     }
+}
+
+#[test]
+fn a_job_cannot_have_a_mount_removed_that_covers_its_overlay() {
+    let Some(machine) = Machine::start() else { return };
+    let root = machine.folder_of(User::BOB);
+    make_layers(User::BOB, &root);
+    attach(&machine, User::BOB, &root).unwrap();
+    let (overlay, place) = (File::open(&root).unwrap(), root.display());
+    let detach = || connect(&machine, User::BOB, "").call(&DetachOverlay {}, &[overlay.as_fd()]);
+    machine.cluster.shell(&format!("mount -t tmpfs roots {place}; touch {place}/own")).ok();
+    assert!(detach().is_err() && root.join("own").exists());
+
+    // A mount further inside goes with the overlay.
+    let inside = root.join(numbered(0).0).parent().unwrap().display().to_string();
+    machine.cluster.shell(&format!("umount {place}; mount -t tmpfs roots {inside}")).ok();
+    detach().unwrap();
+    assert!(root.join(".trunkline/layers").exists());
+}
+
+#[test]
+fn a_process_that_has_ended_does_not_count_as_a_container_of_its_own() {
+    let Some(machine) = Machine::start() else { return };
+    // The daemon cannot accept the connection until the process that made it has ended.
+    machine.signal_daemon("STOP");
+    let (job, mut connection) = connect_from_a_process(&machine);
+    drop(job);
+    // A call for the status.
+    connection.write_all(b"\x05\0\x05\0\x04\0\0\0\x82\x01\xf6\x80").unwrap();
+    machine.signal_daemon("CONT");
+    assert_eq!(connection.read(&mut [0]).unwrap_or(0), 0);
+}
+
+#[test]
+fn files_that_lie_in_too_many_segments_for_a_jobs_share_are_written_plain() {
+    let Some(mut machine) = Machine::start() else { return };
+    machine.kill_daemon();
+    // A container may pin 128 segments, and the cache keeps 256.
+    machine.start_daemon_with("--nofile=1024");
+    let mut connection = connect(&machine, User::BOB, &machine.token);
+    let everything = GetManifest::of_trunk(Seq(1), Seq::ZERO, Selection::everything());
+    for item in &connection.call(&everything, &[]).unwrap().decode().unwrap().items[..200] {
+        connection.call(&Prefetch { files: vec![item.file.unwrap()] }, &[]).unwrap();
+    }
+    connection.call(&begin(Method::Overlay), &[]).unwrap();
+    assert!(matches!(connection.call(&FetchLayers {}, &[]), Err(Failure::NoOverlay(_))));
+    let (path, text) = numbered(299);
+    let script = format!("trunkline checkout src --json | grep -o plain; cat src/{path}");
+    assert_eq!(machine.start_job(User::ALICE, &script).finish(), format!("plain\n{text}"));
 }

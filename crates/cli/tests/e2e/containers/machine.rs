@@ -35,7 +35,7 @@ pub struct Machine {
 impl Machine {
     /// With a cluster that uses TLS, and holds [`FILES`] files at number 1.
     pub fn start() -> Option<Self> {
-        if !(needs::root() && needs::programs(&["runc", "setpriv", "unshare"])) {
+        if !(needs::root() && needs::programs(&["prlimit", "runc", "setpriv", "unshare"])) {
             return None;
         }
         let cluster = Cluster::with("--replicas 1 --caches 2 --tls");
@@ -54,12 +54,18 @@ impl Machine {
 
     /// It has only the capabilities of its systemd unit, and namespaces of its own as in a pod.
     pub fn start_daemon(&mut self) {
+        self.start_daemon_with("");
+    }
+
+    /// Also gives it these flags of `prlimit`.
+    pub fn start_daemon_with(&mut self, limits: &str) {
         let unit = fs::read_to_string(repository().join(UNIT)).unwrap();
         let allowed = unit.lines().find_map(|line| line.strip_prefix("CapabilityBoundingSet="));
         let allowed = allowed.unwrap().to_lowercase().replace("cap_", ",+").replace(' ', "");
         let mut command = self.cluster.command("unshare");
         command.args(["--pid", "--kill-child", "--mount-proc", "setpriv", "--no-new-privs"]);
         command.arg(format!("--bounding-set=-all{allowed}"));
+        command.arg("prlimit").args(limits.split_whitespace());
         command.args(["trunkline", "daemon", "run", "--shared", "run/socket"]);
         self.daemon = Some(Running::start(command.env_remove("TRUNKLINE_TOKEN")));
         wait_until("the daemon listens", || UnixStream::connect(self.socket()).is_ok());
@@ -69,6 +75,17 @@ impl Machine {
     pub fn kill_daemon(&mut self) {
         self.daemon = None;
         wait_until("the daemon has gone", || UnixStream::connect(self.socket()).is_err());
+    }
+
+    /// The daemon's process, as this process sees it.
+    pub fn daemon_pid(&self) -> String {
+        let connection = UnixStream::connect(self.socket()).unwrap();
+        let pid = rustix::net::sockopt::socket_peercred(connection).unwrap().pid;
+        pid.as_raw_pid().to_string()
+    }
+
+    pub fn signal_daemon(&self, signal: &str) {
+        self.cluster.shell(&format!("kill -{signal} {}", self.daemon_pid())).ok();
     }
 
     pub fn socket(&self) -> PathBuf {

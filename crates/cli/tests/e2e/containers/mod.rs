@@ -159,3 +159,63 @@ fn a_job_checks_out_a_draft_through_the_shared_node_cache() {
     Recorded that test passed at 1+d1.
     "#);
 }
+
+#[test]
+fn an_overlay_has_the_umask_of_its_job_even_after_a_resume() {
+    let Some(machine) = Machine::start() else { return };
+    let modes = "find src ! -type l ! -path 'src/.trunkline*' -perm /077 | wc -l";
+    let script = format!("umask 077; trunkline checkout src --method overlay > /dev/null; {modes}");
+    let folder = machine.folder_of(User::ALICE);
+    assert_eq!(machine.start_job_in(User::ALICE, folder.clone(), &script).finish(), "0\n");
+    let script = format!("umask 022; trunkline checkout src --resume > /dev/null; {modes}");
+    assert_eq!(machine.start_job_in(User::ALICE, folder, &script).finish(), "0\n");
+}
+
+#[test]
+fn small_files_that_other_jobs_have_cached_in_large_segments_are_written_plain() {
+    let has_mkfs = crate::harness::needs::programs(&["mkfs.ext4"]);
+    let Some(mut machine) = Machine::start().filter(|_| has_mkfs) else { return };
+    // Each part takes 2.4 MB, and a container may hold half of the cache's disk, which has 8 MiB.
+    let script = "trunkline checkout parts --method plain --cache-dir private a b; cd parts
+        for part in a b; do mkdir $part; for n in $(seq 300); do
+            printf '%-8000s' $part$n > $part/$n.large; echo $part$n > $part/$n.small
+        done; done; trunkline land -m Parts";
+    machine.cluster.shell(script).ok();
+    machine.kill_daemon();
+    machine.cluster.shell("mkfs.ext4 -q -O ^has_journal image 8m; mount image cache").ok();
+    machine.start_daemon();
+    // The first overlays keep their segments in the cache.
+    let jobs = ["a", "b"].map(|part| {
+        let script = format!("trunkline checkout src {part}; touch ready; sleep 600");
+        let mut job = machine.start_job(User::BOB, &script);
+        job.wait_for_file("ready");
+        job
+    });
+    let script = "trunkline checkout src {a,b}/{1..300}.small > /dev/null; cat src/b/7.small";
+    assert_eq!(machine.start_job(User::ALICE, script).finish(), "b7\n");
+    drop(jobs);
+}
+
+#[test]
+fn a_daemon_that_is_stopped_beside_an_idle_connection_frees_its_idle_memory() {
+    let Some(machine) = Machine::start() else { return };
+    machine.start_job(User::ALICE, "trunkline checkout src --method plain").finish();
+    // The memory is a tmpfs that is mounted nowhere. This descriptor keeps it, as an overlay would.
+    let open = std::fs::read_dir(format!("/proc/{}/fd", machine.daemon_pid())).unwrap().flatten();
+    let mut roots = open.filter(|it| it.path().read_link().is_ok_and(|to| to.as_os_str() == "/"));
+    let memory = std::fs::File::open(roots.next().unwrap().path()).unwrap();
+    let file_count = || rustix::fs::Dir::read_from(&memory).unwrap().count() - 2;
+    let address = trunkline_daemon::Address::Shared(machine.socket());
+    let mut idle = trunkline_daemon::Connection::existing(&address).unwrap().unwrap();
+    idle.call(&trunkline_daemon::calls::GetStatus {}, &[]).unwrap();
+    assert!(file_count() > 0);
+    machine.signal_daemon("TERM");
+    wait_until("the memory is freed", || file_count() == 0);
+}
+
+#[test]
+fn a_git_id_gets_a_final_answer_through_the_shared_node_cache() {
+    let Some(machine) = Machine::start() else { return };
+    let show = || machine.cluster.run("show abcdef012345 --daemon run/socket --json");
+    wait_until("the gateway is known", || show().error_json(1)["error"] == "unsupported");
+}

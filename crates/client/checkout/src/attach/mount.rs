@@ -22,6 +22,8 @@ use crate::LowerLayers;
 use crate::layout::{LAYERS, UPPER, WORK};
 
 const OVERLAYFS_MAGIC: u32 = 0x794C_7630;
+/// Each attempt takes about a microsecond.
+const STEP_ATTEMPTS_MAX: usize = 10_000;
 /// A mount's id, of the kind that the kernel never uses twice in one boot.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 /// On the upper folder. It holds the id of the mount that a daemon made, and the owner's user id.
@@ -142,9 +144,26 @@ pub(super) fn detach(root: BorrowedFd, owner: &Owner) -> io::Result<Option<u64>>
         return Ok(None);
     }
     in_namespace_of(owner, || {
+        // Unmounting removes the topmost mount at a place, whichever one the descriptor names.
+        if is_covered(root)? {
+            return Err(refusal("something else is mounted over the checkout; unmount that first"));
+        }
         rustix::process::fchdir(root)?;
         Ok(unmount(".", UnmountFlags::DETACH).map(|()| Some(id))?)
     })
+}
+
+/// Whether another mount lies on the very root of this one. A step from a root to its parent stays
+/// in place, but enters whatever is mounted there.
+fn is_covered(root: BorrowedFd) -> io::Result<bool> {
+    let rules = ResolveFlags::IN_ROOT | ResolveFlags::NO_XDEV;
+    let step = || fs::openat2(root, "..", OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), rules);
+    // The kernel asks for another try if anything on the machine was renamed or mounted meanwhile.
+    let mut steps = std::iter::repeat_with(step).take(STEP_ATTEMPTS_MAX);
+    match steps.find(|it| !matches!(it, Err(Errno::AGAIN))).unwrap_or(Err(Errno::AGAIN)) {
+        Err(Errno::XDEV) => Ok(true),
+        other => Ok(other.map(|_| false)?),
+    }
 }
 
 /// Whether `folder` is the root of an overlay mount.

@@ -37,6 +37,7 @@ const CHUNK_NAMES_DEVICE: u32 = 0x20;
 const ENTRY_BYTES: usize = 12;
 const ATTRIBUTES_HEADER_BYTES: usize = 12;
 const TRUSTED_NAMESPACE: u8 = 4;
+const SYMLINK_MODE: u16 = 0o120_777;
 
 const NOT_A_TREE: &str = "its list of files names a path twice";
 
@@ -45,6 +46,8 @@ const NOT_A_TREE: &str = "its list of files names a path twice";
 pub(super) struct Attributes {
     pub uid: u32,
     pub gid: u32,
+    /// The permissions that no file or folder has.
+    pub umask: u16,
     /// Since 1970.
     pub modified: Duration,
     /// Overlayfs notes in a copied-up file which inode it came from. This keeps it from looking for
@@ -176,8 +179,10 @@ impl Image<'_> {
 
     /// Fills in what every inode has, and returns its offset.
     fn inode(&mut self, child: Child, format: u16, mode: u16, size: u64, links: u32) -> usize {
-        let (at, Attributes { uid, gid, modified, .. }) = (self.offset(child), self.attributes);
+        let (at, Attributes { uid, gid, umask, modified, .. }) =
+            (self.offset(child), self.attributes);
         self.put(at, format.to_le_bytes());
+        let mode = if mode == SYMLINK_MODE { mode } else { mode & !umask };
         self.put(at + 4, mode.to_le_bytes());
         self.put(at + 8, size.to_le_bytes());
         self.put(at + 20, (self.nid(child) as u32).to_le_bytes());
@@ -195,7 +200,7 @@ impl Image<'_> {
         let bits = match mode {
             Mode::File => 0o100_644,
             Mode::Exec => 0o100_755,
-            Mode::Symlink => 0o120_777,
+            Mode::Symlink => SYMLINK_MODE,
             Mode::Gitlink => return Ok(()),
         };
         match *location {

@@ -19,6 +19,7 @@ use std::time::SystemTime;
 
 use rustix::process::{getegid, geteuid};
 use trunkline_node_cache::{CachedContents, FileLocation, MemoryFile, PinnedFiles};
+use trunkline_protocol::ErrorCode;
 
 use self::image::{Attributes, ImageFile};
 pub(crate) use self::kernel::path_of;
@@ -26,6 +27,8 @@ use crate::{Error, Listing, Method, Result, background};
 
 /// Fewer files are written in a few milliseconds, which does not make up for being a mount.
 const OVERLAY_FILES_MIN: usize = 256;
+/// Damaged files are fetched again, and those that another job has fetched meanwhile are checked again.
+const ATTEMPTS_MAX: usize = 4;
 
 /// Read-only mounts that together show exactly one job's files. They are attached nowhere, and their
 /// files belong to this process's user.
@@ -59,20 +62,36 @@ impl LowerLayers {
         }
     }
 
-    /// Fetches the files that the cache lacks, and mounts an image of all files.
-    pub async fn fetch(files: Listing, contents: &CachedContents) -> Result<Self> {
+    /// Fetches the files that the cache lacks, and mounts an image of all files. The bits of `umask`
+    /// take rights from the group and from others.
+    pub async fn fetch(files: Listing, umask: u32, contents: &CachedContents) -> Result<Self> {
         let entries: Vec<_> = files.iter().map(|(_, file)| *file).collect();
+        let too_many_files = || {
+            Error::CannotMount(io::Error::other("the node cache may not open enough files for it"))
+        };
         if contents.pinnable_count(entries.iter()) < files.len() {
-            let cause = io::Error::other("the node cache may not open enough files for it");
-            return Err(Error::CannotMount(cause));
+            return Err(too_many_files());
         }
-        let pinned = contents.pin(&entries).await?;
-        let mounted = tokio::task::spawn_blocking(move || LowerLayers::mount(files, pinned)).await;
-        let stopped = |_| trunkline_protocol::Error::unavailable("the node cache is stopping");
-        mounted.map_err(stopped)?.map_err(Error::CannotMount)
+        let unavailable = trunkline_protocol::Error::unavailable;
+        for _ in 0..ATTEMPTS_MAX {
+            let pinned = match contents.pin(&entries).await {
+                Err(refusal) if refusal.code == ErrorCode::TooLarge => return Err(too_many_files()),
+                other => other?,
+            };
+            // The kernel reads the segments without any check.
+            let files = files.clone();
+            let mount = move || {
+                pinned.verify_files_on_disk().then(|| LowerLayers::mount(files, umask, pinned))
+            };
+            let mounted = tokio::task::spawn_blocking(mount).await;
+            if let Some(mounted) = mounted.map_err(|_| unavailable("the node cache is stopping"))? {
+                return mounted.map_err(Error::CannotMount);
+            }
+        }
+        Err(unavailable("the node cache keeps finding damaged files; check its disk").into())
     }
 
-    fn mount(files: Listing, pinned: PinnedFiles) -> io::Result<Self> {
+    fn mount(files: Listing, umask: u32, mut pinned: PinnedFiles) -> io::Result<Self> {
         let segments: Vec<_> = pinned.segments().collect();
         // The image opens only the segments that its small files lie in, and numbers them anew.
         let (mut device_of, mut devices) = (vec![None; segments.len()], Vec::new());
@@ -98,6 +117,7 @@ impl LowerLayers {
             gid: getegid().as_raw(),
             modified: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             uuid: rand::random(),
+            umask: (umask & 0o077) as u16,
         };
         let image = image::build(&items, devices.len(), attributes).map_err(io::Error::other)?;
         let mut held_bytes = image.len() as u64;
@@ -107,8 +127,15 @@ impl LowerLayers {
         let in_memory =
             items.iter().filter(|item| matches!(item.location, FileLocation::Memory(_)));
         held_bytes += in_memory.map(|item| item.size).sum::<u64>();
-        let image = Arc::new(kernel::mount_image(&image, pinned.nameless_file()?, &devices)?);
+        let mount = || kernel::mount_image(&image, pinned.nameless_file()?, &devices);
+        let image = Arc::new(match mount() {
+            Err(cause) if pinned.make_room_after(&cause) => mount()?,
+            other => other?,
+        });
         let data = pinned.memory_folder();
+        // The kernel has opened the segments. A job may take long to attach the overlay, and must
+        // not tie up descriptors meanwhile.
+        drop(pinned.split_off_sparsely_used());
         Ok(LowerLayers { image, data, files, pinned, memory_files, held_bytes })
     }
 
@@ -120,13 +147,11 @@ impl LowerLayers {
 
     /// Called once an overlay of these layers has been attached.
     pub(crate) fn into_lease(self) -> Lease {
-        let LowerLayers { image, files, mut pinned, memory_files, .. } = self;
-        let spare = pinned.split_off_sparsely_used();
+        let LowerLayers { image, files, pinned, memory_files, .. } = self;
         let pins = Arc::new(pinned);
         let weak_pins = Arc::downgrade(&pins);
         // Preloading only saves time, so a daemon with too many tasks leaves it out.
         let _ = background::try_spawn(move || {
-            drop(spare);
             preload::preload(&image, &files, || weak_pins.strong_count() == 0);
         });
         Lease { pins: Some(pins), memory_files }

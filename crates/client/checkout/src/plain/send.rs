@@ -24,11 +24,12 @@ pub async fn send_contents(
             bytes = file.size.saturating_add(bytes);
             bytes <= PINNED_BYTES_MAX
         };
-        let count =
-            contents.pinnable_count(files.iter().map(|(_, file)| file).take_while(has_room));
-        let batch = files.split_off(..count.max(1)).expect("at least one file is left");
-        let entries: Vec<_> = batch.iter().map(|(_, file)| *file).collect();
-        match copy(&contents.pin(&entries).await?, entries.len(), sink) {
+        let entries = files.iter().map(|(_, file)| file);
+        let count = contents.pinnable_count(entries.clone().take_while(has_room)).max(1);
+        let entries = Vec::from_iter(entries.take(count).copied());
+        let (pinned, count) = contents.pin_first(&entries).await?;
+        files = &files[count..];
+        match copy(&pinned, count, sink) {
             Ok(()) => {}
             Err(cause) if cause.kind() == io::ErrorKind::InvalidData => {
                 let message = format!("{cause}; try again");

@@ -193,7 +193,7 @@ fn owner() -> Owner {
 
 impl Supplier for InProcess {
     fn wait_for_layers(&mut self) -> Result<()> {
-        let layers = LowerLayers::fetch(self.files.clone(), &self.contents);
+        let layers = LowerLayers::fetch(self.files.clone(), 0, &self.contents);
         self.layers = Some(Handle::current().block_on(layers)?);
         Ok(())
     }

@@ -17,7 +17,7 @@ use trunkline_model::{
 use trunkline_protocol::ErrorCode;
 use trunkline_working_copy::{Layout, Origin};
 
-use super::{Connection, DaemonClient, real_path};
+use super::{Connection, DaemonClient, offer_resources_once, real_path};
 use crate::calls::{
     AttachOverlay, BeginCheckout, Call, CheckoutListing, ContentsPiece, DetachOverlay, FetchLayers,
     GetCluster, GetDraftBase, ProbeOverlay, SendContents, StopMount,
@@ -60,9 +60,10 @@ impl DaemonClient {
             _ => {}
         }
         let (at, draft) = self.split_revision(at)?;
+        let (mut offer, umask) = (offer_resources_once(), own_umask());
         self.retrying(|this| {
             let connection = this.connection()?;
-            let call = begin(at, draft, selection, method);
+            let call = begin(at, draft, selection, method, offer(), umask);
             connection.send(&call, &[])?;
             // Declared before the target, so that a signal takes effect once the target is undone.
             let signals;
@@ -70,6 +71,10 @@ impl DaemonClient {
             signals = DeferredSignals::new()?;
             let mut session = Session::new(connection, Some(signals.pending.as_fd()));
             let (origin, files, is_overlay) = session.listing(call)?;
+            if method == Method::Overlay && !is_overlay {
+                let reason = "the node cache is too old to apply this umask";
+                return Err(Failure::NoOverlay(reason.to_owned()));
+            }
             let (revision, absent) = (origin.revision(), absent(selection, &files));
             let method = target.fill(&origin, &files, method, is_overlay, &mut session)?;
             let fetched_bytes = session.fetched_bytes;
@@ -96,6 +101,7 @@ impl DaemonClient {
     /// Mounts a dormant overlay checkout again, with all its local work. It accepts any other working
     /// copy as it is, so a script can resume all of its folders after a reboot.
     pub fn resume(&mut self, root: &Path) -> Result<()> {
+        let mut offer = offer_resources_once();
         self.retrying(|this| {
             let Some(dormant) = DormantCheckout::lock(root)? else {
                 let origin = trunkline_working_copy::origin(root);
@@ -118,10 +124,9 @@ impl DaemonClient {
             if trunkline_auth::claimed_trunk(token)? != saved.trunk {
                 return refuse("another trunk");
             }
-            let (connection, call) = (
-                this.connection()?,
-                begin(Some(saved.base), saved.draft, &saved.selection, Method::Overlay),
-            );
+            let (at, umask) = (Some(saved.base), dormant.umask()?);
+            let call = begin(at, saved.draft, &saved.selection, Method::Overlay, offer(), umask);
+            let connection = this.connection()?;
             connection.send(&call, &[])?;
             let mut session = Session::new(connection, None);
             if session.listing(call)?.0.base_id != saved.base_id {
@@ -162,14 +167,17 @@ fn begin(
     draft: Option<VersionNumber>,
     selection: &Selection,
     method: Method,
+    resources: Option<Resources>,
+    umask: u32,
 ) -> BeginCheckout {
-    BeginCheckout {
-        at,
-        selection: selection.clone(),
-        method,
-        resources: Some(Resources::own()),
-        draft,
-    }
+    BeginCheckout { at, selection: selection.clone(), method, resources, draft, umask: Some(umask) }
+}
+
+/// This process's umask. It can be read only by setting it.
+pub fn own_umask() -> u32 {
+    let umask = rustix::process::umask(0o077.into());
+    rustix::process::umask(umask);
+    umask.bits()
 }
 
 fn absent(selection: &Selection, files: &Listing) -> Vec<RepoPath> {
@@ -231,11 +239,13 @@ impl<'a> Session<'a> {
         self.connection.receive::<C>(self.interrupt)
     }
 
-    /// Waits for the reply to `call`. Also returns whether the daemon is making an overlay.
+    /// Waits for the reply to `call`. Also returns whether the daemon is making a fit overlay.
     fn listing(&mut self, call: BeginCheckout) -> Result<(Origin, Listing, bool)> {
-        let CheckoutListing { trunk, base, manifest, is_overlay, fetched_bytes } =
+        let CheckoutListing { trunk, base, manifest, is_overlay, fetched_bytes, umask } =
             self.receive::<BeginCheckout>()?;
         self.fetched_bytes = fetched_bytes;
+        let ignored_umask = call.umask.filter(|_| umask.is_none()).unwrap_or(0);
+        let is_overlay = is_overlay && ignored_umask & 0o055 == 0;
         let (manifest, selection) = (manifest.decode()?, call.selection);
         let origin = Origin {
             trunk,

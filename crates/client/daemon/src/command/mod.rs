@@ -8,12 +8,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-pub use self::checkout::{CheckedOut, without_signals};
+pub use self::checkout::{CheckedOut, own_umask, without_signals};
 pub use self::connection::{Connection, stop};
 pub use self::proxy::proxied_client;
 use crate::calls::{Access, Call};
 use crate::limits::DEATHS_MAX;
-use crate::{Failure, Result};
+use crate::{Failure, Resources, Result};
 
 /// Where a daemon listens.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -46,6 +46,15 @@ impl DaemonClient {
         self.retrying(|this| this.connection()?.call(call, &[]))
     }
 
+    /// Like [`Self::call`], for a call that is made from the resources that this process offers.
+    pub fn call_with_resources<C: Call>(
+        &mut self,
+        call: impl Fn(Option<Resources>) -> C,
+    ) -> Result<C::Reply> {
+        let mut offer = offer_resources_once();
+        self.retrying(|this| this.connection()?.call(&call(offer()), &[]))
+    }
+
     fn connection(&mut self) -> Result<&mut Connection> {
         let connection = match self.connection.take() {
             Some(connection) => connection,
@@ -64,6 +73,13 @@ impl DaemonClient {
         }
         Err(Failure::Lost)
     }
+}
+
+/// Gives this process's resources the first time, and then nothing. A daemon with fewer resources
+/// makes way, but any command may start the next, and this one must not turn them all down.
+fn offer_resources_once() -> impl FnMut() -> Option<Resources> {
+    let mut resources = Some(Resources::own());
+    move || resources.take()
 }
 
 /// The path of `folder` without symlinks. The folder may not exist yet, and a mount whose daemon was

@@ -40,7 +40,8 @@ enum Layers {
 
 impl Request<'_> {
     pub async fn begin_checkout(&mut self, call: BeginCheckout) -> Result<CheckoutListing> {
-        let (BeginCheckout { at, selection, method, draft, .. }, remote) = (call, self.remote()?);
+        let BeginCheckout { at, selection, method, draft, umask, .. } = call;
+        let remote = self.remote()?;
         *self.checkout = None;
         // This runs beside the manifest, so that a cold machine's first fetch finds its connections
         // open. Its few bytes are not counted, since they would arrive in time only by chance.
@@ -75,12 +76,13 @@ impl Request<'_> {
         // The contents are fetched while the command decodes the listing and writes its state.
         let overlay = permits.map(|permits| {
             let (files, contents) = (files.clone(), remote.contents.clone());
-            let fetch = async move { LowerLayers::fetch(files, &contents).await };
+            let fetch =
+                async move { LowerLayers::fetch(files, umask.unwrap_or(0), &contents).await };
             (Layers::Fetching(AbortOnDropHandle::new(tokio::spawn(fetch))), permits)
         });
         let (trunk, fetched_bytes) = (remote.client.trunk(), remote.fetched_bytes());
-        let listing =
-            CheckoutListing { trunk, base, manifest, is_overlay: overlay.is_some(), fetched_bytes };
+        let is_overlay = overlay.is_some();
+        let listing = CheckoutListing { trunk, base, manifest, is_overlay, fetched_bytes, umask };
         let _memory = std::mem::replace(&mut self.memory, quotas.memory_bytes.permit(self.peer));
         *self.checkout = Some(PendingCheckout { remote, files, overlay, _memory });
         Ok(listing)
@@ -96,7 +98,13 @@ impl Request<'_> {
             .map_err(|_| Failure::Lost)?
             .map_err(Failure::from)
             .inspect_err(log_no_overlay)?;
-        held.grow(layers.held_bytes().saturating_sub(total_bytes(&checkout.files))).await?;
+        // Other jobs may have cached these files in segments that are too large for this job's quota.
+        match held.grow(layers.held_bytes().saturating_sub(total_bytes(&checkout.files))).await {
+            Err(refusal) if !refusal.is_retryable() => {
+                return Err(Failure::NoOverlay(refusal.message)).inspect_err(log_no_overlay);
+            }
+            other => other?,
+        }
         checkout.overlay = Some((Layers::Ready(layers), [overlay, held]));
         Ok(FetchedBytes { fetched_bytes: checkout.remote.fetched_bytes() })
     }

@@ -17,6 +17,7 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
@@ -30,7 +31,7 @@ use self::cluster::Clusters;
 pub use self::cluster::SharedCluster;
 use self::mounts::Mounts;
 use self::orphans::OrphanReaper;
-use self::peer::Socket;
+use self::peer::{Peer, Socket};
 use self::quota::Quotas;
 use crate::calls::DaemonStatus;
 use crate::home::{Home, RUNNING_LOCK, STARTING_LOCK};
@@ -72,6 +73,10 @@ struct Daemon {
     orphans: OrphanReaper,
     /// The resource limits that the daemon inherited, if a command started it. See [`resources`].
     inherited: Option<Resources>,
+    /// Whether any call has read from a cluster.
+    has_reached_cluster: AtomicBool,
+    /// Whether any call has failed for want of a cluster.
+    has_missed_cluster: AtomicBool,
     metrics: PrometheusHandle,
     stopping: CancellationToken,
     /// The calls and checkouts that a stopping daemon waits for.
@@ -134,6 +139,8 @@ impl Daemon {
             mounts: Mounts::new(&segments),
             quotas: Quotas::new(&segments)?,
             orphans: OrphanReaper::new()?,
+            has_reached_cluster: false.into(),
+            has_missed_cluster: false.into(),
             metrics,
             stopping: CancellationToken::new(),
             under_way: TaskTracker::new(),
@@ -170,6 +177,9 @@ impl Daemon {
         self.under_way.close();
         let _ = tokio::time::timeout(STOP_TIMEOUT, self.under_way.wait()).await;
         self.mounts.unmount_all();
+        // An idle connection keeps this value from being dropped, and any overlay keeps the cache's
+        // memory alive beyond this process.
+        self.cache.evict_idle_segments();
         Ok(())
     }
 
@@ -190,16 +200,30 @@ impl Daemon {
         DaemonStatus { pid: std::process::id(), metrics }
     }
 
-    /// Begins to stop if a daemon that this caller started would have more resources, and no FUSE
-    /// mount depends on this one.
-    fn make_way_for(&self, caller: Option<&Resources>) -> bool {
-        let has_more = self.inherited.as_ref().is_some_and(|own| caller > Some(own));
-        let makes_way = has_more && self.mounts.is_empty();
+    /// Begins to stop if a daemon that this caller started would be better, and no FUSE mount depends
+    /// on this one. A better daemon has more resources, or a network where this one seems to have none.
+    fn make_way_for(&self, peer: &Peer, caller: Option<&Resources>) -> bool {
+        let Some(own) = &self.inherited else { return false };
+        let is_cut_off = self.has_missed_cluster.load(Ordering::Relaxed)
+            && !self.has_reached_cluster.load(Ordering::Relaxed);
+        let is_better = caller > Some(own) || is_cut_off && peer.is_in_other_network;
+        let makes_way = is_better && self.mounts.is_empty();
         if makes_way {
-            tracing::info!(own = ?self.inherited, ?caller, "making way for a less restricted daemon");
+            tracing::info!(?own, ?caller, is_cut_off, "making way for a less restricted daemon");
             self.stopping.cancel();
         }
         makes_way
+    }
+
+    /// Takes note of how a call ended that cannot succeed without a cluster.
+    fn note_contact<T>(&self, outcome: &Result<T>) {
+        match outcome {
+            Ok(_) => self.has_reached_cluster.store(true, Ordering::Relaxed),
+            Err(Failure::Trunk(error)) if error.is_retryable() => {
+                self.has_missed_cluster.store(true, Ordering::Relaxed);
+            }
+            Err(_) => {}
+        }
     }
 }
 

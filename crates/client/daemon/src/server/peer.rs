@@ -4,8 +4,8 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
 
+use nix::errno::Errno;
 use nix::sys::socket::{getsockopt, sockopt};
 use trunkline_checkout::{Ids, Owner};
 
@@ -26,10 +26,13 @@ pub(super) struct Peer {
     pub mount_namespace: u64,
     /// Whether paths mean the same to the peer as to the daemon.
     pub sees_same_folders: bool,
+    /// Whether a peer on the private socket is not known to share the daemon's network namespace.
+    pub is_in_other_network: bool,
 }
 
 impl Peer {
-    /// `None` for another user on the private socket.
+    /// `None` for another user on the private socket, and for a process on the shared socket whose
+    /// first thread has ended. That has no namespaces, and would count as one more container.
     pub fn of(stream: &UnixStream, socket: Socket) -> io::Result<Option<Self>> {
         let credentials = getsockopt(stream, sockopt::PeerCredentials)?;
         let ids = Ids { uid: credentials.uid(), gid: credentials.gid() };
@@ -39,42 +42,46 @@ impl Peer {
         }
         // A pidfd cannot come to mean another process, and works across PID namespaces. The number
         // is for kernels before 6.11, which cannot attach overlays anyway.
-        let process = getsockopt(stream, sockopt::PeerPidfd).ok();
-        let namespace = process.as_ref().and_then(mount_namespace_of);
-        let namespace =
-            namespace.or_else(|| mount_namespace_in_proc(&credentials.pid().to_string()));
+        let process = getsockopt(stream, sockopt::PeerPidfd);
+        let namespace = process.as_ref().map_err(|cause| *cause).and_then(mount_namespace_of);
+        // Before Linux 6.16, a process that has been waited for has no pidfd.
+        let has_ended = namespace == Err(Errno::ESRCH) || matches!(process, Err(Errno::EINVAL));
+        if has_ended && !is_trusted {
+            return Ok(None);
+        }
+        let pid = credentials.pid().to_string();
+        let namespace = namespace.ok().or_else(|| namespace_in_proc(&pid, "mnt"));
         let sees_same_folders = match namespace {
-            Some(namespace) => Some(namespace) == mount_namespace_in_proc("self"),
+            Some(namespace) => Some(namespace) == namespace_in_proc("self", "mnt"),
             // The number is 0 for a process outside the daemon's PID namespace.
             None => is_trusted && credentials.pid() != 0,
         };
-        let process = process.filter(|_| !sees_same_folders);
+        let is_in_other_network =
+            is_trusted && namespace_in_proc(&pid, "net") != namespace_in_proc("self", "net");
+        let process = process.ok().filter(|_| !sees_same_folders);
         let owner = Owner { ids, process, is_trusted };
-        Ok(Some(Peer { owner, mount_namespace: namespace.unwrap_or(0), sees_same_folders }))
+        let mount_namespace = namespace.unwrap_or(0);
+        Ok(Some(Peer { owner, mount_namespace, sees_same_folders, is_in_other_network }))
     }
 
     /// Whether the peer came in on the private socket, and so is the daemon's own user.
     pub fn is_trusted(&self) -> bool {
         self.owner.is_trusted
     }
-
-    /// All processes of one user in one container have the same name.
-    pub fn caller_name(&self) -> Arc<str> {
-        format!("{}/{}", self.owner.ids.uid, self.mount_namespace).into()
-    }
 }
 
-fn mount_namespace_in_proc(process: &str) -> Option<u64> {
-    Some(std::fs::metadata(format!("/proc/{process}/ns/mnt")).ok()?.ino())
+fn namespace_in_proc(process: &str, kind: &str) -> Option<u64> {
+    Some(std::fs::metadata(format!("/proc/{process}/ns/{kind}")).ok()?.ino())
 }
 
 #[expect(unsafe_code, reason = "no safe wrapper has this ioctl")]
-fn mount_namespace_of(process: &OwnedFd) -> Option<u64> {
+fn mount_namespace_of(process: &OwnedFd) -> Result<u64, Errno> {
     // SAFETY: this request takes no memory, and its argument must be 0.
     let namespace = unsafe { libc::ioctl(process.as_raw_fd(), libc::PIDFD_GET_MNT_NAMESPACE, 0) };
+    let namespace = Errno::result(namespace)?;
     // SAFETY: a result that is not negative is a new descriptor, which nothing else owns.
-    let namespace = (namespace >= 0).then(|| unsafe { OwnedFd::from_raw_fd(namespace) })?;
-    Some(rustix::fs::fstat(namespace).ok()?.st_ino)
+    let namespace = unsafe { OwnedFd::from_raw_fd(namespace) };
+    Ok(rustix::fs::fstat(namespace).map_err(|it| Errno::from_raw(it.raw_os_error()))?.st_ino)
 }
 
 /// Lets callers send descriptors to this socket, or not. Connections inherit it from their listener.

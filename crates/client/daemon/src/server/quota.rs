@@ -8,9 +8,12 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::Notify;
+use trunkline_node_cache::PinQuota;
 use trunkline_protocol::{Error, ErrorCode};
 
 use super::peer::Peer;
@@ -22,6 +25,8 @@ pub(super) struct Quotas {
     pub connections: Quota,
     pub overlays: Quota,
     pub listings: Quota,
+    /// The segments that are being fetched, checked or sent. Each is an open file.
+    pub pinned_segments: Quota,
     pub memory_bytes: Quota,
     /// What checkouts keep on the cache's disk beyond its capacity. Jobs that share files each count
     /// them in full, so a total would mean nothing, and only each container is limited.
@@ -37,6 +42,7 @@ impl Quotas {
         Ok(Quotas {
             connections: Quota::divided("connections", CONNECTIONS_MAX.min(descriptors / 8)),
             overlays: Quota::divided("overlays", OVERLAYS_MAX),
+            pinned_segments: Quota::divided("open files", (descriptors / 2).max(4)),
             listings: Quota::divided("capacity for listings", LISTINGS_MAX),
             memory_bytes: Quota::divided("memory", MEMORY_BYTES_MAX),
             held_bytes: Quota::new("disk space", [u64::MAX, u64::MAX, half_disk_bytes]),
@@ -144,6 +150,14 @@ impl Permit {
     }
 }
 
+/// A permit for nothing names a caller's accounts.
+impl PinQuota for Permit {
+    fn take(&self, count: u64) -> BoxFuture<'_, Result<Box<dyn Send + Sync>, Error>> {
+        let mut permit = Permit { quota: self.quota.clone(), accounts: self.accounts, amount: 0 };
+        async move { permit.grow(count).await.map(|()| Box::new(permit) as _) }.boxed()
+    }
+}
+
 impl Drop for Permit {
     fn drop(&mut self) {
         let (Some(accounts), 1..) = (self.accounts, self.amount) else { return };
@@ -167,7 +181,7 @@ mod tests {
 
     fn peer(uid: u32, mount_namespace: u64) -> Peer {
         let owner = Owner { ids: Ids { uid, gid: uid }, process: None, is_trusted: false };
-        Peer { owner, mount_namespace, sees_same_folders: false }
+        Peer { owner, mount_namespace, sees_same_folders: false, is_in_other_network: false }
     }
 
     #[test]

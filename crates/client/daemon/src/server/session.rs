@@ -25,7 +25,7 @@ use crate::calls::{
     OpenTunnel, StartMount,
 };
 use crate::limits::shared::{IDLE_TIMEOUT, REQUEST_BYTES_MAX, REQUEST_GROWTH};
-use crate::{Failure, Result, wire};
+use crate::{Failure, Resources, Result, wire};
 
 /// Starts a thread that serves the connection, or refuses the connection. It does not block.
 pub(super) fn start(daemon: &Arc<Daemon>, socket: Socket, stream: UnixStream) -> io::Result<()> {
@@ -80,11 +80,7 @@ fn serve(
         };
         match wire::decode_request(&wire::receive_body(stream, length)?) {
             Err(failure) => refuse(failure)?,
-            Ok((
-                AnyCall::BeginCheckout(BeginCheckout { resources, .. })
-                | AnyCall::StartMount(StartMount { resources, .. }),
-                _,
-            )) if daemon.make_way_for(resources.as_ref()) => return Ok(()),
+            Ok((call, Some(_))) if daemon.make_way_for(peer, resources_in(&call)) => return Ok(()),
             Ok((call, access)) => {
                 let (checkout, sequel) = (&mut checkout, Sequel::Nothing);
                 let mut request =
@@ -109,6 +105,14 @@ fn serve(
             }
         }
         _under_way.take_if(|_| checkout.is_none());
+    }
+}
+
+fn resources_in(call: &AnyCall) -> Option<&Resources> {
+    match call {
+        AnyCall::BeginCheckout(BeginCheckout { resources, .. })
+        | AnyCall::StartMount(StartMount { resources, .. }) => resources.as_ref(),
+        _ => None,
     }
 }
 
@@ -173,13 +177,22 @@ impl Request<'_> {
             ($($call:ident => $handler:ident,)*) => {
                 match call {$(
                     AnyCall::$call(call) => {
-                        let reply: <crate::calls::$call as Call>::Reply = self.$handler(call).await?;
-                        Ok(wire::encode_reply(&reply))
+                        let reply: Result<<crate::calls::$call as Call>::Reply> =
+                            self.$handler(call).await;
+                        reply.map(|reply| wire::encode_reply(&reply))
                     }
                 )*}
             };
         }
-        dispatch! {
+        let needs_cluster = matches!(
+            call,
+            AnyCall::BeginCheckout(_)
+                | AnyCall::GetHead(_)
+                | AnyCall::GetManifest(_)
+                | AnyCall::GetDraftBase(_)
+                | AnyCall::GetTouchedSince(_)
+        );
+        let outcome = dispatch! {
             GetStatus => get_status,
             GetCluster => get_cluster,
             OpenTunnel => open_tunnel,
@@ -205,7 +218,12 @@ impl Request<'_> {
             FindLandedInMount => find_landed_in_mount,
             PinInMount => pin_in_mount,
             SetBypass => set_bypass,
+        };
+        // Other calls may be answered from the cache, so only their failures say anything.
+        if needs_cluster || outcome.is_err() {
+            self.daemon.note_contact(&outcome);
         }
+        outcome
     }
 
     /// For a call that asks the cluster with the caller's token before it uses the cache.

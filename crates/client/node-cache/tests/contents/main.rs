@@ -161,7 +161,7 @@ async fn a_caller_whose_fetches_stall_does_not_hold_up_the_fetches_of_another() 
     let (folder, gate) = (TempDir::new().unwrap(), Arc::new(Semaphore::new(0)));
     let cache = NodeCache::open(folder.path(), 1 << 30, 0).unwrap();
     let silent = Arc::new(Region { gate: Some(gate), ..Region::default() });
-    let greedy = cache.contents(TRUNK, silent.clone()).for_caller("greedy".into());
+    let greedy = cache.contents(TRUNK, silent.clone()).for_caller("user".into(), "greedy".into());
     // These never arrive, so nobody learns that they are not 1 GiB in all.
     let claim = |file| FileEntry { size: 1 << 20, ..file };
     let claimed = Vec::from_iter(silent.add_many(0..1024, 8).into_iter().map(claim));
@@ -171,8 +171,34 @@ async fn a_caller_whose_fetches_stall_does_not_hold_up_the_fetches_of_another() 
 
     let region = Arc::<Region>::default();
     let (other, file) = (cache.contents(TRUNK, region.clone()), region.add(b"other"));
-    let _ = timeout(Duration::from_secs(1), other.for_caller("other".into()).pin(&[file])).await;
+    let other = other.for_caller("user".into(), "other".into());
+    let _ = timeout(Duration::from_secs(1), other.pin(&[file])).await;
     assert_eq!(region.take_asked(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_fetch_starts_beside_the_stalled_fetches_of_many_containers() {
+    for (greedy_user, container_count) in [("other", 600), ("own", 24)] {
+        let (folder, gate) = (TempDir::new().unwrap(), Arc::new(Semaphore::new(0)));
+        let cache = NodeCache::open(folder.path(), 1 << 30, 0).unwrap();
+        let silent = Arc::new(Region { gate: Some(gate), ..Region::default() });
+        let claim = |file| FileEntry { size: 1 << 20, ..file };
+        let claimed = Vec::from_iter(silent.add_many(0..1240, 8).into_iter().map(claim));
+        let (own_files, greedy_files) = claimed.split_at(40);
+        let stall = async |(index, file): (usize, &FileEntry)| {
+            let container = (index % container_count).to_string();
+            let contents = cache.contents(TRUNK, silent.clone());
+            contents.for_caller(greedy_user.into(), container.into()).pin(&[*file]).await
+        };
+        let stalled = futures::future::join_all(greedy_files.iter().enumerate().map(stall));
+        let mut stalled = std::pin::pin!(stalled);
+        assert!(timeout(Duration::from_secs(1), &mut stalled).await.is_err());
+
+        silent.take_asked();
+        let own = cache.contents(TRUNK, silent.clone()).for_caller("own".into(), "new".into());
+        assert!(timeout(Duration::from_secs(1), own.pin(own_files)).await.is_err());
+        assert!(silent.take_asked() > 0, "{container_count} containers of the {greedy_user} user");
+    }
 }
 
 #[tokio::test]
