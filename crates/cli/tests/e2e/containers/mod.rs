@@ -185,9 +185,9 @@ fn small_files_that_other_jobs_have_cached_in_large_segments_are_written_plain()
     machine.cluster.shell("mkfs.ext4 -q -O ^has_journal image 8m; mount image cache").ok();
     machine.start_daemon();
     // The first overlays keep their segments in the cache.
-    let jobs = ["a", "b"].map(|part| {
+    let jobs = [("a", User::BOB), ("b", User(65534))].map(|(part, user)| {
         let script = format!("trunkline checkout src {part}; touch ready; sleep 600");
-        let mut job = machine.start_job(User::BOB, &script);
+        let mut job = machine.start_job(user, &script);
         job.wait_for_file("ready");
         job
     });
