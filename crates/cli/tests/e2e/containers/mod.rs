@@ -184,10 +184,10 @@ fn small_files_that_other_jobs_have_cached_in_large_segments_are_written_plain()
     machine.kill_daemon();
     machine.cluster.shell("mkfs.ext4 -q -O ^has_journal image 8m; mount image cache").ok();
     machine.start_daemon();
-    // The first overlays keep their segments in the cache.
-    let jobs = [("a", User::BOB), ("b", User(65534))].map(|(part, user)| {
+    // The first overlays keep their segments in the cache. Each container of a user has its own share.
+    let jobs = ["a", "b"].map(|part| {
         let script = format!("trunkline checkout src {part}; touch ready; sleep 600");
-        let mut job = machine.start_job(user, &script);
+        let mut job = machine.start_job(User::BOB, &script);
         job.wait_for_file("ready");
         job
     });

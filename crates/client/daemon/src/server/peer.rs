@@ -7,6 +7,8 @@ use std::os::unix::net::UnixStream;
 
 use nix::errno::Errno;
 use nix::sys::socket::{getsockopt, sockopt};
+use rustix::fs::{self, AtFlags, Mode, OFlags};
+use rustix::thread::{self, ThreadNameSpaceType, UnshareFlags};
 use trunkline_checkout::{Ids, Owner};
 
 /// Linux 6.16 added it.
@@ -43,7 +45,12 @@ impl Peer {
         // A pidfd cannot come to mean another process, and works across PID namespaces. The number
         // is for kernels before 6.11, which cannot attach overlays anyway.
         let process = getsockopt(stream, sockopt::PeerPidfd);
-        let namespace = process.as_ref().map_err(|cause| *cause).and_then(mount_namespace_of);
+        let namespace = process.as_ref().map_err(|cause| *cause).and_then(|process| {
+            match mount_namespace_of(process) {
+                Err(Errno::EREMOTE) if !is_trusted => mount_namespace_by_entering(process),
+                other => other,
+            }
+        });
         // Before Linux 6.16, a process that has been waited for has no pidfd.
         let has_ended = namespace == Err(Errno::ESRCH) || matches!(process, Err(Errno::EINVAL));
         if has_ended && !is_trusted {
@@ -81,7 +88,27 @@ fn mount_namespace_of(process: &OwnedFd) -> Result<u64, Errno> {
     let namespace = Errno::result(namespace)?;
     // SAFETY: a result that is not negative is a new descriptor, which nothing else owns.
     let namespace = unsafe { OwnedFd::from_raw_fd(namespace) };
-    Ok(rustix::fs::fstat(namespace).map_err(|it| Errno::from_raw(it.raw_os_error()))?.st_ino)
+    Ok(fs::fstat(namespace).map_err(|it| Errno::from_raw(it.raw_os_error()))?.st_ino)
+}
+
+/// Newer kernels answer no questions about a process outside the daemon's PID namespace, but they
+/// still let a thread enter its namespaces.
+#[expect(unsafe_code, reason = "unsharing is unsafe for descriptor tables, which stay shared here")]
+fn mount_namespace_by_entering(process: &OwnedFd) -> Result<u64, Errno> {
+    let enter = || {
+        // Once the thread has entered, this path would be the job's.
+        let own = fs::open("/proc/thread-self/ns", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        // SAFETY: only the root, the current folder and the umask become private to this thread.
+        unsafe { thread::unshare_unsafe(UnshareFlags::FS) }?;
+        thread::move_into_thread_name_spaces(process.as_fd(), ThreadNameSpaceType::MOUNT)?;
+        fs::statat(own, "mnt", AtFlags::empty()).map(|namespace| namespace.st_ino)
+    };
+    std::thread::scope(|scope| {
+        let thread =
+            std::thread::Builder::new().spawn_scoped(scope, enter).or(Err(Errno::EAGAIN))?;
+        let entered = thread.join().expect("entering does not panic");
+        entered.map_err(|cause| Errno::from_raw(cause.raw_os_error()))
+    })
 }
 
 /// Lets callers send descriptors to this socket, or not. Connections inherit it from their listener.
