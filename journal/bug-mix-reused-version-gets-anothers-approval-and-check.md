@@ -6,7 +6,7 @@ Tier 1. Cases: `mix-reused-version-gets-anothers-approval-and-check`.
 
 **Cause.** The number of a version was a counter in the replicated state, which a loss or a restore rewinds. Votes and results name only the number.
 
-**Fix.** Each save carries the log's era, which counts the accepted losses, and a restore leaves a mark in the state. The first save of a new era or after a restore skips ahead by a billion numbers, and at least to the time in milliseconds. The time covers a skip that was itself lost, as when one backup is restored twice. A restore now takes each version's recorded number, so a backup with a gap can be restored. A save that was proposed before the loss, and commits only after it, still takes the next plain number.
+**Fix.** Each save carries the log's era, which counts the accepted losses, and a restore leaves a mark in the state. The first save of a new era or after a restore skips ahead by a billion numbers, and at least to the time in milliseconds. The time covers a skip that was itself lost, as when one backup is restored twice. A restore now takes each version's recorded number, so a backup with a gap can be restored. Three narrow ways to a reused number remain. A survivor that was a cut-off leader may hold a save that the others never took, and that save commits after the loss under the next plain number. The skip needs feature level 3, so a loss in the middle of an upgrade gets it only once the level has risen. A backup with no land and no draft is restored as a new trunk, which starts at d1.
 
 **Test.** `the_number_of_a_lost_version_is_not_given_to_other_files` and `a_restored_cluster_skips_the_versions_that_its_backup_lacks_and_can_be_restored_in_turn` in `crates/cli/tests/e2e/review/lost_data.rs`. Both failed without the fix. `the_first_save_of_an_era_skips_ahead_once_the_feature_level_allows_it` in `crates/server/state/tests/rule/drafts.rs`.
 

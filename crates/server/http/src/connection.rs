@@ -37,6 +37,7 @@ use crate::auth::is_own_client;
 use crate::connection_state::{ConnectionState, StreamPlacement};
 use crate::load_shedder::LoadShedder;
 use crate::poll_throttle::PollThrottle;
+use crate::request_body::RequestBody;
 use crate::response_body::guard_body;
 use crate::socket::{MonitoredSocket, ReadAheadSocket};
 
@@ -185,6 +186,7 @@ impl ConnectionHandler {
         if throttle.as_ref().is_some_and(PollThrottle::is_caller_busy) || state.is_anonymous() {
             state.keep_newest_request_in_task();
         }
+        let mut request = request.map(|body| RequestBody::new(body, state));
         let response = match refusal {
             Some(refusal) => {
                 state.record_early_refusal();

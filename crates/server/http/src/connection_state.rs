@@ -6,8 +6,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Waker;
 use std::time::Duration;
 
+use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -30,6 +32,8 @@ pub(crate) struct ConnectionState {
     pub(crate) closing: CancellationToken,
     has_sent_bytes: AtomicBool,
     progress: Mutex<Progress>,
+    /// Wakes the connection's task once the handlers have taken the bodies that were parsed.
+    reader: AtomicWaker,
 }
 
 /// Who is charged for a connection.
@@ -113,6 +117,7 @@ impl ConnectionState {
             closing,
             has_sent_bytes: false.into(),
             progress,
+            reader: AtomicWaker::new(),
         })
     }
 
@@ -185,6 +190,26 @@ impl ConnectionState {
         }
         progress.pacer.record_read(count);
         count
+    }
+
+    /// Wakes the connection's task when more input may be admitted.
+    pub(crate) fn wake_for_next_turn(&self, task: &Waker) {
+        self.reader.register(task);
+        if !self.progress.lock().input.is_waiting_for_handlers() {
+            self.reader.wake();
+        }
+    }
+
+    /// Whether the connection stops parsing while handlers lag. On HTTP/1, hyper does that itself.
+    pub(crate) fn holds_back_bodies(&self) -> bool {
+        let is_cache = matches!(*self.owner.lock(), Owner::RegionalCache);
+        !is_cache && self.progress.lock().input.meter.is_http2()
+    }
+
+    /// Notes that a handler has yet to take a part of its request's body.
+    pub(crate) fn record_waiting_handler(self: &Arc<Self>) -> WaitingHandler {
+        self.progress.lock().input.add_waiting_handler();
+        WaitingHandler(self.clone())
     }
 
     /// The memory that the connection may hold beyond what every connection holds.
@@ -275,6 +300,18 @@ impl ConnectionState {
     }
 }
 
+/// While it lives, only a little more of the connection's bodies is parsed.
+pub(crate) struct WaitingHandler(Arc<ConnectionState>);
+
+impl Drop for WaitingHandler {
+    fn drop(&mut self) {
+        let was_awaited = self.0.progress.lock().input.remove_waiting_handler();
+        if was_awaited {
+            self.0.reader.wake();
+        }
+    }
+}
+
 /// Lives from the arrival of a request's head until its response has been sent.
 pub(crate) struct OpenRequest {
     connection: Arc<ConnectionState>,
@@ -314,5 +351,24 @@ mod tests {
         assert_eq!(state.admit_input(&frames[first_turn..], 0), 0);
         state.start_turn();
         assert_eq!(state.admit_input(&frames[first_turn..], 0), 320);
+    }
+
+    #[test]
+    fn little_of_a_body_is_parsed_while_its_handler_waits() {
+        let state = ConnectionState::new(1, CancellationToken::new());
+        state.admit_input(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", 0);
+        let mut frames = &b"\0\0\x01\0\0\0\0\0\x01x".repeat(10_000)[..];
+        let mut admit_for_100_turns = || {
+            let before = frames.len();
+            for _ in 0..100 {
+                state.start_turn();
+                frames = &frames[state.admit_input(frames, 0)..];
+            }
+            (before - frames.len()) / 10
+        };
+        let handler = state.record_waiting_handler();
+        assert!(admit_for_100_turns() <= 256);
+        drop(handler);
+        assert_eq!(admit_for_100_turns(), 3200);
     }
 }

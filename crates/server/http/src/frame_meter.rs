@@ -6,6 +6,9 @@
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
+/// The type of the frames that carry a body, and the flag on the last of them.
+const DATA: u8 = 0;
+const END_STREAM: u8 = 1;
 /// The types of the frames that carry a block of headers, and the flag on the last of them.
 const HEADERS: u8 = 1;
 const CONTINUATION: u8 = 9;
@@ -30,6 +33,8 @@ pub(crate) struct FrameStart {
     pub(crate) payload_bytes: usize,
     /// Whether the frame holds a part of a request's headers, and more frames must follow.
     pub(crate) leaves_headers_open: bool,
+    /// Set if the frame holds a part of a body. The value tells whether that is the last part.
+    pub(crate) ends_body: Option<bool>,
 }
 
 impl FrameMeter {
@@ -66,7 +71,11 @@ impl FrameMeter {
         }
         self.payload_bytes_left = payload_bytes;
         self.end_header_block_if_complete();
-        FrameStart { payload_bytes, leaves_headers_open: self.header_block == Some(false) }
+        FrameStart {
+            payload_bytes,
+            leaves_headers_open: self.header_block == Some(false),
+            ends_body: (kind == DATA).then_some(flags & END_STREAM != 0),
+        }
     }
 
     fn end_header_block_if_complete(&mut self) {

@@ -28,6 +28,7 @@ mod load_shedder;
 mod poll_throttle;
 mod previous_process;
 mod read_pacer;
+mod request_body;
 mod response_body;
 mod route_policy;
 mod router;

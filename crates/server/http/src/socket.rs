@@ -114,7 +114,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for MonitoredSocket<S> {
         };
         // A read of nothing would mean that the client has closed the connection.
         if count == 0 && !held_back.is_empty() {
-            context.waker().wake_by_ref();
+            state.wake_for_next_turn(context.waker());
             return Poll::Pending;
         }
         Poll::Ready(Ok(()))

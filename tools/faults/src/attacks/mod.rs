@@ -9,6 +9,7 @@ mod bystanders;
 mod memory;
 mod rpc;
 mod scenarios;
+mod tiny_frames;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::rpc::{Call, Object};
-use super::{Target, amplification, expect_ok, status_of};
+use super::{Target, amplification, expect_ok, status_of, tiny_frames};
 use crate::api::{Access, Api};
 use crate::rig::{Build, trunkline, trunkline_in};
 
@@ -73,6 +73,8 @@ pub enum Attack {
     ManyConnections,
     /// 15,000 connections that never begin a TLS handshake, while other clients connect
     IdleConnections,
+    /// 600 connections each send a body in 32,000 frames of one byte, half of them without a token
+    TinyFrames,
     /// 100 unread requests for 24 MiB of contents each, which the cache does not have
     UnreadObjects,
     /// Every call with deeply nested, overlong, extreme and randomly damaged fields
@@ -130,6 +132,7 @@ impl Attack {
             Attack::ManyTokens => amplification::many_tokens(&target).await,
             Attack::AllPools => amplification::all_pools(&target).await,
             Attack::ManyConnections => amplification::many_connections(&target).await,
+            Attack::TinyFrames => tiny_frames::tiny_frames(&target).await,
             Attack::UnreadObjects => amplification::unread_objects(&target).await,
             Attack::IdleConnections => amplification::idle_connections(&target).await,
             Attack::MalformedCalls => amplification::malformed_calls(&target).await,
