@@ -6,10 +6,10 @@ Tier 2. Cases: `log-one-token-fills-the-backlog-for-everyone`.
 
 **Cause.** A replica compared only the whole backlog with its limit, and the greedy token took any room that appeared.
 
-**Fix.** Every replica counts each token's part of the backlog as it applies lands. A token may add contents only while it holds less than is free. Administrators without a path limit are exempt.
+**Fix.** Every replica counts each token's part of the backlog as it applies lands. A token may add contents only while it holds less than is free. The room for uploads had the same fault. An upload's entry now names its account, and a token may upload only while it holds at most twice as much as is free. Administrators without a path limit are exempt.
 
-**Test.** `one_token_cannot_fill_the_backlog_through_any_number_of_replicas` in `crates/server/node/tests/replicas/contents.rs`. It failed without the fix.
+**Test.** `one_token_cannot_fill_the_backlog_through_any_number_of_replicas` in `crates/server/node/tests/replicas/contents.rs`. It failed without the fix. `one_token_cannot_fill_the_room_for_uploads_through_any_number_of_replicas` is in the same file.
 
 **Attempt to break it.** None yet.
 
-**Cost.** While the blob store is down, one token can use only half of `backlog_bytes_max`.
+**Cost.** While the blob store is down, one token can use only half of `backlog_bytes_max`, and two thirds of `upload_backlog_bytes_max`. A log entry's header has a new optional field, which older replicas skip.

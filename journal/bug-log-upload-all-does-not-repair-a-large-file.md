@@ -8,7 +8,7 @@ Tier 1. Cases: `log-upload-all-does-not-repair-a-large-file`.
 
 **Fix.** While a chunk list is in an upload that is not stored yet, the replica seeks its chunks, whether or not the file has landed before.
 
-**Test.** `uploading_all_of_a_large_file_repairs_a_chunk_that_the_store_has_lost` in `crates/server/node/tests/replicas/contents.rs`.
+**Test.** `uploading_all_of_a_large_file_repairs_a_chunk_that_the_store_has_lost` in `crates/server/node/tests/replicas/contents.rs`. It failed without the fix.
 
 **Attempt to break it.** None yet.
 

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
-    StateInfo, Tables, Writes, backlog, check_feature_level, drafts, policies, rule, staging,
-    tokens, uploads, weeks,
+    StateInfo, Tables, UploadEvent, Writes, backlog, check_feature_level, drafts, policies, rule,
+    staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -24,6 +24,8 @@ pub struct Applied {
     pub policy_edits: Vec<PolicyEdit>,
     /// What the accepted lands added to the backlog, in order.
     pub queued_batches: Vec<QueuedBatch>,
+    /// Which uploads came and went, in order.
+    pub upload_events: Vec<UploadEvent>,
 }
 
 /// Applies log entries in order.
@@ -52,8 +54,9 @@ pub fn apply(tables: &dyn Tables, entries: &[Bytes]) -> io::Result<Applied> {
     }
     let policy_edits = std::mem::take(&mut state.policy_edits);
     let queued_batches = std::mem::take(&mut state.queued_batches);
+    let upload_events = std::mem::take(&mut state.upload_events);
     let (writes, info) = state.finish();
-    Ok(Applied { writes, replies, info, policy_edits, queued_batches })
+    Ok(Applied { writes, replies, info, policy_edits, queued_batches, upload_events })
 }
 
 /// Decides from an entry's header alone whether its command is applied.
@@ -115,7 +118,7 @@ fn execute(
         Command::AbandonLand(id) => staging::remove(state, id)?,
         Command::StoredThrough(number) => backlog::drop_through(state, number)?,
         Command::Upload(objects) => {
-            return Ok(Ok(Outcome::Uploaded(uploads::hold(state, objects))));
+            return Ok(Ok(Outcome::Uploaded(uploads::hold(state, objects, header.uploader))));
         }
         Command::UploadsStored(numbers) => uploads::mark_stored(state, &numbers)?,
         Command::ExpireUploads(through) => uploads::expire(state, through)?,

@@ -80,7 +80,7 @@ pub use restore::{DraftHistoryEntry, HistoryItem};
 pub use staging::{LandEntries, StagedLand, staged_lands};
 pub use tables::{KeyRange, Rows, Table, Tables, Writes};
 pub use tokens::{revocations, token_records};
-pub use uploads::{Upload, UploadReceipt, UploadStatus, uploaded_object};
+pub use uploads::{Upload, UploadEvent, UploadReceipt, UploadStatus, uploaded_object};
 pub use weeks::{Week, oldest_live_week};
 
 /// Reads an object that came in the log, with a land or ahead of one. If an accepted land names the

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use minicbor::Encode;
 
 use crate::tables::encode;
-use crate::{KeyRange, PolicyEdit, QueuedBatch, Rows, StateInfo, Table, Tables, Writes};
+use crate::{
+    KeyRange, PolicyEdit, QueuedBatch, Rows, StateInfo, Table, Tables, UploadEvent, Writes,
+};
 
 /// BLAKE3 is several times faster on a buffer of this size than on the same rows one by one.
 const HASH_BUFFER_BYTES: usize = 64 << 10;
@@ -17,6 +19,7 @@ pub(crate) struct Transaction<'a> {
     pub(crate) info: StateInfo,
     pub(crate) policy_edits: Vec<PolicyEdit>,
     pub(crate) queued_batches: Vec<QueuedBatch>,
+    pub(crate) upload_events: Vec<UploadEvent>,
     /// Hashes every write of the current command into `info.digest`, which replicas compare to
     /// check that their states agree.
     hasher: blake3::Hasher,
@@ -27,8 +30,18 @@ pub(crate) struct Transaction<'a> {
 impl<'a> Transaction<'a> {
     pub(crate) fn begin(tables: &'a dyn Tables) -> io::Result<Self> {
         let info = StateInfo::read(tables)?;
-        let (writes, policy_edits, queued_batches, hasher, hash_buffer) = Default::default();
-        Ok(Transaction { tables, writes, info, policy_edits, queued_batches, hasher, hash_buffer })
+        let (writes, policy_edits, queued_batches, upload_events, hasher, hash_buffer) =
+            Default::default();
+        Ok(Transaction {
+            tables,
+            writes,
+            info,
+            policy_edits,
+            queued_batches,
+            upload_events,
+            hasher,
+            hash_buffer,
+        })
     }
 
     pub(crate) fn put(&mut self, table: Table, key: &[u8], value: &impl Encode<()>) {

@@ -52,6 +52,22 @@ pub struct Upload {
     pub bytes: u64,
 }
 
+/// A change to the uploads that the replicas hold. This is not part of the state.
+#[derive(Debug)]
+pub enum UploadEvent {
+    /// An upload has arrived whose entry names its uploader.
+    Arrived {
+        /// The upload's number.
+        number: UploadNumber,
+        /// See [`EntryHeader::uploader`](crate::EntryHeader::uploader).
+        uploader: u64,
+        /// The packed size of its objects.
+        bytes: u64,
+    },
+    /// An upload has been stored, or has expired.
+    Dropped(UploadNumber),
+}
+
 /// The ids are a row of their own, so that a land does not read or write them.
 #[derive(Encode, Decode)]
 struct ObjectList(#[n(0)] Vec<ObjectId>);
@@ -120,12 +136,21 @@ pub fn uploaded_object(tables: &dyn Tables, id: ObjectId) -> io::Result<Option<I
     Ok(packed.map(|packed| InlineObject { id, packed }))
 }
 
-pub(crate) fn hold(state: &mut Transaction<'_>, objects: Vec<UploadedObject>) -> UploadNumber {
+pub(crate) fn hold(
+    state: &mut Transaction<'_>,
+    objects: Vec<UploadedObject>,
+    uploader: Option<u64>,
+) -> UploadNumber {
     let bytes = objects.iter().map(|object| object.packed.len() as u64).sum();
     let totals = &mut state.info.uploads;
     totals.last += 1;
     totals.unstored_bytes += bytes;
     let number = totals.last;
+    state.upload_events.extend(uploader.map(|uploader| UploadEvent::Arrived {
+        number,
+        uploader,
+        bytes,
+    }));
     let upload = Upload { status: UploadStatus::Held, object_count: objects.len() as u64, bytes };
     state.put(Table::Pending, &upload_key(UPLOAD, number), &upload);
     let list = ObjectList(objects.iter().map(|object| object.id).collect());
@@ -187,6 +212,7 @@ pub(crate) fn mark_stored(state: &mut Transaction<'_>, numbers: &[UploadNumber])
             }
         }
         state.info.uploads.unstored_bytes -= upload.bytes;
+        state.upload_events.push(UploadEvent::Dropped(number));
         let stored = Upload { status: UploadStatus::Stored, ..upload };
         state.put(Table::Pending, &upload_key(UPLOAD, number), &stored);
         for id in existing_objects(state, number)? {
@@ -237,6 +263,7 @@ pub(crate) fn expire(state: &mut Transaction<'_>, through: UploadNumber) -> io::
         state.info.uploads.expired_through = number;
         if is_held {
             state.info.uploads.unstored_bytes -= upload.bytes;
+            state.upload_events.push(UploadEvent::Dropped(number));
         }
         object_count += upload.object_count;
     }

@@ -333,6 +333,41 @@ async fn one_token_cannot_fill_the_backlog_through_any_number_of_replicas() {
     modest.land(request("small", 0, &[("small", "one line")])).await.unwrap();
 }
 
+#[tokio::test]
+async fn one_token_cannot_fill_the_room_for_uploads_through_any_number_of_replicas() {
+    let mut cluster = Cluster::create(3, &[]).await;
+    cluster.set_store_down(true);
+    cluster.configs.iter_mut().for_each(|config| config.limits.upload_backlog_bytes_max = 100_000);
+    cluster.start_all().await;
+    let greedy = create_token(&cluster.client, "greedy").await.unwrap();
+    let noise = &incompressible("unused", 0)[0].1;
+    let objects =
+        |number: usize| request("unused", 0, &[("a", &noise[number * 10_000..][..10_000])]).objects;
+    let mut accepted = 0;
+    while accepted < 12 {
+        let node = cluster.only(accepted % 3).with_token(&greedy).unwrap();
+        let answer = until(async || {
+            let answer = node.upload(objects(accepted)).await.map_err(|it| it.code);
+            (answer != Err(ErrorCode::Unavailable)).then_some(answer)
+        });
+        if answer.await.is_err() {
+            break;
+        }
+        accepted += 1;
+    }
+    assert!(accepted <= 7, "{accepted}");
+    writer(&cluster.client, "modest").await.upload(objects(20)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_file_may_be_larger_than_its_tokens_share_of_the_room_for_uploads() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].limits.upload_backlog_bytes_max = 4 << 20;
+    cluster.start_all().await;
+    let (_, file) = land_large_file(&writer(&cluster.client, "ada").await, "large").await.unwrap();
+    assert_file_reaches_the_store(&cluster, file).await;
+}
+
 /// Lands a large file, and then has the blob store lose one of its chunks.
 async fn lose_a_chunk(cluster: &Cluster) {
     let (_, file) = land_large_file(&cluster.client, "original").await.unwrap();

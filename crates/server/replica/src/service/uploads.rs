@@ -10,10 +10,11 @@ use metrics::counter;
 use tokio::time::timeout;
 use trunkline_admission::Budget;
 use trunkline_model::{Chunk, ChunkList, ContentId, FileEntry, Mode, Object, ObjectId};
-use trunkline_protocol::{Error, ErrorCode, PackedObject, Result, Role};
+use trunkline_protocol::{Caller, Error, ErrorCode, PackedObject, Result, Role};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    Command, Outcome, StateInfo, UploadNumber, UploadReceipt, UploadedObject, unstored_object,
+    Command, EntryHeader, Outcome, StateInfo, UploadNumber, UploadReceipt, UploadedObject,
+    unstored_object,
 };
 
 use super::contents::{LOGGED_OBJECT_BYTES_MAX, STORE_SILENCE_MAX, logged_bytes, verify};
@@ -126,6 +127,7 @@ pub(super) async fn replicate(
     context: &RequestContext,
     objects: Vec<Object>,
 ) -> Result<Vec<UploadNumber>> {
+    let uploader = uploader(context.caller());
     wait_for_room(replica).await?;
     // Without a majority nothing can be stored, and the caller's retries must cost no quota.
     replica.confirm().await?;
@@ -141,8 +143,9 @@ pub(super) async fn replicate(
         stored.inspect_err(|_| charge.refund(quota_bytes))?;
     }
     let entries = stream::iter(entries(objects, replica.entry_bytes));
-    let numbers =
-        entries.map(|entry| propose(replica, &charge, entry)).buffer_unordered(ENTRIES_AT_ONCE);
+    let numbers = entries
+        .map(|entry| propose(replica, uploader, &charge, entry))
+        .buffer_unordered(ENTRIES_AT_ONCE);
     let numbers = numbers.try_collect().await?;
     counter!("trunkline_uploaded_bytes_total").increment(bytes as u64);
     Ok(numbers)
@@ -152,8 +155,29 @@ async fn wait_for_room(replica: &Replica) -> Result<()> {
     let bytes_max = replica.limits.upload_backlog_bytes_max;
     let has_room = move |info: &StateInfo| info.uploads.unstored_bytes < bytes_max;
     let waited = timeout(BACKLOG_PATIENCE, replica.state.reach(has_room)).await;
-    let full = |_| Error::overloaded("the blob store is down or far behind; retry shortly");
-    waited.map(drop).map_err(full)
+    waited.map(drop).map_err(|_| no_room())
+}
+
+/// What a caller's uploads are counted under. An administrator may fill all the room.
+fn uploader(caller: &Caller) -> Option<u64> {
+    let hash = blake3::hash(caller.account().as_bytes());
+    (!caller.grant.is_full_admin()).then(|| u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]))
+}
+
+/// Waits until an uploader holds at most twice as much as is free, so that room stays for others.
+/// A lone uploader must get beyond half of the room, because only then do uploads move to staging.
+async fn wait_for_share(replica: &Replica, uploader: u64) -> Result<()> {
+    let (state, bytes_max) = (&replica.state, replica.limits.upload_backlog_bytes_max);
+    let mut progress = state.watch();
+    let is_within_share = progress.wait_for(|progress| {
+        let free_bytes = bytes_max.saturating_sub(progress.info.uploads.unstored_bytes);
+        state.upload_bytes_of(uploader) / 2 <= free_bytes
+    });
+    timeout(BACKLOG_PATIENCE, is_within_share).await.map(drop).map_err(|_| no_room())
+}
+
+fn no_room() -> Error {
+    Error::overloaded("the blob store is down or far behind; retry shortly")
 }
 
 /// Charges the caller's quota, and logs who sent the objects, because no land may ever name them.
@@ -211,16 +235,23 @@ fn entries(objects: Vec<Object>, entry_bytes: usize) -> Vec<Vec<Object>> {
 
 async fn propose(
     replica: &Replica,
+    uploader: Option<u64>,
     charge: &QuotaCharge,
     objects: Vec<Object>,
 ) -> Result<UploadNumber> {
+    if let Some(uploader) = uploader {
+        wait_for_share(replica, uploader).await?;
+    }
     let _permit = replica.upload_entries.acquire().await.expect("the semaphore is never closed");
     // If uploads outran the state's disk, applying would stop for a flush, and every land with it.
     let flushed = timeout(BACKLOG_PATIENCE, replica.state.upload_buffer_has_room()).await;
     flushed.map_err(|_| Error::overloaded("this replica's disk is far behind; retry shortly"))?;
     let quota_bytes = quota_bytes(&objects);
     charge.keep(quota_bytes);
-    let entry = Command::Upload(objects.iter().map(UploadedObject::from).collect()).encode();
+    let mut entry = Command::Upload(objects.iter().map(UploadedObject::from).collect()).encode();
+    if let Some(uploader) = uploader {
+        entry = EntryHeader::uploaded_by(&entry, uploader).map_err(disk_error)?;
+    }
     let reply = replica.propose_for(&charge.budget, entry, Duration::ZERO).await;
     // After any other failure, the entry may still be committed.
     if reply.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded) {

@@ -14,6 +14,7 @@ mod row_cache;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod upload_shares;
 
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
@@ -43,6 +44,7 @@ use limits::{
 };
 use live::ApplyingTables;
 pub(crate) use live::{LiveState, PreloadingTables};
+use upload_shares::UploadShares;
 
 use crate::threads::Threads;
 
@@ -84,6 +86,7 @@ struct Shared {
     open_count: AtomicU64,
     progress: watch::Sender<Progress>,
     backlog_shares: Mutex<BacklogShares>,
+    upload_shares: Mutex<UploadShares>,
     waiters: Mutex<Vec<Waiter>>,
     flush_wanted: Notify,
     flush_ended: Notify,
@@ -106,6 +109,7 @@ impl State {
             open_count: AtomicU64::new(0),
             progress: watch::Sender::default(),
             backlog_shares: Mutex::default(),
+            upload_shares: Mutex::default(),
             waiters: Mutex::default(),
             flush_wanted: Notify::new(),
             flush_ended: Notify::new(),
@@ -148,6 +152,11 @@ impl State {
     /// The bytes of the backlog that came with the lands of one account.
     pub(crate) fn backlog_bytes_of(&self, account: &str) -> u64 {
         self.0.backlog_shares.lock().bytes_of(account)
+    }
+
+    /// The bytes of one uploader's uploads that are neither stored nor expired.
+    pub(crate) fn upload_bytes_of(&self, uploader: u64) -> u64 {
+        self.0.upload_shares.lock().bytes_of(uploader)
     }
 
     /// How often the state has been opened or replaced. At any other time it only moves forward.
@@ -287,6 +296,7 @@ impl State {
         };
         let live = Arc::new(live);
         *self.0.backlog_shares.lock() = BacklogShares::default();
+        *self.0.upload_shares.lock() = UploadShares::default();
         // The count rises first, so that whoever has read the new state also sees the new count.
         self.0.open_count.fetch_add(1, Ordering::SeqCst);
         let replaced = self.0.live.write().replace(live.clone());
@@ -306,6 +316,7 @@ impl State {
         let waiting_bytes = live.write(applied.writes);
         let stored_through = applied.info.backlog.stored_through;
         self.0.backlog_shares.lock().update(applied.queued_batches, stored_through);
+        self.0.upload_shares.lock().update(applied.upload_events);
 
         let mut progress = self.progress();
         if progress.info.revocations_version != applied.info.revocations_version {

@@ -83,6 +83,9 @@ pub struct EntryHeader {
     /// [joint revision](crate::DraftRecord::joint_revision).
     #[n(4)]
     pub drafts_revision: Option<u64>,
+    /// Of an upload: a hash of the account that sent it. This has no effect on the state.
+    #[n(5)]
+    pub uploader: Option<u64>,
 }
 
 impl EntryHeader {
@@ -113,6 +116,11 @@ impl EntryHeader {
             Some(_) => Self::rewrite(entry, |header| EntryHeader { drafts_revision, ..header }),
             None => Ok(entry.clone()),
         }
+    }
+
+    /// An upload's entry, marked with its [uploader](Self::uploader).
+    pub fn uploaded_by(entry: &[u8], uploader: u64) -> io::Result<Bytes> {
+        Self::rewrite(entry, |header| EntryHeader { uploader: Some(uploader), ..header })
     }
 
     fn rewrite(entry: &[u8], change: impl FnOnce(Self) -> Self) -> io::Result<Bytes> {
@@ -396,6 +404,7 @@ impl Command {
             turn: None,
             policy_version: None,
             drafts_revision: None,
+            uploader: None,
         };
         let mut entry = Vec::with_capacity(codec::encoded_len(&header) + codec::encoded_len(self));
         codec::encode_into(&header, &mut entry);
