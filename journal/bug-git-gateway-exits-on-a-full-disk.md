@@ -12,4 +12,4 @@ Tier 3. Cases: none.
 
 **Attempt to break it.** None yet.
 
-**Cost.** None.
+**Cost.** While its disk is full, a gateway refuses connections. It does not answer with a retryable error, because it cannot serve without a database.
