@@ -61,6 +61,22 @@ fn an_edit_just_after_a_mount_has_moved_is_kept_or_becomes_a_conflict() {
 }
 
 #[test]
+fn an_edit_does_not_resolve_a_conflict_that_a_killed_pull_has_not_reported() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster(r"printf '\0old' > logo; echo old > other");
+    elsewhere(&cluster, r"printf '\0theirs' > logo; echo new > other");
+    let script = format!(
+        r"printf '\0mine' > logo; quietly commit -m Mine
+        ({} trunkline pull) > /dev/null 2>&1 || echo $?
+        printf '\0again' > logo; code land; quietly resolve logo; code land",
+        killer("renameat2", 1)
+    );
+    assert_eq!(printed(&cluster, &script), "137\n3\n0\n");
+}
+
+#[test]
 fn a_killed_pull_is_finished_although_its_staged_files_were_deleted() {
     if !needs::programs(&["strace"]) {
         return;

@@ -99,6 +99,17 @@ impl WorkingCopy<'_> {
         Ok(open_conflicts)
     }
 
+    /// Keeps the edits since an interrupted command from resolving conflicts that have no markers. The
+    /// user may not know of those conflicts yet.
+    pub(super) fn reopen_unreported_conflicts(&mut self) -> Result<()> {
+        for conflict in &mut self.state.conflicts {
+            if let OpenWhile::Unchanged(file) = &mut conflict.open_while {
+                *file = self.disk.file(&conflict.path)?;
+            }
+        }
+        Ok(())
+    }
+
     fn is_open(&self, Conflict { path, open_while, .. }: &Conflict) -> Result<bool> {
         Ok(match (*open_while, self.disk.file(path)?) {
             (OpenWhile::HasMarkers, Some(file))

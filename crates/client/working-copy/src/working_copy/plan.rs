@@ -145,6 +145,7 @@ impl WorkingCopy<'_> {
     /// Finishes the plan of an earlier command, if there is one.
     pub(super) fn resume_plan(&mut self) -> Result<()> {
         let Some(mut plan) = self.state.plan.clone() else { return Ok(()) };
+        self.reopen_unreported_conflicts().map_err(blocked)?;
         let progress = self.recover_progress(&mut plan).map_err(blocked)?;
         self.finish_plan(plan, progress, &FoundFiles::new()).map_err(blocked)
     }

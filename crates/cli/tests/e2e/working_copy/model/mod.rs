@@ -201,12 +201,14 @@ impl Day {
             is_binary = fs::read(self.work.join(file)).is_ok_and(|bytes| bytes.contains(&0));
         }
         let inserted = &words_under(&self.work) - &between;
-        // Editing a binary conflict resolves it. The word then goes into that commit, whose patch
-        // cannot show it, and the user's later version of the file takes its place in the folder.
+        // Editing a binary conflict resolves it, at once or, if the pull had not reported it yet, when
+        // `check` keeps the file. The word then goes into that commit, whose patch cannot show it,
+        // and the user's later version of the file takes its place in the folder.
         let is_resolution = is_binary && {
             let seen = Seen::now(&self.cluster);
+            let kept = seen.conflicts.iter().filter(|_| seen.is_stopped);
             let mut resolved =
-                seen.resolved.iter().filter_map(|path| seen.files.get(Path::new(path)));
+                seen.resolved.iter().chain(kept).filter_map(|path| seen.files.get(Path::new(path)));
             resolved.any(|(_, bytes)| !words_in(bytes).is_disjoint(&inserted))
         };
         before.words.extend(inserted.into_iter().filter(|_| !is_resolution));
