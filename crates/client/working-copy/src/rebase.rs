@@ -14,11 +14,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use trunkline_model::{Change, Changes, FileEntry, Name, RepoPath, Selection, Seq};
 use trunkline_protocol::{NewChangeset, PathRevision};
 
+use crate::disk::DiskEntry;
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList, Rename};
 use crate::host::WorkingCopyHost;
 use crate::merge::{Labels, Merged, Merger, Versions};
-use crate::state::{Origin, Rebase, RebasedPath};
+use crate::state::{Layout, Origin, Rebase, RebasedPath};
 
 /// How many lands of a file's history are asked for at a time.
 const HISTORY_PAGE_LANDS: u32 = 100;
@@ -197,7 +198,12 @@ impl Replayer<'_> {
                 continue;
             }
             // A checkout has not heard of a file outside its paths, nor a mount of an untouched one.
-            if !rebase.paths.contains_key(&to) && self.merger.disk.stat(&to)?.is_none() {
+            // A mount may still show the folder that the file has replaced.
+            let is_free = |found| match found {
+                Some(DiskEntry::Folder) => self.origin.layout == Layout::Mount,
+                other => other.is_none(),
+            };
+            if !rebase.paths.contains_key(&to) && is_free(self.merger.disk.stat(&to)?) {
                 let found = self.origin.fetch_base(host, &vec![to.clone()].into())?;
                 let Some(file) = FileList::of_manifest(found).get(&to) else { continue };
                 rebase.include(&to, None, Some(file));

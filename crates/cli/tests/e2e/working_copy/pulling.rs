@@ -104,6 +104,14 @@ fn a_mount_writes_only_the_edited_file_of_a_folder_that_the_trunk_has_renamed() 
 }
 
 #[test]
+fn an_edit_follows_a_file_that_has_taken_the_name_of_a_folder() {
+    let script = "echo mine >> list; elsewhere 'rm -r place; mv list place'
+        code pull; ls; tail -n2 place; trunkline status | tail -n1";
+    let expected = "0\nplace\n9\nmine\n  modified place\n";
+    check_in_every_kind("seq 9 > list; mkdir place; echo old > place/old", script, expected);
+}
+
+#[test]
 fn a_land_keeps_the_folder_that_it_has_emptied_and_a_pull_does_not() {
     let script = "rm ours/old; quietly land -m Delete; touch ours/new
         elsewhere 'rm theirs/old'; quietly pull; ls";

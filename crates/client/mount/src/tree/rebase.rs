@@ -57,7 +57,9 @@ impl MergedTree {
     }
 
     /// Makes `path` count as touched without a visible change, so that a move of the base leaves the
-    /// path alone. A file of the base gets a stub. If the base has nothing there, the path gets a
+    /// path alone. A file of the base gets a stub, and so does each file in a folder.
+    ///
+    /// If the base has nothing there, the path gets a
     /// whiteout. Its missing folders get none, since the next base may have many other files in them.
     pub fn pin(&mut self, fetched: &Fetched, path: &RepoPath) -> Attempt<()> {
         let (mut reached, mut end) = (INodeNo::ROOT, PathBuf::new());
@@ -73,7 +75,7 @@ impl MergedTree {
             }
         }
         match (self.in_base(fetched, &end)?, repo_path(&end)) {
-            (Some(PathEntry::File(_)), _) => self.copy_up_as_stubs(fetched, reached)?,
+            (Some(_), _) => self.copy_up_as_stubs(fetched, reached)?,
             (None, Some(end)) => self.whiteouts.hide(end)?,
             _ => {}
         }
