@@ -8,7 +8,7 @@ Tier 3. Cases: `job-less-restricted-command-fails`.
 
 **Fix.** A command offers its resources only in its first attempt, and accepts whichever node cache comes next.
 
-**Test.** `a_less_restricted_command_accepts_the_next_daemon_whoever_starts_it` in `crates/cli/tests/e2e/node_cache.rs`.
+**Test.** `a_less_restricted_command_accepts_the_next_daemon_whoever_starts_it` in `crates/cli/tests/e2e/node_cache.rs`. It failed without the fix.
 
 **Attempt to break it.** None yet.
 

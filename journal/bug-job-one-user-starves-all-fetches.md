@@ -10,7 +10,8 @@ passed it.
 **Fix.** The bytes are shared among users, and each user's share among that user's containers. A request waits only for room for its first segment or
 chunk, and takes as much more as is free.
 
-**Test.** `a_large_fetch_starts_beside_the_stalled_fetches_of_many_containers` in `crates/client/node-cache/tests/contents/main.rs`.
+**Test.** `a_large_fetch_starts_beside_the_stalled_fetches_of_many_containers` in `crates/client/node-cache/tests/contents/main.rs`. It failed
+with the old rule for waiting.
 
 **Attempt to break it.** None yet.
 
