@@ -122,3 +122,35 @@ fn two_overrides_at_once(seed: u64) -> Outcome {
     assert!(leads(first) != leads(second));
     world.finish()
 }
+
+/// The leader first finds the entries that both histories share, and only then those that differ.
+#[test]
+fn a_replica_with_lands_that_were_given_up_gets_no_vote_before_it_is_rebuilt() -> Outcome {
+    let keep_the_log = |config: &mut trunkline_consensus::Config| config.log_keep_count = 100_000;
+    for seed in 1..=10 {
+        let (mut world, [leader, witness, behind]) =
+            busy_cluster(seed, Options { configure: keep_the_log, ..Options::new(3) })?;
+        world.run_for_ms(3000);
+        world.cut(&[behind], &[leader, witness]);
+        world.run_for_ms(500);
+        world.kill(leader);
+        world.kill(witness);
+        world.heal();
+        world.forget_clients();
+        world.run_for_ms(1000);
+        world
+            .call(
+                behind,
+                |replica| async move { replica.accept_data_loss(Default::default()).await },
+            )
+            .unwrap();
+        world.settle()?;
+        for host in [leader, witness] {
+            world.degrade_links(host, 20 * seed, 0.0);
+            world.start(host);
+        }
+        world.settle()?;
+        world.finish()?;
+    }
+    Ok(())
+}

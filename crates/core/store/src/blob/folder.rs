@@ -73,7 +73,7 @@ impl Folder {
     pub(super) fn open_marked(path: &Path) -> io::Result<Self> {
         let path = match path.join(FOUNDERS).is_dir() {
             true => Folder::open(path)?.path,
-            false => std::path::absolute(path)?,
+            false => resolve(&std::path::absolute(path)?)?,
         };
         let mark = Mark(Some(path.join(FOUNDERS)));
         Ok(Folder::new(path, mark))
@@ -158,6 +158,14 @@ impl Folder {
             Error::Unavailable(format!("cannot write to {}: {cause}", self.path.display()))
         })
     }
+}
+
+/// The canonical form of an absolute path whose last elements may not exist yet.
+fn resolve(path: &Path) -> io::Result<PathBuf> {
+    path.canonicalize().or_else(|cause| match (path.parent(), path.file_name()) {
+        (Some(parent), Some(name)) => Ok(resolve(parent)?.join(name)),
+        _ => Err(cause),
+    })
 }
 
 fn subfolder(path: &Path, first_byte: u8) -> PathBuf {

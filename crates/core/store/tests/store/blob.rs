@@ -92,3 +92,21 @@ async fn staging_does_not_queue_behind_a_backlog_of_landed_objects() {
         staged = stage => staged.unwrap(),
     }
 }
+
+#[tokio::test]
+async fn a_node_starts_before_its_folder_is_mounted_and_creates_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    for folder in ["node", "bare"] {
+        fs::create_dir(root.path().join(folder)).unwrap();
+    }
+    for name in ["node/../bare", "node/../absent/blobs"] {
+        let (folder, config) = (root.path().join(name), Config::Folder(root.path().join(name)));
+        let store = BlobStore::open_for_node(&config).unwrap();
+        assert!(matches!(store.get(object(1).id()).await, Err(Error::Unavailable(_))));
+        assert_eq!(fs::read_dir(&folder).into_iter().flatten().count(), 0);
+
+        BlobStore::open(&config).unwrap().put_all(vec![object(1)]).await.unwrap();
+        fs::create_dir(folder.join(trunkline_store::FOUNDERS)).unwrap();
+        assert!(store.get(object(1).id()).await.unwrap().is_some());
+    }
+}

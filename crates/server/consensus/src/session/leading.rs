@@ -10,7 +10,7 @@ use super::Session;
 use crate::Error;
 use crate::node::{Node, Route};
 use crate::peer::{LeaderRequest, Response};
-use crate::types::{LogId, ReplicaId};
+use crate::types::{LogId, ReplicaId, term_of};
 
 /// A peer counts as alive while its last answer to a ping is younger than this.
 const ALIVE_FOR: Duration = Duration::from_secs(1);
@@ -58,6 +58,14 @@ impl Session {
     /// How many entries the peer is known to hold.
     pub(super) fn matched_count(&self, id: ReplicaId) -> Option<u64> {
         self.metrics(|metrics| Some(metrics.replication.as_ref()?.get(&id)?.next_index()))
+    }
+
+    /// Whether the peer is known to hold an entry of this leader's term.
+    pub(super) fn holds_current_term(&self, id: ReplicaId) -> bool {
+        self.metrics(|metrics| {
+            let matched = metrics.replication.as_ref().and_then(|peers| *peers.get(&id)?);
+            matched.is_some_and(|matched| term_of(&matched) == metrics.vote.leader_id.term)
+        })
     }
 
     pub fn lag_entries(&self, id: ReplicaId) -> Option<u64> {

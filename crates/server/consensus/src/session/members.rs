@@ -66,8 +66,11 @@ impl Session {
             self.change(Change::Batch(vec![Change::RemoveNodes(&rivals - &voters), added])).await?;
         }
         if !voters.contains(&id) {
-            let has_state = self.matched_count(id).is_some_and(|count| count > 0);
-            if !has_state || self.lag_entries(id).is_none_or(|lag| lag > PROMOTION_LAG_MAX) {
+            // After an override, a learner may share only the start of its log with the leader. It
+            // leaves to be rebuilt once it notices, and as a voter it could take the majority along.
+            if !self.holds_current_term(id)
+                || self.lag_entries(id).is_none_or(|lag| lag > PROMOTION_LAG_MAX)
+            {
                 return Ok(Response::StillLearning);
             }
             let mut voters = &voters - &rivals;
