@@ -10,6 +10,6 @@ Tier 1. Cases: `draft-any-token-lands-under-anothers-name`.
 
 **Test.** `the_author_of_a_land_is_whoever_saved_the_version_that_lands` in `crates/cli/tests/e2e/review/hostile.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found no way to save files under another name. A rebase over an amended parent does not change the recorded author.
 
 **Cost.** A colleague who saves a small correction becomes the author of the land.

@@ -10,6 +10,6 @@ Tier 1. Cases: `draft-approval-of-a-harmless-move-lands-any-code`.
 
 **Test.** `an_approval_lapses_when_the_edits_beneath_it_change_their_order` and `an_approval_lapses_when_a_save_puts_other_edits_of_its_file_beneath_it` in `crates/cli/tests/e2e/review/evidence.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the rule against landed parents, old bases and several rebases in a row, and found no way around it. It found [another way to land unseen lines](bug-draft-planted-receipt-hides-code-from-the-review.md). It read the changes to both models, and found them stricter than before.
 
 **Cost.** An author who squashes or reorders lower drafts needs a new approval of the files that those drafts share with the upper ones. A save reads the file lists of the parents that have changed.

@@ -10,6 +10,6 @@ Tier 1. Cases: `draft-approval-stays-when-files-are-dropped`.
 
 **Test.** `an_approval_lapses_when_the_author_gets_rid_of_one_of_the_approved_files` in `crates/cli/tests/e2e/review/evidence.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the ways in which a save or a rebase can lose a path, and found none that keeps an approval wrongly.
 
 **Cost.** Removing a file from a draft needs new approvals of the rest.

@@ -10,6 +10,6 @@ Tier 1. Cases: `draft-check-passes-with-a-parent-that-never-lands`.
 
 **Test.** `a_check_result_holds_only_over_the_parents_that_were_tested_with_it` in `crates/cli/tests/e2e/review/evidence.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the rule against landed, replaced and reordered parents, and found no way to keep a result.
 
 **Cost.** CI runs again for the upper drafts of a stack after a lower draft is saved again.

@@ -10,6 +10,6 @@ Tier 2. Cases: `draft-false-conflict-with-its-own-parent`.
 
 **Test.** `a_parent_that_lands_while_the_stack_is_read_is_no_conflict` in `crates/server/replica/src/service/drafts/stack.rs` lands the parent after each possible number of reads. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review landed a parent directly, out of order, and found [a real conflict that was excused](bug-draft-submit-undoes-a-land-from-the-middle-of-its-stack.md).
 
 **Cost.** None.

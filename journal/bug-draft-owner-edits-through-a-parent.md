@@ -10,6 +10,6 @@ Tier 2. Cases: none.
 
 **Test.** `an_owner_who_edits_a_draft_through_its_parent_cannot_approve_it` in `crates/cli/tests/e2e/review/evidence.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review edited a draft in this way, and then named it by its id. It found that [the commands trusted the result](bug-draft-id-stands-for-files-edited-through-a-parent.md).
 
 **Cost.** A version has a new optional field, so such a rebase is refused as retryable until feature level 3. An owner who amends a shared file beneath a draft can no longer approve that draft.

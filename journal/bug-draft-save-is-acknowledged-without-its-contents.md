@@ -10,6 +10,6 @@ Tier 2. Cases: `draft-save-is-acknowledged-without-its-contents`.
 
 **Test.** `every_replica_stages_a_content_again_that_the_store_has_damaged` in `crates/server/node/tests/replicas/staging.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found only the gap on a slow store that is stated above.
 
 **Cost.** Saving a draft again reads its staged contents from the blob store. A working copy sends again those that could not be read within a second.

@@ -10,6 +10,6 @@ Tier 2. Cases: `draft-saves-of-a-large-move-stop-everyones-lands`, `draft-save-o
 
 **Test.** `a_move_of_a_large_folder_is_saved` in `crates/cli/tests/e2e/review/drafts.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** None.

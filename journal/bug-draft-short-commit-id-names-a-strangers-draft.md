@@ -10,6 +10,6 @@ Tier 1. Cases: `draft-short-commit-id-names-a-strangers-draft`.
 
 **Test.** `a_strangers_draft_cannot_take_the_short_id_of_a_local_commit` in `crates/cli/tests/e2e/review/names.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** In a working copy, a command that names a draft by its id now opens the working copy, and so waits for its lock.

@@ -10,6 +10,6 @@ Tier 1. Cases: `draft-submit-says-waiting-when-nothing-waits`.
 
 **Test.** `a_submit_is_told_that_it_waits_only_if_it_does` in `crates/cli/tests/e2e/review/waiting.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review sent a submit without a version, and found that [its retry id was still used as it was](bug-draft-planted-receipt-hides-code-from-the-review.md).
 
 **Cost.** A waiting submit reads the draft's record once more.

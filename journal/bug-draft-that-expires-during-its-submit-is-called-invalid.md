@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_draft_that_expires_during_its_submit_is_called_expired` in `crates/cli/tests/e2e/garbage.rs`. It failed without the fix, with the same error.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** A submit that is invalid is tried twice.

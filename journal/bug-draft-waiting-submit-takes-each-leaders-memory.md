@@ -10,6 +10,6 @@ Tier 1. Cases: `draft-waiting-submit-takes-each-leaders-memory`, `draft-nested-p
 
 **Test.** `one_token_cannot_nest_policies_without_end_or_use_up_the_room_for_them` in `crates/cli/tests/e2e/review/hostile.rs`. It failed without the fix. `a_refusal_stays_small_under_policies_that_are_nested_beyond_the_limit` in `crates/server/policy/tests/policy.rs` covers policies that have landed already.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read that stopping early cannot turn a refusal into a pass. It added `a_page_of_drafts_ends_early_if_many_policies_govern_them` in `crates/cli/tests/e2e/review/policies.rs`. That test and the test of a small refusal failed without the fix.
 
 **Cost.** The limit of 32 is new. A refusal with 100 needs may count too few paths for some of them. A waiting submit can be delayed by its submitter's own uploads.

@@ -10,6 +10,6 @@ Tier 2. Cases: `draft-waiting-submits-of-one-token-starve-all-others`.
 
 **Test.** `the_many_submits_of_one_person_leave_a_place_for_another` and `a_draft_that_keeps_becoming_due_does_not_overtake_the_others` in `crates/server/replica/src/service/drafts/agenda.rs`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the agenda for lost wake-ups, and found none. Both tests failed without the fix.
 
 **Cost.** One person's waiting submits land 8 at a time instead of 16.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_retried_save_waits_for_the_write_that_is_under_way` in `crates/cli/tests/e2e/garage.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read how a retry joins a write that fails or times out, and found nothing.
 
 **Cost.** A large batch syncs a folder store once for each group, and not once in all.

@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `submit_without_a_name_reports_a_land_only_of_the_working_copys_own_commit` in `crates/cli/tests/e2e/review/names.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix. It found that [the server did not compare the drafts beneath](bug-draft-submit-says-landed-without-the-drafts-beneath.md).
 
 **Cost.** None.

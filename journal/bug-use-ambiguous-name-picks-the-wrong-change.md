@@ -10,6 +10,6 @@ Tier 1. Cases: `use-ambiguous-name-picks-the-wrong-change`.
 
 **Test.** `a_name_like_d1_means_the_version_in_every_command` in `crates/cli/tests/e2e/review/names.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** A new draft cannot have an id such as `d7`. An old draft with such an id is named by one of its versions.

@@ -10,6 +10,6 @@ Tier 1. Cases: `use-working-copy-acts-on-another-clusters-draft`.
 
 **Test.** `a_working_copy_takes_no_subject_from_another_cluster` in `crates/cli/tests/e2e/review/names.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix in the commands for drafts, and found nothing.
 
 **Cost.** None.

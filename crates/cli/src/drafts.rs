@@ -107,17 +107,46 @@ impl NamedDraft {
     }
 
     /// Fails if the user has named no version, and the newest may not be the one that they mean.
-    pub fn require_known_version(&self, trusted: TrustedVersions) -> Result {
-        match self.named_version {
-            Some(_) => Ok(()),
-            None => refuse_replaced(&self.draft, self.version().number, trusted),
+    pub fn require_known_version(&self, context: &Context, trusted: TrustedVersions) -> Result {
+        if self.named_version.is_some() {
+            return Ok(());
         }
+        refuse_replaced(&self.draft, self.version().number, trusted)?;
+        self.refuse_merged_amendments(context, trusted)
+    }
+
+    /// A rebase merges the newest versions of the parents into a draft, and so can edit its files.
+    /// Those parents may have landed, or have left the stack, since.
+    fn refuse_merged_amendments(&self, context: &Context, trusted: TrustedVersions) -> Result {
+        let top = self.version();
+        let Some(saved) = self.draft.versions.iter().find(|it| Some(it.number) == top.rebase_of)
+        else {
+            return Ok(());
+        };
+        let is_untrusted = |version: &DraftVersion| match trusted {
+            TrustedVersions::OfOnePerson => version.actor.person() != saved.actor.person(),
+            TrustedVersions::FirstOnly => true,
+        };
+        let mut parent = saved.parent;
+        while let Some(number) = parent {
+            let lower = Self::of_version(context, number)?;
+            let amendment = lower.draft.versions.iter().rfind(|it| {
+                it.rebase_of.is_none()
+                    && (number < it.number && it.number < top.number)
+                    && is_untrusted(it)
+            });
+            if let Some(amendment) = amendment {
+                return Err(id_is_unclear(amendment, top.number));
+            }
+            parent = lower.version().parent;
+        }
+        Ok(())
     }
 
     /// Like [`Self::require_known_version`], and also for the drafts that would land beneath this
     /// one. A rebase brings in their newest versions, whoever has saved those.
     pub fn require_known_stack(&self, context: &Context, trusted: TrustedVersions) -> Result {
-        self.require_known_version(trusted)?;
+        self.require_known_version(context, trusted)?;
         let mut parent = self.version().parent.filter(|_| self.named_version.is_none());
         while let Some(number) = parent {
             let lower = Self::of_version(context, number)?;
@@ -144,14 +173,18 @@ fn refuse_replaced(draft: &Draft, top: VersionNumber, trusted: TrustedVersions) 
         TrustedVersions::OfOnePerson => Some(version.actor.person()) != first_author,
         TrustedVersions::FirstOnly => true,
     });
-    let Some(DraftVersion { number, actor, .. }) = replacement else { return Ok(()) };
+    replacement.map_or(Ok(()), |version| Err(id_is_unclear(version, top)))
+}
+
+fn id_is_unclear(replacement: &DraftVersion, top: VersionNumber) -> CommandError {
+    let DraftVersion { number, actor, draft, .. } = replacement;
     let message = format!(
         "{} has saved {number} of the draft {:?}, so the id does not say which files you mean",
         actor_text(actor),
-        draft.id.as_str()
+        draft.as_str()
     );
-    Err(CommandError::from(Error::new(ErrorCode::Stale, message))
-        .hint(format!("read `trunkline draft diff {top}`, and give {top} in place of the id")))
+    CommandError::from(Error::new(ErrorCode::Stale, message))
+        .hint(format!("read `trunkline draft diff {top}`, and give {top} in place of the id"))
 }
 
 fn local_commit_id(context: &Context, start: &str) -> Result<Option<ChangeId>> {

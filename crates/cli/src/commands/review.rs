@@ -51,7 +51,7 @@ fn file_line(text: &str) -> Result<(RepoPath, u32), String> {
 pub fn run(context: &Context, args: Args) -> Result {
     let named = NamedDraft::find(context, &args.id)?;
     if args.approve {
-        named.require_known_version(TrustedVersions::FirstOnly)?;
+        named.require_known_version(context, TrustedVersions::FirstOnly)?;
     }
     let version = named.version().number;
     let (vote, verb) = match args {

@@ -140,3 +140,31 @@ fn one_token_cannot_nest_policies_without_end_or_use_up_the_room_for_them() {
     assert_eq!((0..24).map(fill).find(|status| *status != 200), Some(413));
     ada.land("first", &[("search/POLICY", &text)]).ok();
 }
+
+#[test]
+fn a_submit_does_not_report_a_land_that_left_out_the_drafts_beneath() {
+    let cluster = Cluster::small();
+    let [ada, olga, mallory] = ["ada", "olga", "mallory"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[("app/POLICY", "owners = ['olga']")]);
+    let fix = ada.save("fix", &[("app/a", "fixed")]);
+    let notes = ada.save_on(&fix, "notes", &[("notes", "The hole is closed.")]);
+    mallory.land("notes", &[("notes", "The hole is closed.")]).ok();
+    ada.act("notes", "submit", json!({"version": notes})).refused(409, "stale");
+    ada.submit("notes").refused(409, "stale");
+
+    olga.vote("fix", &fix, "approve");
+    ada.act("fix", "rebase", json!({})).ok();
+    ada.submit("fix").ok();
+    assert_eq!(ada.submit("notes").ok()["seq"], 2);
+}
+
+#[test]
+fn a_submit_does_not_undo_the_land_of_a_draft_in_the_middle_of_its_stack() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    let middle = ada.save_on(&ada.save("low", &[("a", "first")]), "middle", &[("a", "second")]);
+    ada.save_on(&middle, "top", &[("b", "1")]);
+    ada.land("middle", &[("a", "second")]).ok();
+    ada.submit("top").refused(409, "conflict");
+    assert_eq!(cluster.run("cat a").ok(), "second");
+}

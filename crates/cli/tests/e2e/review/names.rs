@@ -110,3 +110,26 @@ fn submit_without_a_name_reports_a_land_only_of_the_working_copys_own_commit() {
     mallory.submit(&id).ok();
     assert_eq!(submit("v").error_json(3)["error"], "stale");
 }
+
+#[test]
+fn a_drafts_id_does_not_stand_for_a_version_that_was_edited_through_its_parent() {
+    let cluster = Cluster::small();
+    let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
+    let run = |command: &str| cluster.run(&format!("{command} --json"));
+    cluster.land("Start", &[("a", "1\n2\n3\n4\n5\n")]);
+    ada.save_on(&ada.save("parent", &[]), "work", &[("a", "check\n2\n3\n4\nopen\n")]);
+    ada.land("elsewhere", &[("b", "1")]).ok();
+    ada.act("work", "rebase", json!({})).ok();
+    run("review work --approve").json();
+
+    // Two rebases take the first line's edit out of the draft, and then the parent leaves the stack.
+    for files in [&[("a", "check\n2\n3\n4\n5\n")][..], &[]] {
+        mallory.save("parent", files);
+        mallory.act("work", "rebase", json!({})).ok();
+    }
+    mallory.submit("parent").ok();
+    mallory.act("work", "rebase", json!({})).ok();
+    for command in ["review work --approve", "submit work --override Now", "submit work"] {
+        assert_eq!(run(command).error_json(3)["error"], "stale");
+    }
+}

@@ -235,3 +235,18 @@ fn a_block_also_stops_a_direct_land_of_the_draft() {
     olga.vote("x", &version, "withdraw");
     ada.land("x", &[("a", "1")]).ok();
 }
+
+#[test]
+fn a_page_of_drafts_ends_early_if_many_policies_govern_them() {
+    let cluster = Cluster::small();
+    let admin = Person::admin(&cluster);
+    let paths = |name| Vec::from_iter((0..1000).map(|n| format!("{n}/{name}")));
+    let (policies, files) = (paths("POLICY"), paths("file"));
+    let [policies, files] =
+        [&policies, &files].map(|it| Vec::from_iter(it.iter().map(|path| (path.as_str(), ""))));
+    admin.land("policies", &policies).ok();
+    for id in ["a", "b", "c"] {
+        admin.save(id, &files);
+    }
+    assert_eq!(admin.list(""), ["c", "b"]);
+}

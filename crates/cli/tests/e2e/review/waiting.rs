@@ -113,12 +113,17 @@ fn follow_fails_if_another_version_lands() {
     Person::admin(&cluster).save("fix", &[("app/a", "1")]);
     std::thread::scope(|scope| {
         let follower = scope.spawn(|| {
-            cluster.shell("trunkline submit d1 --follow >/dev/null 2>&1 || echo failed").ok()
+            let script = "sh -c 'echo $$ > follower; exec trunkline submit d1 --follow' \
+                >/dev/null 2>&1 || echo failed";
+            cluster.shell(script).ok()
         });
         wait_until("the submit waits", || !bob.draft("fix")["waiting"].is_null());
-        // The command may see the cancellation first or the land first, and must fail either way.
+        // The command is paused, so that it sees the land and not the cancellation before it.
+        cluster.shell("kill -STOP $(cat follower)").ok();
         bob.save("fix", &[("notes", "other")]);
-        bob.submit("fix").ok();
+        let submitted = bob.submit("fix");
+        cluster.shell("kill -CONT $(cat follower)").ok();
+        submitted.ok();
         assert_eq!(follower.join().unwrap(), "failed\n");
     });
 }

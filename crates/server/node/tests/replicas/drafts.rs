@@ -1,6 +1,6 @@
 //! Drafts under limits and weeks that are shorter than the defaults.
 
-use trunkline_model::{ChangeId, Seq, VersionNumber};
+use trunkline_model::{ChangeId, Seq, VersionNumber, codec};
 use trunkline_protocol::{
     ErrorCode, LandRequest, Result, SaveRequest, SubmitRequest, Submitted, new_retry_id,
 };
@@ -51,4 +51,32 @@ async fn a_draft_that_is_too_large_for_the_pool_of_small_lands_is_submitted() {
     save(&ada, request("large", 0, &files), None).await.unwrap();
     let submitted = ada.submit_draft(SubmitRequest::new(ChangeId::new("large").unwrap())).await;
     assert_eq!(submitted, Ok(Submitted::Landed { seq: Seq(1) }));
+}
+
+/// The review shows a draft against the parent that its save has sent, so it must lie on no other.
+#[tokio::test]
+async fn a_submit_cannot_leave_a_receipt_that_a_later_save_takes_for_its_own() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.start_all().await;
+    let client = &cluster.client;
+    client.land(request("start", 0, &[("POLICY", "owners = ['olga']")])).await.unwrap();
+    save(client, request("parent", 1, &[("notes", "harmless")]), None).await.unwrap();
+
+    let lower = request("parent", 1, &[("a", "evil")]);
+    let upper = request("child", 1, &[("a", "evil, and a harmless line")]);
+    let (stack, objects) =
+        ([lower.stack, upper.stack].concat(), [lower.objects, upper.objects].concat());
+    let (retry_id, base, parent) = (new_retry_id(), Seq(1), None::<VersionNumber>);
+    // This is how a replica derives the id of a save's receipts.
+    let derived = stack.iter().fold(retry_id.step(codec::encode(&(base, parent))), |id, it| {
+        id.step(codec::encode(&(&it.change_id, &it.message, it.changes.digest())))
+    });
+    let submit = SubmitRequest::new(stack[0].change_id.clone());
+    client.submit_draft(SubmitRequest { retry_id: derived, wait: true, ..submit }).await.unwrap();
+
+    let (sent, replaces) = (stack[0].changes.digest(), Vec::new());
+    let request = SaveRequest { retry_id, base, base_id: None, parent, stack, replaces, objects };
+    let child = client.save_drafts(request).await.unwrap()[1];
+    let beneath = client.draft_version(child).await.unwrap().parent.unwrap();
+    assert_eq!(client.draft_version(beneath).await.unwrap().digest, sent);
 }

@@ -26,6 +26,7 @@ pub(super) fn check_room(
     creator: Option<&str>,
 ) -> Result<(), Refusal> {
     let (is_author, is_strict) = (record.has_author(actor), creator.is_some());
+    let is_limited = creator.is_some_and(|creator| creator != actor.person());
     let own_share = if is_author { 2 } else { 4 };
     let own_bytes_max = BYSTANDER_BYTES_MAX * if is_author { 2 } else { 1 };
     let (names, share, bytes_max) = match operation {
@@ -56,15 +57,26 @@ pub(super) fn check_room(
         DraftOperation::Check { result, is_required, .. } => {
             let is_new = !record.checks.iter().any(|it| is_same_check(it, actor, &result.name));
             let names = if is_new { record.checks.len() } else { 0 };
-            if *is_required { (names, 1, None) } else { (names, own_share, Some(own_bytes_max)) }
+            if !*is_required {
+                (names, own_share, Some(own_bytes_max))
+            } else if is_author && is_limited {
+                // An author can add a file whose policy requires any checks from that author.
+                let own = record.checks.iter().filter(|it| it.actor.person() == actor.person());
+                if is_new && own.count() as u64 >= DRAFT_NAMES_MAX / 4 {
+                    return Err(Refusal::DraftFull);
+                }
+                (names, 1, Some(own_bytes_max))
+            } else {
+                (names, 1, None)
+            }
         }
         DraftOperation::Wait { .. } => (0, own_share, Some(own_bytes_max)),
-        DraftOperation::RequestChecks { .. } => (0, 2, None),
+        DraftOperation::RequestChecks { .. } => (0, 2, Some(own_bytes_max)),
         DraftOperation::CancelWait { .. } | DraftOperation::Abandon => return Ok(()),
     };
     let added_bytes = record.bytes_by_person.as_ref().and_then(|it| it.get(actor.person()));
-    let has_used_own_room = creator.is_some_and(|creator| creator != actor.person())
-        && bytes_max.is_some_and(|max| added_bytes.copied().unwrap_or(0) >= max);
+    let has_used_own_room =
+        is_limited && bytes_max.is_some_and(|max| added_bytes.copied().unwrap_or(0) >= max);
     let is_full =
         names as u64 >= DRAFT_NAMES_MAX / share || record.history_bytes >= DRAFT_BYTES_MAX / share;
     if is_full || has_used_own_room { Err(Refusal::DraftFull) } else { Ok(()) }

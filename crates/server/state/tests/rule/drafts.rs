@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use trunkline_model::{
-    Actor, ChangeId, Comment, DraftChange, DraftVersion, Extensions, RetryId, Seq, Timestamp,
-    VersionNumber, Vote,
+    Actor, ChangeId, CheckResult, Comment, DraftChange, DraftVersion, Extensions, RetryId,
+    Revision, Seq, Timestamp, VersionNumber, Vote,
 };
 use trunkline_state::{
     Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, DraftRecord, ENTRY_BYTES,
@@ -302,4 +302,28 @@ fn a_strangers_submit_that_loses_a_race_does_not_replace_the_submit_that_waits()
     wait("bob").unwrap();
     assert_eq!(wait("mallory"), Err(Refusal::DraftChanged));
     wait("ada").unwrap();
+}
+
+/// A stranger can save a version with a file whose policy requires any checks from that stranger.
+#[test]
+fn a_stranger_cannot_fill_a_draft_with_the_checks_of_their_own_policy() {
+    let report = |name: String| {
+        let (version, at) = (VersionNumber(2), Revision::Draft(VersionNumber(2)));
+        let result = CheckResult { name, at, passed: true, link: None };
+        DraftOperation::Check { version, result, is_required: true }
+    };
+    let request = |n: u32| DraftOperation::RequestChecks {
+        version: VersionNumber(2),
+        names: Vec::from_iter((0..100).map(|it| format!("{n} {it}"))),
+    };
+    let floods: [&dyn Fn(u32) -> DraftOperation; 3] =
+        [&|_| report("same".into()), &|n| report(n.to_string()), &request];
+    let has_room = floods.map(|flood| {
+        let mut trunk = strict_with_draft();
+        act(&mut trunk, "mallory", "save", save(Some(1))).unwrap();
+        let send = |n: u32| act(&mut trunk, "mallory", &n.to_string(), flood(n));
+        assert_eq!((0..10_000).map(send).find_map(Result::err), Some(Refusal::DraftFull));
+        act(&mut trunk, "ada", "again", save(Some(2))).is_ok() && !record(&trunk).is_full()
+    });
+    assert_eq!(has_room, [true; 3]);
 }

@@ -138,9 +138,12 @@ async fn try_rebase(
                 Err(error) if !is_top && error.code == ErrorCode::Landed => return Ok(false),
                 Err(error) => return Err(error),
             };
-            // A receipt from another attempt may name a version on another base.
-            if !is_top && super::read::version(replica, context, saved).await?.base != base {
-                return Ok(false);
+            // A receipt from another attempt may name a version on another base or parent.
+            if !is_top {
+                let version = super::read::version(replica, context, saved).await?;
+                if (version.base, version.parent) != (base, parent) {
+                    return Ok(false);
+                }
             }
             Some(saved)
         };

@@ -56,6 +56,10 @@ impl LoadedVersion {
         })
     }
 
+    fn touches(&self, path: &RepoPath) -> bool {
+        self.changes.binary_search_by(|it| it.change.path.cmp(path)).is_ok()
+    }
+
     /// What the policy requires of this draft alone.
     pub(super) fn needs(&self, policies: &Policies, exemptions: Exemptions) -> Vec<Need> {
         let draft = &*self.reviewed;
@@ -183,7 +187,7 @@ impl Stack {
             if let Some(seq) =
                 record.landed_as.filter(|_| record.landed_version == Some(version.number))
             {
-                landed.push(seq);
+                landed.push((seq, drafts.len()));
             } else if record.landed_as.is_some() || record.newest() != version.number {
                 let what = format!("a rebase, because {parent} beneath it has been replaced");
                 parent_needs.push(need(NeedKind::Rebase, what));
@@ -203,8 +207,12 @@ impl Stack {
         // touched the stack's paths, the stack is just as well written on the newest of them.
         let paths = drafts.iter().flat_map(|draft| draft.changes.iter().map(|it| &it.change.path));
         let mut conflicts = touched_since(live, paths, written_on).map_err(disk_error)?;
-        conflicts.retain(|conflict| !landed.contains(&conflict.touched_by));
-        let base = landed.into_iter().fold(written_on, Seq::max);
+        // A parent that has landed directly may lie above unlanded drafts, which must not undo it.
+        conflicts.retain(|PathConflict { path, touched_by }| {
+            let parent = landed.iter().find(|(seq, _)| seq == touched_by);
+            parent.is_none_or(|(_, beneath)| drafts[..*beneath].iter().any(|it| it.touches(path)))
+        });
+        let base = landed.into_iter().map(|(seq, _)| seq).fold(written_on, Seq::max);
         Ok(Stack { drafts, base, conflicts, parent_needs })
     }
 

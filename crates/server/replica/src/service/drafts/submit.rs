@@ -71,8 +71,9 @@ async fn land_or_wait(
     let caller = context.caller();
     validate_conditions(&[], override_reason.as_deref(), &caller.grant)?;
     let target = Target { id: id.clone(), version, override_reason, waiting: None };
-    // A caller who reuses a retry id for another version makes another submit.
-    let retry_id = version.map_or(retry_id, |version| retry_id.step(codec::encode(&version)));
+    // A caller who reuses a retry id for another version makes another submit. The id is derived
+    // even without a version, or a caller could choose the id of a save's receipt.
+    let retry_id = retry_id.step(codec::encode(&version));
     if wait && find_receipt(replica, context, &id, retry_id).await?.is_some() {
         refuse_if_cancelled(replica, context, &id, retry_id).await?;
     }
@@ -125,7 +126,8 @@ async fn refuse_if_cancelled(
     Err(Error::new(ErrorCode::Stale, message))
 }
 
-/// The number of a draft that has landed. It is an error if what landed is not the `named` version.
+/// The number of a draft that has landed. It is an error if what landed is not the `named` version
+/// with the drafts beneath it.
 fn landed_as(
     live: &LiveState,
     record: &DraftRecord,
@@ -134,20 +136,36 @@ fn landed_as(
     let Some(seq) = record.landed_as else { return Ok(None) };
     let what = match (record.landed_version, named) {
         (None, _) => "with other files than any of its versions".to_owned(),
-        (Some(_), None) => return Ok(Some(seq)),
-        (Some(landed), Some(named)) => {
-            let version = read_existing_version(live, landed)?;
-            if record.versions.contains(&named) && is_clean_rebase(live, &version, named)? {
-                return Ok(Some(seq));
-            }
+        (Some(landed), Some(named)) if !has_landed(live, record, named)? => {
             format!("in the version {landed}, and {named} has not landed")
         }
+        (Some(landed), _) => match unlanded_parent(live, landed)? {
+            Some(parent) => format!("without {parent}, which lies beneath it"),
+            None => return Ok(Some(seq)),
+        },
     };
     let message = format!(
         "the draft's change id has landed as {seq} {what}; look at that land, and save what is \
          missing under a new change id"
     );
     Err(Error::new(ErrorCode::Stale, message))
+}
+
+/// Whether a draft has landed in the version `number`, or in a clean rebase of it.
+fn has_landed(live: &LiveState, record: &DraftRecord, number: VersionNumber) -> Result<bool> {
+    let Some(landed) = record.landed_version else { return Ok(false) };
+    Ok(record.versions.contains(&number)
+        && is_clean_rebase(live, &read_existing_version(live, landed)?, number)?)
+}
+
+/// A direct land can bring the files of one draft without those of the drafts beneath it.
+fn unlanded_parent(live: &LiveState, landed: VersionNumber) -> Result<Option<VersionNumber>> {
+    for parent in ancestry(live, read_existing_version(live, landed)?.parent)? {
+        if !has_landed(live, &read_record(live, &parent.draft)?, parent.number)? {
+            return Ok(Some(parent.number));
+        }
+    }
+    Ok(None)
 }
 
 /// Lands the stack if it needs nothing. With `will_wait`, a need that only a new version can meet is
