@@ -8,8 +8,8 @@ Tier 2. Cases: none.
 
 **Fix.** A fetch begins once a 64th of the share fits, and takes as much as fits then.
 
-**Test.** `a_large_fetch_begins_although_other_callers_hold_their_shares` in `crates/core/admission/src/budget.rs`.
+**Test.** `a_large_fetch_begins_although_other_callers_hold_their_shares` in `crates/core/admission/src/budget.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** A busy node fetches in smaller batches.

@@ -10,6 +10,6 @@ Tier 2. Cases: `mix-cache-serves-a-lost-draft-for-good`.
 
 **Test.** `a_changed_overlay_is_noticed_even_if_no_reader_waits_for_the_answer` in `crates/server/http/tests/server/views.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the recheck and its eviction, and found nothing.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 2. Cases: `mix-old-cache-changes-imported-git-ids`.
 
 **Test.** `an_old_node_is_not_given_an_import_whose_commits_it_would_drop` in `crates/cli/tests/e2e/upgrades/rolling.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the rule, and found nothing.
 
 **Cost.** A new client cannot import into a cluster that is older than protocol version 5.

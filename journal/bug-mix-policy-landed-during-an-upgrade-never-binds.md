@@ -10,6 +10,6 @@ Tier 1. Cases: `mix-policy-landed-during-an-upgrade-never-binds`.
 
 **Test.** `an_old_node_is_not_given_a_policy_that_it_would_land_as_an_ordinary_file` in `crates/cli/tests/e2e/upgrades/rolling.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the rule. It found no way past a new client or cache. Nothing showed a file that an old client had landed on old nodes, so [`verify` now names it](bug-nothing-names-a-policy-without-effect.md).
 
 **Cost.** A new client cannot land any file named `POLICY` on a cluster that is older than protocol version 5.

@@ -8,8 +8,8 @@ Tier 2. Cases: `read-a-readme-keeps-its-readers-threads-busy`.
 
 **Fix.** A file or a comment is shown as plain text if the markers of its lists or quotes reach beyond column 160.
 
-**Test.** `only_deep_nesting_is_shown_as_it_is` in `crates/server/web/src/markdown.rs`.
+**Test.** `only_deep_nesting_is_shown_as_it_is` in `crates/server/web/src/markdown.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** Markdown with more than about 40 levels of nesting may not be rendered.

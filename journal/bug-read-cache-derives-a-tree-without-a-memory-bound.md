@@ -10,6 +10,6 @@ Tier 2. Cases: `read-cache-derives-a-tree-without-a-memory-bound`.
 
 **Test.** `a_checkpoint_with_very_many_new_folders_is_fetched_and_not_derived` in `crates/cli/tests/e2e/regional_cache.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** Such a tree costs the replicas more traffic.

@@ -10,6 +10,6 @@ Tier 2. Cases: `read-cache-with-a-revoked-token-serves-revoked-readers`.
 
 **Test.** `a_node_whose_own_token_is_revoked_serves_no_reader_that_is_revoked_later` in `crates/cli/tests/e2e/access.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** A cache or a gateway whose token expires stops serving until it gets a new one.

@@ -10,6 +10,6 @@ Tier 2. Cases: `read-deep-files-make-a-listing-hang`.
 
 **Test.** `a_listing_of_very_deep_files_comes_in_narrow_pages_and_is_complete` in `crates/server/http/tests/server/views.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review listed 100 files that were 2,000 folders deep, beside 1,200 others, through an empty regional cache. The listing was complete, and took three pages and 7 s.
 
 **Cost.** Very deep files come in short pages. A cache that lacks their nodes still needs a round trip for each level of folders.

@@ -10,6 +10,6 @@ Tier 2. Cases: `read-draft-watches-stall-other-tokens-lands`.
 
 **Test.** `a_flood_of_watches_of_drafts_takes_only_its_share_of_the_polls_of_a_cache` in `crates/cli/tests/e2e/fairness.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** A token with over 2,048 watches of drafts on one cache gets its events later, by a second for each further 2,048.

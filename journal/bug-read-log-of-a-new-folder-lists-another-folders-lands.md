@@ -10,6 +10,6 @@ Tier 2. Cases: `read-log-of-a-new-folder-lists-another-folders-lands`.
 
 **Test.** `the_log_of_a_new_folder_follows_another_folder_only_if_that_is_gone` in `crates/cli/tests/e2e/http_history.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 2. Cases: `read-one-reader-blocks-a-draft-for-all-others`.
 
 **Test.** `a_caller_whose_fetches_stall_does_not_keep_a_draft_from_others` in `crates/server/http/tests/server/views.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the shared builds, and found no deadlock. If a build takes over 1.5 s, each waiting token repeats it on its own budget. That was not measured.
 
 **Cost.** A view that takes over 1.5 s to build may be built once for each token that waits for it.

@@ -8,8 +8,8 @@ Tier 2. Cases: `read-one-token-stops-all-drafts-and-reviews`.
 
 **Fix.** The limit counts only the requests of the caller that asks.
 
-**Test.** `open_drafts_of_one_caller_leave_room_for_the_drafts_of_others_while_lands_queue` in `crates/core/admission/src/background.rs`.
+**Test.** `open_drafts_of_one_caller_leave_room_for_the_drafts_of_others_while_lands_queue` in `crates/core/admission/src/background.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** Many tokens together can keep more drafts open beside a queue of lands.

@@ -10,6 +10,6 @@ Tier 2. Cases: `read-patch-of-a-large-file-applies-as-an-empty-file`.
 
 **Test.** `git_refuses_a_patch_that_lacks_the_lines_of_a_large_or_binary_file` in `crates/cli/tests/e2e/http_history.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** A patch calls a large text file binary.

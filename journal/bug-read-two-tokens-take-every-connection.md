@@ -8,8 +8,8 @@ Tier 2. Cases: `read-two-tokens-take-every-connection`.
 
 **Fix.** The share is half of what the limit leaves after the connections without a token. A connection that is refused keeps its place among those until it has closed, so a newcomer can displace it.
 
-**Test.** `however_many_callers_take_their_shares_the_listener_has_places_left` in `crates/server/http/src/connection_table.rs`.
+**Test.** `however_many_callers_take_their_shares_the_listener_has_places_left` in `crates/server/http/src/connection_table.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** One token may have about 49,000 connections instead of 75,000.

@@ -5,6 +5,8 @@
 //!
 //! If there are drafts, the line has another label, and also gives the last event and the week. The
 //! events then follow the changesets. Each has a checksum of itself, the line and all earlier events.
+//!
+//! A backup without lands and drafts has a third label, which tells it from a new trunk.
 
 use std::io::{self, BufRead, Read, Write};
 
@@ -16,14 +18,17 @@ use crate::drafts::{DraftsEnd, hash_of};
 
 const LABEL: &str = "trunkline-history-v2";
 const LABEL_WITH_DRAFTS: &str = "trunkline-history-v3";
+const LABEL_OF_EMPTY_BACKUP: &str = "trunkline-empty-backup";
 
 /// The history file of a new, empty trunk.
 pub fn empty_history() -> Vec<u8> {
-    header(ChainEnd::ROOT, None).into()
+    let ChainEnd { seq, id } = ChainEnd::ROOT;
+    format!("{LABEL} {seq} {id}\n").into()
 }
 
 fn header(ChainEnd { seq, id }: ChainEnd, drafts: Option<DraftsEnd>) -> String {
     match drafts {
+        None if seq.0 == 0 => format!("{LABEL_OF_EMPTY_BACKUP} {seq} {id}\n"),
         None => format!("{LABEL} {seq} {id}\n"),
         Some(DraftsEnd { last_event, week }) => {
             format!("{LABEL_WITH_DRAFTS} {seq} {id} {last_event} {week}\n")
@@ -72,7 +77,7 @@ pub fn read_history(
     file.by_ref().take(200).read_line(&mut line)?;
     let parse = || {
         let (seq, id, drafts) = match Vec::from_iter(line.split_whitespace())[..] {
-            [LABEL, seq, id] => (seq, id, None),
+            [LABEL, seq, id] | [LABEL_OF_EMPTY_BACKUP, seq @ "0", id] => (seq, id, None),
             [LABEL_WITH_DRAFTS, seq, id, last_event, week] => (
                 seq,
                 id,
@@ -116,7 +121,8 @@ pub fn read_history(
             None => vec![Err(damaged(format!("event {} of the drafts", earlier_events + 1)))],
         }
     };
-    Ok((0..end.seq.0.saturating_add(last_event)).flat_map(read))
+    let empty = line.starts_with(LABEL_OF_EMPTY_BACKUP).then_some(Ok(HistoryItem::EmptyBackup));
+    Ok((0..end.seq.0.saturating_add(last_event)).flat_map(read).chain(empty))
 }
 
 fn read_one(file: &mut impl Read) -> Option<Vec<u8>> {

@@ -1,6 +1,6 @@
 //! Checking a cluster or a backup: the hash chain, every content, the drafts, and each replica's trees.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use futures::StreamExt;
 use serde::Serialize;
@@ -9,7 +9,9 @@ use trunkline_model::{
     Changeset, ContentId, FileChange, FileEntry, ObjectId, RepoPath, Selection, Seq, net_changes,
 };
 use trunkline_protocol::ObjectRequester;
-use trunkline_state::{DraftHistoryEntry, STAGING_FEATURE_LEVEL, Week, oldest_live_week};
+use trunkline_state::{
+    DraftHistoryEntry, PolicyEdit, STAGING_FEATURE_LEVEL, Week, oldest_live_week,
+};
 
 use crate::chain::{ChainEnd, next_batch};
 use crate::contents::{self, ObjectSource, StoreArea, chunks_of, files_of};
@@ -28,6 +30,9 @@ pub struct VerifyReport {
     pub objects: u64,
     /// One line of text for each thing that is damaged or could not be read.
     pub damage: Vec<String>,
+    /// The files named `POLICY` at that number that are not in force.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub policies_without_effect: Vec<String>,
 }
 
 impl Backup {
@@ -36,11 +41,13 @@ impl Backup {
         let mut check = Verification {
             progress: ProgressCounter::new(self.seq().0, on_progress),
             damage: Vec::from_iter(self.index_damage.clone()),
+            policies_without_effect: BTreeSet::new(),
         };
         let mut tip = ChainEnd::ROOT;
         for segment in &self.index.segments {
             match self.read_segment(tip, segment).await {
                 Ok(run) => {
+                    check.policies(&run);
                     check
                         .contents(
                             tip.seq,
@@ -83,7 +90,8 @@ pub async fn verify_cluster(
     on_progress: OnProgress<'_>,
 ) -> VerifyReport {
     let progress = ProgressCounter::new(head.0 * replicas.len() as u64, on_progress);
-    let mut check = Verification { progress, damage: Vec::new() };
+    let mut check =
+        Verification { progress, damage: Vec::new(), policies_without_effect: BTreeSet::new() };
     let mut first: Option<(&str, (ChainEnd, ContentId))> = None;
     let mut drafts_end = None;
     for (name, client) in replicas {
@@ -110,6 +118,7 @@ pub async fn verify_cluster(
 struct Verification<'a> {
     progress: ProgressCounter<'a>,
     damage: Vec<String>,
+    policies_without_effect: BTreeSet<RepoPath>,
 }
 
 type Files = BTreeMap<RepoPath, FileEntry>;
@@ -131,6 +140,7 @@ impl Verification<'_> {
             let before = tip.seq;
             let run = next_batch(client, &mut tip, head).await?;
             if with_contents {
+                self.policies(&run);
                 self.contents(before, &run, ObjectSource::Cluster(client, requester)).await;
             }
             compare_trees(client, before, tip.seq, replay(&mut files, &run)).await?;
@@ -237,12 +247,38 @@ impl Verification<'_> {
         }
     }
 
+    /// Follows the `POLICY` files through these lands. One is in force only if the header of its last
+    /// land holds its text, which an old replica or an import of a malformed file leaves out.
+    fn policies(&mut self, run: &[Changeset]) {
+        for Changeset { header, changes, .. } in run {
+            let edits = PolicyEdit::all_in(header).unwrap_or_default().into_iter();
+            let enacted = BTreeSet::from_iter(edits.filter_map(|it| it.text.and(Some(it.folder))));
+            for change in changes.iter().filter(|change| change.path.is_policy_file()) {
+                let is_in_force = change.path.parent().is_some_and(|it| enacted.contains(&it));
+                if change.file.is_some() && !is_in_force {
+                    self.policies_without_effect.insert(change.path.clone());
+                } else {
+                    self.policies_without_effect.remove(&change.path);
+                }
+            }
+        }
+    }
+
     fn finish(mut self, seq: Seq) -> VerifyReport {
         if self.damage.len() >= DAMAGE_MAX {
             self.damage.truncate(DAMAGE_MAX);
             self.damage.push("and perhaps more: not all contents were read".into());
         }
-        VerifyReport { seq, objects: self.progress.objects_done(), damage: self.damage }
+        VerifyReport {
+            seq,
+            objects: self.progress.objects_done(),
+            damage: self.damage,
+            policies_without_effect: self
+                .policies_without_effect
+                .iter()
+                .map(RepoPath::to_string)
+                .collect(),
+        }
     }
 }
 

@@ -38,7 +38,11 @@ pub async fn run(context: &Context, args: Args) -> Result {
         None => cluster(context, &bar).await?,
     };
     drop(bar);
-    let VerifyReport { seq, objects, damage } = &report;
+    let VerifyReport { seq, objects, damage, policies_without_effect } = &report;
+    for path in policies_without_effect {
+        let advice = "if it is meant as a policy, edit it and land it again";
+        context.ui.note(format!("{path} has no effect; {advice}."));
+    }
     if damage.is_empty() {
         let (lands, objects) = (count(seq, "land"), count(objects, "object"));
         let text = format!("Verified {lands} and {objects}: nothing is damaged.");

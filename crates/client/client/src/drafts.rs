@@ -9,8 +9,8 @@ use trunkline_protocol::wire::{
     DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftOverlayCall, DraftVersionCall,
 };
 use trunkline_protocol::{
-    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, Freshness, Result,
-    SaveRequest, Stream, SubmitRequest, Submitted, new_retry_id,
+    Draft, DraftAction, DraftEvents, DraftFeedMark, DraftPage, DraftQuery, DraftUpdate, Error,
+    Freshness, Result, SaveRequest, Stream, SubmitRequest, Submitted, new_retry_id,
 };
 
 use crate::Client;
@@ -96,12 +96,14 @@ impl Client {
     /// of nodes. Without `from`, the feed starts with the next event to come. It ends with
     /// `wrong_trunk` if a loss of data is accepted meanwhile.
     pub fn draft_feed(&self, from: Option<EventNumber>) -> Stream<DraftEvent> {
-        let batches =
-            stream::try_unfold((self.clone(), from, None), |(client, from, era)| async move {
+        let batches = stream::try_unfold(
+            (self.clone(), from, DraftFeedMark::default()),
+            |(client, from, mark)| async move {
                 let batch = client.draft_events(from).await?;
-                let position = (client, Some(batch.next), batch.era_after(era)?);
+                let position = (client, Some(batch.next), batch.mark_after(mark)?);
                 Ok::<_, Error>(Some((stream::iter(batch.events).map(Ok), position)))
-            });
+            },
+        );
         batches.try_flatten().boxed()
     }
 

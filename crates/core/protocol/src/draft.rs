@@ -387,22 +387,39 @@ pub struct DraftEvents {
     /// How many losses of data have been accepted. An older node leaves it out.
     #[n(3)]
     pub era: Option<u64>,
+    /// The time of the event before the requested start, if that event exists and `era` is above 0.
+    #[n(4)]
+    pub previous_time: Option<Timestamp>,
+}
+
+/// What a reader remembers of the feed of drafts, to tell whether the next answer continues it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct DraftFeedMark {
+    /// The era in which the feed was last read.
+    pub era: Option<u64>,
+    /// The time of the last event. Two losses give the same era if the survivor of the second has not
+    /// heard of the first, and only this time then tells their events apart.
+    pub time: Option<Timestamp>,
 }
 
 impl DraftEvents {
-    /// Checks that these events continue a feed that was last read in the era `known`. Returns the
-    /// era by which to check the next answer.
+    /// Checks that these events continue the feed at `known`, and returns the mark after them.
     ///
     /// After a loss of data the numbers of the lost events are given out again, so a reader that
-    /// went on from its old number would skip events.
-    pub fn era_after(&self, known: Option<u64>) -> crate::Result<Option<u64>> {
-        if known.is_some() && self.era > known {
+    /// went on from its old number would skip events. An answer from an earlier era may hold lost events.
+    pub fn mark_after(&self, known: DraftFeedMark) -> crate::Result<DraftFeedMark> {
+        let is_other_era = known.era.zip(self.era).is_some_and(|(known, era)| known != era);
+        let is_other_event =
+            self.era > Some(0) && known.time.is_some() && known.time != self.previous_time;
+        if is_other_era || is_other_event {
             return Err(crate::Error::new(
                 crate::ErrorCode::WrongTrunk,
                 "a loss of data was accepted, so the newest events of drafts may be gone and their \
-                 numbers used again; list the open drafts, and start a new watch",
+                 numbers used again; list the open drafts, start a new watch without `from`, and \
+                 resume it with `Last-Event-ID`",
             ));
         }
-        Ok(known.or(self.era))
+        let time = self.events.last().map(|event| event.time).or(self.previous_time).or(known.time);
+        Ok(DraftFeedMark { era: known.era.or(self.era), time })
     }
 }

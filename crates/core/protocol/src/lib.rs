@@ -22,9 +22,9 @@ pub use admin::{
     TokenInfo,
 };
 pub use draft::{
-    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftSummary, DraftUpdate, Need,
-    NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted, Thread,
-    new_retry_id,
+    Draft, DraftAction, DraftEvents, DraftFeedMark, DraftPage, DraftQuery, DraftSummary,
+    DraftUpdate, Need, NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted,
+    Thread, new_retry_id,
 };
 pub use error::{Error, ErrorCode, Needs, Result};
 pub use error_body::ErrorBody;

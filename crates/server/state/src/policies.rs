@@ -35,7 +35,8 @@ impl PolicyEdit {
         codec::encode(&EditList(edits))
     }
 
-    fn all_in(header: &Header) -> io::Result<Vec<PolicyEdit>> {
+    /// The edits that a changeset with this header has put in force.
+    pub fn all_in(header: &Header) -> io::Result<Vec<PolicyEdit>> {
         let Some(bytes) = header.extensions.get(Extensions::POLICY_EDITS) else {
             return Ok(Vec::new());
         };

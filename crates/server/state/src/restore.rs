@@ -17,6 +17,8 @@ pub enum HistoryItem {
     Week(Week),
     /// The next event of any draft.
     Draft(Box<DraftHistoryEntry>),
+    /// The only item of a backup without lands and drafts. A new trunk has no item at all.
+    EmptyBackup,
 }
 
 /// An event of a draft, with everything that is needed to repeat it.

@@ -1,5 +1,7 @@
 //! Drafts after `cluster accept-data-loss` or a restore has lost the newest of them.
 
+use std::time::UNIX_EPOCH;
+
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -21,7 +23,11 @@ fn stop_the_survivor(cluster: &Cluster) {
 
 fn accept_the_loss(cluster: &Cluster) -> Running {
     ["replica-2", "replica-3"].into_iter().for_each(|name| cluster.stop(name, Signal::KILL));
-    let survivor = cluster.node("replica-1");
+    continue_alone(cluster, "replica-1")
+}
+
+fn continue_alone(cluster: &Cluster, survivor: &str) -> Running {
+    let survivor = cluster.node(survivor);
     let (program, arguments) = survivor.command.split_first().unwrap();
     let running = Running::start(cluster.command(program).args(arguments));
     let command = format!("cluster accept-data-loss --yes --url {}", survivor.url);
@@ -65,6 +71,15 @@ fn a_restored_cluster_skips_the_versions_that_its_backup_lacks_and_can_be_restor
 }
 
 #[test]
+fn a_cluster_that_is_restored_from_an_empty_backup_skips_the_lost_versions_too() {
+    let cluster = Cluster::small();
+    cluster.run("backup empty").ok();
+    let lost = Person::admin(&cluster).save("fix", &[("a", "seen")]);
+    let cluster = destroy_and_restore(cluster, "empty");
+    assert_ne!(Person::admin(&cluster).save("fix", &[("a", "not seen")]), lost);
+}
+
+#[test]
 fn a_watch_of_drafts_ends_at_a_loss_whether_it_is_open_or_resumed() {
     let cluster = Cluster::with("--caches 1");
     stop_the_survivor(&cluster);
@@ -73,9 +88,8 @@ fn a_watch_of_drafts_ends_at_a_loss_whether_it_is_open_or_resumed() {
     let watch = |arguments: &[&str]| {
         let mut curl = cluster.command("curl");
         curl.args(["--silent", "--no-buffer", "--noproxy", "*", "--oauth2-bearer", &admin.token]);
-        Running::start(
-            curl.args(arguments).arg(cluster.node("cache-1").url + "/v1/drafts/watch?from=1"),
-        )
+        let url = cluster.node("cache-1").url + "/v1/drafts/watch";
+        Running::start(curl.args(arguments).args(["--get", &url]))
     };
     // Gives the next event's id, or else the error that ends the stream.
     let next = |watch: &Running| loop {
@@ -94,14 +108,27 @@ fn a_watch_of_drafts_ends_at_a_loss_whether_it_is_open_or_resumed() {
         });
         started.unwrap()
     };
-    let (first, open) = start(&[]);
+    let (first, open) = start(&["--data", "from=1"]);
     assert_eq!(first, "id: 1");
 
-    let _survivor = accept_the_loss(&cluster);
+    let survivor = accept_the_loss(&cluster);
     admin.save("first", &[("a", "2")]);
     admin.save("second", &[("a", "3")]);
     assert!(next(&open).starts_with(": {"), "the open watch skipped a save");
     assert!(start(&["--header", "Last-Event-ID: 1"]).0.contains("wrong_trunk"));
-    assert_eq!(start(&[]).0, "id: 1-1");
-    assert_eq!(start(&["--header", "Last-Event-ID: 1-1"]).0, "id: 2-1");
+    assert!(start(&["--data", "from=2"]).0.contains("wrong_trunk"));
+    let resume = |id: &str| start(&["--header", &id.replace("id: ", "Last-Event-ID: ")]).0;
+    let first = start(&["--data", "from=1"]).0;
+    let second = resume(&first);
+    assert!(first.starts_with("id: 1-1-") && second.starts_with("id: 2-1-"), "{first}, {second}");
+    assert!(resume(&first.replace("-1-", "-2-")).contains("wrong_trunk"));
+
+    // This survivor has not heard of the first loss, so it begins an era with the same number.
+    drop(survivor);
+    let time = second["id: 2-1-".len()..].parse().unwrap();
+    wait_until("that second has passed", || UNIX_EPOCH.elapsed().unwrap().as_secs() > time);
+    let _survivor = continue_alone(&cluster, "replica-2");
+    admin.save("third", &[("a", "4")]);
+    admin.save("fourth", &[("a", "5")]);
+    assert!(resume(&second).contains("wrong_trunk"));
 }

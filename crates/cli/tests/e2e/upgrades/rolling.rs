@@ -133,7 +133,11 @@ fn a_file_named_policy_from_before_the_upgrade_binds_only_once_it_lands_again() 
         ada.save("first", &[("lib/a", "1")]);
     });
     ada.land("free", &[("lib/b", "1"), ("legal/terms", "1")]).ok();
+    let without_effect = || cluster.run("verify --json").json()["policies_without_effect"].clone();
+    assert_eq!(without_effect(), json!(["POLICY", "legal/POLICY", "lib/POLICY"]));
     ada.land("again", &[policy]).ok();
+    assert_eq!(without_effect(), json!(["POLICY", "legal/POLICY"]));
+    assert!(cluster.run("verify").to_string().contains("legal/POLICY has no effect"));
     assert_eq!(ada.submit("first").needs(), ["approval of lib/a from olga"]);
     let script = "trunkline checkout work lib >&2; cd work; echo 2 > lib/b; trunkline land -m Old 2>&1 || true";
     assert!(old.shell(&cluster, script).contains("1 approval from an owner"));

@@ -296,15 +296,27 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         message("DraftChangesReply", Page { items: changes, next: Some(path()) }),
         message(
             "DraftEvents",
-            DraftEvents { events: events.into(), next: 2, week: None, era: None },
+            DraftEvents {
+                events: events.into(),
+                next: 2,
+                week: None,
+                era: None,
+                previous_time: None,
+            },
         ),
         message(
             "DraftEvents with a week",
-            DraftEvents { events: vec![], next: 2, week: Some(3), era: None },
+            DraftEvents { events: vec![], next: 2, week: Some(3), era: None, previous_time: None },
         ),
         message(
             "DraftEvents with an era",
-            DraftEvents { events: vec![], next: 2, week: None, era: Some(1) },
+            DraftEvents {
+                events: vec![],
+                next: 2,
+                week: None,
+                era: Some(1),
+                previous_time: Some(Timestamp(7)),
+            },
         ),
         message("DraftEventsCall", DraftEventsCall(Some(1))),
         message("DraftPage", DraftPage { drafts: vec![summary], next: Some(number) }),

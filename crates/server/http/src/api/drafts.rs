@@ -13,12 +13,12 @@ use http::{HeaderMap, StatusCode, Uri};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
-    ChangeId, CheckResult, Comment, DraftState, EventNumber, RepoPath, RetryId, Seq, VersionNumber,
-    Vote, codec,
+    ChangeId, CheckResult, Comment, DraftEvent, DraftState, EventNumber, RepoPath, RetryId, Seq,
+    Timestamp, VersionNumber, Vote, codec,
 };
 use trunkline_protocol::{
-    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, NewReview, Result,
-    SaveRequest, SubmitRequest, Submitted, new_retry_id,
+    Draft, DraftAction, DraftEvents, DraftFeedMark, DraftPage, DraftQuery, DraftUpdate, Error,
+    NewReview, Result, SaveRequest, SubmitRequest, Submitted, new_retry_id,
 };
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
@@ -420,7 +420,8 @@ struct WatchQuery {
 /// stream ends, ask again with the last `id` in `Last-Event-ID`.
 ///
 /// If a loss of data has been accepted since the last event, the stream ends with `wrong_trunk`. From
-/// then on an `id` also counts those losses, as in `7-1`.
+/// then on an `id` also counts those losses and gives the event's time, as in `7-1-1799136439`,
+/// and a `from` above 1 gets `wrong_trunk` too.
 #[utoipa::path(get, path = "/v1/drafts/watch", params(WatchQuery),
     responses((status = 200, description = "Events without end", content_type = "text/event-stream")))]
 pub(super) async fn watch_drafts(
@@ -429,43 +430,47 @@ pub(super) async fn watch_drafts(
     uri: Uri,
     headers: HeaderMap,
 ) -> ApiResult {
-    let (from, era) = match (last_event(&headers)?, url::query::<WatchQuery>(&uri)?.from) {
-        (Some((last_seen, era)), _) => (last_seen.saturating_add(1), Some(era)),
-        (None, Some(from)) => (from, None),
+    let (from, mark) = match (last_event(&headers)?, url::query::<WatchQuery>(&uri)?.from) {
+        (Some((last_seen, mark)), _) => (last_seen.saturating_add(1), mark),
+        // A bare number is an id from before any loss. Only the start means the same in every era.
+        (None, Some(from)) => (from, DraftFeedMark { era: (from > 1).then_some(0), time: None }),
         (None, None) => {
-            let DraftEvents { next, era, .. } =
-                app.service.draft_events(repo.context(), None).await?;
-            (next, era)
+            let end = app.service.draft_events(repo.context(), None).await?;
+            (end.next, end.mark_after(DraftFeedMark::default())?)
         }
     };
-    let start = (app, repo.clone(), from, era);
-    let batches = stream::try_unfold(start, |(app, repo, from, era)| async move {
+    let start = (app, repo.clone(), from, mark);
+    let batches = stream::try_unfold(start, |(app, repo, from, mark)| async move {
         let batch = app.service.draft_events(repo.context(), Some(from)).await?;
-        let (era, DraftEvents { events, next, .. }) = (batch.era_after(era)?, batch);
+        let (mark, DraftEvents { events, next, .. }) = (batch.mark_after(mark)?, batch);
         // A reader that stalls holds the batch, and one of its events as JSON, which may be six times as long.
         let sizes = events.iter().map(codec::encoded_len);
         let bytes = sizes.clone().sum::<usize>() + 6 * sizes.max().unwrap_or(0);
         let memory = repo.context().budget.try_reserve(bytes)?;
         let events = stream::iter(events).map(move |event| {
             let _charged = &memory;
-            Ok(Event::default().data(to_json(&event)).id(event_id(event.number, era)))
+            Ok(Event::default().data(to_json(&event)).id(event_id(&event, mark.era)))
         });
-        Ok::<_, Error>(Some((events, (app, repo, next, era))))
+        Ok::<_, Error>(Some((events, (app, repo, next, mark))))
     });
     Ok(watch::event_stream(&repo, repo.while_authorized(batches.try_flatten().boxed())))
 }
 
-fn event_id(number: EventNumber, era: Option<u64>) -> String {
+fn event_id(DraftEvent { number, time, .. }: &DraftEvent, era: Option<u64>) -> String {
     match era {
         None | Some(0) => number.to_string(),
-        Some(era) => format!("{number}-{era}"),
+        Some(era) => format!("{number}-{era}-{}", time.0),
     }
 }
 
-/// The number and the era of the last event that a watcher has seen, if it is reconnecting.
-fn last_event(headers: &HeaderMap) -> Result<Option<(EventNumber, u64)>> {
+/// The number and the mark of the last event that a watcher has seen, if it is reconnecting.
+fn last_event(headers: &HeaderMap) -> Result<Option<(EventNumber, DraftFeedMark)>> {
     watch::last_event_id(headers, |id| {
-        let (number, era) = id.split_once('-').unwrap_or((id, "0"));
-        Some((number.parse().ok()?, era.parse().ok()?))
+        let (number, era, time) = match Vec::from_iter(id.splitn(3, '-'))[..] {
+            [number] => (number, 0, None),
+            [number, era, time] => (number, era.parse().ok()?, Some(Timestamp(time.parse().ok()?))),
+            _ => return None,
+        };
+        Some((number.parse().ok()?, DraftFeedMark { era: Some(era), time }))
     })
 }

@@ -6,7 +6,7 @@ use trunkline_consensus::Machine;
 use trunkline_model::{Changeset, Extensions};
 use trunkline_state::{
     Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem, Proposal, STRICT_RULES_FEATURE_LEVEL,
-    StateInfo, TICKS_PER_WEEK,
+    TICKS_PER_WEEK,
 };
 
 use super::State;
@@ -21,7 +21,9 @@ impl State {
             let advice = "it already holds a trunk; create the new cluster in an empty folder";
             return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
         }
+        let mut is_new_trunk = true;
         for item in history {
+            is_new_trunk = false;
             match item? {
                 HistoryItem::Land(changeset) => self.restore_land(changeset)?,
                 HistoryItem::Week(week) => {
@@ -32,10 +34,10 @@ impl State {
                 HistoryItem::Draft(entry) => {
                     self.restore_command(Command::RestoreDraftEvent(entry))?
                 }
+                HistoryItem::EmptyBackup => {}
             }
         }
-        // A new trunk starts from an empty history, and has given out no number before.
-        if self.info() != StateInfo::default() {
+        if !is_new_trunk {
             self.restore_command(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL))?;
             self.restore_command(Command::FinishRestore)?;
         }

@@ -122,8 +122,8 @@ pub struct NewVersion {
     /// The checks that CI should run.
     #[n(4)]
     pub(crate) checks: Vec<String>,
-    /// How many losses of data the proposer knows to have been accepted, if any. It has no effect
-    /// below [`STRICT_RULES_FEATURE_LEVEL`](super::STRICT_RULES_FEATURE_LEVEL).
+    /// How many losses of data the proposer knows to have been accepted, if any. A save that has
+    /// it needs [`STRICT_RULES_FEATURE_LEVEL`](super::STRICT_RULES_FEATURE_LEVEL).
     #[n(5)]
     pub(crate) era: Option<u64>,
 }

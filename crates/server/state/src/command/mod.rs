@@ -384,7 +384,7 @@ impl Command {
     }
 
     /// `land_memory_bytes` is the cost of the land that this command judges, if it judges one.
-    /// `land_level` is the feature level of that land, which a fragment does not show.
+    /// `land_level` is the feature level of that land or save, which a fragment does not show.
     pub(crate) fn encode_entry(&self, land_memory_bytes: u64, land_level: u32) -> Bytes {
         let other_bytes = match self {
             Command::Land { objects, .. } | Command::FinishLand { objects, .. } => {
@@ -417,7 +417,8 @@ impl Command {
         // There is no wildcard, so that a new command cannot be added without choosing its level.
         match self {
             Command::Land { land, .. } => land.feature_level(),
-            Command::Draft(_) | Command::FinishDraft(_) => DRAFTS_FEATURE_LEVEL,
+            Command::Draft(command) => command.feature_level(),
+            Command::FinishDraft(_) => DRAFTS_FEATURE_LEVEL,
             Command::StageFragment(_)
             | Command::FinishLand { .. }
             | Command::AbandonLand(_)

@@ -3,7 +3,10 @@
 use trunkline_model::{DraftChange, DraftVersion, VersionNumber, codec};
 
 use crate::history::paginate;
-use crate::{Command, DraftCommand, LandEntries, NewVersion, staging};
+use crate::{
+    Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, LandEntries, NewVersion,
+    STRICT_RULES_FEATURE_LEVEL, staging,
+};
 
 impl NewVersion {
     /// Prepares a version that follows `previous`. The state machine replaces `version.number`.
@@ -27,6 +30,14 @@ impl NewVersion {
 }
 
 impl DraftCommand {
+    /// An older replica would not skip the lost numbers, so a save after a loss must wait for it.
+    pub(crate) fn feature_level(&self) -> u32 {
+        match &self.operation {
+            DraftOperation::Save(new) if new.era.is_some() => STRICT_RULES_FEATURE_LEVEL,
+            _ => DRAFTS_FEATURE_LEVEL,
+        }
+    }
+
     /// Cuts the command into log entries of about this size. Only a long save needs several.
     pub fn into_entries(self, entry_bytes: usize) -> LandEntries {
         let length = codec::encoded_len(&self);
@@ -40,7 +51,8 @@ impl DraftCommand {
         // Applying holds the command once as joined bytes, and once decoded.
         LandEntries {
             ahead,
-            verdict: Command::FinishDraft(last).encode_entry(2 * length as u64, 1),
+            verdict: Command::FinishDraft(last)
+                .encode_entry(2 * length as u64, self.feature_level()),
         }
     }
 }

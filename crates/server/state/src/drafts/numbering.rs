@@ -2,15 +2,16 @@
 //!
 //! Votes, check results and caches name a version by its number alone. Numbers count up from 1. An
 //! accepted loss of data or a restore rewinds that count, and nobody knows how far it had come. So
-//! the first save after either event skips ahead, to the higher of two numbers:
+//! the first save after either event skips ahead to the time in milliseconds, which has risen faster
+//! than the count. The new number must depend on the time, because a skip can itself be lost, and the next
+//! skip then starts from the same count. This happens when one backup is restored twice, for example.
 //!
-//! - The count plus [`LOST_VERSIONS_MAX`] passes the lost numbers, whatever the clock says.
-//! - The time in milliseconds passes the numbers that followed an earlier skip, if that skip was lost
-//!   too. This happens when one backup is restored twice, for example.
+//! If the clock is behind the count, the save skips [`LOST_VERSIONS_MAX`] numbers, and some more that
+//! depend on the time.
 
 use trunkline_model::{Timestamp, VersionNumber};
 
-use crate::{STRICT_RULES_FEATURE_LEVEL, StateInfo};
+use crate::StateInfo;
 
 /// At 500 saves per second, a cluster needs three weeks for this many versions.
 const LOST_VERSIONS_MAX: u64 = 1_000_000_000;
@@ -21,15 +22,17 @@ pub(super) fn next_version(
     era: Option<u64>,
     time: Timestamp,
 ) -> VersionNumber {
-    let may_skip = info.feature_level >= STRICT_RULES_FEATURE_LEVEL;
     let totals = info.drafts.get_or_insert_default();
     let next = totals.last_version.0 + 1;
-    if !may_skip || (era <= totals.era && totals.is_restored.is_none()) {
+    if era <= totals.era && totals.is_restored.is_none() {
         return VersionNumber(next);
     }
     (totals.era, totals.is_restored) = (era.max(totals.era), None);
     let time_ms = 1000 * time.clamp(Timestamp(0), Timestamp::MAX).0.unsigned_abs();
-    VersionNumber(time_ms.max(next + LOST_VERSIONS_MAX))
+    match time_ms > next.max(LOST_VERSIONS_MAX) {
+        true => VersionNumber(time_ms),
+        false => VersionNumber(next + LOST_VERSIONS_MAX + time_ms % LOST_VERSIONS_MAX),
+    }
 }
 
 /// Makes the next save skip the numbers that were given out after the backup was taken.

@@ -205,24 +205,45 @@ fn a_flood_of_comments_keeps_neither_an_author_from_saving_nor_an_owner_from_blo
     act(&mut trunk, "olga", "2", review(Some(Vote::Withdraw), 0, true)).unwrap();
 }
 
+/// Saves the draft's next version as a proposer that knows of `era`, and returns its number.
+fn save_in_era(trunk: &mut Trunk, era: u64, time: Timestamp) -> Result<u64, Refusal> {
+    let newest = DraftRecord::read(&trunk.0, &id()).unwrap().map(|it| it.newest().0);
+    let DraftOperation::Save(new) = save(newest) else { unreachable!() };
+    let (operation, retry_id) =
+        (DraftOperation::Save(Box::new(new.in_era(era))), RetryId::of(format!("after {newest:?}")));
+    let (token, actor) = (Some(token(0)), actor("ada"));
+    let command = DraftCommand { token, actor, time, id: id(), retry_id, operation };
+    trunk.apply(command.into_entries(ENTRY_BYTES).verdict)?;
+    Ok(record(trunk).newest().0)
+}
+
 #[test]
-fn the_first_save_of_an_era_skips_ahead_once_the_feature_level_allows_it() {
+fn the_first_save_of_an_era_waits_for_the_feature_level_and_then_skips_ahead() {
     let mut trunk = raised();
-    let mut newest = None;
-    let mut save_in_era = |trunk: &mut Trunk, era: u64| {
-        let DraftOperation::Save(new) = save(newest) else { unreachable!() };
-        let operation = DraftOperation::Save(Box::new(new.in_era(era)));
-        act(trunk, "ada", &format!("after {newest:?}"), operation).unwrap();
-        newest = Some(record(trunk).newest().0);
-        newest.unwrap()
-    };
-    assert_eq!([0, 1].map(|era| save_in_era(&mut trunk, era)), [1, 2]);
-    trunk.command(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL)).unwrap();
-    let numbers = [0, 1, 1, 0, 1, 2].map(|era| save_in_era(&mut trunk, era));
     assert_eq!(
-        numbers,
+        [0, 1, 0].map(|era| save_in_era(&mut trunk, era, Timestamp(0))),
+        [Ok(1), Err(Refusal::FeatureNotEnabled(STRICT_RULES_FEATURE_LEVEL)), Ok(2)]
+    );
+    trunk.command(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL)).unwrap();
+    assert_eq!(
+        [0, 1, 1, 0, 1, 2].map(|era| save_in_era(&mut trunk, era, Timestamp(0)).unwrap()),
         [3, 1_000_000_004, 1_000_000_005, 1_000_000_006, 1_000_000_007, 2_000_000_008]
     );
+}
+
+#[test]
+fn a_skip_that_was_lost_is_not_repeated_even_soon_after_an_earlier_skip() {
+    const NOW: i64 = 1_800_000_000;
+    // The clock of the earlier skip was right, or a year ahead.
+    for earlier_skip in [NOW - 60, NOW + 365 * 86_400] {
+        let [lost, kept] = [NOW, NOW + 5].map(|time| {
+            let mut trunk = raised();
+            trunk.command(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL)).unwrap();
+            save_in_era(&mut trunk, 1, Timestamp(earlier_skip)).unwrap();
+            save_in_era(&mut trunk, 2, Timestamp(time)).unwrap()
+        });
+        assert!(kept >= lost + 5000, "{lost} was lost, and {kept} was given out");
+    }
 }
 
 /// A trunk under the strict rules, with a draft by Ada.

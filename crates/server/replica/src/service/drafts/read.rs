@@ -243,12 +243,9 @@ pub(super) async fn events(
     replica.check_ready()?;
     let Some(from) = from.map(|from| from.max(1)) else {
         replica.confirm().await?;
-        return Ok(DraftEvents {
-            events: Vec::new(),
-            next: replica.state.info().last_draft_event() + 1,
-            week: Some(replica.state.info().week()),
-            era: Some(replica.known_era()?),
-        });
+        let info = replica.state.info();
+        let none = no_events(replica, context, info.last_draft_event() + 1).await?;
+        return Ok(DraftEvents { week: Some(info.week()), ..none });
     };
     let Ok(info) =
         timeout(READ_WAIT_MAX, replica.state.reach(move |info| info.last_draft_event() >= from))
@@ -256,8 +253,7 @@ pub(super) async fn events(
     else {
         // A replica that is cut off must fail, so that its follower moves to another.
         replica.confirm().await?;
-        let era = Some(replica.known_era()?);
-        return Ok(DraftEvents { events: Vec::new(), next: from, week: None, era });
+        return no_events(replica, context, from).await;
     };
     let read = move |replica: &Replica, live: &LiveState| {
         let (mut events, mut bytes) = (Vec::new(), 0);
@@ -270,8 +266,26 @@ pub(super) async fn events(
             }
         }
         // The era is read last, so that no event in the answer is from a later one.
-        let era = Some(replica.known_era()?);
-        Ok(DraftEvents { next: from + events.len() as u64, events, week: None, era })
+        let (era, next) = (replica.known_era()?, from + events.len() as u64);
+        let previous = (era > 0 && from > 1).then(|| read_draft_event(live, from - 1));
+        let previous_time = previous.transpose().map_err(disk_error)?.map(|event| event.time);
+        Ok(DraftEvents { events, next, week: None, era: Some(era), previous_time })
     };
     replica.compute(&context.budget, read).await
+}
+
+/// The answer to a reader who has come to the end of the feed, and will go on at `next`.
+async fn no_events(
+    replica: &Replica,
+    context: &RequestContext,
+    next: EventNumber,
+) -> Result<DraftEvents> {
+    let (era, mut previous_time) = (replica.known_era()?, None);
+    if era > 0 && (1..=replica.state.info().last_draft_event()).contains(&(next - 1)) {
+        let read = move |_: &Replica, live: &LiveState| {
+            read_draft_event(live, next - 1).map_err(disk_error)
+        };
+        previous_time = Some(replica.compute(&context.budget, read).await?.time);
+    }
+    Ok(DraftEvents { events: Vec::new(), next, week: None, era: Some(era), previous_time })
 }

@@ -13,8 +13,8 @@ use trunkline_policy::Exemptions;
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal, Week,
-    find_change, version_landed_as,
+    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal,
+    STRICT_RULES_FEATURE_LEVEL, Week, find_change, version_landed_as,
 };
 
 use super::base_tree::{files_replaced, with_changes};
@@ -414,7 +414,12 @@ impl Unsaved<'_> {
             Ok(NewVersion::new(previous.map(|it| it.version.number), version, &changes, checks))
         };
         let new = replica.compute(&context.budget, prepare).await?;
-        let operation = DraftOperation::Save(Box::new(new.in_era(replica.known_era()?)));
+        let era = replica.known_era()?;
+        // The log would refuse the save too, but only after its fragments have been staged.
+        if era > 0 {
+            replica.reach_feature_level(STRICT_RULES_FEATURE_LEVEL).await?;
+        }
+        let operation = DraftOperation::Save(Box::new(new.in_era(era)));
         match record(replica, context, id, retry_id, operation).await? {
             Ok(receipt) => Ok(Some(receipt.version)),
             Err(Refusal::DraftChanged) => Ok(None),
