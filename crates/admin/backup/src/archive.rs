@@ -33,7 +33,8 @@ impl Backup {
 
     /// Opens the backup in this store.
     pub async fn open(store: BlobStore) -> Result<Self, BackupError> {
-        let (index, index_damage) = Index::load(&store).await?;
+        let (mut index, index_damage) = Index::load(&store).await?;
+        index.drafts.forget_found(&store).await?;
         Ok(Backup { store, index, index_damage })
     }
 
@@ -57,6 +58,11 @@ impl Backup {
     /// How many events of drafts the backup holds.
     pub fn draft_event_count(&self) -> u64 {
         self.index.drafts.last_event()
+    }
+
+    /// What is wrong with one of the two copies of the index. The other copy may be less far.
+    pub fn index_damage(&self) -> Option<&str> {
+        self.index_damage.as_deref()
     }
 
     /// Names the files of drafts that the backup lacks, because the cluster had lost their contents.

@@ -11,10 +11,7 @@ use trunkline_store::BlobStore;
 
 use crate::BackupError;
 use crate::contents::{Files, ObjectSource, StoreArea, copy};
-use crate::drafts::{self, DraftIndex, DraftSegment, DraftsEnd, LostFile};
-
-/// How many files are copied at once while the lost ones among them are being identified.
-const SINGLE_FILES_AT_ONCE: usize = 16;
+use crate::drafts::{self, DraftIndex, DraftSegment, DraftsEnd, LostFile, SINGLE_FILES_AT_ONCE};
 
 pub(crate) struct DraftCopier<'a> {
     pub(crate) client: &'a Client,

@@ -15,15 +15,18 @@ use trunkline_model::{
 };
 use trunkline_protocol::{ErrorCode, Freshness, NodeRole};
 use trunkline_state::{DraftHistoryEntry, Week, oldest_live_week};
+use trunkline_store::BlobStore;
 
 use crate::BackupError;
-use crate::contents::Files;
+use crate::contents::{Files, ObjectSource, StoreArea, copy};
 
 /// A batch ends at this weight. Each event and each path weighs 1.
 const BATCH_WEIGHT: usize = 20_000;
 /// Each version takes two calls. A few at once hide the round trips, and bound the memory of long
 /// file lists.
 const VERSIONS_AT_ONCE: usize = 16;
+/// How many files are copied at once while the lost ones among them are being identified.
+pub(crate) const SINGLE_FILES_AT_ONCE: usize = 16;
 /// A replica that is asked directly gets the time of an election.
 const REPLICA_RETRY_FOR: Duration = Duration::from_secs(3);
 
@@ -60,6 +63,25 @@ pub(crate) struct DraftSegment {
 impl DraftIndex {
     pub(crate) fn last_event(&self) -> EventNumber {
         self.segments.last().map_or(0, |segment| segment.through)
+    }
+
+    /// Drops the lost files that the store has after all, or that have expired. The run that copied
+    /// such a file need not have written the furthest index, because a repair makes no event.
+    pub(crate) async fn forget_found(&mut self, store: &BlobStore) -> Result<(), BackupError> {
+        let check = |lost: LostFile| async move {
+            let area = StoreArea { store, week: Some(lost.week) };
+            let files = Files::from([(lost.file.content.into(), lost.file)]);
+            // A copy from an area to itself only reads the file, with all its chunks.
+            match copy(&files, ObjectSource::Store(area), area, &|| ()).await {
+                Err(BackupError::Damaged(_)) => Ok(Some(lost)),
+                outcome => outcome.map(|()| None),
+            }
+        };
+        let live = self.lost.iter().filter(|lost| lost.week >= oldest_live_week(self.week));
+        let outcomes = stream::iter(Vec::from_iter(live.cloned())).map(check);
+        let lacking: Vec<_> = outcomes.buffered(SINGLE_FILES_AT_ONCE).try_collect().await?;
+        self.lost = lacking.into_iter().flatten().collect();
+        Ok(())
     }
 
     /// The files of these entries that the backup must hold, by the week of their version.

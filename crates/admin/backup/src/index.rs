@@ -167,7 +167,11 @@ impl Index {
         };
         match (first, second) {
             (Ok(_), Err(newer @ BackupError::Format(_))) => Err(newer),
-            (Ok(_), Ok(Some(second))) if second.index.position() > name.position => {
+            (Ok(first), Ok(Some(mut second))) if second.index.position() > name.position => {
+                if second.checksum.is_none() {
+                    // An older program has dropped the list, and has not asked for those files.
+                    second.index.drafts.lost = first.drafts.lost;
+                }
                 Ok((second.index, None))
             }
             (Ok(first), second) => Ok((first, second.err().map(|error| error.to_string()))),

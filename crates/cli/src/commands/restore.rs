@@ -32,6 +32,11 @@ pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
     let backup = open_backup(&src).await?;
     restore(&backup, &dir, store, &progress_bar(&context.ui, "Restoring")).await?;
     note_lost_files(&context.ui, &backup);
+    if let Some(damage) = backup.index_damage() {
+        context.ui.note(format_args!(
+            "The file {damage}. The other copy of the index was used, and it may be older."
+        ));
+    }
     let (seq, dir) = (backup.seq(), dir.display());
     context.ui.result(
         &json!({"seq": seq}),

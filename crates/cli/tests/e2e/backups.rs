@@ -340,8 +340,8 @@ fn a_backup_that_stops_while_it_copies_drafts_holds_no_land_without_its_event() 
     assert_eq!((&*cluster.run("head").ok(), &draft["state"]), ("0\n", &json!("open")));
 }
 
-#[test]
-fn a_lost_content_of_one_draft_is_reported_and_all_else_is_backed_up() {
+/// Lands d1, and loses the file `b` of d2. Gives the command that brings that content back.
+fn cluster_with_a_lost_content() -> (Cluster, String) {
     let cluster = Cluster::small();
     let script = "trunkline checkout ../other; cd ../other; printf lost > b; printf kept > c
         trunkline draft save -m Other; trunkline submit d1";
@@ -351,6 +351,12 @@ fn a_lost_content_of_one_draft_is_reported_and_all_else_is_backed_up() {
     cluster.shell(&format!("trunkline down --dir cluster; mv {content} found")).ok();
     cluster.shell("rm -r cluster/cache-1/data").ok();
     cluster.restart();
+    (cluster, format!("mv found {content}"))
+}
+
+#[test]
+fn a_lost_content_of_one_draft_is_reported_and_all_else_is_backed_up() {
+    let (cluster, find_content) = cluster_with_a_lost_content();
     for _ in 0..2 {
         let report = cluster.run("backup safe --json").error_json(1);
         assert_eq!((&report["seq"], &report["lost"]), (&json!(1), &json!(["\"b\" of d2"])));
@@ -358,13 +364,47 @@ fn a_lost_content_of_one_draft_is_reported_and_all_else_is_backed_up() {
     let checked = cluster.run("verify --backup safe");
     assert!(checked.code() == 0 && checked.to_string().contains("lacks \"b\" of d2"), "{checked}");
 
-    let repair = format!("cp -r safe repaired; mv found {content}; trunkline backup repaired");
+    let repair = format!("cp -r safe repaired; {find_content}; trunkline backup repaired");
     cluster.shell(&repair).ok();
     assert!(cluster.path(&format!("repaired/staging/0/{}", first_object("lost"))).exists());
 
     let cluster = destroy_and_restore(cluster, "safe");
     assert_eq!(cluster.run("draft show d1 --json").json()["state"], "landed");
     assert_eq!(cluster.run("cat c --at d2").ok(), "kept");
+}
+
+/// A repair makes no event, so the index that names the file as lost is as far as the new one.
+#[test]
+fn a_content_that_a_later_backup_has_copied_is_restored_whichever_index_counts() {
+    let (cluster, find_content) = cluster_with_a_lost_content();
+    assert_eq!(cluster.run("backup safe").code(), 1);
+    let script = "cp -r safe earlier; trunkline backup safe
+        rm -r safe/index; cp -r earlier/index earlier/backup.json safe";
+    cluster.shell(&format!("{find_content}; {script}")).ok();
+    let cluster = destroy_and_restore(cluster, "safe");
+    assert_eq!(cluster.run("cat b --at d2").ok(), "lost");
+}
+
+#[test]
+fn a_lost_content_stays_known_when_an_older_program_extends_the_backup() {
+    let (cluster, _) = cluster_with_a_lost_content();
+    assert_eq!(cluster.run("backup safe").code(), 1);
+    cluster.land("Later", &[("later", "text")]);
+    // An older program extends only `backup.json`, and drops the fields that it does not know.
+    let script = r#"mv safe/index kept; trunkline backup safe || true; rm -r safe/index; mv kept safe/index
+        sed -i 's/"checksum":"[0-9a-f]*",//; s/,"lost":\[.*\]//' safe/backup.json"#;
+    cluster.shell(script).ok();
+    assert_eq!(restored_seq(&cluster, "safe"), 2);
+    assert_eq!(cluster.run("backup safe --json").error_json(1)["lost"], json!(["\"b\" of d2"]));
+}
+
+#[test]
+fn a_restore_says_that_it_has_used_an_index_that_may_be_older() {
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "one")]);
+    cluster.shell("trunkline backup safe; echo damaged > safe/backup.json").ok();
+    let restored = cluster.run("restore safe --dir new");
+    assert!(restored.code() == 0 && restored.to_string().contains("may be older"), "{restored}");
 }
 
 #[test]
