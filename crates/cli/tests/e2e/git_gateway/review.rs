@@ -128,3 +128,38 @@ fn a_draft_may_not_hold_a_file_that_git_fsck_refuses() {
     let push = "save .gitattributes $(printf %03000d 1); git push origin HEAD:refs/for/main";
     expect_refusal(cluster.in_app(push), "line 1 has over 2047 bytes");
 }
+
+#[test]
+fn a_commit_whose_draft_id_would_name_a_version_gets_the_next_id() {
+    let repository = blake3::hash(b"\x01app");
+    let pusher = blake3::hash(&[&repository.as_bytes()[..16], b"ada\0ada"].concat());
+    let draft_id = |change_id: &str, occurrence: u32| {
+        let parts = [&pusher.as_bytes()[..16], &occurrence.to_be_bytes(), change_id.as_bytes()];
+        blake3::hash(&parts.concat()).to_hex()[..20].to_owned()
+    };
+    let names_a_version = |id: String| id.parse::<trunkline_model::VersionNumber>().is_ok();
+    let unlucky =
+        (0..u32::MAX).map(|n| format!("I{n}")).find(|it| names_a_version(draft_id(it, 1)));
+    let unlucky = unlucky.unwrap();
+
+    let cluster = cluster_with_policy();
+    let commit = format!("touch a; git add a; git commit -qm Work -m 'Change-Id: {unlucky}'");
+    for before in [&commit, "echo more > a; git commit -qa --amend --no-edit"] {
+        assert_eq!(push_for_review(&cluster, before)[0].0, draft_id(&unlucky, 2));
+    }
+}
+
+#[test]
+fn reordered_commits_with_one_subject_and_date_keep_their_drafts() {
+    let cluster = cluster_with_policy();
+    let update = |first, second| {
+        format!(
+            "git reset -q --hard origin/main; for name in {first} {second}; do
+                echo $name | tee $name >> lock; git add -A; git commit -qm Update --date '1700000000 +0000'
+            done"
+        )
+    };
+    let before = push_for_review(&cluster, &update("a", "b"));
+    let after = push_for_review(&cluster, &update("b", "a"));
+    assert_eq!([&after[0].0, &after[1].0], [&before[1].0, &before[0].0]);
+}

@@ -1,5 +1,6 @@
 //! Saves the commits of a push as a stack of drafts, for review.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::fmt::Write;
 
@@ -76,7 +77,7 @@ impl PushInProgress<'_> {
     }
 
     /// Finds the drafts of commits that share one identity. It tries that identity's draft ids in
-    /// order, and gives each to the oldest waiting commit that can be a version of that draft.
+    /// order, and gives each to the waiting commit that is most likely a version of that draft.
     async fn match_drafts(
         &self,
         mut waiting: BTreeSet<usize>,
@@ -93,10 +94,12 @@ impl PushInProgress<'_> {
                 found => Some(found?),
             };
             let place = match &draft {
+                // An id such as `d0123456789012345678` names a version, so no new draft may have it.
+                None if id.as_str().parse::<VersionNumber>().is_ok() => None,
                 // The pusher has built on that land, so these commits are further changes.
                 Some(draft) if draft.seq.is_some_and(|seq| seq <= base) => None,
                 Some(draft) if !sample.has_change_id => {
-                    self.first_sharing_a_path(&waiting, draft.newest()).await?
+                    self.closest_commit(&waiting, draft.newest()).await?
                 }
                 _ => waiting.first().copied(),
             };
@@ -119,30 +122,33 @@ impl PushInProgress<'_> {
         )))
     }
 
-    async fn first_sharing_a_path(
+    /// The oldest of the commits that share the most paths with a version, unless none shares any.
+    async fn closest_commit(
         &self,
         places: &BTreeSet<usize>,
         version: &DraftVersion,
     ) -> Result<Option<usize>> {
-        let (mut first, mut next_page) = (None, Some(RepoPath::root()));
-        while let Some(after) = next_page.filter(|_| first != places.first().copied()) {
+        let (mut shared_counts, mut next_page) = (vec![0; places.len()], Some(RepoPath::root()));
+        // For a single commit, one shared path decides.
+        while let Some(after) =
+            next_page.filter(|_| !matches!(shared_counts[..], [count] if count > 0))
+        {
             let page = self.payer.client.draft_changes_page(version.number, after).await?;
-            let shares_a_path = |place: &usize| {
+            for (place, shared_count) in places.iter().zip(&mut shared_counts) {
                 let own = &self.chain.commits[*place].changes;
                 // Both lists are sorted, and the shorter one is walked.
-                if own.len() < page.items.len() {
+                *shared_count += if own.len() < page.items.len() {
                     let find = |path| page.items.binary_search_by(|it| it.change.path.cmp(path));
-                    own.iter().any(|change| find(&change.path).is_ok())
+                    own.iter().filter(|change| find(&change.path).is_ok()).count()
                 } else {
                     let find = |path| own.binary_search_by(|change| change.path.cmp(path));
-                    page.items.iter().any(|it| find(&it.change.path).is_ok())
-                }
-            };
-            first =
-                places.range(..first.unwrap_or(usize::MAX)).copied().find(shares_a_path).or(first);
+                    page.items.iter().filter(|it| find(&it.change.path).is_ok()).count()
+                };
+            }
             next_page = page.next;
         }
-        Ok(first)
+        let sharing = places.iter().zip(shared_counts).filter(|(_, count)| *count > 0);
+        Ok(sharing.min_by_key(|(_, count)| Reverse(*count)).map(|(place, _)| *place))
     }
 
     /// Git cannot fetch a draft, so the pusher cannot have built on a version of somebody else.
