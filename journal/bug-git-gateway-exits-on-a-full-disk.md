@@ -6,10 +6,10 @@ Tier 3. Cases: none.
 
 **Cause.** Any failure to open the new database ended the process. Requests that waited for derivation were not told that the database was gone.
 
-**Fix.** If the disk is full, the gateway deletes its databases, closes its port, and tries again each second. A request that waits for derivation fails at once with a retryable error when the database is discarded.
+**Fix.** If the disk is full, the gateway deletes its databases, and tries again each second. A request that waits for derivation fails at once with a retryable error when the database is discarded.
 
 **Test.** `a_gateway_whose_disk_is_full_waits_for_room_and_goes_on` in `crates/cli/tests/e2e/git_gateway/node.rs` failed against the program of a0f6f1e. `a_wait_for_derivation_ends_when_the_database_is_discarded` in `crates/server/git-gateway/src/store.rs` covers the wait.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and [replaced the closed port with a retryable error](bug-git-gateway-closes-its-port-on-a-full-disk.md).
 
-**Cost.** While its disk is full, a gateway refuses connections. It does not answer with a retryable error, because it cannot serve without a database.
+**Cost.** While its disk is full, a gateway serves no Git request.

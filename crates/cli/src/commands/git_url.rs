@@ -1,6 +1,7 @@
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use serde_json::json;
 use trunkline_model::RepoPath;
+use trunkline_protocol::GitUserName;
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
@@ -21,7 +22,8 @@ pub struct Args {
 }
 
 pub fn run(context: &Context, Args { folder, no_token }: Args) -> Result {
-    let status = context.block_on(context.client()?.status())?;
+    let client = context.client()?;
+    let status = context.block_on(client.status())?;
     let gateways = status.git_gateways.unwrap_or_default();
     let gateway = gateways.first().ok_or_else(|| {
         CommandError::failed("the node that answered knows of no Git gateway")
@@ -29,8 +31,8 @@ pub fn run(context: &Context, Args { folder, no_token }: Args) -> Result {
     })?;
     let password =
         if no_token { String::new() } else { format!(":{}", context.settings()?.token()?) };
-    // With the trunk id as the user name, a restored cluster can tell that the clone is older.
-    let login = format!("{}{password}@", status.trunk);
+    let user = GitUserName { trunk: status.trunk, era: context.block_on(client.era())? };
+    let login = format!("{user}{password}@");
     let mut url = format!("{}/trunk.git", gateway.replacen("://", &format!("://{login}"), 1));
     if let Some(folder) = folder {
         const ESCAPED: &percent_encoding::AsciiSet =

@@ -10,7 +10,7 @@ use trunkline_protocol::wire::{
 };
 use trunkline_protocol::{
     Draft, DraftAction, DraftEvents, DraftFeedMark, DraftPage, DraftQuery, DraftUpdate, Error,
-    Freshness, Result, SaveRequest, Stream, SubmitRequest, Submitted, new_retry_id,
+    ErrorCode, Freshness, Result, SaveRequest, Stream, SubmitRequest, Submitted, new_retry_id,
 };
 
 use crate::Client;
@@ -90,6 +90,14 @@ impl Client {
     /// comes at once and only tells the number of the next event.
     pub async fn draft_events(&self, from: Option<EventNumber>) -> Result<DraftEvents> {
         self.with_quorum().call_on(ConnectionKind::LongPoll, DraftEventsCall(from)).await
+    }
+
+    /// How many losses of data have been accepted, as a quorum confirms it. An older node says 0.
+    pub async fn era(&self) -> Result<u64> {
+        match self.draft_events(None).await {
+            Err(error) if error.code == ErrorCode::Unsupported => Ok(0),
+            answer => Ok(answer?.era.unwrap_or(0)),
+        }
     }
 
     /// Every event of every draft from `from` on, with none missed or repeated, across the failures

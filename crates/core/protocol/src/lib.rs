@@ -8,6 +8,7 @@ mod draft;
 mod error;
 mod error_body;
 mod feed;
+mod git_user_name;
 mod history;
 mod land;
 mod read;
@@ -31,6 +32,7 @@ pub use error_body::ErrorBody;
 pub use feed::{
     ChangesPage, FEED_BATCH_BYTES, FEED_BATCH_LANDS_MAX, FeedEvent, Landed, Summary, Uploaded,
 };
+pub use git_user_name::GitUserName;
 pub use history::{Blame, BlameRequest, PathRevision};
 pub use land::{Authorship, LandRequest, NewChangeset};
 pub use read::{

@@ -138,8 +138,9 @@ mod tests {
     #[test]
     fn files_that_git_cannot_hold_are_left_out() {
         let folder = tempfile::tempdir().unwrap();
-        let store = Store::open(folder.path(), TrunkId([1; 16]), 1 << 20, CancellationToken::new());
-        let (store, mut batch) = (store.unwrap(), Batch::default());
+        let store = Store::new(folder.path(), TrunkId([1; 16]), 1 << 20, CancellationToken::new());
+        store.open_database().unwrap();
+        let mut batch = Batch::default();
         let file = |mode| pack_content(b"text", mode).0;
         batch.put_content(file(Mode::File), GitId::of(GitKind::Blob, b"text").ok());
         batch.put_content(file(Mode::Gitlink), None);

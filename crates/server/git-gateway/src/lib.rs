@@ -33,7 +33,6 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Context;
 pub use config::{Config, FetchLimits};
 use quick_cache::sync::Cache;
-pub use store::is_disk_full;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -47,7 +46,7 @@ use crate::limits::{
     CALLER_CLIENTS_MAX, LAND_READERS_PER_CALLER, REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR,
 };
 use crate::repository::{Repository, RepositoryName};
-use crate::store::Store;
+use crate::store::{Store, is_disk_full};
 use crate::trunk::TrunkFollower;
 
 /// A running Git gateway.
@@ -92,11 +91,13 @@ impl GitGateway {
     /// Starts a gateway. Its background work runs until the set of tasks is dropped.
     ///
     /// The gateway cancels `restart` if its database is damaged, or holds lands that the replicas
-    /// have lost. The caller must then stop serving this gateway, and start another.
+    /// have lost. The caller must then stop serving this gateway, and start another, for
+    /// which `has_run` is set.
     pub fn start(
         config: &Config,
         trunk: TrunkId,
         restart: &CancellationToken,
+        has_run: bool,
     ) -> anyhow::Result<(Arc<Self>, JoinSet<()>)> {
         let token = fs::read_to_string(&config.token_file)
             .with_context(|| format!("cannot read `token_file` {}", config.token_file.display()))?;
@@ -109,10 +110,17 @@ impl GitGateway {
             client.trunk() == trunk,
             "`token_file` and `public_key_file` are of different trunks; take both from one cluster"
         );
-        let store = Store::open(&config.data_dir, trunk, config.memory_bytes, restart.clone());
-        let store = Arc::new(store.with_context(|| {
-            format!("cannot keep a database in {}; check `data_dir`", config.data_dir.display())
-        })?);
+        let store =
+            Arc::new(Store::new(&config.data_dir, trunk, config.memory_bytes, restart.clone()));
+        match store.open_database() {
+            // Settings that have worked once are not wrong, and a full disk shows in several ways.
+            Err(cause) if has_run || is_disk_full(&cause) => {
+                tracing::warn!(%cause, "cannot keep a database; retrying");
+            }
+            opened => opened.with_context(|| {
+                format!("cannot keep a database in {}; check `data_dir`", config.data_dir.display())
+            })?,
+        }
         let gateway = Arc::new(GitGateway {
             name: config.name.clone(),
             fetch_limits: config.fetch,

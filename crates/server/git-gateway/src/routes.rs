@@ -23,7 +23,7 @@ use trunkline_git_format::request::{Push, UploadRequest, gunzip};
 use trunkline_http::{ApiError, ApiResult, AuthLayer, RoutePolicy};
 use trunkline_model::{RepoPath, TrunkId};
 use trunkline_protocol::wire::{Call, FindGitCommitCall, Wire};
-use trunkline_protocol::{Error, ErrorCode, Result, Stream};
+use trunkline_protocol::{Error, ErrorCode, GitUserName, Result, Stream};
 use trunkline_repo::Repo;
 
 use crate::limits::{FETCH_REQUEST_BYTES_MAX, PUSH_BYTES_MAX, REQUEST_TIMEOUT};
@@ -35,7 +35,7 @@ type State = axum::extract::State<Arc<GitGateway>>;
 const FETCH_SERVICE: &str = "git-upload-pack";
 const PUSH_SERVICE: &str = "git-receive-pack";
 
-const CLONE_OF_ANOTHER_TRUNK: &str = "this clone is from another trunk, or from before a restore.\n\
+const OUTDATED_CLONE: &str = "this clone is from another trunk, or from before a restore or a loss of data.\n\
     It may hold the only copy of commits that the trunk has lost, and `git pull --rebase` would drop them.\n\
     Give the remote a new URL from `trunkline git-url`, and run `git fetch`. Then run\n\
     `git rebase --no-fork-point origin/main` on each of your branches, and push again.";
@@ -63,7 +63,7 @@ impl GitGateway {
         let trunk = self.client.trunk();
         // A folder's path comes before the endpoint's name, which a route's pattern cannot express.
         let git = any(async move |mut request: Request| {
-            let accepted = show_password_as_token(request.headers_mut(), trunk);
+            let accepted = show_password_as_token(&mut request, trunk);
             let (name, endpoint) = match accepted.and_then(|()| parse_url(request.uri())) {
                 Ok(target) => target,
                 Err(error) => {
@@ -106,9 +106,9 @@ fn parse_url(uri: &Uri) -> Result<(RepositoryName, Endpoint)> {
 /// Git sends the token as the password of Basic authentication. Only these routes accept that, since
 /// a browser would repeat such a password on requests that another site makes it send.
 ///
-/// A user name that is a trunk id says which trunk the clone came from. A restored trunk may lack
-/// that clone's commits, and `git pull --rebase` would drop them as if they had been withdrawn.
-fn show_password_as_token(headers: &mut HeaderMap, trunk: TrunkId) -> Result<()> {
+/// A [`GitUserName`] of another trunk is refused. One of this trunk is passed on to the handler.
+fn show_password_as_token(request: &mut Request, trunk: TrunkId) -> Result<()> {
+    let headers = request.headers_mut();
     let login = || {
         let (scheme, encoded) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
         let decoded = BASE64_STANDARD
@@ -117,13 +117,16 @@ fn show_password_as_token(headers: &mut HeaderMap, trunk: TrunkId) -> Result<()>
             .filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
         let (user, password) = str::from_utf8(&decoded).ok()?.rsplit_once(':')?;
         let token = HeaderValue::try_from(format!("Bearer {password}")).ok()?;
-        Some((user.parse::<TrunkId>().ok(), token))
+        Some((GitUserName::parse(user), token))
     };
-    let Some((cloned_from, token)) = login() else { return Ok(()) };
-    if cloned_from.is_some_and(|other| other != trunk) {
-        return Err(Error::new(ErrorCode::WrongTrunk, CLONE_OF_ANOTHER_TRUNK));
+    let Some((user, token)) = login() else { return Ok(()) };
+    if user.is_some_and(|user| user.trunk != trunk) {
+        return Err(Error::new(ErrorCode::WrongTrunk, OUTDATED_CLONE));
     }
     headers.insert(AUTHORIZATION, token);
+    if let Some(user) = user {
+        request.extensions_mut().insert(user);
+    }
     Ok(())
 }
 
@@ -197,10 +200,18 @@ async fn advertise(
     gateway: State,
     Extension(repo): Extension<Repo>,
     Extension(name): Extension<RepositoryName>,
+    user: Option<Extension<GitUserName>>,
     uri: Uri,
     headers: HeaderMap,
 ) -> ApiResult {
+    gateway.store.check_has_database()?;
     let payer = gateway.payer(repo.context())?;
+    // Every fetch and every push begins with this request.
+    if let Some(Extension(user)) = user
+        && user.era < payer.client.era().await?
+    {
+        Err(Error::new(ErrorCode::WrongTrunk, OUTDATED_CLONE))?;
+    }
     let service =
         uri.query().unwrap_or_default().split('&').find_map(|it| it.strip_prefix("service="));
     let versions = headers.get("git-protocol").and_then(|it| it.to_str().ok()).unwrap_or_default();

@@ -52,7 +52,10 @@ impl TreeSource for GitGateway {
 #[async_trait]
 impl ReadService for GitGateway {
     fn status(&self) -> Status {
-        let problem = self.trunk.problem();
+        let problem = match self.store.check_has_database() {
+            Ok(()) => self.trunk.problem().map(|problem| format!("the trunk's feed ({problem})")),
+            Err(_) => Some("room for its database".into()),
+        };
         Status {
             name: self.name.clone(),
             role: NodeRole::Git,
@@ -61,7 +64,7 @@ impl ReadService for GitGateway {
             ready: problem.is_none(),
             region: Vec::new(),
             replicas: Vec::new(),
-            waiting_for: problem.map(|problem| format!("the trunk's feed ({problem})")),
+            waiting_for: problem,
             version: env!("CARGO_PKG_VERSION").into(),
             feature_levels: None,
             git_gateways: None,

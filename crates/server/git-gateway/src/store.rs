@@ -6,8 +6,8 @@
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::ops::Bound;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::{fmt, fs};
 
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use trunkline_database::{Database, DiskFolder, Durability, TableOptions};
@@ -129,15 +130,17 @@ impl Weighter<GitId, Bytes> for TreeWeight {
 }
 
 pub(crate) struct Store {
-    database: Database,
+    /// Empty while the disk has no room for a database.
+    database: OnceLock<Database>,
     trees: Cache<GitId, Bytes, TreeWeight>,
     /// Held while a list of fetched commits is read and written back.
     fetched_lock: Mutex<()>,
     restart: CancellationToken,
     /// Unlike `restart`, this is not cancelled when the gateway is merely stopped.
     discarded: CancellationToken,
+    data_dir: PathBuf,
     /// The folder that holds the database's generations.
-    folder: std::path::PathBuf,
+    folder: PathBuf,
 }
 
 /// Rows that are written together or not at all.
@@ -163,18 +166,34 @@ fn content_key(file: FileEntry) -> Vec<u8> {
 }
 
 impl Store {
-    /// Opens this trunk's database, and replaces it if it is damaged. Other databases are deleted.
-    pub(crate) fn open(
+    /// A store that has no database yet. Until it has one, every read and write fails as retryable.
+    pub(crate) fn new(
         data_dir: &Path,
         trunk: TrunkId,
         memory_bytes: u64,
         restart: CancellationToken,
-    ) -> io::Result<Self> {
+    ) -> Self {
+        let options = OptionsBuilder::new()
+            // A tree must fit in its shard, and a folder of a million files takes 40 MB.
+            .shards(4)
+            .weight_capacity(memory_bytes)
+            .estimated_items_capacity(65_536)
+            .build()
+            .expect("both capacities are given");
+        let trees = Cache::with_options(options, TreeWeight, <_>::default(), <_>::default());
+        let (database, fetched_lock, discarded) = Default::default();
+        let folder = data_dir.join("git").join(format!("{trunk}-{LAYOUT_VERSION}"));
+        let data_dir = data_dir.to_owned();
+        Store { database, trees, fetched_lock, restart, discarded, data_dir, folder }
+    }
+
+    /// Opens this trunk's database, and replaces it if it is damaged. Other databases are deleted.
+    pub(crate) fn open_database(&self) -> io::Result<()> {
+        let Store { data_dir, folder: path, .. } = self;
         trunkline_auth::make_private_folder(data_dir)?;
-        let path = data_dir.join("git").join(format!("{trunk}-{LAYOUT_VERSION}"));
         let siblings = fs::read_dir(data_dir.join("git")).into_iter().flatten().flatten();
         let databases = siblings.filter(|entry| TrunkId::names_folder(&entry.file_name()));
-        for leftover in databases.map(|entry| entry.path()).filter(|other| *other != path) {
+        for leftover in databases.map(|entry| entry.path()).filter(|other| other != path) {
             // A leftover only wastes space, which is no reason to keep the gateway from starting.
             let _ = fs::remove_dir_all(leftover);
         }
@@ -195,30 +214,38 @@ impl Store {
         let database = open().inspect_err(|cause| {
             // The old database may be what fills the disk, and a new one may be half made.
             if is_disk_full(cause) {
-                let _ = fs::remove_dir_all(&path);
+                let _ = fs::remove_dir_all(path);
             }
         })?;
         folder.remove_all_but(database.generation())?;
-        let options = OptionsBuilder::new()
-            // A tree must fit in its shard, and a folder of a million files takes 40 MB.
-            .shards(4)
-            .weight_capacity(memory_bytes)
-            .estimated_items_capacity(65_536)
-            .build()
-            .expect("both capacities are given");
-        let trees = Cache::with_options(options, TreeWeight, <_>::default(), <_>::default());
-        let (fetched_lock, discarded) = Default::default();
-        Ok(Store { database, trees, fetched_lock, restart, discarded, folder: path })
+        self.database.get_or_init(|| database);
+        Ok(())
+    }
+
+    fn database(&self) -> Result<&Database> {
+        self.database.get().ok_or_else(|| {
+            Error::unavailable(
+                "this gateway cannot keep a database, and its disk may be full; try again",
+            )
+        })
+    }
+
+    pub(crate) fn check_has_database(&self) -> Result<()> {
+        self.database().map(drop)
     }
 
     /// Gives up this database, and restarts the gateway with an empty one.
     pub(crate) fn discard(&self, cause: impl fmt::Display) -> Error {
         if !self.restart.is_cancelled() {
             tracing::error!(%cause, "discarding the database, and starting afresh");
-            let marker = self.folder.join(discarded_marker(self.database.generation()));
+            let mark = |database: &Database| {
+                fs::create_dir_all(self.folder.join(discarded_marker(database.generation())))
+            };
             // A disk without room for the marker needs the database's room anyway. If the deletion
             // fails too, the old database is opened, and fails again.
-            let _ = fs::create_dir_all(marker).or_else(|_| fs::remove_dir_all(&self.folder));
+            if self.database.get().is_none_or(|database| mark(database).is_err()) {
+                let _ = fs::remove_dir_all(&self.folder);
+            }
             self.restart.cancel();
         }
         self.discarded.cancel();
@@ -233,9 +260,17 @@ impl Store {
         self.discarded.run_until_cancelled(work).await.ok_or_else(starting_afresh)?
     }
 
-    /// Restarts the gateway if somebody deletes its folder. Open files would hide that for a while.
+    /// Makes the database once there is room for it. Then it restarts the gateway if somebody
+    /// deletes the database's folder. Open files would hide that for a while.
     pub(crate) async fn watch_folder(self: Arc<Self>) {
-        while self.database.is_on_disk() {
+        while self.database.get().is_none() {
+            sleep(FOLDER_CHECK_INTERVAL).await;
+            let store = self.clone();
+            if let Ok(Err(cause)) = spawn_blocking(move || store.open_database()).await {
+                tracing::debug!(%cause, "still cannot keep a database");
+            }
+        }
+        while self.database.get().is_some_and(|database| database.is_on_disk()) {
             sleep(FOLDER_CHECK_INTERVAL).await;
         }
         self.discard("its files were deleted");
@@ -243,11 +278,13 @@ impl Store {
 
     pub(crate) fn write(&self, batch: Batch) -> Result<()> {
         let mut writes = batch.0.iter().map(|(key, value)| (TABLE, &key[..], Some(&value[..])));
-        self.database.commit(&mut writes, Durability::Unsynced).map_err(|cause| self.discard(cause))
+        self.database()?
+            .commit(&mut writes, Durability::Unsynced)
+            .map_err(|cause| self.discard(cause))
     }
 
     fn get_bytes(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        self.database.get(TABLE, key).map_err(|cause| self.discard(cause))
+        self.database()?.get(TABLE, key).map_err(|cause| self.discard(cause))
     }
 
     fn get<T: for<'a> Decode<'a, ()>>(&self, key: &[u8]) -> Result<Option<T>> {
@@ -326,7 +363,7 @@ impl Store {
         for kind in [Row::Position, Row::Replaced] {
             let (first, last) = (kind.key(&first.0, b""), kind.key(&last.0, &[0xff; 16]));
             let keys = (Bound::Included(&first[..]), Bound::Included(&last[..]));
-            for row in self.database.scan(TABLE, keys).take(ROWS_MAX) {
+            for row in self.database()?.scan(TABLE, keys).take(ROWS_MAX) {
                 let (key, position) = row.map_err(|cause| self.discard(cause))?;
                 let place = key.last_chunk().zip(codec::decode(&position).ok());
                 let (repository, position) = self.required(place)?;
@@ -430,7 +467,7 @@ fn starting_afresh() -> Error {
 }
 
 /// Whether a gateway could not make its database for want of room, so that a later try may succeed.
-pub fn is_disk_full(cause: &io::Error) -> bool {
+pub(crate) fn is_disk_full(cause: &io::Error) -> bool {
     matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
@@ -444,7 +481,9 @@ mod tests {
     use super::*;
 
     fn open(folder: &Path) -> Store {
-        Store::open(folder, TrunkId([1; 16]), 1 << 20, CancellationToken::new()).unwrap()
+        let store = Store::new(folder, TrunkId([1; 16]), 1 << 20, CancellationToken::new());
+        store.open_database().unwrap();
+        store
     }
 
     #[test]
@@ -456,7 +495,7 @@ mod tests {
             tree.insert(usize::from(version) * 90_000, version);
             store.put_tree(GitId([version; 20]), tree.clone().into()).unwrap();
         }
-        let rows = store.database.scan(TABLE, (Bound::Unbounded, Bound::Unbounded));
+        let rows = store.database().unwrap().scan(TABLE, (Bound::Unbounded, Bound::Unbounded));
         assert!(rows.map(|row| row.unwrap().1.len()).sum::<usize>() < 2 * tree.len());
         drop(store);
         assert_eq!(open(folder.path()).find_tree(GitId([19; 20])).unwrap().unwrap(), tree);

@@ -5,11 +5,11 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use trunkline_auth::PublicKey;
-use trunkline_git_gateway::{Config, GitGateway, is_disk_full};
+use trunkline_git_gateway::{Config, GitGateway};
 use trunkline_http::Server;
 
-/// The pause before a gateway tries again to make its database on a full disk.
-const FULL_DISK_PAUSE: Duration = Duration::from_secs(1);
+/// The pause before a gateway that has run tries again to start.
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
 /// Runs a Git gateway until `shutdown`.
 pub async fn run_git_gateway(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
@@ -19,13 +19,14 @@ pub async fn run_git_gateway(config: Config, shutdown: CancellationToken) -> any
         let stop_or_restart = shutdown.child_token();
         let key = PublicKey::load(&config.public_key_file)?;
         let server = Server::bind(&config.server)?.with_limits(config.admission_limits());
-        let (gateway, mut tasks) = match GitGateway::start(&config, key.trunk(), &stop_or_restart) {
-            // Settings that have worked once are not wrong, and a full disk shows in several ways.
-            Err(error) if has_run || error.downcast_ref().is_some_and(is_disk_full) => {
+        let started = GitGateway::start(&config, key.trunk(), &stop_or_restart, has_run);
+        let (gateway, mut tasks) = match started {
+            // Settings that have worked once are not wrong.
+            Err(error) if has_run => {
                 tracing::warn!(cause = format!("{error:#}"), "cannot start; retrying");
                 // With the port closed, clients fail at once and can turn to another gateway.
                 drop(server);
-                shutdown.run_until_cancelled(sleep(FULL_DISK_PAUSE)).await;
+                shutdown.run_until_cancelled(sleep(RESTART_PAUSE)).await;
                 continue;
             }
             started => started?,

@@ -203,6 +203,29 @@ fn a_clone_from_before_a_restore_is_refused_and_keeps_its_commits() {
 }
 
 #[test]
+fn a_clone_from_before_a_loss_of_data_is_refused_and_keeps_its_commits() {
+    let cluster = for_git(Cluster::with("--caches 1"));
+    cluster.land("Start", &[("app/a", "a\n")]);
+    cluster.shell("git clone -q $(trunkline git-url app)").ok();
+    wait_until("the survivor has it", || {
+        cluster.get("replica-1", "/v1/file/1/app/a").status == 200
+    });
+    cluster.stop("replica-1", Signal::TERM);
+    cluster.in_app("save work precious").ok();
+    wait_until("the commit has landed", || cluster.in_app("git push -q").code() == 0);
+
+    let _survivor = crate::review::lost_data::accept_the_loss(&cluster);
+    let list_refs = "git ls-remote $(trunkline git-url app)";
+    wait_until("the gateway serves again", || cluster.shell(list_refs).code() == 0);
+
+    expect_refusal(cluster.in_app("git pull --rebase"), "--no-fork-point");
+    let advice = "git remote set-url origin $(trunkline git-url app); git fetch -q
+        git rebase --no-fork-point origin/main; git push";
+    cluster.in_app(advice).ok();
+    assert_eq!(cluster.get("replica-1", "/v1/file/2/app/work").status, 200);
+}
+
+#[test]
 fn nested_folders_do_not_multiply_the_messages_on_the_gateways_disk() {
     const FOLDERS: usize = 40;
     let cluster = small_cluster();
@@ -263,6 +286,13 @@ fn a_gateway_whose_disk_is_full_waits_for_room_and_goes_on() {
         cluster.land(&format!("{} {message}", cluster.head_seq()), &[("app/a", "new")]);
         let _ = cluster.in_app("git fetch");
         cluster.read("cluster/git-1/node.log").contains("cannot keep a database")
+    });
+    // The discarded database may have left room once more.
+    wait_until("the gateway answers with a retryable error", || {
+        cluster.shell("cat /dev/zero >> cluster/git-1/data/filler || true").ok();
+        cluster.land(&format!("{} {message}", cluster.head_seq()), &[("app/a", "new")]);
+        let said = cluster.in_app("git fetch").to_string();
+        said.contains("its disk may be full") && said.contains("503")
     });
     cluster.shell("rm cluster/git-1/data/filler").ok();
     wait_until("the gateway serves again", || cluster.in_app("git pull -q").code() == 0);

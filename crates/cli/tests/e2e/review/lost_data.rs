@@ -21,7 +21,7 @@ fn stop_the_survivor(cluster: &Cluster) {
     cluster.stop("replica-1", Signal::TERM);
 }
 
-fn accept_the_loss(cluster: &Cluster) -> Running {
+pub fn accept_the_loss(cluster: &Cluster) -> Running {
     ["replica-2", "replica-3"].into_iter().for_each(|name| cluster.stop(name, Signal::KILL));
     continue_alone(cluster, "replica-1")
 }

@@ -3,7 +3,7 @@
 mod drafts;
 mod evidence;
 mod hostile;
-mod lost_data;
+pub mod lost_data;
 mod names;
 mod policies;
 mod waiting;

@@ -1,0 +1,15 @@
+# `git pull --rebase` after `accept-data-loss` dropped the commits that the trunk had lost
+
+Tier 1. Cases: none.
+
+**How it showed.** A pushed commit was lost with a majority of the replicas. `git pull --rebase` then exited 0, and dropped the commit from the clone.
+
+**Cause.** The gateway recognised an outdated clone by the trunk id in its URL, and an accepted loss keeps the trunk id.
+
+**Fix.** After a loss, `git-url` adds the number of accepted losses to the user name. The gateway asks the quorum for that number at the start of each fetch and push, and refuses a URL with a lower one. A URL with another user name remains unprotected.
+
+**Test.** `a_clone_from_before_a_loss_of_data_is_refused_and_keeps_its_commits` in `crates/cli/tests/e2e/git_gateway/node.rs`. It failed without the fix.
+
+**Attempt to break it.** None yet.
+
+**Cost.** Each fetch and push with such a URL takes one more confirmed read, and `git-url` needs a quorum. After an accepted loss, each such clone needs a new URL.
