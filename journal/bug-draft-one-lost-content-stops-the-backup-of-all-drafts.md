@@ -10,6 +10,6 @@ Tier 2. Cases: `draft-one-lost-content-stops-the-backup-of-all-drafts`.
 
 **Test.** `a_lost_content_of_one_draft_is_reported_and_all_else_is_backed_up` in `crates/cli/tests/e2e/backups.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found two ways in which the list of lost files became wrong, after a repair and after a run of a0f6f1e. [Both are fixed](bug-backup-misjudges-its-lost-files.md).
 
 **Cost.** The program of a0f6f1e cannot restore a backup while that backup lists a lost file.

@@ -10,6 +10,6 @@ Tier 2. Cases: `git-backup-into-the-live-bucket-copies-nothing`.
 
 **Test.** `a_backup_and_the_blob_store_of_a_cluster_are_never_the_same_place` in `crates/cli/tests/e2e/backups.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and the changed test of backups to S3, and found nothing.
 
 **Cost.** One listing for each backup.

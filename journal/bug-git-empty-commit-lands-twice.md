@@ -10,6 +10,6 @@ Tier 2. Cases: `git-empty-commit-lands-twice`.
 
 **Test.** `a_commit_that_changes_nothing_is_refused` in `crates/cli/tests/e2e/git_gateway/pushing.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and the changed test, and found nothing.
 
 **Cost.** An empty commit can no longer be pushed.

@@ -10,6 +10,6 @@ Tier 2. Cases: `git-fetch-exits-0-without-the-lands`.
 
 **Test.** `a_fetch_that_git_would_ignore_for_want_of_an_imported_merge_fails` in `crates/cli/tests/e2e/git_gateway/traps.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review confirmed that a fetch into an empty repository still exits 0 (`git-fetch-into-an-empty-repository-exits-0`). It asks for its pack exactly as a clone does, so refusing it would refuse every plain clone of such a history.
 
 **Cost.** The gateway cannot see `--update-shallow`, so a repository with older commits must now use `--depth` or fetch the merge from the old repository.

@@ -10,6 +10,6 @@ Tier 3. Cases: none.
 
 **Test.** `a_gateway_whose_disk_is_full_waits_for_room_and_goes_on` in `crates/cli/tests/e2e/git_gateway/node.rs` failed against the program of a0f6f1e. `a_wait_for_derivation_ends_when_the_database_is_discarded` in `crates/server/git-gateway/src/store.rs` covers the wait.
 
-**Attempt to break it.** An independent review read the fix, and [replaced the closed port with a retryable error](bug-git-gateway-closes-its-port-on-a-full-disk.md).
+**Attempt to break it.** An independent review [replaced the closed port with a retryable error](bug-git-gateway-closes-its-port-on-a-full-disk.md), and then filled an ext4 disk under a gateway twice, once across a restart. No pull gave an old head, and the gateway recovered both times.
 
 **Cost.** While its disk is full, a gateway serves no Git request.

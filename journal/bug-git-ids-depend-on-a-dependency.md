@@ -10,6 +10,6 @@ Tier 2. Cases: none.
 
 **Test.** `the_rule_that_decides_git_ids_never_changes` in `crates/core/model/src/git_rules.rs` pins a hash of those verdicts.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review compared the rules with the source of `gix-validate`, and landed 1,291 files with awkward names on a0f6f1e. The heads of four repositories kept their ids through an upgrade and a restore.
 
 **Cost.** None.

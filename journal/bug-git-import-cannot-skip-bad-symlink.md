@@ -10,6 +10,6 @@ Tier 3. Cases: `git-import-cannot-skip-bad-symlink`.
 
 **Test.** `invalid_symlinks_and_git_files_are_skipped_for_as_long_as_they_are_invalid` in `crates/cli/tests/e2e/git.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and confirmed that a file over `limits.file_bytes_max` still cannot be skipped (`git-import-cannot-skip-a-large-file`). That limit can change between two runs. An import that skipped by it would later delete a file that never landed, unless it asked the trunk about every deletion.
 
 **Cost.** An import reads each symlink's target up to twice more.

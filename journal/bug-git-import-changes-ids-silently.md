@@ -10,6 +10,6 @@ Tier 2. Cases: `git-import-changes-ids-silently`.
 
 **Test.** `an_import_names_the_first_commit_that_gets_a_new_id_even_if_it_fails_later` in `crates/cli/tests/e2e/git.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and the changed snapshot, and found nothing.
 
 **Cost.** An import reads every changed tree once more.

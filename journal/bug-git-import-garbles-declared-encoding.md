@@ -10,6 +10,6 @@ Tier 2. Cases: `git-import-garbles-declared-encoding`.
 
 **Test.** `an_import_names_the_first_commit_that_is_not_in_utf_8` in `crates/cli/tests/e2e/git.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 2. Cases: `git-killed-backup-restores-stuck-drafts`.
 
 **Test.** `a_backup_that_stops_while_it_copies_drafts_holds_no_land_without_its_event` in `crates/cli/tests/e2e/backups.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the order of the writes, also for overlapping runs, and found nothing.
 
 **Cost.** While the contents of drafts cannot be read because of an outage, the later lands are not backed up either.

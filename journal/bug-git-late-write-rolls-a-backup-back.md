@@ -10,6 +10,6 @@ Tier 1. Cases: `git-late-write-rolls-a-backup-back`, `git-overlapping-backups-lo
 
 **Test.** `a_late_write_of_an_earlier_index_does_not_roll_a_backup_back` and `damage_to_a_backups_index_is_found_and_its_other_copy_serves` in `crates/cli/tests/e2e/backups.rs`. Both failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran two of these backups and one of a0f6f1e in loops at one folder, under lands and draft saves, with weeks of one second. No restore gave fewer lands than a backup had reported, though a restore fails if a backup deletes an expired week beneath it. The review found that `restore` did not say when it had used the other copy of a damaged index, which it now does.
 
 **Cost.** Each saved index takes a second write, a listing and a deletion, so a bucket must allow listing. An index that an older program wrote has no checksum until the next backup.

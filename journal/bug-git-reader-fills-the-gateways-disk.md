@@ -10,6 +10,6 @@ Tier 2. Cases: `git-reader-fills-the-gateways-disk`.
 
 **Test.** `nested_folders_do_not_multiply_the_messages_on_the_gateways_disk` in `crates/cli/tests/e2e/git_gateway/node.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review cloned a history with short and long messages that hold a line `parent x`. Its ids were those of a0f6f1e.
 
 **Cost.** The database has a new layout, so each gateway derives its repositories again after the upgrade.

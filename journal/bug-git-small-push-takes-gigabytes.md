@@ -10,6 +10,6 @@ Tier 2. Cases: `git-small-push-takes-gigabytes`.
 
 **Test.** `a_push_ends_at_the_first_commit_whose_message_exceeds_the_limit_of_a_land` in `crates/cli/tests/e2e/git_gateway/pushing.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 2. Cases: `git-unread-fetches-take-gigabytes`.
 
 **Test.** `a_large_tree_is_sent_in_small_parts` in `crates/cli/tests/e2e/git_gateway/node.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** A large tree is read from the database for each fetch, even if it is in the cache.

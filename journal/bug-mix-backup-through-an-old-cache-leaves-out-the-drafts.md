@@ -10,6 +10,6 @@ Tier 1. Cases: `mix-backup-through-an-old-cache-leaves-out-the-drafts`.
 
 **Test.** `a_backup_through_an_old_cache_does_not_leave_out_the_drafts` in `crates/cli/tests/e2e/upgrades/rolling.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** A backup through a cache that is too old for drafts must be able to reach a replica.
