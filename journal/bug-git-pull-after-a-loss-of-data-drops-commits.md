@@ -6,9 +6,9 @@ Tier 1. Cases: none.
 
 **Cause.** The gateway recognised an outdated clone by the trunk id in its URL, and an accepted loss keeps the trunk id.
 
-**Fix.** After a loss, `git-url` adds the number of accepted losses to the user name. The gateway asks the quorum for that number at the start of each fetch and push, and refuses a URL with a lower one. A URL with another user name remains unprotected.
+**Fix.** After a loss, `git-url` adds the number of accepted losses to the user name. The gateway asks the quorum for that number at the start of each fetch and push, and refuses a URL with a lower one. `up` now prints a clone command that uses `git-url`. A URL with another user name remains unprotected. So does a URL that was printed between two losses, if the survivor of the second has not heard of the first.
 
-**Test.** `a_clone_from_before_a_loss_of_data_is_refused_and_keeps_its_commits` in `crates/cli/tests/e2e/git_gateway/node.rs`. It failed without the fix.
+**Test.** `a_clone_from_before_a_loss_of_data_is_refused_and_keeps_its_commits` in `crates/cli/tests/e2e/git_gateway/node.rs`. It failed without the fix. `the_clone_command_that_up_prints_works_over_tls` in the same file checks the printed command's URL.
 
 **Attempt to break it.** None yet.
 

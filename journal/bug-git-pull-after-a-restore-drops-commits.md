@@ -10,6 +10,6 @@ Tier 1. Cases: `git-pull-after-a-restore-drops-commits`.
 
 **Test.** `a_clone_from_before_a_restore_is_refused_and_keeps_its_commits` in `crates/cli/tests/e2e/git_gateway/node.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** An independent review [extended the fix to `accept-data-loss`](bug-git-pull-after-a-loss-of-data-drops-commits.md), and confirmed that a URL with another user name is still unprotected (`git-pull-with-another-user-name-drops-commits`). Such a clone sends the same requests as one that was made after the restore. The only cure that the review saw is to refuse all other user names in a restored cluster for good, which was not tried.
+**Attempt to break it.** An independent review [extended the fix to `accept-data-loss`](bug-git-pull-after-a-loss-of-data-drops-commits.md), and to the clone command that `up` prints, which still had the user name `git`. It confirmed that a URL with another user name is still unprotected (`git-pull-with-another-user-name-drops-commits`). Such a clone sends the same requests as one that was made after the restore. The only cure that the review saw is to refuse all other user names in a restored cluster for good, which was not tried.
 
 **Cost.** After a restore, each such clone needs a new URL, and not only a new token.

@@ -19,7 +19,7 @@ fn up_says_what_to_type_and_later_commands_need_no_settings() {
     ");
     let welcome = sandbox.run(&format!("up --detach --port {}", sandbox.port(0))).to_string();
     let token = regex::Regex::new(r"tl1\.\S+").unwrap();
-    assert_snapshot!(token.replace(&welcome, "TOKEN"), @"
+    assert_snapshot!(token.replace(&welcome, "TOKEN"), @r#"
     Trunkline is up at http://127.0.0.1:$PORT+3,http://127.0.0.1:$PORT+4
 
     To see it in a browser:
@@ -36,10 +36,10 @@ fn up_says_what_to_type_and_later_commands_need_no_settings() {
 
     To use it with Git:
 
-      git clone http://git:$(trunkline token print)@127.0.0.1:$PORT+8/trunk.git
+      git clone "$(trunkline git-url)"
 
     To stop it: trunkline down
-    ");
+    "#);
     assert_eq!(sandbox.run("head").ok(), "0\n");
     assert_snapshot!(sandbox.run("down"), @"Stopped 6 of 6 nodes.");
     assert_eq!(sandbox.run("down --json").json()["stopped"], 0);

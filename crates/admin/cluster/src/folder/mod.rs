@@ -215,17 +215,12 @@ impl ClusterFolder {
         Ok(format!("{}/#token={token}", urls.split(',').next().unwrap_or_default()))
     }
 
-    /// A command that clones the trunk from the first Git gateway, if there is one. The shell reads
-    /// the admin token from the settings, so the command shows no secret.
+    /// A command that clones the trunk, if there is a Git gateway. `git-url` supplies the token, and
+    /// the user name that protects the clone after a restore.
     pub fn git_clone_command(&self) -> Option<String> {
-        let url = self.description.git_gateway_urls(None).into_iter().next()?;
-        let (scheme, address) = url.split_once("://")?;
         let trust = self.ca().map(|ca| format!("-c http.sslCAInfo='{}' ", ca.display()));
-        let login = "git:$(trunkline token print)";
-        Some(format!(
-            "git clone {}{scheme}://{login}@{address}/trunk.git",
-            trust.unwrap_or_default()
-        ))
+        let command = format!("git clone {}\"$(trunkline git-url)\"", trust.unwrap_or_default());
+        (!self.description.git_gateways.is_empty()).then_some(command)
     }
 
     /// A client that asks the replicas directly, with the folder's admin token.

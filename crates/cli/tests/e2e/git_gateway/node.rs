@@ -15,12 +15,14 @@ fn the_clone_command_that_up_prints_works_over_tls() {
     cluster.land("Start", &[("a", "text")]);
     let welcome = cluster.run("up --detach --dir cluster").ok();
     let command = welcome.lines().find(|line| line.contains("git clone")).unwrap();
-    assert!(command.contains("https://") && !command.contains("tl1."), "{command}");
+    assert!(!command.contains("tl1."), "{command}");
     cluster
         .shell(&format!(
             "unset GIT_SSL_CAINFO; {command}; cd trunk; echo x > a; git commit -qam Edit; git push"
         ))
         .ok();
+    let url = cluster.shell("git -C trunk remote get-url origin").ok();
+    assert!(url.starts_with("https://") && url == cluster.run("git-url").ok(), "{url}");
     assert_eq!(cluster.cat("a"), "x\n");
     assert_eq!(cluster.get("git-1", "/v1/status").json()["role"], "git");
     assert_eq!(cluster.metric("git-1", r#"trunkline_git_pushes_total{verdict="accepted"}"#), 1);
