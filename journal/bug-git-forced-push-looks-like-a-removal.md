@@ -10,6 +10,6 @@ Tier 2. Cases: `git-forced-push-looks-like-a-removal`.
 
 **Test.** `a_forced_push_is_told_that_the_commits_which_it_drops_stay` in `crates/cli/tests/e2e/git_gateway/pushing.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** Two more lines of output for each push from an older commit.

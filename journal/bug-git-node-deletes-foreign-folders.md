@@ -10,6 +10,6 @@ Tier 1. Cases: `git-node-deletes-foreign-folders`.
 
 **Test.** `no_node_deletes_files_in_its_data_folder_that_it_did_not_make` in `crates/cli/tests/e2e/local_cluster.rs`. It failed against the program of a0f6f1e.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and looked for other deletions of whole folders in the servers, and found nothing.
 
 **Cost.** None.

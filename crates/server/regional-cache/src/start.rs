@@ -127,7 +127,7 @@ fn connect(config: &Config, urls: &[String], trunk_id: TrunkId) -> anyhow::Resul
     Ok(client)
 }
 
-/// Opens the folder for this trunk and size, and removes everything else that is beside it.
+/// Opens the folder for this trunk and size, and removes the folders of other trunks and sizes.
 async fn open_disk(config: &Config, trunk_id: TrunkId) -> std::io::Result<DiskCache> {
     let all = config.data_dir.join("objects");
     let folder = all.join(format!("{trunk_id}-{}", config.disk_bytes));
