@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-global-ignore-file-is-not-found`.
 
 **Test.** `the_global_ignore_file_is_found_wherever_git_finds_it` in `crates/cli/tests/e2e/working_copy/ignoring.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, took it out, and saw the test fail. It found nothing.
 
 **Cost.** If Git's settings cannot be parsed, a scan that meets a new file fails and says so.

@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-ignored-files-land-after-a-pull-removes-their-rule`.
 
 **Test.** `a_file_whose_rule_a_pull_removes_stays_hidden_until_it_is_tracked` and `a_stopped_pull_neither_reveals_nor_hides_files_by_the_rules_of_its_waiting_commits` in `crates/cli/tests/e2e/working_copy/ignoring.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review removed rules with `pull`, `backout`, `draft take` and `revert`, and the files stayed hidden. They did not after a move aside, an abort or a kill; see [that bug](bug-wc-ignored-files-count-after-a-move-an-abort-or-a-kill.md).
 
 **Cost.** A command that changes a `.gitignore` scans that file's folder once more. The state lists each such file in a new optional field, and a binary at a0f6f1e refuses the working copy while that list is in use.

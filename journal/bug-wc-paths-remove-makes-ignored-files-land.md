@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-paths-remove-makes-ignored-files-land`, `wc-file-outside-the-
 
 **Test.** `the_trunks_rules_apply_outside_a_checkouts_paths` in `crates/cli/tests/e2e/working_copy/ignoring.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review removed a rule outside a checkout's paths with `backout` and with `draft take`. The ignored file stayed hidden.
 
 **Cost.** The first scan of a new folder outside a checkout's paths needs the cluster. Offline, `commit` then takes new files only by name. A pull lists the folders outside the paths.

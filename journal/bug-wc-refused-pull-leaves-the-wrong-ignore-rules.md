@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-refused-pull-leaves-the-wrong-ignore-rules`.
 
 **Test.** `a_refused_pull_leaves_the_rules_of_the_base_in_force` in `crates/cli/tests/e2e/working_copy/ignoring.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** The cache has a new layout, so the rules are fetched once more after an upgrade.

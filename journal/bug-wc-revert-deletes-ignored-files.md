@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-revert-deletes-ignored-files`.
 
 **Test.** `a_revert_spares_the_files_that_the_old_or_the_restored_rules_hide` in `crates/cli/tests/e2e/working_copy/ignoring.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review killed a `revert` of three steps at every point, and no ignored file was lost; `a_revert_of_rules_that_is_killed_anywhere_spares_the_ignored_files` repeats that. `revert` did delete an ignored file that a pull had moved aside; see [that bug](bug-wc-ignored-files-count-after-a-move-an-abort-or-a-kill.md).
 
 **Cost.** A `revert` of a `.gitignore` scans that file's folder again.

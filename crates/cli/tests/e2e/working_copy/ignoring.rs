@@ -2,6 +2,7 @@
 
 use insta::assert_snapshot;
 
+use super::interrupted::{at_every_point, was_killed};
 use super::releasing::Paused;
 use super::{Kind, elsewhere, in_every_kind, transcript};
 use crate::harness::{Cluster, needs};
@@ -249,4 +250,69 @@ fn a_stopped_pull_neither_reveals_nor_hides_files_by_the_rules_of_its_waiting_co
         cluster.write("work/.gitignore", "");
         assert_eq!(changed(&cluster, "work"), [".gitignore", "key", "notes"], "{kind:?}");
     }
+}
+
+#[test]
+fn an_ignored_file_that_a_pull_moves_aside_stays_hidden() {
+    for kind in Kind::all() {
+        let cluster =
+            kind.in_new_cluster("mkdir old; echo .env > old/.gitignore; echo key > .gitignore");
+        cluster.shell("cd work; touch key old/.env old/new").ok();
+        elsewhere(&cluster, "rm -r old; mkdir key; touch old key/public; trunkline track key");
+        assert_eq!(cluster.run_in("work", "pull").code(), 3);
+        assert_eq!(changed(&cluster, "work"), ["old~local/new"], "{kind:?}");
+        cluster.shell("cd work; trunkline revert --all; ls key~local old~local/.env").ok();
+        cluster.run_in("work", "pull --continue").ok();
+        assert_eq!(changed(&cluster, "work"), [""; 0], "{kind:?}");
+        assert_eq!(cluster.run("release work").code(), 1, "{kind:?}");
+    }
+}
+
+#[test]
+fn a_file_that_has_lost_its_rule_is_hidden_again_after_an_aborted_pull() {
+    let cluster = Kind::Plain.in_new_cluster("echo .env > .gitignore; touch a");
+    cluster.write("work/.env", "secret\n");
+    elsewhere(&cluster, "rm .gitignore");
+    cluster.run_in("work", "pull").ok();
+    elsewhere(&cluster, "echo public > .env");
+    assert_eq!(cluster.run_in("work", "pull").code(), 3);
+    cluster.run_in("work", "pull --abort").ok();
+    assert_eq!(changed(&cluster, "work"), [""; 0]);
+}
+
+#[test]
+fn a_file_that_was_ignored_when_a_killed_pull_resumed_stays_hidden() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo '*.key' > .gitignore; touch a");
+    elsewhere(&cluster, "rm .gitignore");
+    at_every_point(|killer| {
+        cluster.shell("cd work; rm -f *.key; trunkline pull --to 1; touch early.key").ok();
+        let was_killed = was_killed(&cluster, killer, "pull");
+        cluster.shell("cd work; test ! -e .gitignore || touch late.key; trunkline pull").ok();
+        assert_eq!(changed(&cluster, "work"), [""; 0], "{killer}");
+        was_killed
+    });
+}
+
+#[test]
+fn a_revert_of_rules_that_is_killed_anywhere_spares_the_ignored_files() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo .env > .gitignore");
+    at_every_point(|killer| {
+        let edits = "cd work; rm -rf * .env; mkdir sub; touch .env a.tmp new sub/.env sub/b.o
+            echo '*.tmp' > .gitignore; printf '!.env\\n*.o\\n' > sub/.gitignore";
+        cluster.shell(edits).ok();
+        let was_killed = was_killed(&cluster, killer, "revert --all");
+        let finish = "cd work; trunkline revert --all >&2
+            find . -name .trunkline -prune -o -type f -print | LC_ALL=C sort | xargs";
+        let left = "./.env ./.gitignore ./a.tmp ./sub/.env ./sub/b.o\n";
+        assert_eq!(cluster.shell(finish).ok(), left, "{killer}");
+        // This pull forgets the hidden files, so that the next round must note them again.
+        cluster.shell("cd work; rm -r *; trunkline pull --to 0; trunkline pull").ok();
+        was_killed
+    });
 }

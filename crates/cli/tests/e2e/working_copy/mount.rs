@@ -314,6 +314,9 @@ fn a_bypassed_folder_shows_the_tracked_files_that_come_into_it() {
         trunkline daemon stop; cd ..; trunkline mount work; cd work; grep -r . lib/out | sort; trunkline status
     "), @"
     $ trunkline pull; grep -r . bin* lib/out | sort; rm -r bin~local
+    warning: these files have lost their ignore rule, and stay hidden:
+      bin~local/a
+    `trunkline track PATH` makes one count as new; otherwise remove it, or name it in a `.gitignore`
     Error: moved to trunk 2, but these files did not merge
       bin~local
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one

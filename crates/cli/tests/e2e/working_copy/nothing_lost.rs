@@ -447,3 +447,20 @@ fn the_upper_folder_of_an_overlay_does_not_pass_for_a_checkout() {
     cluster.run_in("whole", "land -m Edit").ok();
     assert_eq!(cluster.run("ls").ok(), "edited\nuntouched\n");
 }
+
+#[test]
+fn the_upper_folder_of_an_overlay_without_a_marker_does_not_pass_for_a_checkout() {
+    if !Kind::Overlay.is_possible() {
+        return;
+    }
+    // Commit a0f6f1e wrote no marker. A plain `cp -r` drops the overlay's extended attributes.
+    for (command, copy) in [("true", "cp -a"), ("trunkline status", "cp -r")] {
+        let cluster = Kind::Overlay.in_new_cluster("echo 1 | tee edited > untouched");
+        let rescue = format!(
+            "(cd work; rm .trunkline/overlay; echo 2 > edited; {command}); umount work
+            {copy} work/.trunkline/layers/upper rescued"
+        );
+        cluster.shell(&rescue).ok();
+        assert_eq!(cluster.run_in("rescued", "land -m Edit").code(), 1, "{copy}");
+    }
+}

@@ -219,6 +219,8 @@ pub(crate) struct BeforePull {
     pub(crate) moved_aside: Vec<Rename>,
     #[n(5)]
     pub(crate) drafts: Option<BTreeMap<ChangeId, SavedDraft>>,
+    #[n(6)]
+    pub(crate) formerly_ignored: Option<BTreeSet<RepoPath>>,
 }
 
 /// A rebase that is under way. The `rebase` module explains its two trees.

@@ -14,6 +14,7 @@ use super::WorkingCopy;
 use crate::disk::DiskEntry;
 use crate::error::{Error, Result};
 use crate::ignores::{Ignores, OuterIgnores, is_rules_path};
+use crate::rebase::moved_with;
 use crate::state::Origin;
 
 impl WorkingCopy<'_> {
@@ -59,10 +60,30 @@ impl WorkingCopy<'_> {
         let (mixed, mut hidden): (Vec<_>, Vec<_>) =
             ignored.into_iter().partition(|path| counted.overlaps(path));
         hidden.extend(self.files_within(mixed, None)?.into_iter().filter(|it| !counted.covers(it)));
-        if !hidden.is_empty() {
-            self.state.formerly_ignored.get_or_insert_default().extend(hidden);
-        }
+        self.keep_hidden(hidden);
         Ok(())
+    }
+
+    /// Notes the ignored files at or beneath `path` under the names that a move to `aside` will give
+    /// them, which their rules may not match.
+    pub(super) fn note_ignored_files_moving(&mut self, path: &RepoPath, aside: &RepoPath) {
+        let find = || -> Result<Vec<RepoPath>> {
+            let counted = self.files_within(vec![path.clone()], Some(&mut self.ignores()))?;
+            let all = self.files_within(vec![path.clone()], None)?;
+            all.difference(&counted).map(|file| moved_with(file, path, aside)).collect()
+        };
+        // If the folder cannot be read now, it is hidden as a whole.
+        let hidden = find().unwrap_or_else(|_| vec![aside.clone()]);
+        // Other files may have had these names before.
+        self.state.formerly_ignored.iter_mut().for_each(|it| it.retain(|it| !aside.covers(it)));
+        self.keep_hidden(hidden);
+    }
+
+    /// Notes these files and folders, in memory.
+    pub(super) fn keep_hidden(&mut self, paths: Vec<RepoPath>) {
+        if !paths.is_empty() {
+            self.state.formerly_ignored.get_or_insert_default().extend(paths);
+        }
     }
 
     /// Forgets the noted files that the new rules hide too, and replaces the other folders by their

@@ -6,6 +6,8 @@
 use std::path::Path;
 use std::{fs, io};
 
+use rustix::fs::{getxattr, removexattr};
+
 use crate::disk::{Disk, STATE_FOLDER};
 use crate::error::{Error, Result, display_path};
 use crate::state::State;
@@ -13,6 +15,9 @@ use crate::state::State;
 const UPPER_FOLDER: &str = ".trunkline/layers/upper";
 /// An empty file in the state folder.
 const OVERLAY_MARKER: &str = "overlay";
+/// The kernel puts these on an upper folder, and hides them in the mount. `cp -a` and `mv` keep them.
+const UPPER_ATTRIBUTES: [&str; 4] =
+    ["trusted.overlay.uuid", "trusted.overlay.impure", "user.overlay.uuid", "user.overlay.impure"];
 
 /// Records that the working copy whose state is in `upper` is whole only through an overlay.
 pub fn mark_as_overlay(upper: &Path) -> io::Result<()> {
@@ -25,17 +30,32 @@ pub(super) fn refuse_upper_folder(disk: &Disk, state: &State) -> Result<()> {
     if display_path(&disk.state_folder()).parent().is_some_and(|it| it.ends_with(UPPER_FOLDER)) {
         return Err(Error::UpperFolder);
     }
-    if !marker.exists() || disk.is_mounted_overlay() {
+    if disk.is_mounted_overlay() {
+        if !marker.exists() {
+            // Commit a0f6f1e wrote no marker. If this fails, the next command tries again.
+            let _ = fs::write(marker, "");
+        }
+        return Ok(());
+    }
+    let has = |name: &&str| getxattr(disk.root_path(), *name, &mut [0u8; 0]).is_ok();
+    let attributes = Vec::from_iter(UPPER_ATTRIBUTES.into_iter().filter(has));
+    if !marker.exists() && attributes.is_empty() {
         return Ok(());
     }
     // A copy of the mounted checkout has the marker too. If it lacks no file, it is a plain checkout.
     let tip = state.base.load(&disk.state_folder())?.with(state.stack_changes());
     for (path, _) in tip.under(&Default::default()) {
         if disk.stat(path)?.is_none() {
-            return Err(Error::PartialCopy(path.clone(), display_path(&marker)));
+            return Err(match attributes.is_empty() {
+                true => Error::PartialCopy(path.clone(), display_path(&marker)),
+                false => Error::UpperFolder,
+            });
         }
     }
-    // If the marker stays, the next command merely looks again.
+    // If a sign stays, the next command merely looks again.
+    for name in attributes {
+        let _ = removexattr(disk.root_path(), name);
+    }
     let _ = fs::remove_file(marker);
     Ok(())
 }

@@ -147,7 +147,17 @@ impl WorkingCopy<'_> {
         let Some(mut plan) = self.state.plan.clone() else { return Ok(()) };
         self.reopen_unreported_conflicts().map_err(blocked)?;
         let progress = self.recover_progress(&mut plan).map_err(blocked)?;
-        self.finish_plan(plan, progress, &FoundFiles::new()).map_err(blocked)
+        // The rules that are still to change may hide files that were made since the plan was saved.
+        let noted = self.state.formerly_ignored.clone();
+        let steps = due_steps(&plan).into_iter().map(|step| &step.path);
+        let moved = plan.mount_move.iter().flat_map(|it| &it.changes).map(|change| &change.path);
+        let changing = steps.chain(moved).filter(|path| !progress.made.contains(path));
+        self.note_files_at_risk_of_losing_their_rule(&self.state.origin.clone(), changing)?;
+        if self.state.formerly_ignored != noted {
+            self.save()?;
+        }
+        self.finish_plan(plan, progress, &FoundFiles::new()).map_err(blocked)?;
+        self.forget_files_that_kept_a_rule()
     }
 
     fn recover_progress(&mut self, plan: &mut Plan) -> Result<Progress> {
@@ -521,6 +531,7 @@ impl WorkingCopy<'_> {
         let force_tracked = self.state.force_tracked.iter().filter(|it| path.covers(it));
         let moved = Vec::from_iter(force_tracked.flat_map(|it| moved_with(it, path, &aside)));
         self.state.force_tracked.extend(moved);
+        self.note_ignored_files_moving(path, &aside);
         if let Some(before) = &mut self.state.before_pull {
             before.moved_aside.push((path.clone(), aside.clone()));
         }

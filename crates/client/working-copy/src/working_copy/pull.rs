@@ -166,6 +166,7 @@ impl WorkingCopy<'_> {
         }
         let overwritten = self.store_contents(overwritten)?;
         self.note_ignored_files(&from, &Selection::everything())?;
+        self.keep_hidden(before.formerly_ignored.into_iter().flatten().collect());
         self.state.origin = before.origin;
         let overwritten = overwritten.into_iter().filter_map(|it| Some((it.path, it.new?)));
         for (path, file) in overwritten.chain(amended) {
@@ -219,6 +220,7 @@ impl WorkingCopy<'_> {
     ) -> Result<()> {
         assert!(self.state.before_pull.is_none(), "an unfinished pull is continued first");
         let (replay, local) = self.replay_onto(from.base, &changes, landed)?;
+        let formerly_ignored = self.state.formerly_ignored.clone();
         let changing = replay.rebase.paths().chain(changes.iter().map(|change| &change.path));
         self.note_files_at_risk_of_losing_their_rule(&from, changing)?;
         self.state.land_status = match self.state.land_status {
@@ -235,6 +237,7 @@ impl WorkingCopy<'_> {
                     uncommitted: local.uncommitted.iter().map(FileEdit::outcome).collect(),
                     moved_aside: Vec::new(),
                     drafts: self.state.drafts.clone(),
+                    formerly_ignored,
                 });
                 LandStatus::Idle
             }

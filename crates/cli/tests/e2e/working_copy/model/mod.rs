@@ -356,7 +356,9 @@ impl Day {
         for path in trunk.keys().chain(seen.files.keys()).filter(|path| seen.holds(path)) {
             let [theirs, ours] =
                 [&trunk, &seen.files].map(|all| all.get(path).filter(|it| it.0 != "folder"));
-            let may_be_ignored = theirs.is_none() && path.iter().any(|name| name == "o");
+            // An ignored file stays hidden when it is moved aside.
+            let mut names = path.iter().flat_map(|name| name.to_str()?.split("~local").next());
+            let may_be_ignored = theirs.is_none() && names.any(|name| name == "o");
             let is_listed = seen.since_base.contains_key(path.to_str().unwrap());
             assert!(
                 may_be_ignored || is_listed == (ours != theirs),
