@@ -10,6 +10,6 @@ Tier 3. Cases: `mix-half-upgraded-cluster-freezes-a-working-copy`.
 
 **Test.** `a_land_that_a_half_upgraded_cluster_cannot_judge_does_not_freeze_the_stack` in `crates/client/working-copy/tests/working_copy/interruptions.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** The first such land of a working copy takes one more round trip.

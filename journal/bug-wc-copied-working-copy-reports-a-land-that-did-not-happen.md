@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-copied-working-copy-reports-a-land-that-did-not-happen`.
 
 **Test.** `a_pull_drops_what_a_copy_of_the_working_copy_has_landed_and_keeps_the_rest` in `crates/cli/tests/e2e/working_copy/landed.rs`, and `a_commit_whose_id_landed_before_its_base_lands_only_under_a_new_id` in `crates/client/working-copy/tests/working_copy/interruptions.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review amended the landed file itself, and landed a later commit without the one beneath it. Both brought a backed-out change back; see [that bug](bug-wc-pull-replays-a-landed-change-that-was-backed-out.md).
 
 **Cost.** `pull` makes one confirmed request for each local commit, even if the head has not moved.

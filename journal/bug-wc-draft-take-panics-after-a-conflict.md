@@ -10,6 +10,6 @@ Tier 3. Cases: `wc-draft-take-panics-after-a-conflict`.
 
 **Test.** `a_take_reports_a_conflict_in_the_move_to_its_base` in `crates/cli/tests/e2e/working_copy/landed.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-land-says-landed-for-an-amended-commit-that-was-refused`.
 
 **Test.** `a_refused_land_of_a_commit_that_was_amended_after_its_draft_landed_fails` in `crates/cli/tests/e2e/working_copy/landed.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** Settling a land that was cut short reads one file list for each commit.

@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-pull-brings-back-a-land-that-was-backed-out`.
 
 **Test.** `what_earlier_pulls_merged_into_an_amended_commit_is_not_taken_for_its_own_work` in `crates/cli/tests/e2e/working_copy/landed.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review undid lines, renames and swaps of a file with a folder after the save, and then landed the author's version or another. An undoing was lost if a pull had changed the same file; see [that bug](bug-wc-pull-loses-an-undoing-when-another-version-lands.md).
 
 **Cost.** `pull` makes up to two more requests for each landed commit. It can now report a conflict where it used to guess.

@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-pull-drops-work-that-a-replaced-draft-did-not-land`.
 
 **Test.** `a_pull_keeps_a_copy_of_a_file_that_landed_with_other_content` in `crates/cli/tests/e2e/working_copy/landed.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review landed other versions of drafts with renames and with swaps of a file and a folder, and `pull` lost nothing. But `release` deleted the copies; see [that bug](bug-wc-release-deletes-a-file-that-a-land-replaced.md).
 
 **Cost.** `pull` reads the file list of each landed commit, and merges each file that landed with other content.

@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-retried-land-forgets-unchanged`.
 
 **Test.** `a_resent_land_that_fails_its_conditions_is_not_sent_again_without_them` in `crates/client/working-copy/tests/working_copy/interruptions.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-submit-and-pull-lose-work-after-a-restore`, `wc-draft-take-de
 
 **Test.** `a_version_that_a_restore_has_lost_does_not_count_as_saved` and `a_take_keeps_a_commit_whose_draft_a_restore_has_lost` in `crates/cli/tests/e2e/working_copy/landed.rs`, and `a_lost_version_of_a_draft_is_not_taken_for_the_one_that_lands` in `crates/cli/tests/e2e/working_copy/lost_lands.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, ran `submit` and `pull` on drafts that a0f6f1e had saved, and added tests of such records to `state/drafts.rs`. `status` does not ask the cluster, so after `accept-data-loss` it says "saved" until one of the commands above has run. Nothing acts on that answer.
 
 **Cost.** The state has two new optional fields, so a binary at a0f6f1e refuses a working copy while its stack holds a draft that the new binary has saved or read. A commit that a0f6f1e saved and then replayed onto changed files counts as changed until it is saved once more. `draft take` reads the draft of each local commit.

@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-submit-lands-a-version-that-the-user-has-undone`.
 
 **Test.** `a_submit_never_lands_a_killed_save_that_the_user_has_undone` in `crates/cli/tests/e2e/working_copy/landed.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review took the fix out, and saw the test fail. It found that `submit` still landed the draft of an emptied commit; see [that bug](bug-wc-submit-lands-the-draft-of-an-emptied-commit.md).
 
 **Cost.** `submit` with no name reads each of the stack's drafts once more.

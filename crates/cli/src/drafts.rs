@@ -147,16 +147,26 @@ impl NamedDraft {
     /// one. A rebase brings in their newest versions, whoever has saved those.
     pub fn require_known_stack(&self, context: &Context, trusted: TrustedVersions) -> Result {
         self.require_known_version(context, trusted)?;
-        let mut parent = self.version().parent.filter(|_| self.named_version.is_none());
+        if self.named_version.is_none() {
+            for lower in self.open_drafts_beneath(context)? {
+                refuse_replaced(&lower, self.version().number, trusted)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The drafts that a submit would land together with this one, nearest first.
+    pub fn open_drafts_beneath(&self, context: &Context) -> Result<Vec<Draft>> {
+        let (mut parent, mut drafts) = (self.version().parent, Vec::new());
         while let Some(number) = parent {
             let lower = Self::of_version(context, number)?;
             if lower.draft.seq.is_some() {
                 break;
             }
-            refuse_replaced(&lower.draft, self.version().number, trusted)?;
             parent = lower.version().parent;
+            drafts.push(lower.draft);
         }
-        Ok(())
+        Ok(drafts)
     }
 
     /// Changes the draft's records, and gives the draft after that.

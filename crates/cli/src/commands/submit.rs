@@ -1,10 +1,10 @@
 use std::time::Duration;
 
 use trunkline_model::{ChangeId, DraftEventKind, Selection, Seq, VersionNumber};
-use trunkline_protocol::{DraftAction, ErrorCode, NeedKind, SubmitRequest, Submitted};
+use trunkline_protocol::{Draft, DraftAction, ErrorCode, NeedKind, SubmitRequest, Submitted};
 
 use crate::context::Context;
-use crate::drafts::{DraftArg, TrustedVersions, need_lines};
+use crate::drafts::{DraftArg, NamedDraft, TrustedVersions, need_lines};
 use crate::error::{CommandError, Result};
 use crate::render::count;
 use crate::working_copy::CurrentWorkingCopy;
@@ -52,7 +52,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         };
         named.require_known_stack(context, trusted)?;
     } else if named.draft.seq.is_none() {
-        require_own_stack(context, version)?;
+        require_own_stack(context, &named)?;
     } else if named.named_version.is_none() {
         version = own_landed_version(context)?;
     }
@@ -112,18 +112,23 @@ fn own_landed_version(context: &Context) -> Result<VersionNumber> {
 }
 
 /// A user who names no draft means to land the commits of this working copy, and nothing else.
-fn require_own_stack(context: &Context, version: VersionNumber) -> Result {
+fn require_own_stack(context: &Context, named: &NamedDraft) -> Result {
+    let (version, drafts_beneath) = (named.version().number, named.open_drafts_beneath(context)?);
     let current = CurrentWorkingCopy::here(context)?;
     let mut working_copy = current.open()?;
     working_copy.refresh_drafts()?;
     let mut stack = working_copy.stack();
     let is_unsaved = |commit| working_copy.draft_status(commit).is_none_or(|it| !it.is_saved);
+    // The draft of a commit that has lost all its changes still lies beneath the next one.
+    let is_wanted =
+        |draft: &Draft| stack.iter().any(|it| it.change_id == draft.id && !it.changes.is_empty());
+    let has_unwanted_draft = !drafts_beneath.iter().all(is_wanted);
     let unsaved = match stack.pop().is_some_and(is_unsaved) {
         true => Some("the newest commit"),
-        false => stack
-            .into_iter()
-            .any(|it| !it.changes.is_empty() && is_unsaved(it))
-            .then_some("an older commit"),
+        false => {
+            let has_changed = stack.into_iter().any(|it| !it.changes.is_empty() && is_unsaved(it));
+            (has_changed || has_unwanted_draft).then_some("an older commit")
+        }
     };
     if let Some(commit) = unsaved {
         return Err(CommandError::failed(format!("{commit} has changed since it was saved"))

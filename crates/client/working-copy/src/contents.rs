@@ -317,6 +317,8 @@ pub(crate) fn displaced_folder(disk: &Disk, base: Seq) -> PathBuf {
 pub(crate) const ABORTED: &str = "aborted";
 /// A part of the name of a folder of displaced files, if `drop` made it.
 pub(crate) const DROPPED: &str = "dropped";
+/// A part of the name of a folder of displaced files, if their commit landed with other content.
+pub(crate) const REPLACED: &str = "replaced";
 /// The name of a folder of displaced files that a program wrote to just as a plan replaced them.
 pub(crate) const OVERWRITTEN: &str = "overwritten";
 
@@ -332,7 +334,8 @@ pub(crate) fn sole_copy_folders(disk: &Disk) -> Result<Vec<PathBuf>> {
     for base in list(&disk.state_folder().join("displaced"))? {
         for folder in list(&base)? {
             let name = folder.file_name().unwrap_or_default().to_string_lossy();
-            let is_sole = [ABORTED, DROPPED, OVERWRITTEN].iter().any(|it| name.contains(it));
+            let is_sole =
+                [ABORTED, DROPPED, REPLACED, OVERWRITTEN].iter().any(|it| name.contains(it));
             if is_sole && !list(&folder)?.is_empty() {
                 folders.push(folder);
             }

@@ -142,3 +142,76 @@ fn a_take_reports_a_conflict_in_the_move_to_its_base() {
     let refusal = cluster.run_in("sparse", "draft take d1 --json").error_json(3);
     assert_eq!(refusal["paths"][0], "app/config");
 }
+
+/// Has another working copy take `version`, run `commands` and land the result.
+fn land_another_version(cluster: &Cluster, version: &str, commands: &str) {
+    let take = format!("trunkline checkout other; cd other; trunkline draft take {version}");
+    cluster.shell(&format!("set -e; {take}; {commands}; trunkline land")).ok();
+}
+
+#[test]
+fn a_change_that_was_undone_after_the_save_stays_undone_when_another_version_lands() {
+    let undoings = [("sed -i s/bad/6/ a", "two\nnew\n"), ("seq 1 20 > a", "new\n")];
+    for (undo, words) in undoings {
+        let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+        in_work(
+            &cluster,
+            &format!(
+                "sed -i 's/^2$/two/; s/^6$/bad/' a; echo mine > b; trunkline draft save -m Mine
+                {undo}; trunkline commit --amend; elsewhere 'sed -i s/^18$/new/ a'; trunkline pull"
+            ),
+        );
+        land_another_version(&cluster, "d1", "trunkline pull; touch c; trunkline commit --amend");
+        assert_eq!(in_work(&cluster, "trunkline pull >&2; sed '/[0-9]/d' a"), words, "{undo}");
+    }
+}
+
+#[test]
+fn a_release_keeps_a_file_that_another_version_of_its_draft_replaced() {
+    let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+    in_work(&cluster, "echo mine > b; trunkline draft save -m Mine");
+    land_another_version(&cluster, "d1", "echo theirs > b; trunkline commit --amend");
+    in_work(&cluster, "trunkline pull");
+    assert_eq!(cluster.run("release work").code(), 1);
+    cluster.shell("rm -r work/.trunkline/displaced; trunkline release work").ok();
+}
+
+#[test]
+fn a_backed_out_land_of_a_later_commit_does_not_come_back() {
+    let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+    in_work(
+        &cluster,
+        "sed -i s/^2$/two/ a; trunkline commit -m First
+        sed -i s/^9$/bad/ a; echo bad > b; trunkline commit -m Second; trunkline draft save
+        sed -i s/^18$/more/ a; trunkline commit --amend; elsewhere 'sed -i s/^2$/other/ a'",
+    );
+    let without_first = "trunkline pull || trunkline revert a; trunkline land
+        trunkline backout 3; trunkline land; trunkline backout 2";
+    land_another_version(&cluster, "d2", without_first);
+    in_work(&cluster, "trunkline pull; trunkline land");
+    let landed = "trunkline cat a | sed '/[0-9]/d'; trunkline cat b";
+    assert_eq!(cluster.shell(landed).ok(), "two\nmore\nb\n");
+}
+
+#[test]
+fn a_backed_out_land_of_a_copy_does_not_come_back_with_an_amendment_of_the_same_file() {
+    let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+    in_work(&cluster, "sed -i s/^2$/bad/ a; trunkline commit -m Feature");
+    let copy = "cp -a work copy; cd copy; trunkline land; trunkline backout 2; trunkline land";
+    cluster.shell(copy).ok();
+    in_work(&cluster, "sed -i s/^9$/more/ a; trunkline commit --amend; trunkline pull");
+    assert_eq!(in_work(&cluster, "sed '/[0-9]/d' a"), "more\n");
+}
+
+#[test]
+fn a_submit_never_lands_the_draft_of_a_commit_that_the_user_has_emptied() {
+    let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+    in_work(
+        &cluster,
+        "echo unwanted > a; trunkline commit -m First; echo mine > b; trunkline draft save -m Second
+        elsewhere 'echo theirs > a'; trunkline pull || trunkline revert a
+        elsewhere 'seq 1 20 > a'; trunkline pull; trunkline draft rebase
+        trunkline submit || { trunkline draft save; trunkline submit; }",
+    );
+    assert_eq!(cluster.shell("trunkline cat a | wc -l; trunkline cat b").ok(), "20\nmine\n");
+}

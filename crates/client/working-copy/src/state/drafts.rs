@@ -116,3 +116,89 @@ impl SavedDraft {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trunkline_model::{Actor, Change, ChangeId, DraftState, Timestamp, codec};
+
+    use super::*;
+
+    fn deleting(path: &str) -> NewChangeset {
+        NewChangeset {
+            change_id: ChangeId::new("change").unwrap(),
+            message: "Delete".to_owned(),
+            authorship: None,
+            changes: Changes::new(vec![Change::delete(path.parse().unwrap())]).unwrap(),
+            git_commit: None,
+        }
+    }
+
+    /// A draft whose only version has this number, holds `commit`, and was written on 1.
+    fn draft_of(number: u64, commit: &NewChangeset) -> Draft {
+        let version = DraftVersion {
+            number: VersionNumber(number),
+            draft: commit.change_id.clone(),
+            base: Seq(1),
+            parent: None,
+            message: commit.message.clone(),
+            actor: Actor { name: "ada".to_owned(), acts_for: None },
+            time: Timestamp(0),
+            change_count: 1,
+            rebase_of: None,
+            digest: commit.changes.digest(),
+            week: 0,
+            merged_authors: None,
+        };
+        Draft {
+            id: commit.change_id.clone(),
+            state: DraftState::Open,
+            seq: None,
+            authors: Vec::new(),
+            versions: vec![version],
+            reviews: Vec::new(),
+            checks: Vec::new(),
+            threads: Vec::new(),
+            events: Vec::new(),
+            needs: Vec::new(),
+            waiting: None,
+        }
+    }
+
+    /// Reads the record that commit a0f6f1e kept of `commit` as d2, and checks it against `draft`.
+    fn upgraded(commit: &NewChangeset, draft: Option<&Draft>, base: Seq) -> SavedDraft {
+        let old = codec::encode(&((VersionNumber(2), commit),));
+        let mut record: SavedDraft = codec::decode(&old).unwrap();
+        assert!(record.has_files_of(commit));
+        record.forget_lost_versions(draft, base);
+        record
+    }
+
+    #[test]
+    fn an_old_record_counts_as_saved_if_the_version_has_its_files() {
+        let commit = deleting("a");
+        let draft = draft_of(2, &commit);
+        let mut record = upgraded(&commit, Some(&draft), Seq(5));
+        assert!(record.has_files_of(&commit) && record.owns_newest(&draft));
+        assert_eq!(record.saved.as_ref().unwrap().base, Some(Seq(1)));
+
+        record.forget_lost_versions(Some(&draft_of(2, &deleting("b"))), Seq(5));
+        assert_eq!(record.own_number(), None, "the number was given out again");
+    }
+
+    #[test]
+    fn an_old_record_that_a_pull_has_replayed_may_replace_its_version_but_is_not_saved() {
+        let (replayed, draft) = (deleting("renamed"), draft_of(2, &deleting("a")));
+        let record = upgraded(&replayed, Some(&draft), Seq(5));
+        assert!(!record.has_files_of(&replayed) && record.owns_newest(&draft));
+    }
+
+    #[test]
+    fn an_old_record_of_a_lost_version_is_forgotten() {
+        let commit = deleting("a");
+        for draft in [None, Some(draft_of(1, &commit)), Some(draft_of(2, &deleting("b")))] {
+            let record = upgraded(&commit, draft.as_ref(), Seq(1));
+            assert!(!record.has_files_of(&commit), "{draft:?}");
+            assert_eq!(record.own_number(), None, "{draft:?}");
+        }
+    }
+}

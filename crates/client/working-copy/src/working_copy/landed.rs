@@ -6,23 +6,25 @@
 //!
 //! The part that has landed is laid over the base, and the rest of the commit is replayed from there.
 //! A change that is not sure to have landed stays in the commit, and meets the trunk in an ordinary
-//! merge. If the land has other content than ours, our version is also copied to `displaced`.
+//! merge. If the land has other content than ours, our version is also copied to `displaced`, and
+//! `release` keeps that copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{
-    Change, ChangeId, Changes, FileChange, FileEntry, Mode, RepoPath, Seq, net_changes,
+    Change, ChangeId, Changes, FileChange, FileEntry, Mode, RepoPath, Selection, Seq, net_changes,
 };
 use trunkline_protocol::{Draft, NewChangeset};
 
 use super::WorkingCopy;
 use super::commit::new_change_id;
-use crate::contents::displaced_folder;
+use crate::contents::{REPLACED, displaced_folder};
 use crate::error::Result;
+use crate::host::edits_between;
 use crate::merge::{Labels, Merged, Versions};
 use crate::rebase::short_id;
 
-/// The oldest commits of the stack, whose change ids have landed.
+/// The commits of the stack whose change ids have landed.
 pub(super) struct LandedCommits {
     /// How many of them have landed as this working copy's drafts.
     pub(super) draft_count: usize,
@@ -45,6 +47,19 @@ struct Land {
 
 /// A file, or its absence, for each path that a changeset touches.
 type Outcomes = BTreeMap<RepoPath, Option<FileEntry>>;
+
+/// The stack, up to some commit, as the part that has landed and the commits on top of that.
+#[derive(Default)]
+struct Split {
+    landed: Outcomes,
+    remaining: Vec<NewChangeset>,
+}
+
+impl Split {
+    fn remaining_changes(&self) -> impl Iterator<Item = &Change> {
+        self.remaining.iter().flat_map(|commit| commit.changes.iter())
+    }
+}
 
 /// How a commit compares with the land of its change id.
 #[derive(Default)]
@@ -69,29 +84,87 @@ impl WorkingCopy<'_> {
         let stack = self.state.stack.clone();
         let has_landed = |commit: &NewChangeset| lands.contains_key(&commit.change_id);
         let oldest = stack.iter().take_while(|it| has_landed(it) || it.changes.is_empty());
-        let (landed, later) = stack.split_at(oldest.count());
-        let (mut outcomes, mut draft_count, mut copy_count) = (Outcomes::new(), 0, 0);
-        for commit in landed {
-            let Some(land) = lands.get(&commit.change_id) else { continue };
-            let comparison = self.compare_with_land(commit, land, &outcomes, to)?;
-            outcomes.extend(comparison.landed);
-            for (path, file) in comparison.replaced {
-                self.just_displaced = Some(displaced_folder(&self.disk, to));
-                self.contents.copy_displaced(&self.disk, to, &short_id(commit), &path, file)?;
+        let (oldest_count, mut split) = (oldest.count(), Split::default());
+        for commit in &stack[..oldest_count] {
+            if let Some(land) = lands.get(&commit.change_id) {
+                self.take_landed_part(commit, land, &mut split, to)?;
             }
-            *(if land.draft.is_some() { &mut draft_count } else { &mut copy_count }) += 1;
         }
-        let changes = Vec::from_iter(as_changes(&outcomes));
+        split.remaining.extend(self.commit_of_the_rest(&stack[..oldest_count], &split)?);
+        let unsaved_id = split.remaining.first().map(|commit| commit.change_id.clone());
+        // Another working copy may have landed a later commit without those beneath it.
+        for (index, commit) in stack.iter().enumerate().skip(oldest_count) {
+            let Some(land) = lands.get(&commit.change_id) else {
+                split.remaining.push(commit.clone());
+                continue;
+            };
+            self.take_landed_part(commit, land, &mut split, to)?;
+            split.remaining.extend(self.commit_of_the_rest(&stack[..=index], &split)?);
+        }
+        let draft_count = lands.values().filter(|land| land.draft.is_some()).count();
+        Ok(Some(LandedCommits {
+            draft_count,
+            copy_count: lands.len() - draft_count,
+            changes: as_changes(&split.landed).collect(),
+            remaining: split.remaining,
+            unsaved_id,
+        }))
+    }
 
-        let mut remaining = Vec::from_iter(self.commit_of_the_rest(landed, &changes)?);
-        let unsaved_id = remaining.first().map(|commit| commit.change_id.clone());
-        // Another working copy may have landed a later draft without those beneath it. That commit
-        // is replayed like any other, but its change id is used up.
-        remaining.extend(later.iter().map(|commit| match has_landed(commit) {
-            true => NewChangeset { change_id: new_change_id(), ..commit.clone() },
-            false => commit.clone(),
-        }));
-        Ok(Some(LandedCommits { draft_count, copy_count, changes, remaining, unsaved_id }))
+    /// Adds the part of `commit` that has landed to `split`, and keeps the files that the land replaced.
+    fn take_landed_part(
+        &mut self,
+        commit: &NewChangeset,
+        land: &Land,
+        split: &mut Split,
+        to: Seq,
+    ) -> Result<()> {
+        let Comparison { landed, replaced } = self.compare_with_land(commit, land, split, to)?;
+        let folder = format!("{}-{REPLACED}", short_id(commit));
+        for (path, file) in replaced {
+            self.just_displaced = Some(displaced_folder(&self.disk, to));
+            self.contents.copy_displaced(&self.disk, to, &folder, &path, file)?;
+        }
+        let written = Selection::from_iter(split.remaining_changes().map(|it| it.path.clone()));
+        for (path, file) in landed {
+            if !written.overlaps(&path) {
+                split.landed.insert(path, file);
+            } else if let Some(remaining) = self.rebase_remaining(split, &path, file)? {
+                split.remaining = remaining;
+                split.landed.insert(path, file);
+            }
+        }
+        Ok(())
+    }
+
+    /// The remaining commits of `split` as they would be on top of the `landed` file at `path`. Gives
+    /// `None` unless they all edit that file, and merge with it.
+    fn rebase_remaining(
+        &self,
+        split: &Split,
+        path: &RepoPath,
+        landed: Option<FileEntry>,
+    ) -> Result<Option<Vec<NewChangeset>>> {
+        let base = self.base_at(&BTreeSet::from([path.clone()]))?;
+        let ancestor = base.with(as_changes(&split.landed)).get(path);
+        let (mut remaining, mut beneath) = (split.remaining.clone(), landed);
+        for commit in &mut remaining {
+            let mut changes = Vec::new();
+            for change in commit.changes.iter().cloned() {
+                if !path.covers(&change.path) && !change.path.covers(path) {
+                    changes.push(change);
+                    continue;
+                }
+                let file = self.merge_cleanly(ancestor, change.file, landed)?.flatten();
+                if change.path != *path || file.is_none() {
+                    return Ok(None);
+                }
+                changes.extend((file != beneath).then_some(Change { file, ..change }));
+                beneath = file;
+            }
+            commit.changes = Changes::new(changes)?;
+        }
+        Ok(Some(remaining))
     }
 
     /// Looks up each commit's change id. A commit whose id landed at or before the base has been
@@ -116,12 +189,12 @@ impl WorkingCopy<'_> {
         Ok(lands)
     }
 
-    /// `beneath` is the part of the older commits that has landed.
+    /// `beneath` holds the older commits.
     fn compare_with_land(
         &self,
         commit: &NewChangeset,
         Land { seq, draft }: &Land,
-        beneath: &Outcomes,
+        beneath: &Split,
         to: Seq,
     ) -> Result<Comparison> {
         let land = Changes::new(self.host.changes(*seq)?)?;
@@ -136,8 +209,16 @@ impl WorkingCopy<'_> {
         let undone = saved.keys().chain(theirs.keys().filter(|_| is_own_land));
         let undone = undone.filter(|path| self.state.origin.selection.covers(path));
         let paths = BTreeSet::from_iter(ours.keys().chain(undone).cloned());
-        let parent = self.base_at(&paths)?.with(as_changes(beneath));
-        let current = self.still_on_the_base(&saved, version.and_then(|it| it.base), to)?;
+        let parent = self.base_at(&paths)?.with(as_changes(&beneath.landed));
+        // A restored trunk may end before the base of the saved version.
+        let mut current = match version.and_then(|it| it.base).filter(|base| *base <= to) {
+            Some(written_on) => self.saved_on_the_base(&saved, written_on, is_own_land)?,
+            None => Outcomes::new(),
+        };
+        // These files also hold the changes of older commits, which have not landed.
+        for change in beneath.remaining_changes() {
+            current.remove(&change.path);
+        }
         let before = match paths.iter().all(|path| current.contains_key(path)) {
             true => Outcomes::new(),
             false => self.files_before(*seq, &paths)?,
@@ -152,7 +233,7 @@ impl WorkingCopy<'_> {
                 (_, None) => (None, false),
                 // A clean rebase has other content too, but merging our change adds nothing to it.
                 (Some(&saved), Some(after)) => {
-                    (Some(saved), self.merge_cleanly(ancestor, saved, after)? != Some(after))
+                    (Some(saved), !self.has_change(ancestor, saved, after)?)
                 }
                 (None, Some(after)) if Some(after) == our_file => (our_file, false),
                 // No saved file fits the base, so the land's own change is moved there.
@@ -160,34 +241,44 @@ impl WorkingCopy<'_> {
                     let before = before.get(&path).copied().unwrap_or(after);
                     let moved = self.merge_cleanly(before, after, ancestor)?;
                     let is_ours = is_own_land || saved.get(&path) == Some(&after);
-                    let landed = moved.filter(|moved| is_ours || Some(*moved) == our_file);
+                    let landed = match (moved, our_file) {
+                        (Some(moved), _) if is_ours => Some(moved),
+                        (Some(moved), Some(ours)) => {
+                            self.has_change(ancestor, moved, ours)?.then_some(moved)
+                        }
+                        _ => None,
+                    };
                     (landed, landed.is_none())
                 }
             };
-            let replaced = our_file.flatten().filter(|it| is_replaced && it.mode != Mode::Gitlink);
+            // If an undoing cannot be replayed, our version is the file that it went back to.
+            let our_version = our_file.unwrap_or(ancestor.filter(|_| landed.is_none()));
+            let replaced = our_version.filter(|it| is_replaced && it.mode != Mode::Gitlink);
             comparison.replaced.extend(replaced.map(|file| (path.clone(), file)));
             comparison.landed.extend(landed.map(|file| (path, file)));
         }
         Ok(comparison)
     }
 
-    /// Those of the `saved` files whose paths have not changed between `written_on` and the base. The
-    /// others lack what pulls have merged into the commit since, which would pass for the user's work.
-    fn still_on_the_base(
+    /// The `saved` files, merged with what the trunk has changed between `written_on` and the base.
+    /// Pulls have merged that into the commit too, where it would otherwise pass for the user's work.
+    ///
+    /// A file that does not merge is left out. So is any changed file if `is_own_land`, because the
+    /// land then shows exactly what the saved change was.
+    fn saved_on_the_base(
         &self,
         saved: &Outcomes,
-        written_on: Option<Seq>,
-        to: Seq,
+        written_on: Seq,
+        is_own_land: bool,
     ) -> Result<Outcomes> {
         let (base, mut current) = (self.state.origin.base, saved.clone());
-        // A restored trunk may end before `written_on`.
-        let Some(written_on) = written_on.filter(|it| *it <= to) else {
-            return Ok(Outcomes::new());
-        };
         if written_on != base {
             let paths = saved.keys().cloned().collect();
-            for change in self.host.manifest(base, written_on, &paths)?.items {
-                current.remove(&change.path);
+            for edit in edits_between(self.host, written_on, base, &paths)? {
+                if let Some(file) = current.remove(&edit.path).filter(|_| !is_own_land) {
+                    let moved = self.merge_cleanly(edit.old, file, edit.new)?;
+                    current.extend(moved.map(|file| (edit.path, file)));
+                }
             }
         }
         Ok(current)
@@ -198,6 +289,16 @@ impl WorkingCopy<'_> {
         let paths = paths.iter().cloned().collect();
         let before = self.host.manifest(Seq(seq.0.saturating_sub(1)), seq, &paths)?.items;
         Ok(before.into_iter().map(|change| (change.path, change.file)).collect())
+    }
+
+    /// Whether `file` holds the whole change from `ancestor` to `changed`.
+    fn has_change(
+        &self,
+        ancestor: Option<FileEntry>,
+        changed: Option<FileEntry>,
+        file: Option<FileEntry>,
+    ) -> Result<bool> {
+        Ok(self.merge_cleanly(ancestor, changed, file)? == Some(file))
     }
 
     /// The merged file or its absence, or `None` if the versions conflict.
@@ -213,18 +314,20 @@ impl WorkingCopy<'_> {
         })
     }
 
-    /// A commit of what `commits` do beyond their `landed` part, if they do anything more.
+    /// A commit of what `commits` do beyond `split`, if they do anything more.
     fn commit_of_the_rest(
         &self,
         commits: &[NewChangeset],
-        landed: &[FileChange],
+        split: &Split,
     ) -> Result<Option<NewChangeset>> {
+        let done = as_changes(&split.landed).chain(net_changes(split.remaining_changes()));
+        let done = Vec::from_iter(done);
         let local = net_changes(commits.iter().flat_map(|commit| commit.changes.iter()));
-        let paths = BTreeSet::from_iter(landed.iter().chain(&local).map(|it| it.path.clone()));
+        let paths = BTreeSet::from_iter(done.iter().chain(&local).map(|it| it.path.clone()));
         let base = self.base_at(&paths)?;
-        let (as_landed, as_now) = (base.clone().with(landed.to_vec()), base.with(local));
+        let (as_done, as_now) = (base.clone().with(done), base.with(local));
         let outcomes = paths.into_iter().map(|path| FileChange { file: as_now.get(&path), path });
-        let rest = as_landed.edits_by(outcomes);
+        let rest = as_done.edits_by(outcomes);
         let Some(newest) = commits.last().filter(|_| !rest.is_empty()) else { return Ok(None) };
         let changes = self.changes_of(rest)?;
         Ok(Some(NewChangeset { change_id: new_change_id(), changes, ..newest.clone() }))

@@ -368,7 +368,7 @@ impl<'a> WorkingCopy<'a> {
     }
 
     /// The folders, at any base, that hold what `pull --abort` or `drop` took out of the files and the
-    /// commits, or what a program wrote to a file just as it was replaced.
+    /// commits, what a land of other content replaced, or what a program wrote to a file just as it was replaced.
     ///
     /// Unlike a version that met a conflict, that work has gone into nothing that could land.
     pub fn sole_copies(&self) -> Result<Vec<PathBuf>> {
