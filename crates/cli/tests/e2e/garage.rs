@@ -431,3 +431,22 @@ fn a_new_store_syncs_each_write_and_an_old_store_keeps_its_engine() {
         assert_eq!(config["db_engine"].as_str(), Some(engine));
     }
 }
+
+#[test]
+fn a_node_whose_port_was_taken_for_a_moment_still_comes_up() {
+    let garage = Garage::start();
+    garage.down();
+    let mut taken = None;
+    wait_until("the port is free", || {
+        taken = std::net::TcpListener::bind(("127.0.0.1", garage.sandbox.port(2))).ok();
+        taken.is_some()
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(|| garage.up());
+        let log = || garage.sandbox.read("garage/node-2/garage.log");
+        wait_until("the node meets the taken port", || log().contains("Address already in use"));
+        drop(taken);
+    });
+    let port = ("127.0.0.1", garage.sandbox.port(2));
+    wait_until("it serves", || std::net::TcpStream::connect(port).is_ok());
+}
