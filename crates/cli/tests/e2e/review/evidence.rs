@@ -131,3 +131,34 @@ fn an_owner_who_edits_a_draft_through_its_parent_cannot_approve_it() {
     let newest = draft["versions"].as_array().unwrap().last().unwrap()["version"].as_str().unwrap();
     assert_eq!(olga.vote("work", newest, "approve"), ["approval of app/a from pat"]);
 }
+
+#[test]
+fn a_revocation_voids_the_tokens_approvals_and_passed_checks_but_not_its_blocks() {
+    let cluster = Cluster::small();
+    let policy = "owners = ['olga']\napprovals = 1\n[check.test]\nby = 'ci'\n";
+    cluster.land("Policy", &[("lib/POLICY", policy)]);
+    wait_for_strict_rules(&cluster);
+    let ada = Person::named(&cluster, "ada");
+    let [version, blocked] = ["fix", "blocked"].map(|id| ada.save(id, &[("lib/a", id)]));
+    let approve_and_pass = || {
+        let [olga, ci] = ["olga", "ci"].map(|name| Person::named(&cluster, name));
+        olga.vote("fix", &version, "approve");
+        ci.check("fix", "test", &version, true).ok();
+        olga
+    };
+    approve_and_pass().vote("blocked", &blocked, "block");
+    let needs_of_blocked = ada.own_needs("blocked");
+    cluster.shell("trunkline token revoke olga && trunkline token revoke ci").ok();
+    let needs = ["approval of lib/a from olga", "check of lib/a from ci"];
+    assert_eq!(ada.submit("fix").needs(), needs);
+    assert_eq!(ada.own_needs("blocked"), needs_of_blocked);
+    approve_and_pass();
+    ada.submit("fix").ok();
+}
+
+fn wait_for_strict_rules(cluster: &Cluster) {
+    crate::harness::wait_until("the cluster has the newest feature level", || {
+        let replica = &cluster.run("cluster status --dir cluster --json").json()["nodes"][0];
+        replica["feature_level"] == replica["supported_feature_level"]
+    });
+}

@@ -4,7 +4,7 @@ use std::io;
 
 use trunkline_model::{
     Actor, ChangeId, ChangesDigest, CheckReport, DraftEvent, DraftEventKind, DraftState,
-    Extensions, Review, Revision, Timestamp, VersionNumber, codec,
+    Extensions, Review, Revision, Timestamp, VersionNumber, Vote, codec,
 };
 
 use super::DraftRecord;
@@ -18,13 +18,13 @@ use crate::tables::damaged;
 use crate::transaction::Transaction;
 use crate::{
     DraftCommand, DraftHistoryEntry, DraftOperation, DraftReceipt, LandRecord, NewVersion, Outcome,
-    PreparedLand, Refusal, Reply, STRICT_RULES_FEATURE_LEVEL, StateInfo, Table, Tables, history,
-    tokens,
+    PreparedLand, Refusal, Reply, STRICT_RULES_FEATURE_LEVEL, StateInfo, Table, Tables, TokenId,
+    history, tokens,
 };
 
 pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::Result<Reply> {
     let DraftCommand { token, actor, time, id, retry_id, operation } = command;
-    if token.map_or(Ok(false), |token| tokens::is_revoked(state, &token))? {
+    if token.as_ref().map_or(Ok(false), |token| tokens::is_revoked(state, token))? {
         return Ok(Err(Refusal::TokenRevoked));
     }
     if let Some(receipt) = DraftReceipt::read(state, &id, &actor, retry_id)? {
@@ -46,6 +46,7 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     }
     let receipt_key = receipt_key(&id, &actor.name, retry_id);
     let mut edit = Edit::begin(state, existing.unwrap_or_else(|| new_record(id)), actor, time);
+    edit.token = token;
     edit.perform(operation);
     let receipt = edit.finish();
     state.put(Table::History, &receipt_key, &receipt);
@@ -135,6 +136,7 @@ fn new_record(id: ChangeId) -> DraftRecord {
         landed_as: None,
         landed_version: None,
         bytes_by_person: None,
+        endorsements: None,
     }
 }
 
@@ -181,6 +183,8 @@ struct Edit<'a, 'b> {
     state: &'a mut Transaction<'b>,
     record: DraftRecord,
     actor: Actor,
+    /// The actor's token, unless the server acts by itself or repeats a backup.
+    token: Option<TokenId>,
     time: Timestamp,
     old_state_key: Option<Vec<u8>>,
     was_waiting: bool,
@@ -194,7 +198,8 @@ impl<'a, 'b> Edit<'a, 'b> {
         time: Timestamp,
     ) -> Self {
         let old_state_key = record.versions.last().map(|newest| state_key(record.state, *newest));
-        Edit { was_waiting: record.waiting.is_some(), state, record, actor, time, old_state_key }
+        let was_waiting = record.waiting.is_some();
+        Edit { state, record, actor, token: None, time, old_state_key, was_waiting }
     }
 
     fn perform(&mut self, operation: DraftOperation) {
@@ -214,6 +219,7 @@ impl<'a, 'b> Edit<'a, 'b> {
                 let Some(vote) = vote else { return };
                 self.record.reviews.retain(|review| review.actor.name != self.actor.name);
                 self.record.reviews.push(Review { actor: self.actor.clone(), vote, version });
+                self.note_token(None, vote == Vote::Approve);
                 self.emit(version, DraftEventKind::Voted { vote });
             }
             DraftOperation::Check { version, result, .. } => {
@@ -228,6 +234,7 @@ impl<'a, 'b> Edit<'a, 'b> {
                         result: result.clone(),
                         version,
                     });
+                    self.note_token(Some(result.name.clone()), result.passed);
                 }
                 self.emit(version, DraftEventKind::Checked(result));
             }
@@ -249,6 +256,18 @@ impl<'a, 'b> Edit<'a, 'b> {
             }
         }
         self.record.revision += 1;
+    }
+
+    /// Remembers the token behind the actor's vote or result, if its revocation must void that.
+    fn note_token(&mut self, check: Option<String>, is_in_favour: bool) {
+        if !is_strict(&self.state.info) {
+            return;
+        }
+        let key = (self.actor.name.clone(), check);
+        match self.token.clone().filter(|_| is_in_favour) {
+            Some(token) => self.record.endorsements.get_or_insert_default().insert(key, token),
+            None => self.record.endorsements.as_mut().and_then(|all| all.remove(&key)),
+        };
     }
 
     fn save(&mut self, new: NewVersion, number: VersionNumber) {

@@ -11,7 +11,7 @@ use trunkline_model::{
 
 use crate::limits::{DRAFT_BYTES_MAX, DRAFT_NAMES_MAX};
 use crate::tables::{damaged, decode, read};
-use crate::{DraftReceipt, KeyRange, Table, Tables, WaitingSubmit};
+use crate::{DraftReceipt, KeyRange, Table, Tables, TokenId, WaitingSubmit, tokens};
 
 /// The first byte of the key of every row about drafts.
 pub const DRAFT_KEY_PREFIX: u8 = b'd';
@@ -121,16 +121,44 @@ pub struct DraftRecord {
     /// How much each person has added to `history_bytes` since that feature level.
     #[n(14)]
     pub bytes_by_person: Option<BTreeMap<String, u64>>,
+    /// The token behind each approval and each passed check since that feature level. The key is
+    /// the actor's name, and the check's name unless it is an approval.
+    #[n(15)]
+    pub(super) endorsements: Option<BTreeMap<(String, Option<String>), TokenId>>,
 }
 
 impl DraftRecord {
-    /// The record of the draft with this change id.
+    /// The record of the draft with this change id, without what revoked tokens have said in its favour.
     pub fn read(tables: &dyn Tables, id: &ChangeId) -> io::Result<Option<Self>> {
-        let record: Option<Self> = read(tables, Table::History, &record_key(id))?;
+        let mut record: Option<Self> = read(tables, Table::History, &record_key(id))?;
         if record.as_ref().is_some_and(|record| record.versions.is_empty()) {
             return Err(damaged("a draft has no version"));
         }
+        if let Some(record) = record.as_mut().filter(|it| it.landed_as.is_none()) {
+            record.drop_revoked_endorsements(tables)?;
+        }
         Ok(record)
+    }
+
+    /// A revocation would take too long if it had to visit every draft, so each read does this part.
+    /// The revision rises, so a submit that was judged before the revocation is refused after it.
+    fn drop_revoked_endorsements(&mut self, tables: &dyn Tables) -> io::Result<()> {
+        let Some(endorsements) = &mut self.endorsements else { return Ok(()) };
+        for (key, token) in std::mem::take(endorsements) {
+            if !tokens::is_revoked(tables, &token)? {
+                endorsements.insert(key, token);
+                continue;
+            }
+            match key {
+                (name, None) => self.reviews.retain(|review| review.actor.name != name),
+                (name, Some(check)) => {
+                    self.checks.retain(|it| it.actor.name != name || it.result.name != check);
+                    self.requested_checks.retain(|requested| *requested != check);
+                }
+            }
+            self.revision += 1;
+        }
+        Ok(())
     }
 
     /// Whether an owner's vote or a required check's result may be refused for want of room.

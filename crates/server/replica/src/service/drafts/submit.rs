@@ -311,7 +311,8 @@ async fn request_checks(
             .filter(|it| !draft.requested_checks.contains(it));
         let names = Vec::from_iter(names);
         if !names.is_empty() {
-            let retry_id = RetryId::of(format!("{version} {names:?}"));
+            // A check must run again if the token that reported it is revoked.
+            let retry_id = RetryId::of(format!("{version} {names:?} {}", draft.revision));
             // A refusal means that the draft has moved on, so that these runs are no longer wanted.
             let _ = record(
                 replica,
