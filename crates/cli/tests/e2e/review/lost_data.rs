@@ -26,10 +26,14 @@ pub fn accept_the_loss(cluster: &Cluster) -> Running {
     continue_alone(cluster, "replica-1")
 }
 
-fn continue_alone(cluster: &Cluster, survivor: &str) -> Running {
+fn start_alone(cluster: &Cluster, survivor: &str) -> Running {
     let survivor = cluster.node(survivor);
     let (program, arguments) = survivor.command.split_first().unwrap();
-    let running = Running::start(cluster.command(program).args(arguments));
+    Running::start(cluster.command(program).args(arguments))
+}
+
+fn continue_alone(cluster: &Cluster, survivor: &str) -> Running {
+    let (running, survivor) = (start_alone(cluster, survivor), cluster.node(survivor));
     let command = format!("cluster accept-data-loss --yes --url {}", survivor.url);
     wait_until("the loss is accepted", || cluster.run(&command).code() == 0);
     running
@@ -131,4 +135,30 @@ fn a_watch_of_drafts_ends_at_a_loss_whether_it_is_open_or_resumed() {
     admin.save("third", &[("a", "4")]);
     admin.save("fourth", &[("a", "5")]);
     assert!(resume(&second).contains("wrong_trunk"));
+}
+
+#[test]
+fn a_revocation_outlives_the_loss_of_its_log_entry() {
+    let cluster = Cluster::with("--caches 0 --git-gateways 0");
+    let thief = Person::named(&cluster, "thief");
+    stop_the_survivor(&cluster);
+    cluster.run("token revoke thief").ok();
+    let _survivor = accept_the_loss(&cluster);
+    thief.land_with("stolen", &[("a", "0")], json!({"base": 0})).refused(401, "unauthenticated");
+    Person::named(&cluster, "thief").land("new", &[("a", "1")]).ok();
+}
+
+#[test]
+fn a_revoked_administrator_cannot_accept_the_loss_of_their_revocation() {
+    let cluster = Cluster::with("--caches 0 --git-gateways 0");
+    let boss = Person::named(&cluster, "boss --role admin").token;
+    stop_the_survivor(&cluster);
+    cluster.run("token revoke boss").ok();
+    ["replica-2", "replica-3"].into_iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    let _survivor = start_alone(&cluster, "replica-1");
+    let url = cluster.node("replica-1").url;
+    let command = format!("cluster accept-data-loss --yes --json --url {url} --token {boss}");
+    let mut answer = None;
+    wait_until("the survivor answers", || answer.insert(cluster.run(&command)).code() != 75);
+    assert_eq!(answer.unwrap().error_json(1)["error"], "unauthenticated");
 }

@@ -4,11 +4,11 @@ use trunkline_consensus::{Member, MemberStatus};
 use trunkline_protocol::{
     AdminReply, AdminRequest, Caller, Error, Grant, MemberInfo, Result, Role,
 };
-use trunkline_repo::RequestContext;
+use trunkline_repo::{ReadService, RequestContext};
 use trunkline_state::{Command, Outcome};
 
 use super::validate::is_one_line;
-use super::{Replica, log_error, token_list, unexpected};
+use super::{Replica, log_error, stored_revocations, token_list, unexpected};
 use crate::state::token_id;
 
 const NAME_BYTES_MAX: usize = 256;
@@ -30,10 +30,9 @@ pub(super) async fn admin(
     // the token against the revocations of each replica that it can reach.
     if request != AdminRequest::AcceptDataLoss {
         replica.confirm().await?;
+        replica.known_revocations()?;
     }
-    if replica.state.progress().revocations.voids_caller(caller) {
-        return Err(Error::unauthenticated("the token has been revoked; ask for a new one"));
-    }
+    context.token.check_revocation(&replica.state.progress().revocations)?;
     let done = |outcome: Result<(), _>| outcome.map(|()| AdminReply::Done).map_err(log_error);
     match request {
         AdminRequest::CreateToken { grant, lifetime_s } => {
@@ -47,9 +46,10 @@ pub(super) async fn admin(
         }
         AdminRequest::RevokeToken { name } => {
             let through = take_serial(replica, caller).await?;
-            replica.propose(Command::Revoke { name, through }.encode()).await?;
+            replica.propose(Command::Revoke { name: name.clone(), through }.encode()).await?;
             // Catch up, so that this replica refuses the token's reads by the time that it replies.
             replica.confirm().await?;
+            stored_revocations::store(replica, name, through).await?;
             Ok(AdminReply::Done)
         }
         AdminRequest::ListMembers => {
@@ -60,6 +60,7 @@ pub(super) async fn admin(
         }
         AdminRequest::RemoveReplica { name } => done(replica.log.remove_member(&name).await),
         AdminRequest::AcceptDataLoss => {
+            context.token.check_revocation(&stored_revocations::read_missing(replica).await?)?;
             done(replica.log.accept_data_loss(token_id(caller).encode()).await)
         }
     }

@@ -14,6 +14,7 @@ mod policy_gate;
 mod staged_blobs;
 mod staging;
 mod staging_writes;
+mod stored_revocations;
 mod token_list;
 mod uploads;
 mod validate;
@@ -142,6 +143,7 @@ impl Replica {
         tasks.spawn(drafts::keep_landing(replica.clone()));
         tasks.spawn(maintenance::run(replica.clone()));
         tasks.spawn(feature_level::keep_raising(replica.log.clone(), state.clone()));
+        tasks.spawn(stored_revocations::keep_complete(replica.clone()));
         (replica, tasks)
     }
 
@@ -347,7 +349,8 @@ impl ReadService for Replica {
     }
 
     fn revocations(&self) -> Option<Arc<Revocations>> {
-        self.log.status().borrow().role.is_ready().then(|| self.state.progress().revocations)
+        let is_ready = self.log.status().borrow().role.is_ready();
+        stored_revocations::if_complete(self).filter(|_| is_ready)
     }
 
     /// After a failure the walk asks for the node through [`Self::trees`], which reports the cause.

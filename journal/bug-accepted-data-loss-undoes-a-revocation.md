@@ -1,0 +1,15 @@
+# `accept-data-loss` undid revocations, and obeyed a revoked administrator
+
+Tier 2. It has no case.
+
+**How it showed.** The design notes admitted it. A token that was revoked while the survivor was down worked again after the command. A revoked administrator could even run the command.
+
+**Cause.** Revocations were only in the log, whose end the command gives up.
+
+**Fix.** `token revoke` also writes the revocation to the blob store before it answers. The command checks its caller against those copies. After a loss, a replica lets nobody in until it has put the missing revocations back in the log, followed by a mark for the new era. A request that a survivor had admitted before the command is not checked again. A revocation that a0f6f1e made has no copy.
+
+**Test.** `a_revocation_outlives_the_loss_of_its_log_entry` and `a_revoked_administrator_cannot_accept_the_loss_of_their_revocation` in `crates/cli/tests/e2e/review/lost_data.rs`. Without the fix, the token worked again and the administrator was obeyed.
+
+**Attempt to break it.** None yet.
+
+**Cost.** While the blob store is down, `token revoke` takes effect but exits 75, `accept-data-loss` exits 75, and a cluster that has just accepted a loss answers 503. The blob store has a new folder, `revocations`.
