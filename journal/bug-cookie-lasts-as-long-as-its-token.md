@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_copy_of_a_cookie_ends_long_before_its_token` in `crates/cli/tests/e2e/clocks.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review tried to renew a session with nothing but the cookie, by four methods on `/sign-in`. Each was refused.
 
 **Cost.** People sign in every 12 hours and not every 30 days, and once after the upgrade.

@@ -10,6 +10,6 @@ Tier 3. Cases: `git-change-before-first-start-wedges-cluster`.
 
 **Test.** `a_change_before_the_first_start_keeps_the_restored_history` in `crates/cli/tests/e2e/cluster_folder.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change and its test, and found no fault.
 
 **Cost.** A change of caches or gateways first probes the replicas, for up to a second.

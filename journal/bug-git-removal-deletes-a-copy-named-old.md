@@ -10,6 +10,6 @@ Tier 1. Cases: `git-removal-deletes-a-copy-named-old`.
 
 **Test.** `a_removal_deletes_no_earlier_copy_of_the_data` in `crates/cli/tests/e2e/cluster_folder.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review removed a cache whose data folder is a mount point. Nothing was deleted, but the failed rename [blocked later commands](bug-use-interrupted-removal-leaves-a-node-running.md).
 
 **Cost.** Old data folders stay until the operator deletes them.

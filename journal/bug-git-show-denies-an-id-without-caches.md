@@ -10,6 +10,6 @@ Tier 3. Cases: `git-show-denies-an-id-without-caches`.
 
 **Test.** `a_cluster_without_caches_knows_its_git_gateways` in `crates/cli/tests/e2e/cluster_folder.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change and its test, and found no fault.
 
 **Cost.** A replica's configuration has the new setting `git_gateways`. An existing cluster gets it from `init`.

@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `without_tls_replicas_neither_answer_nor_call_another_user_of_the_machine` in `crates/cli/tests/e2e/access.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the code for ways round it: closed sockets, sockets bound to a device, mapped IPv6 addresses and shared ports. It found none, apart from a race in which the real replica takes its port back between a connection to an impostor and the check of the listener.
 
 **Cost.** Replicas without TLS must all run as one user, and need a kernel with `CONFIG_INET_DIAG`. Each new link between replicas takes one more request to the kernel.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `the_runners_refuse_the_state_of_another_trunk` in `crates/cli/tests/e2e/example_scripts.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change and its test, and found no fault.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 1. Cases: `use-api-accepts-what-its-schema-forbids`.
 
 **Test.** `bodies_that_the_schema_forbids_are_refused` in `crates/cli/tests/e2e/http_api.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change and its test, and found no fault.
 
 **Cost.** The OpenAPI document names other formats for its numbers.

@@ -10,6 +10,6 @@ Tier 1. Cases: `use-append-line-lands-a-cut-off-file`.
 
 **Test.** `the_curl_script_lands_nothing_after_a_broken_download` in `crates/cli/tests/e2e/example_scripts.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change and its test, and found no fault.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 3. Cases: `use-ci-runner-hangs-after-a-failure`.
 
 **Test.** `the_ci_runner_exits_when_a_checkout_fails_for_good` in `crates/cli/tests/e2e/example_scripts.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change and its test, and found no fault.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 3. Cases: `use-draft-runner-falls-silent-with-the-first-cache`.
 
 **Test.** `the_draft_runner_goes_on_with_another_cache_and_exits_without_a_token` in `crates/cli/tests/e2e/example_scripts.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change and its test, and found no fault.
 
 **Cost.** An event may wait a second while the runner reconnects.

@@ -10,6 +10,6 @@ Tier 3. Cases: `use-mistyped-host-locks-the-operator-out`.
 
 **Test.** `a_host_with_a_port_is_refused` in `crates/cli/tests/e2e/cluster_folder.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change and its test, and found no fault.
 
 **Cost.** None.

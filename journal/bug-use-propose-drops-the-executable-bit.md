@@ -10,6 +10,6 @@ Tier 1. Cases: `use-propose-drops-the-executable-bit`.
 
 **Test.** `a_proposal_keeps_the_files_mode` in `crates/cli/tests/e2e/example_scripts.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change and its test, and found no fault.
 
 **Cost.** The script reads the folder's listing.

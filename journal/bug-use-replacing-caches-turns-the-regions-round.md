@@ -10,6 +10,6 @@ Tier 3. Cases: `use-replacing-caches-turns-the-regions-round`.
 
 **Test.** `the_first_region_stays_first_when_its_caches_are_replaced` in `crates/cli/tests/e2e/cluster_folder.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change and its test, and found no fault.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 1. Cases: `use-revoke-of-a-misspelt-name-says-revoked`.
 
 **Test.** `revoking_a_name_that_no_token_has_says_so` in `crates/cli/tests/e2e/access.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change, and checked that the list which it reads first needs no feature level, so a revocation still works during an upgrade. It found no fault.
 
 **Cost.** A revocation first reads the whole list of tokens. Its JSON gains `token_count` and `similar_names`.

@@ -10,6 +10,6 @@ Tier 2. Cases: `use-token-in-the-configuration-file-is-ignored`.
 
 **Test.** `a_token_in_the_settings_file_beats_that_of_the_local_cluster` in `crates/cli/tests/e2e/access.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change and its test, and found no fault.
 
 **Cost.** A user of a shared node cache must name a token, even on the machine of a local cluster.

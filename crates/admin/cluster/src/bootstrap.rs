@@ -21,6 +21,9 @@ use crate::store_file::resolve_store_paths;
 const BUILDING: &str = "bootstrap-building";
 /// The subfolder gets this name once it is complete. Its entries then move up.
 const BUILT: &str = "bootstrap-built";
+/// Holds a random number until the subfolder is complete. The blob store's record holds it too, so a
+/// second attempt on this disk, which has never run, knows the record for its own.
+const ATTEMPT: &str = "bootstrap-attempt";
 /// A replica whose data folder has no log counts as empty, so the log moves up last.
 const LOG: &str = "log";
 
@@ -61,7 +64,7 @@ pub(crate) fn remove_bootstrap_files(cluster: &ClusterFolder) -> io::Result<()> 
 /// Whether the replica has a bootstrap file, and no data but that of an interrupted bootstrap.
 pub fn needs_bootstrap(config_file: &Path, data_dir: &Path) -> bool {
     let is_data = |entry: fs::DirEntry| {
-        !["lost+found", BUILDING].map(Some).contains(&entry.file_name().to_str())
+        !["lost+found", BUILDING, ATTEMPT].map(Some).contains(&entry.file_name().to_str())
     };
     let is_half_moved = data_dir.join(BUILT).join(LOG).exists() && !data_dir.join(LOG).exists();
     bootstrap_file(config_file).exists()
@@ -93,7 +96,7 @@ pub async fn bootstrap(config_file: &Path) -> Result<()> {
         config.data_dir = data_dir.join(BUILDING);
         config.signing_key = folder.join(&config.signing_key);
         resolve_store_paths(&mut config.store, config_file)?;
-        build(&config, &bootstrap_file(config_file)).await?;
+        build(&config, &bootstrap_file(config_file), attempt(&data_dir)?).await?;
         fs::rename(&config.data_dir, data_dir.join(BUILT))?;
     }
     move_up(&data_dir).with_context(|| format!("cannot finish {data_dir:?}"))?;
@@ -101,11 +104,28 @@ pub async fn bootstrap(config_file: &Path) -> Result<()> {
     Ok(File::open(folder)?.sync_all()?)
 }
 
-async fn build(config: &trunkline_node::ReplicaConfig, bootstrap_file: &Path) -> Result<()> {
+fn attempt(data_dir: &Path) -> Result<u64> {
+    let file = data_dir.join(ATTEMPT);
+    if let Some(earlier) = fs::read_to_string(&file).ok().and_then(|text| text.parse().ok()) {
+        return Ok(earlier);
+    }
+    // Written in place, because a temporary file that a kill leaves behind would pass for data.
+    let number = rand::random::<u64>();
+    fs::write(&file, number.to_string())?;
+    File::open(&file)?.sync_all()?;
+    File::open(data_dir)?.sync_all()?;
+    Ok(number)
+}
+
+async fn build(
+    config: &trunkline_node::ReplicaConfig,
+    bootstrap_file: &Path,
+    attempt: u64,
+) -> Result<()> {
     ignore_not_found(fs::remove_dir_all(&config.data_dir))?;
     let history = File::open(bootstrap_file).map(BufReader::new).and_then(read_history);
     let history = history.context("cannot read the bootstrap file")?;
-    let created = trunkline_node::create_replica(config, history).await;
+    let created = trunkline_node::create_replica(config, history, attempt).await;
     if let Err(trunkline_node::ReplicaError::AlreadyBootstrapped(_)) = created {
         // Without the file, the next `up` starts the replica on an empty disk, and it rejoins.
         fs::remove_file(bootstrap_file).ok();
@@ -114,6 +134,7 @@ async fn build(config: &trunkline_node::ReplicaConfig, bootstrap_file: &Path) ->
 }
 
 fn move_up(data_dir: &Path) -> io::Result<()> {
+    ignore_not_found(fs::remove_file(data_dir.join(ATTEMPT)))?;
     let built = data_dir.join(BUILT);
     let names = fs::read_dir(&built)?.map(|entry| Ok(entry?.file_name()));
     let mut names = names.collect::<io::Result<Vec<_>>>()?;

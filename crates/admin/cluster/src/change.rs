@@ -89,6 +89,32 @@ impl ClusterChange {
         }
     }
 
+    /// Whether this change turns the cluster into the `described` one. A new node for which no port was
+    /// named may have any.
+    pub(crate) fn leads_to(&self, cluster: &ClusterFolder, described: &ClusterDescription) -> bool {
+        let Ok(mut wanted) = self.apply_to(cluster) else { return false };
+        match self {
+            ClusterChange::AddReplica { node, peer_port } if node.port.is_none() => {
+                if let Some((new, it)) = wanted.replicas.last_mut().zip(described.replicas.last()) {
+                    (new.port, new.peer_port) = (it.port, peer_port.unwrap_or(it.peer_port));
+                }
+            }
+            ClusterChange::AddCache { node, .. } if node.port.is_none() => {
+                if let Some((new, it)) = wanted.caches.last_mut().zip(described.caches.last()) {
+                    new.port = it.port;
+                }
+            }
+            ClusterChange::AddGitGateway { node, .. } if node.port.is_none() => {
+                let gateways = wanted.git_gateways.last_mut().zip(described.git_gateways.last());
+                if let Some((new, it)) = gateways {
+                    new.port = it.port;
+                }
+            }
+            _ => {}
+        }
+        toml::to_string(&wanted).ok() == toml::to_string(described).ok()
+    }
+
     /// The cluster's description after this change. Nothing is written.
     pub(crate) fn apply_to(&self, cluster: &ClusterFolder) -> Result<ClusterDescription> {
         let mut description = cluster.description.clone();

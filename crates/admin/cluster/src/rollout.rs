@@ -147,8 +147,9 @@ impl Step {
 /// Whether `change` is the one that has turned the description `before` into the description `now`.
 fn is_repeated(change: &ClusterChange, before: &ClusterFolder, now: &ClusterFolder) -> bool {
     let presence = |name| (before.node(name).is_some(), now.node(name).is_some());
-    change.added_name().map(presence) == Some((false, true))
-        || change.removed_name().map(presence) == Some((true, false))
+    let is_same_node = change.added_name().map(presence) == Some((false, true))
+        || change.removed_name().map(presence) == Some((true, false));
+    is_same_node && change.leads_to(before, &now.description)
 }
 
 /// Whether the node must restart to learn of the change. Replicas learn of new members from the log.

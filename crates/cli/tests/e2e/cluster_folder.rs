@@ -186,3 +186,54 @@ fn a_cluster_without_caches_knows_its_git_gateways() {
     let id = cluster.shell("git ls-remote $(trunkline git-url) main | cut -f1").ok();
     assert_eq!(cluster.run(&format!("show {id} --json")).json()["seq"], 1);
 }
+
+#[test]
+fn a_bootstrap_that_ended_after_its_record_in_the_blob_store_can_be_repeated() {
+    let cluster = restored_and_not_started();
+    let file = cluster.path("admin/r/node.bootstrap");
+    let history = fs::read(&file).unwrap();
+    cluster.shell("rm admin/r/node.bootstrap; mkfifo admin/r/node.bootstrap").ok();
+    let mut first =
+        Running::start(&mut cluster.trunkline("cluster bootstrap --config admin/r/node.toml"));
+    let mut pipe = fs::File::create(&file).unwrap();
+    // The finished data cannot take this name, so the bootstrap ends just before its last step.
+    cluster.write("data/bootstrap-built/obstacle", "");
+    pipe.write_all(&history).unwrap();
+    drop(pipe);
+    assert!(!first.child.wait().unwrap().success());
+
+    cluster.shell("rm -r data/bootstrap-built admin/r/node.bootstrap").ok();
+    fs::write(&file, history).unwrap();
+    expect_restored_head(&cluster);
+}
+
+#[test]
+fn a_cluster_whose_creation_was_killed_at_its_last_step_is_not_founded_again() {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --git-gateways 0");
+    cluster.shell("trunkline down --dir cluster; touch cluster/keys.new").ok();
+    let cluster = cluster.start_again("");
+    cluster.run(&format!("cluster add-cache new --port {} --dir cluster", cluster.port(20))).ok();
+    assert!(!cluster.path("cluster/replica-1/node.bootstrap").exists());
+}
+
+#[test]
+fn another_change_does_not_pass_for_the_interrupted_one() {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --git-gateways 0");
+    let add = |what, port| format!("cluster add-{what} new --port {port} --dir cluster");
+    interrupt(&cluster, &add("cache", cluster.port(20)));
+    assert_eq!(cluster.run(&add("replica", cluster.port(20))).code(), 2);
+    assert_eq!(cluster.run(&add("cache", cluster.port(21))).code(), 2);
+    cluster.run("cluster add-cache new --dir cluster").ok();
+}
+
+#[test]
+fn a_data_folder_that_cannot_be_renamed_does_not_block_later_commands() {
+    let cluster = Cluster::with("--replicas 1 --git-gateways 0");
+    // Like a mount point, a folder with the longest possible name cannot become `NAME.old`.
+    let data = cluster.path(&"d".repeat(255));
+    let (data, port) = (data.display(), cluster.port(20));
+    cluster.run(&format!("cluster add-cache c --port {port} --data-dir {data} --dir cluster")).ok();
+    assert_eq!(cluster.run("cluster drain-cache c --dir cluster").code(), 1);
+    cluster.run("cluster drain-cache cache-2 --dir cluster").ok();
+    cluster.run("down --dir cluster").ok();
+}

@@ -220,3 +220,15 @@ fn the_runners_refuse_the_state_of_another_trunk() {
         start(&restored).expect_failure();
     }
 }
+
+#[test]
+fn the_draft_runner_passes_over_drafts_that_cannot_take_its_result() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[POLICY_WITH_CHECK, ("other/POLICY", "[check.test]\nby = 'them'\n")]);
+    let admin = Person::admin(&cluster);
+    admin.save("abandoned", &[("app/code", "1")]);
+    admin.act("abandoned", "abandon", json!({})).ok();
+    admin.save("theirs", &[("other/code", "2")]);
+    admin.save("ours", &[("app/code", "3")]);
+    assert_eq!(start_draft_runner(&cluster, "true").0.next_line(), "d3 pass");
+}

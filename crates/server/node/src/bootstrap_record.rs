@@ -16,29 +16,32 @@ use crate::{ReplicaConfig, ReplicaError};
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
-/// The record of one first member, which the blob store does not hold yet.
+/// The record of one first member, which no other attempt has put in the blob store.
 pub(crate) struct BootstrapRecord {
     store: BlobStore,
     note: String,
+    text: Bytes,
 }
 
 impl BootstrapRecord {
     pub(crate) async fn check_absent(
         config: &ReplicaConfig,
         trunk: &str,
+        attempt: u64,
     ) -> Result<Self, ReplicaError> {
         let note = format!("{FOUNDERS}/{trunk}/{}", config.name);
         let store = BlobStore::open(&config.store)?;
+        let text = format!("Keep this: it stops a second history under one trunk id.\n{attempt}\n");
         match patiently(|| store.get_named(&note)).await? {
-            Some(_) => Err(ReplicaError::AlreadyBootstrapped(config.name.clone())),
-            None => Ok(BootstrapRecord { store, note }),
+            Some(found) if found != text => {
+                Err(ReplicaError::AlreadyBootstrapped(config.name.clone()))
+            }
+            _ => Ok(BootstrapRecord { store, note, text: text.into() }),
         }
     }
 
     pub(crate) async fn write(self) -> Result<(), ReplicaError> {
-        let text =
-            Bytes::from_static(b"Keep this: it stops a second history under one trunk id.\n");
-        Ok(patiently(|| self.store.put_named(&self.note, text.clone())).await?)
+        Ok(patiently(|| self.store.put_named(&self.note, self.text.clone())).await?)
     }
 }
 

@@ -113,13 +113,16 @@ pub enum ReplicaError {
 /// replica, and the blob store already holds its contents.
 ///
 /// The blob store must answer. It records each replica, so that none bootstraps a trunk twice.
+/// Only a call with the same random `attempt` passes that record, so the caller must forget the
+/// number before the replica first starts.
 pub async fn create_replica(
     config: &ReplicaConfig,
     history: impl IntoIterator<Item = io::Result<HistoryItem>>,
+    attempt: u64,
 ) -> Result<(), ReplicaError> {
     let trunk = SigningKey::load(&config.signing_key)?.trunk().to_string();
     let in_folder = |cause| ReplicaError::DataFolder(config.data_dir.clone(), cause);
-    let record = BootstrapRecord::check_absent(config, &trunk).await?;
+    let record = BootstrapRecord::check_absent(config, &trunk, attempt).await?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
     let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
     state.restore(history).await.map_err(in_folder)?;

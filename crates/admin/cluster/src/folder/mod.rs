@@ -84,7 +84,16 @@ impl ClusterFolder {
             return Err(ClusterError::NoCluster(dir.to_owned()));
         }
         let lock = FolderLock::acquire(dir)?;
-        Ok((Self::open_existing(dir)?, lock))
+        Ok((Self::open_existing(dir)?.finish_creation()?, lock))
+    }
+
+    /// Finishes an `init` or `up` that was interrupted after it had written the description. Its mark
+    /// would otherwise make a later change found the running cluster again. Needs the folder's lock.
+    pub(crate) fn finish_creation(self) -> Result<Self> {
+        match self.dir.join(NEW_KEYS_MARK).try_exists()? {
+            true => Self::write(&self.dir, self.description),
+            false => Ok(self),
+        }
     }
 
     /// Opens the cluster in `dir`, and fails if there is none.

@@ -37,7 +37,8 @@ pub fn open_or_create(
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let lock = FolderLock::acquire(dir)?;
     if let Some(cluster) = ClusterFolder::open(dir)? {
-        return layout.check_against(&cluster.description).map(|()| (cluster, lock));
+        layout.check_against(&cluster.description)?;
+        return Ok((cluster.finish_creation()?, lock));
     }
     let description = layout.describe(dir);
     if description.is_err() && is_new_folder {

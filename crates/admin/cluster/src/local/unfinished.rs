@@ -7,7 +7,7 @@ use std::fs;
 use std::io;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use super::process;
 use crate::description::ClusterDescription;
@@ -33,17 +33,29 @@ pub fn before_unfinished_change(cluster: &ClusterFolder) -> Result<Option<Cluste
     Ok(description.map(|description| ClusterFolder { dir: cluster.dir.clone(), description }))
 }
 
-/// Stops the nodes that an unfinished change has removed, and gives the new names of their data folders.
+/// Stops the nodes that an unfinished change has removed, and gives the folders that hold their data.
 pub fn retire_removed_nodes(cluster: &ClusterFolder) -> Result<Vec<PathBuf>> {
     let earlier = before_unfinished_change(cluster)?.map_or_else(Vec::new, |it| it.nodes());
     let removed = earlier.iter().filter(|node| cluster.node(&node.name).is_none());
-    removed.filter_map(|node| retire(node).transpose()).collect()
+    let mut old_data = Vec::new();
+    for node in removed {
+        process::stop(&[node])?;
+        // A mount point can never be renamed, which must not stop `down` and every later change.
+        old_data.extend(set_data_aside(node).unwrap_or_else(|_| Some(node.data_dir.clone())));
+    }
+    Ok(old_data)
 }
 
 /// Stops a node, and renames its data folder to the first free name like `data.old` or `data.old-2`.
 /// A later node of the same name then starts with an empty disk. Gives that name, if there was data.
 pub fn retire(node: &NodeFolder) -> Result<Option<PathBuf>> {
     process::stop(&[node])?;
+    set_data_aside(node).with_context(|| {
+        format!("{} has stopped, but {:?} cannot be renamed; empty it", node.name, node.data_dir)
+    })
+}
+
+fn set_data_aside(node: &NodeFolder) -> io::Result<Option<PathBuf>> {
     let extensions =
         ["old".to_owned()].into_iter().chain((2..).map(|count| format!("old-{count}")));
     let mut names = extensions.map(|extension| node.data_dir.with_added_extension(extension));

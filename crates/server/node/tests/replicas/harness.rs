@@ -72,6 +72,7 @@ impl Cluster {
             trunkline_node::create_replica(
                 &config,
                 history.iter().cloned().map(trunkline_replica::HistoryItem::Land).map(Ok),
+                1,
             )
             .await
             .unwrap();

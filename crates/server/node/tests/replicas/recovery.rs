@@ -171,7 +171,7 @@ async fn a_cluster_founded_on_a_history_has_its_ids_and_its_conflicts() {
     assert_eq!(cluster.client.land(old).await, Ok(Seq(1)));
     let stale = cluster.client.land(request("new", 0, &[("a", "two")])).await.unwrap_err();
     assert_eq!(stale.code, ErrorCode::Conflict);
-    assert!(trunkline_node::create_replica(&cluster.configs[0], []).await.is_err());
+    assert!(trunkline_node::create_replica(&cluster.configs[0], [], 2).await.is_err());
 }
 
 #[tokio::test]
@@ -206,6 +206,6 @@ async fn a_log_or_a_state_that_is_deleted_under_a_replica_is_rebuilt() {
 async fn a_replica_whose_disk_is_lost_cannot_bootstrap_the_same_trunk_again() {
     let cluster = Cluster::create(1, &[]).await;
     fs::remove_dir_all(&cluster.configs[0].data_dir).unwrap();
-    let refusal = trunkline_node::create_replica(&cluster.configs[0], []).await.unwrap_err();
+    let refusal = trunkline_node::create_replica(&cluster.configs[0], [], 2).await.unwrap_err();
     assert!(refusal.to_string().contains("has bootstrapped this trunk before"), "{refusal}");
 }
