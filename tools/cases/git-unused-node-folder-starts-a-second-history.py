@@ -1,0 +1,28 @@
+"""P116: a revoked token stays revoked, even if the folder that `init` wrote is started again with empty disks and an empty store."""
+from servers_lib import *
+
+
+def main(tmp):
+    port = free_ports()
+    (tmp / "cluster.toml").write_text(f"tls = false\nstore.folder = '{tmp}/blobs'\n"
+                                      f"replicas = [{{ name = 'r', host = '127.0.0.1', port = {port}, peer_port = {port + 1} }}]\n")
+    env = {"HOME": str(tmp), "TRUNKLINE_CONFIG": str(tmp / "admin/client.toml")}
+    cli = lambda *args, **options: run(binary(), *args, cwd=tmp, env=env, **options)
+    cli("init", "cluster.toml", "--dir", "admin")
+
+    def deploy(machine):
+        shutil.copytree(tmp / "admin/r", tmp / machine)
+        if cli("cluster", "bootstrap", "--config", f"{machine}/node.toml", code=None)[0] == 0:
+            return subprocess.Popen([binary(), "serve", "replica", "--config", tmp / machine / "node.toml"], stderr=subprocess.DEVNULL)
+
+    need(first := deploy("first"), "the first bootstrap failed")
+    token = json.loads(cli("token", "create", "--name", "thief", "--role", "land", "--json")[1])["token"]
+    cli("token", "revoke", "thief")
+    first.kill(), first.wait()
+    shutil.rmtree(tmp / "blobs")
+    expect(not deploy("second") or cli("head", "--token", token, code=None)[0] != 0,
+           "a second history runs under the old trunk id, and accepts a token that the first had revoked")
+    return "the token is refused"
+
+
+case(main)
