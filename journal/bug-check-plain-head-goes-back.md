@@ -10,6 +10,6 @@ Tier 2. Cases: `check-plain-head-goes-back`.
 
 **Test.** `a_land_is_fetched_ahead_and_stays_readable_with_the_origin_gone` in `crates/cli/tests/e2e/regional_cache.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the tests that changed to `?min=0`. Each still asks for the answer that it checked before.
 
 **Cost.** A plain request takes a round trip to the leader and one to a majority, and gets 503 without a majority.

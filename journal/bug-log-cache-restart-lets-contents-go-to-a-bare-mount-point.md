@@ -10,6 +10,6 @@ Tier 1. Cases: `log-cache-restart-lets-contents-go-to-a-bare-mount-point`, `chec
 
 **Test.** `a_bare_mount_point_takes_no_contents_and_denies_none` in `crates/server/node/tests/replicas/contents.rs`. It failed without the fix.
 
-**Attempt to break it.** The independent check found that a cache which started during the unmount exited if its path to the folder contained `..`. The path is now resolved, which `a_node_starts_before_its_folder_is_mounted_and_creates_nothing` in `crates/core/store/tests/store/blob.rs` checks.
+**Attempt to break it.** The independent check found that a cache which started during the unmount exited if its path to the folder contained `..`. The path is now resolved, which `a_node_starts_before_its_folder_is_mounted_and_creates_nothing` in `crates/core/store/tests/store/blob.rs` checks. An independent review read the fix. A write could still go beneath the mount point if the volume left just after the first look and returned just before the second. That was not tried.
 
 **Cost.** Two `stat` calls for each batch of writes, and one for each absent object.

@@ -10,6 +10,6 @@ Tier 3. Cases: `log-damage-found-by-compaction-is-never-repaired`.
 
 **Test.** `after_a_failure_without_a_cause_a_damaged_block_is_found` in `crates/server/replica/src/state/tests.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix. The scan reads no dead values in the files of large values, so it would miss damage there. That was not tried.
 
 **Cost.** Such a replica returns later, by the time that it takes to read its whole state. The engine often hides the cause of a failed write, so this also happens after a full disk.

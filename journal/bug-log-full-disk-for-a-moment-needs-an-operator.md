@@ -10,6 +10,6 @@ Tier 2. Cases: `log-full-disk-for-a-moment-needs-an-operator`.
 
 **Test.** `a_disk_that_was_full_for_a_moment_needs_no_answer_from_a_dead_replica` in `tools/simulation/tests/simulation/disks.rs`. It failed without the fix. The test after it checks that a disk which comes back older still elects nobody who lacks lands.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and found nothing.
 
 **Cost.** None.

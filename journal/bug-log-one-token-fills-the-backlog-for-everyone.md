@@ -10,6 +10,6 @@ Tier 2. Cases: `log-one-token-fills-the-backlog-for-everyone`.
 
 **Test.** `one_token_cannot_fill_the_backlog_through_any_number_of_replicas` in `crates/server/node/tests/replicas/contents.rs`. It failed without the fix. `one_token_cannot_fill_the_room_for_uploads_through_any_number_of_replicas` is in the same file.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review had one ordinary token land a file of 150 MiB, land 20,000 files and submit a draft of 30 MB, all at once. Each succeeded, and so did an import of 40 MB.
 
 **Cost.** While the blob store is down, one token can use only half of `backlog_bytes_max`, and two thirds of `upload_backlog_bytes_max`. A log entry's header has a new optional field, which older replicas skip.

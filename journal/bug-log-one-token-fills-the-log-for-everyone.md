@@ -10,6 +10,6 @@ Tier 2. Cases: `log-one-token-fills-the-log-for-everyone`.
 
 **Test.** `a_caller_holds_a_small_part_of_the_log_and_leaves_room_for_others` in `crates/core/admission/src/budget.rs` checks the bound.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review had one ordinary token land a file of 150 MiB, land 20,000 files and submit a draft of 30 MB, all at once. Each succeeded, and so did an import of 40 MB.
 
 **Cost.** On each replica, one token can have 1.5 MiB of small lands, 3.5 MiB of uploads and large lands, and 1 MiB of drafts in the log at once. That limits its rate where the replicas are far apart. Each proposal is a task of its own. Neither cost was measured.

@@ -10,6 +10,6 @@ Tier 2. Cases: `log-replaced-machine-returns-and-ousts-its-successor`.
 
 **Test.** `a_replaced_machine_that_returns_does_not_oust_its_successor`, `a_successor_that_was_ousted_while_it_was_cut_off_notices_and_rejoins` and `a_removed_replica_that_keeps_running_stops_answering` in `tools/simulation/tests/simulation/membership.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review left the old machine running while another disk was rolled back, and a replica that lacked lands was elected. See [that bug](bug-replaced-machine-answers-for-its-successor.md).
 
 **Cost.** The request to join has a new optional field, which an older leader ignores. A replica whose disk moves to another address joins about a second later.

@@ -10,6 +10,6 @@ Tier 2. Cases: `log-retries-in-an-outage-use-up-the-upload-quota`.
 
 **Test.** `attempts_without_a_majority_cost_no_quota` and `saves_that_the_store_refuses_cost_no_quota` in `crates/server/node/tests/replicas/contents.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and found nothing.
 
 **Cost.** Each batch of an upload takes one more round trip among the replicas.

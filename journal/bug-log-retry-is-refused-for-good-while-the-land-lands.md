@@ -10,6 +10,6 @@ Tier 2. Cases: `log-retry-is-refused-for-good-while-the-land-lands`.
 
 **Test.** `what_a_token_stores_ahead_of_a_verdict_counts_against_its_own_quota` in `crates/server/node/tests/replicas/contents.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the changed test. It still demands a refusal, and now also demands 413 above a day's quota.
 
 **Cost.** Commands exit 75 instead of 1 on a used quota. Errors have a new optional field. An older client retries for a minute before it gives up.

@@ -10,6 +10,6 @@ Tier 3. Cases: `log-short-log-file-crashes-the-replica-at-every-start`.
 
 **Test.** `a_gap_between_two_files_is_damage_at_the_next_start` in `crates/server/consensus/tests/cluster/log_files.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and found nothing.
 
 **Cost.** The process still ends once, and something must start it again.

@@ -10,6 +10,6 @@ Tier 2. Cases: `log-two-overrides-at-once-split-the-trunk`.
 
 **Test.** `two_overrides_at_once_choose_the_same_survivor` in `tools/simulation/tests/simulation/overrides.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and found nothing.
 
 **Cost.** None.

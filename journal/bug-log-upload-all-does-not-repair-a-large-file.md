@@ -10,6 +10,6 @@ Tier 1. Cases: `log-upload-all-does-not-repair-a-large-file`.
 
 **Test.** `uploading_all_of_a_large_file_repairs_a_chunk_that_the_store_has_lost` in `crates/server/node/tests/replicas/contents.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and found nothing.
 
 **Cost.** One lookup for each chunk of a large file that is sent again.

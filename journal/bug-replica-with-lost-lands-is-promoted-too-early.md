@@ -10,6 +10,6 @@ Tier 1.
 
 **Test.** `a_replica_with_lands_that_were_given_up_gets_no_vote_before_it_is_rebuilt` in `tools/simulation/tests/simulation/overrides.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and found nothing in it. Rolling back the survivor's disk showed [another bug](bug-former-only-voter-leads-alone.md).
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 2. Cases: `runs-full-disk-makes-a-valid-base-unknown`.
 
 **Test.** `a_base_is_not_refused_by_a_state_that_went_back_during_the_land` in `tools/simulation/tests/simulation/disks.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and found nothing.
 
 **Cost.** A request that is under way while its replica installs a snapshot must be retried too.

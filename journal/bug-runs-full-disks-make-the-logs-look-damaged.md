@@ -10,6 +10,6 @@ Tier 1. Cases: `runs-full-disks-make-the-logs-look-damaged`.
 
 **Test.** `an_empty_newest_file_is_no_damage_at_any_later_start` in `crates/server/consensus/tests/cluster/log_files.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and found nothing.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 3.
 
 **Test.** `trunkline-simulation --first 1011114 --seeds 1` showed the fault at commit a0f6f1e. Later changes to the replicas give that seed another schedule.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change. It also counts the jumps of followers, which excuses a little more than is needed, but only that one refusal and only during a jump.
 
 **Cost.** None.

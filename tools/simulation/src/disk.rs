@@ -32,6 +32,11 @@ impl LogFiles {
         self.entries.len()
     }
 
+    pub fn holds(&self, command: &[u8]) -> bool {
+        let holds = |entry: &Bytes| entry.windows(command.len()).any(|part| part == command);
+        self.entries.values().flatten().any(holds)
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.is_unreadable || self.entries.values().any(Option::is_none)
     }
@@ -66,6 +71,8 @@ pub(crate) struct Contents {
     pub is_full: bool,
     /// How many of the snapshots that it took carried contents.
     pub backlogs_installed: u64,
+    /// The command that the host's state has applied last.
+    pub last_applied: Option<Bytes>,
     /// A planted bug: log writes return without an fsync.
     pub skips_fsync: bool,
 }

@@ -39,6 +39,9 @@ impl Machine for SlowState {
 
     async fn apply(&self, mut commands: Vec<Bytes>, meta: Bytes) -> io::Result<Vec<Bytes>> {
         let count = commands.len();
+        if let Some(command) = commands.last() {
+            self.disk.contents().last_applied = Some(command.clone());
+        }
         if self.strays.swap(false, Ordering::Relaxed) {
             commands.push(Command::TakeSerial(TokenId::new("stray".into(), 1)).encode());
         }

@@ -297,15 +297,17 @@ impl World {
     ///
     /// The retry of a land that is on the trunk needs no quorum, so it is not counted. That is known
     /// in two cases. Either a replica gave the same acknowledgement in time, and that answer was lost.
-    /// Or a replica applied the land in time, and its client sent it again after this call.
+    /// Or its client sent it again after this call, and a replica had applied it: before this call,
+    /// or in time and from the logs of a majority.
     ///
-    /// Nor is a land counted that a process had applied when it was killed. A follower that has the
-    /// verdict waits a moment for that land, which a dead leader never sends.
+    /// Nor is a request from before this call counted if a process had applied its land when it was
+    /// killed. A follower that has the verdict waits a moment for that land, which a dead leader
+    /// never sends.
     pub fn count_new_lands_within_ms(&mut self, grace_ms: u64, duration_ms: u64) -> usize {
-        let called = self.now;
+        let (called, mut applied) = (self.now, self.applied_lands(&self.running_states()));
         self.run_for_ms(grace_ms);
         let (lost, began) = (self.clients.lost_acknowledgements.clone(), self.now);
-        let applied = self.applied_lands(&self.running_states());
+        applied.extend(self.applied_lands(&self.states_backed_by_a_majority()));
         self.run_for_ms(duration_ms);
         let is_new = |(index, land): &(usize, &Land)| match land.verdict {
             Some((at, Verdict::Landed(seq))) if at > began => {
@@ -313,11 +315,23 @@ impl World {
                 let land = &(*index, seq);
                 !(lost.contains(land)
                     || is_retry && applied.contains(land)
-                    || self.applied_by_killed.contains(land))
+                    || !is_retry && self.applied_by_killed.contains(land))
             }
             _ => false,
         };
         self.clients.record.lands.iter().enumerate().filter(is_new).count()
+    }
+
+    /// The running states whose last command is durable in the logs of a majority.
+    fn states_backed_by_a_majority(&self) -> Vec<State> {
+        let backed_state = |host: &Host| {
+            let command = host.disk.contents().last_applied.clone()?;
+            let holders =
+                self.hosts.iter().filter(|it| it.disk.contents().durable.log.holds(&command));
+            let state = &host.process.as_ref()?.state;
+            (holders.count() > self.options.replicas / 2).then(|| state.clone())
+        };
+        self.hosts.iter().filter_map(backed_state).collect()
     }
 
     /// The place in the record and the number of each land that one of these states holds.

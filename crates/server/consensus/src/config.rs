@@ -63,6 +63,10 @@ pub struct Config {
     /// Trusts the disk as plain Raft does, so that a test can show what the guard prevents.
     #[cfg(feature = "planted-bugs")]
     pub skip_rollback_guard: bool,
+    /// Takes an append for stored once its peer has been silent this long, so that a test can show
+    /// that it notices a land without a majority.
+    #[cfg(feature = "planted-bugs")]
+    pub silence_acknowledges_after: Option<Duration>,
 }
 
 impl Config {
@@ -86,6 +90,8 @@ impl Config {
             entropy: rand::random(),
             #[cfg(feature = "planted-bugs")]
             skip_rollback_guard: false,
+            #[cfg(feature = "planted-bugs")]
+            silence_acknowledges_after: None,
         }
     }
 }

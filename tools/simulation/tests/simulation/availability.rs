@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use trunkline_consensus::Config;
 use trunkline_simulation::{Options, World};
 
 use crate::{Outcome, assert_lands, assert_no_lands, busy_cluster, cluster};
@@ -72,6 +73,25 @@ fn without_a_majority_every_request_fails_within_five_seconds() -> Outcome {
     assert_no_lands(&mut world);
     assert!(world.slowest_answer() < Duration::from_secs(5));
     world.finish()
+}
+
+/// With the shorter silence, the first such lands are applied while answers still count as on their way.
+#[test]
+fn a_land_without_a_majority_is_noticed() -> Outcome {
+    let planted: [fn(&mut Config); 2] = [
+        |config| config.silence_acknowledges_after = Some(Duration::from_millis(40)),
+        |config| config.silence_acknowledges_after = Some(Duration::from_millis(150)),
+    ];
+    for configure in planted {
+        let (mut world, [leader, first, second]) =
+            busy_cluster(1, Options { configure, ..Options::new(3) })?;
+        world.direct_clients_to(&[leader]);
+        world.run_for_ms(100);
+        world.cut(&[leader], &[first, second]);
+        world.cut(&[first], &[second]);
+        assert!(world.count_new_lands_within_ms(100, 10_000) > 0);
+    }
+    Ok(())
 }
 
 #[test]

@@ -1,6 +1,12 @@
 //! Drafts, votes and submits racing changes of policy, under random faults.
 
-use trunkline_simulation::{Bug, Options, Violation, run, sweep_with_reviews};
+use trunkline_consensus::Config;
+use trunkline_model::{Change, ChangeId, Changes, Mode, RetryId, Seq, Vote, pack_content};
+use trunkline_protocol::{DraftAction, DraftUpdate, NewChangeset, NewReview, SaveRequest};
+use trunkline_repo::DraftService;
+use trunkline_simulation::{Bug, Options, Violation, World, run, sweep_with_reviews};
+
+use crate::{Outcome, busy_cluster};
 
 #[test]
 fn the_promises_about_drafts_hold_on_forty_seeds() {
@@ -22,4 +28,62 @@ fn a_land_that_is_not_judged_again_is_caught() {
         run(seed, options).violations.values().any(|it| matches!(it, Violation::BrokenPolicy(_)))
     };
     assert!((0..200).any(is_caught));
+}
+
+fn save_draft(world: &mut World, host: usize, id: &ChangeId) {
+    let (file, objects) = pack_content(id.as_str().as_bytes(), Mode::File);
+    let changeset = NewChangeset {
+        change_id: id.clone(),
+        message: "A draft".into(),
+        authorship: None,
+        changes: Changes::new(vec![Change::write("new".parse().unwrap(), file)]).unwrap(),
+        git_commit: None,
+    };
+    let request = SaveRequest {
+        retry_id: RetryId::of(id.as_str()),
+        base: Seq::ZERO,
+        base_id: None,
+        parent: None,
+        stack: vec![changeset],
+        replaces: Vec::new(),
+        objects: objects.into_iter().map(Into::into).collect(),
+    };
+    let saved = world
+        .send(host, |replica, admin, _| async move { replica.save_drafts(&admin, request).await });
+    world.wait_for(saved).unwrap();
+}
+
+#[test]
+fn two_copies_of_a_vote_get_one_verdict_while_the_draft_is_abandoned() -> Outcome {
+    let configure = |config: &mut Config| config.software = trunkline_replica::software();
+    let (mut world, [leader, first, second]) =
+        busy_cluster(1, Options { configure, ..Options::new(3) })?;
+    world.run_for_ms(3000);
+    world.direct_clients_to(&[leader]);
+    for host in [first, second] {
+        world.delay_threads(host, 40);
+    }
+    for round in 0..60 {
+        let id = ChangeId::new(format!("draft-{round}")).unwrap();
+        save_draft(&mut world, leader, &id);
+        let update = |world: &World, host, action| {
+            let update = DraftUpdate { id: id.clone(), retry_id: RetryId::of("once"), action };
+            world.send(host, |replica, admin, _| async move {
+                replica.update_draft(&admin, update).await
+            })
+        };
+        let vote =
+            || DraftAction::Review(NewReview { vote: Some(Vote::Block), ..Default::default() });
+        // The other copy is on a slow replica, or it is applied between the slow copy's reads.
+        let other = if round % 2 == 0 { first } else { leader };
+        let slow = update(&world, second, vote());
+        world.run_for_ms(if other == leader { round } else { 0 });
+        let copies = [slow, update(&world, other, vote())];
+        world.run_for_ms(if other == leader { 5 } else { round + 20 });
+        let abandoned = update(&world, leader, DraftAction::Abandon);
+        world.wait_for(abandoned).unwrap();
+        let [one, two] = copies.map(|copy| world.wait_for(copy).map(drop));
+        assert_eq!(one.is_ok(), two.is_ok(), "round {round}: {one:?} and {two:?}");
+    }
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! The schedules that the rollback guard exists for. Each is also run without the guard, to show
 //! that it does lose a land.
 
+use trunkline_consensus::{Config, Consensus};
 use trunkline_simulation::{Image, Options, Violation, World};
 
 use crate::{
@@ -140,6 +141,73 @@ fn a_disk_from_before_a_replacement_becomes_the_member_again() -> Outcome {
         let leader = world.settle()?;
         assert_eq!(world.members(leader).iter().map(|m| m.is_voter).collect::<Vec<_>>(), [true; 3]);
     }
+    world.finish()
+}
+
+#[test]
+fn a_replaced_machine_does_not_answer_a_survey_for_its_successor() -> Outcome {
+    let (mut world, [leader, old, behind]) = cluster()?;
+    world.kill(old);
+    let (new, _) = world.add_host(&format!("r{old}"));
+    world.start(new);
+    assert_eq!(world.settle()?, leader);
+    world.start(old);
+    world.run_for_ms(1000);
+    let before = world.copy_disk(leader);
+    world.direct_clients_to(&[leader]);
+    world.cut(&[behind], &[leader, new]);
+    assert_lands(&mut world);
+    world.kill(new);
+    world.replace_disk(leader, before);
+    world.start(leader);
+    world.heal();
+    world.run_for_ms(5000);
+    assert_eq!(world.leader(), None);
+    world.kill(old);
+    world.start(new);
+    world.finish()
+}
+
+/// Its disk is a copy from just after an override. Since then the others have become voters again.
+#[test]
+fn a_replica_that_was_once_the_only_voter_does_not_lead_alone_again() -> Outcome {
+    let (mut world, [survivor, first, second]) = cluster()?;
+    world.kill(first);
+    world.kill(second);
+    world.run_for_ms(2000);
+    let order =
+        |replica: Consensus| async move { replica.accept_data_loss(Default::default()).await };
+    world.call(survivor, order).unwrap();
+    assert_lands(&mut world);
+    let before = world.copy_disk(survivor);
+    world.start(first);
+    world.start(second);
+    world.settle()?;
+    assert_lands(&mut world);
+    world.cut(&[survivor], &[first, second]);
+    world.replace_disk(survivor, before);
+    world.start(survivor);
+    world.run_for_ms(10_000);
+    assert!(!world.status(survivor).unwrap().role.is_ready());
+    world.finish()
+}
+
+/// Its disk is a copy from before the cluster grew, and only its seeds name the other replicas.
+#[test]
+fn the_first_replica_of_a_cluster_that_has_grown_asks_its_seeds() -> Outcome {
+    let configure = |config: &mut Config| config.seeds = ["0", "1", "2"].map(String::from).into();
+    let (mut world, [first]) = busy_cluster(1, Options { configure, ..Options::new(1) })?;
+    let before = world.copy_disk(first);
+    for name in ["r1", "r2"] {
+        let (host, member) = world.add_host(name);
+        world.start(host);
+        world.call(first, |replica| async move { replica.add_member(member).await }).unwrap();
+        world.settle()?;
+    }
+    assert_lands(&mut world);
+    world.replace_disk(first, before);
+    world.start(first);
+    world.run_for_ms(3000);
     world.finish()
 }
 

@@ -2,7 +2,12 @@
 //!
 //! Each forgotten promise was made to someone: an acknowledgement to a leader that holds the
 //! entry, a vote to a candidate that holds the term. That may be any one replica, so a majority of
-//! answers is not enough, and all must answer. A member's new disk answers for its old disk.
+//! answers is not enough, and all must answer. A member's new disk answers for its old disk, but a
+//! machine that was replaced does not answer for its successor.
+//!
+//! A disk that names itself as the only voter may be a copy from before others became voters. So it
+//! waits for every peer that it can reach. After an override, the members that lost their vote must
+//! all answer too.
 //!
 //! They are asked twice, because that someone may be rolled back too. If it still remembers in the
 //! first round, its answer covers the promise. If not, it has restarted, and whatever it achieved
@@ -17,10 +22,11 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
+use super::era;
 use crate::disk::Disk;
 use crate::node::{Node, Stage};
 use crate::peer::{Floor, Lane, Report, Request, Response, unexpected};
-use crate::types::is_voter;
+use crate::types::{Membership, is_voter};
 use crate::{Error, Member};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -59,17 +65,24 @@ pub(crate) async fn floor_from_survey(node: &Node, disk: &Disk) -> Result<Floor,
 async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
     let mut best = report_on(node, disk);
     let mut term = best.term;
-    let mut answered = BTreeSet::from([node.config.me.name.clone()]);
+    let mut reports = Vec::new();
     let mut asked = BTreeSet::new();
     let mut failures = BTreeMap::new();
     let mut answers = FuturesUnordered::new();
     loop {
-        let voters = best.membership.voter_ids().filter_map(|id| best.membership.get_node(&id));
-        let missing: Vec<Member> =
-            voters.filter(|m| !answered.contains(&m.name)).cloned().collect();
-        let Some(awaited) = missing.first().cloned() else {
-            return Ok(Floor { term, log: best.log });
+        let membership = &best.membership;
+        let has_one_voter = membership.voter_ids().count() == 1;
+        let must_answer = |id| is_voter(membership, id) || has_one_voter && era(term) > 0;
+        let has_answered = |member: &Member| {
+            member.name == node.config.me.name
+                || reports.iter().any(|report| answers_for(report, member, membership))
         };
+        let missing = membership.nodes().filter(|(id, it)| must_answer(**id) && !has_answered(it));
+        let missing = Vec::from_iter(missing.map(|(_, member)| member.clone()));
+        let (awaited, floor) = (missing.first().cloned(), Floor { term, log: best.log });
+        if awaited.is_none() && !has_one_voter {
+            return Ok(floor);
+        }
         // The seeds may know where a member has moved to.
         for address in missing.into_iter().map(|m| m.address).chain(node.peer_addresses()) {
             if asked.insert(address.clone()) {
@@ -78,20 +91,29 @@ async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
         }
         match answers.next().await {
             Some((Ok(report), _)) => {
-                answered.insert(report.member.name.clone());
                 term = term.max(report.term);
                 if report.log > best.log {
-                    best = report;
+                    best = report.clone();
                 }
+                reports.push(report);
             }
             Some((Err(Error::Unavailable(cause)), address)) => _ = failures.insert(address, cause),
             Some((Err(_), _)) => {}
             None => {
+                let Some(awaited) = awaited else { return Ok(floor) };
                 let cause = failures.remove(&awaited.address).unwrap_or(awaited.address);
                 return Err(format!("none from {}: {cause}", awaited.name));
             }
         }
     }
+}
+
+/// A machine that was replaced has the member's name, another address, and an id that has left.
+fn answers_for(report: &Report, member: &Member, membership: &Membership) -> bool {
+    let is_new = report.membership.nodes().next().is_none();
+    let is_member = report.id.is_some_and(|id| membership.get_node(&id).is_some());
+    report.member.name == member.name
+        && (report.member.address == member.address || is_new || is_member)
 }
 
 async fn ask(node: &Node, address: &str) -> Result<Report, Error> {

@@ -67,8 +67,18 @@ impl PeerClient {
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> impl Future<Output = RpcResult<AppendResult<Types>>> + use<> {
-        self.call(self.append_lane, RaftRequest::Append(request))
-            .map(|outcome| outcome.and_then(Response::append_result).map_err(unreachable))
+        #[cfg(feature = "planted-bugs")]
+        let (patience, last) = (
+            self.node.config.silence_acknowledges_after,
+            request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id),
+        );
+        let answer = self.call(self.append_lane, RaftRequest::Append(request));
+        #[cfg(feature = "planted-bugs")]
+        let answer = async move {
+            let Some(patience) = patience else { return answer.await };
+            tokio::time::timeout(patience, answer).await.unwrap_or(Ok(Response::Appended(last)))
+        };
+        answer.map(|outcome| outcome.and_then(Response::append_result).map_err(unreachable))
     }
 
     async fn ask_for_vote(&self, request: RaftRequest) -> RpcResult<VoteResponse<Types>> {

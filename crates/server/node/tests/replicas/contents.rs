@@ -202,7 +202,11 @@ pub async fn land_large_file(client: &Client, name: &str) -> Result<(Seq, FileEn
 }
 
 fn large_file(name: &str) -> FileSource {
-    FileSource::Bytes((0..15).flat_map(|seed| incompressible(name, seed)[0].1.clone()).collect())
+    FileSource::Bytes(large_bytes(name).into())
+}
+
+fn large_bytes(name: &str) -> Vec<u8> {
+    (0..15).flat_map(|seed| incompressible(name, seed)[0].1.clone()).collect()
 }
 
 pub async fn upload_large_file(client: &Client, name: &str) -> Result<(Staging, FileEntry)> {
@@ -369,7 +373,7 @@ async fn a_file_may_be_larger_than_its_tokens_share_of_the_room_for_uploads() {
 }
 
 /// Lands a large file, and then has the blob store lose one of its chunks.
-async fn lose_a_chunk(cluster: &Cluster) {
+async fn lose_a_chunk(cluster: &Cluster) -> FileEntry {
     let (_, file) = land_large_file(&cluster.client, "original").await.unwrap();
     assert_file_reaches_the_store(cluster, file).await;
     // This many files make a checkpoint. Only derived data tells of their contents.
@@ -386,6 +390,49 @@ async fn lose_a_chunk(cluster: &Cluster) {
     let held = || cluster.client.objects(vec![chunk], ObjectRequester::LocalOnly);
     until(async || held().next().await?.err().filter(|it| it.code == ErrorCode::NotFound)).await;
     fs::remove_file(cluster.store_folder().join(BlobStore::key(chunk))).unwrap();
+    file
+}
+
+#[tokio::test]
+async fn a_land_cannot_name_a_content_that_the_store_has_lost_or_damaged() {
+    let cluster = Cluster::start(1).await;
+    let large = lose_a_chunk(&cluster).await;
+    let (small, _) = pack_content(b"marker", Mode::File);
+    let id = small.content.into();
+    let held = || cluster.client.objects(vec![id], ObjectRequester::LocalOnly);
+    until(async || held().next().await?.err().filter(|it| it.code == ErrorCode::NotFound)).await;
+    cluster.client.land(naming("intact", small)).await.unwrap();
+    fs::write(cluster.store_folder().join(BlobStore::key(id)), "garbled").unwrap();
+    for file in [large, small] {
+        let refusal = until(async || land_copy(&cluster, file).await.err()).await;
+        assert!(refusal.message.contains("--upload-all"), "{refusal}");
+        assert_eq!(refusal.code, ErrorCode::Invalid);
+    }
+}
+
+/// This is how a draft that was saved with the file is submitted.
+#[tokio::test]
+async fn a_land_takes_a_content_that_the_store_has_lost_from_staging() {
+    let cluster = Cluster::start(1).await;
+    let file = lose_a_chunk(&cluster).await;
+    for object in pack_content(&large_bytes("copy"), Mode::File).1 {
+        cluster.client.upload_for_draft(vec![object.into()]).await.unwrap();
+    }
+    let copies = async {
+        loop {
+            land_copy(&cluster, file).await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = copies => {}
+        () = assert_file_reaches_the_store(&cluster, file) => {}
+    }
+}
+
+/// The replica waits only briefly for the blob store, so a slow machine may need several lands.
+async fn land_copy(cluster: &Cluster, file: FileEntry) -> Result<Seq> {
+    let head = cluster.client.quorum_head().await?;
+    cluster.client.land(naming(&format!("copy-{head}"), file)).await
 }
 
 #[tokio::test]

@@ -12,15 +12,16 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 use trunkline_admission::Budget;
 use trunkline_model::{
-    BLOB_BYTES_MAX, ChunkList, Content, ContentId, FileEntry, Mode, Object, ObjectId, ObjectKind,
-    is_git_commit_id,
+    BLOB_BYTES_MAX, Chunk, ChunkList, Content, ContentId, FileEntry, Mode, Object, ObjectId,
+    ObjectKind, is_git_commit_id,
 };
 use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
 use trunkline_state::{
     StateInfo, Upload, UploadNumber, UploadReceipt, UploadStatus, Week, backlog_object,
-    uploaded_object,
+    unstored_object, uploaded_object,
 };
 
+use super::lost_contents::find_lost;
 use super::staged_blobs::{forget_staged, fresh_blob_size};
 use super::{Replica, disk_error};
 use crate::state::LiveState;
@@ -95,6 +96,10 @@ pub(super) struct Contents {
     /// Files and chunks whose content has not been found yet.
     sought: Vec<FileEntry>,
     seen: HashSet<FileEntry>,
+    /// Files and chunks that only this replica's records place in the blob store.
+    reused: Vec<FileEntry>,
+    /// The reused contents of which the blob store has no intact copy. They are sought again.
+    lost: HashSet<ObjectId>,
 }
 
 impl Contents {
@@ -156,17 +161,24 @@ impl Contents {
             if let Some(number) = receipt.and_then(|receipt| receipt.upload) {
                 self.found_in_uploads.entry(number).or_default().insert(id);
             }
-            if is_plain_blob(&file, receipt.and_then(|receipt| receipt.blob_size))
+            let is_uploaded = is_in_unstored_upload(live, receipt).map_err(disk_error)?;
+            // Chunks may have been uploaded with their list as a repair. They must be sought, or the
+            // land would not name their uploads.
+            let is_sent_again = is_uploaded && file.is_chunked();
+            let is_recorded = is_plain_blob(&file, receipt.and_then(|receipt| receipt.blob_size))
                 || is_plain_blob(&file, replica.stored_blobs.get(&id))
-                || derived.has_landed(&file).unwrap_or(false)
-                    && !is_sent_again(live, &file, receipt).map_err(disk_error)?
-            {
+                || derived.has_landed(&file).unwrap_or(false) && !is_sent_again;
+            if is_recorded && !self.lost.contains(&id) {
+                if !is_uploaded && self.draft_week.is_none() {
+                    let queued = backlog_object(live, id).map_err(disk_error)?;
+                    self.reused.extend(queued.is_none().then_some(file));
+                }
                 continue;
             }
             // An upload that came after the receipt was looked for does not count. The land would
             // not name that upload, which could then expire.
             let unstored = match receipt {
-                Some(_) => uploaded_object(live, id),
+                Some(_) => unstored_object(live, id),
                 None => backlog_object(live, id),
             };
             match unstored.and_then(|object| live.verified(object)).map_err(disk_error)? {
@@ -176,6 +188,19 @@ impl Contents {
         }
         self.sought = elsewhere;
         Ok(self.sought.is_empty())
+    }
+
+    /// Whether [`Self::check_reused`] has anything to do.
+    pub(super) fn has_unchecked_reuse(&self) -> bool {
+        !self.reused.is_empty()
+    }
+
+    /// Seeks each reused content again that the blob store has lost.
+    pub(super) async fn check_reused(&mut self, replica: &Replica, budget: &Budget) {
+        for file in find_lost(replica, budget, std::mem::take(&mut self.reused)).await {
+            self.lost.insert(file.content.into());
+            self.sought.push(file);
+        }
     }
 
     /// Chooses the uploads to rely on, once every content has been found.
@@ -244,9 +269,14 @@ impl Contents {
             if let Some(FileEntry { content, .. }) = missing.first() {
                 permit.release_with_penalty(missing.len());
                 missing.iter().for_each(|file| forget_staged(replica, file.content.into()));
+                let cause = match self.lost.contains(&(*content).into()) {
+                    true => {
+                        "the blob store has lost it; land a copy of the file with `--upload-all`"
+                    }
+                    false => "was not uploaded in the last few hours; send it again",
+                };
                 return Err(Error::invalid(format!(
-                    "the content {content} was not sent with the change, and was not uploaded in \
-                     the last few hours; send it again"
+                    "the content {content} was not sent with the change, and {cause}"
                 )));
             }
         }
@@ -267,11 +297,15 @@ impl Contents {
         while let Some((file, answer)) =
             timeout(STORE_SILENCE_MAX, answers.next()).await.map_err(|_| silent_store())?
         {
-            if let Some(object) = answer? {
-                remember_stored(replica, &object);
-                self.accept(file, &object)?;
-            } else {
-                missing.push(file);
+            let is_lost = self.lost.contains(&file.content.into());
+            match answer {
+                Ok(Some(object)) => {
+                    remember_stored(replica, &object);
+                    self.accept(file, &object)?;
+                }
+                Ok(None) => missing.push(file),
+                Err(trunkline_store::Error::Damaged(_)) if is_lost => missing.push(file),
+                Err(failure) => return Err(failure.into()),
             }
         }
         Ok(missing)
@@ -292,10 +326,7 @@ impl Contents {
             ));
         }
         let Content::Chunked(list) = content else { return Ok(()) };
-        for chunk in list.0 {
-            let (content, size) = (ContentId(chunk.blob.0), chunk.size.into());
-            self.seek(FileEntry { content, size, mode: Mode::File });
-        }
+        list.0.into_iter().for_each(|chunk| self.seek(chunk_file(chunk)));
         Ok(())
     }
 
@@ -319,22 +350,19 @@ impl Contents {
     }
 }
 
-/// Whether a large file's chunk list is in an upload that is not stored yet. Chunks may have been
-/// sent with it as a repair. They must be sought, or the land would not name their uploads.
-fn is_sent_again(
-    live: &LiveState,
-    file: &FileEntry,
-    receipt: Option<UploadReceipt>,
-) -> io::Result<bool> {
-    let Some(number) = receipt.and_then(|receipt| receipt.upload).filter(|_| file.is_chunked())
-    else {
-        return Ok(false);
-    };
+/// A chunk, as if it were a file.
+pub(super) fn chunk_file(chunk: Chunk) -> FileEntry {
+    FileEntry { content: ContentId(chunk.blob.0), size: chunk.size.into(), mode: Mode::File }
+}
+
+/// Whether the receipt names an upload that is not stored yet.
+fn is_in_unstored_upload(live: &LiveState, receipt: Option<UploadReceipt>) -> io::Result<bool> {
+    let Some(number) = receipt.and_then(|receipt| receipt.upload) else { return Ok(false) };
     Ok(Upload::read(live, number)?.is_none_or(|upload| upload.status != UploadStatus::Stored))
 }
 
 /// How many of the last files to read from the blob store at once.
-fn batch_length(files: &[FileEntry]) -> usize {
+pub(super) fn batch_length(files: &[FileEntry]) -> usize {
     let mut bytes = 0;
     let fits = |file: &&FileEntry| {
         let had_room = bytes < MOVE_BATCH_BYTES as u64;

@@ -75,6 +75,8 @@ enum Step {
     Ready(Box<Ready>),
     /// It names a base or a content that this replica does not know of.
     Unresolved(Box<Candidate>),
+    /// It names contents that were stored earlier, and the blob store has not been asked for them.
+    Unchecked(Box<Candidate>),
     /// Its inline contents are too large for its log entry, so they must be uploaded first. Or it
     /// has staged contents to store.
     Oversized(Box<Candidate>),
@@ -137,6 +139,10 @@ async fn decide(
                 budget.charge_rows(cost.rows as usize + asserted_rows).await?;
                 let entry = propose_ahead(replica, context, *ready).await?;
                 return propose_judged(replica, budget, &gate, judgement, entry, cost).await;
+            }
+            Step::Unchecked(mut candidate) => {
+                candidate.contents.check_reused(replica, budget).await;
+                candidate
             }
             Step::Oversized(mut candidate) => {
                 let to_store = std::mem::take(&mut candidate.to_store);
@@ -251,6 +257,9 @@ fn next_step(replica: &Replica, live: &LiveState, mut candidate: Candidate) -> R
     let are_all_found = candidate.contents.find_nearby(replica, live)?;
     if !has_base {
         return Ok(Step::Unresolved(Box::new(candidate)));
+    }
+    if are_all_found && candidate.contents.has_unchecked_reuse() {
+        return Ok(Step::Unchecked(Box::new(candidate)));
     }
     let Candidate { contents, to_store, .. } = &mut candidate;
     if are_all_found {

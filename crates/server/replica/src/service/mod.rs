@@ -8,6 +8,7 @@ mod feed;
 mod git_files;
 mod history;
 mod land;
+mod lost_contents;
 mod objects;
 mod pacing;
 mod policy_gate;

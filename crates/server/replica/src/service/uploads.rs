@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use tokio::time::timeout;
 use trunkline_admission::Budget;
-use trunkline_model::{Chunk, ChunkList, ContentId, FileEntry, Mode, Object, ObjectId};
+use trunkline_model::{Chunk, ChunkList, Object, ObjectId};
 use trunkline_protocol::{Caller, Error, ErrorCode, PackedObject, Result, Role};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
@@ -17,7 +17,9 @@ use trunkline_state::{
     unstored_object,
 };
 
-use super::contents::{LOGGED_OBJECT_BYTES_MAX, STORE_SILENCE_MAX, logged_bytes, verify};
+use super::contents::{
+    LOGGED_OBJECT_BYTES_MAX, STORE_SILENCE_MAX, chunk_file, logged_bytes, verify,
+};
 use super::objects::fetch_batch;
 use super::{Replica, disk_error, unexpected};
 use crate::state::{LiveState, refusal_error};
@@ -74,9 +76,8 @@ pub(super) async fn missing_blobs(
     let look = move |replica: &Replica, live: &LiveState| {
         let (derived, mut missing, mut stored) =
             (replica.derived.current(), Vec::new(), Vec::new());
-        for Chunk { blob, size } in blobs {
-            let file =
-                FileEntry { content: ContentId(blob.0), size: size.into(), mode: Mode::File };
+        for chunk in blobs {
+            let (blob, file) = (chunk.blob, chunk_file(chunk));
             let is_uploaded = UploadReceipt::read(live, blob).map_err(disk_error)?.is_some();
             if !is_uploaded && !derived.has_landed(&file).unwrap_or(false) {
                 missing.push(blob);

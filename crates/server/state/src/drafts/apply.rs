@@ -38,6 +38,9 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
         return Ok(Err(refusal));
     }
     if let Some(record) = &existing {
+        if is_strict(&state.info) && is_late_review(state, record, &operation)? {
+            return Ok(Err(Refusal::DraftChanged));
+        }
         let first = read_version(state, record.versions[0])?.filter(|_| is_strict(&state.info));
         let creator = first.as_ref().map(|version| version.actor.person());
         if let Err(refusal) = check_room(record, &actor, &operation, creator) {
@@ -142,6 +145,20 @@ fn new_record(id: ChangeId) -> DraftRecord {
 
 fn is_strict(info: &StateInfo) -> bool {
     info.feature_level >= STRICT_RULES_FEATURE_LEVEL
+}
+
+/// Whether a vote, a comment or a result comes after its draft was abandoned or has expired. Another
+/// copy of its request may have been refused for that reason.
+fn is_late_review(
+    state: &Transaction<'_>,
+    record: &DraftRecord,
+    operation: &DraftOperation,
+) -> io::Result<bool> {
+    if !matches!(operation, DraftOperation::Review { .. } | DraftOperation::Check { .. }) {
+        return Ok(false);
+    }
+    let newest = read_version(state, record.newest())?;
+    Ok(record.state != DraftState::Open || newest.is_some_and(|it| state.info.has_expired(it.week)))
 }
 
 /// Decides whether an operation is out of date. Nothing has been written yet.

@@ -70,7 +70,7 @@ impl DraftService for Replica {
             // A caller who reuses a retry id for another request must not be told that it took effect.
             let retry_id = retry_id.step(codec::encode(&action));
             if find_receipt(self, context, &id, retry_id).await?.is_none() {
-                match action {
+                let outcome = match action {
                     DraftAction::Review(new) => {
                         review::review(self, context, &id, retry_id, new).await
                     }
@@ -82,7 +82,14 @@ impl DraftService for Replica {
                     DraftAction::CancelSubmit => {
                         review::cancel_submit(self, context, &id, retry_id).await
                     }
-                }?;
+                };
+                if let Err(refusal) = outcome {
+                    // Another copy of the request may have taken effect since the receipt was sought.
+                    let find = || find_receipt(self, context, &id, retry_id);
+                    if refusal.is_retryable() || find().await?.is_none() {
+                        return Err(refusal);
+                    }
+                }
             }
             read::draft(self, context, id).await
         })
