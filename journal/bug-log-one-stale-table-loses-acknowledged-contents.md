@@ -10,6 +10,6 @@ Tier 1. Cases: `log-one-stale-table-loses-acknowledged-contents`.
 
 **Test.** `a_table_of_contents_that_is_older_than_the_other_tables_is_damage` in `crates/server/replica/src/state/tests.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review upgraded three replicas from a0f6f1e one by one, with lands between the steps and with snapshots in both directions. No digests differed, and no replica called its state damaged.
 
 **Cost.** Two more rows in the state, which older versions ignore.
