@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_drafts_id_does_not_stand_for_a_version_that_was_edited_through_its_parent` in `crates/cli/tests/e2e/review/names.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review made the same attack on a submit with no name, and [that landed the changed files](bug-draft-submit-without-a-name-lands-files-edited-through-a-parent.md). It also found that [a rebase could add lines without any parent](bug-draft-rebase-adds-lines-that-the-author-never-wrote.md).
 
 **Cost.** Naming a rebased draft by its id reads the drafts beneath it.

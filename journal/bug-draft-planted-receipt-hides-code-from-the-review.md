@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_submit_cannot_leave_a_receipt_that_a_later_save_takes_for_its_own` in `crates/server/node/tests/replicas/drafts.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read how each kind of request derives the id of its receipt, and found no two kinds that a caller can make equal.
 
 **Cost.** A waiting submit that is repeated across the upgrade is recorded again. A replica that has not been upgraded still lets a caller plant a receipt.

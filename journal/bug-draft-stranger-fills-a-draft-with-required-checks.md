@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_stranger_cannot_fill_a_draft_with_the_checks_of_their_own_policy` in `crates/server/state/tests/rule/drafts.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the limits for each operation. It found no way for one stranger to pass them, except as an owner of one of the draft's files, who could block the draft anyway.
 
 **Cost.** A CI token that has saved a version of somebody else's draft can report about 1,000 results on it.

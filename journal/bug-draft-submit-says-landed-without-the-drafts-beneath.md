@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_submit_does_not_report_a_land_that_left_out_the_drafts_beneath` in `crates/cli/tests/e2e/review/hostile.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review landed the middle draft of a stack directly, and then rebased the top draft. It found that [the rebase dropped the lowest draft](bug-draft-rebase-drops-the-drafts-beneath-a-direct-land.md).
 
 **Cost.** A submit of a landed draft reads the records of its parents.

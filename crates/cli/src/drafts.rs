@@ -117,12 +117,10 @@ impl NamedDraft {
 
     /// A rebase merges the newest versions of the parents into a draft, and so can edit its files.
     /// Those parents may have landed, or have left the stack, since.
-    fn refuse_merged_amendments(&self, context: &Context, trusted: TrustedVersions) -> Result {
+    pub fn refuse_merged_amendments(&self, context: &Context, trusted: TrustedVersions) -> Result {
         let top = self.version();
-        let Some(saved) = self.draft.versions.iter().find(|it| Some(it.number) == top.rebase_of)
-        else {
-            return Ok(());
-        };
+        let saved = self.draft.versions.iter().find(|it| Some(it.number) == top.rebase_of);
+        let Some(saved) = saved.filter(|_| self.named_version.is_none()) else { return Ok(()) };
         let is_untrusted = |version: &DraftVersion| match trusted {
             TrustedVersions::OfOnePerson => version.actor.person() != saved.actor.person(),
             TrustedVersions::FirstOnly => true,
@@ -160,11 +158,9 @@ impl NamedDraft {
         let (mut parent, mut drafts) = (self.version().parent, Vec::new());
         while let Some(number) = parent {
             let lower = Self::of_version(context, number)?;
-            if lower.draft.seq.is_some() {
-                break;
-            }
             parent = lower.version().parent;
-            drafts.push(lower.draft);
+            // A parent that has landed directly may lie above drafts that have not landed.
+            drafts.extend(Some(lower.draft).filter(|draft| draft.seq.is_none()));
         }
         Ok(drafts)
     }

@@ -45,14 +45,17 @@ pub fn run(context: &Context, args: Args) -> Result {
         let draft = named.update(context, DraftAction::CancelSubmit)?;
         return ui.result(&draft, format_args!("{version} will not land by itself."));
     }
+    let trusted = match args.override_reason {
+        Some(_) => TrustedVersions::FirstOnly,
+        None => TrustedVersions::OfOnePerson,
+    };
     if args.draft.id.is_some() {
-        let trusted = match args.override_reason {
-            Some(_) => TrustedVersions::FirstOnly,
-            None => TrustedVersions::OfOnePerson,
-        };
         named.require_known_stack(context, trusted)?;
     } else if named.draft.seq.is_none() {
-        require_own_stack(context, &named)?;
+        // A later version is a rebase by the server, whose files the working copy has not seen.
+        if require_own_stack(context, &named)? != Some(version) {
+            named.refuse_merged_amendments(context, trusted)?;
+        }
     } else if named.named_version.is_none() {
         version = own_landed_version(context)?;
     }
@@ -112,12 +115,14 @@ fn own_landed_version(context: &Context) -> Result<VersionNumber> {
 }
 
 /// A user who names no draft means to land the commits of this working copy, and nothing else.
-fn require_own_stack(context: &Context, named: &NamedDraft) -> Result {
+/// Returns the version that the newest commit was saved as or taken from.
+fn require_own_stack(context: &Context, named: &NamedDraft) -> Result<Option<VersionNumber>> {
     let (version, drafts_beneath) = (named.version().number, named.open_drafts_beneath(context)?);
     let current = CurrentWorkingCopy::here(context)?;
     let mut working_copy = current.open()?;
     working_copy.refresh_drafts()?;
     let mut stack = working_copy.stack();
+    let held = stack.last().and_then(|it| working_copy.draft_status(it)).map(|it| it.version);
     let is_unsaved = |commit| working_copy.draft_status(commit).is_none_or(|it| !it.is_saved);
     // The draft of a commit that has lost all its changes still lies beneath the next one.
     let is_wanted =
@@ -142,7 +147,7 @@ fn require_own_stack(context: &Context, named: &NamedDraft) -> Result {
             count(edit_count, "file")
         ));
     }
-    Ok(())
+    Ok(held)
 }
 
 /// Waits for the outcome of a waiting submit, through any outage of the cluster.

@@ -39,15 +39,16 @@ pub(crate) async fn keep_raising(log: Consensus, state: State) {
     }
 }
 
-/// Whether the cluster is at `level`. If every member supports that level, it is raised at once, so
-/// that a new cluster need not wait for the leader's next survey.
+/// Whether the cluster is at `level`. If every member supports that level, the cluster is raised at
+/// once, so that a new cluster need not wait for the leader's next survey. It is raised as far as it
+/// can go, or it would run under older rules until that survey.
 pub(crate) async fn is_enabled(log: &Consensus, state: &State, level: u32) -> bool {
     if state.info().feature_level >= level {
         return true;
     }
     match timeout(SURVEY_INTERVAL, level_supported_by_all(log)).await {
         Ok(Some(supported)) if supported >= level => {
-            log.propose(Command::RaiseFeatureLevel(level).encode()).await.is_ok()
+            log.propose(Command::RaiseFeatureLevel(supported).encode()).await.is_ok()
         }
         _ => false,
     }

@@ -162,3 +162,20 @@ fn wait_for_strict_rules(cluster: &Cluster) {
         replica["feature_level"] == replica["supported_feature_level"]
     });
 }
+
+/// Three clean merges would turn a swap of two blocks into the addition of the line `evil`.
+#[test]
+fn a_rebase_does_not_make_a_draft_add_a_line_that_its_author_never_wrote() {
+    let cluster = Cluster::small();
+    let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
+    let (first, second) = (text(&[]), format!("begin\n{}end\n", "second\n".repeat(10)));
+    let plain = format!("{first}{second}");
+    cluster.land("Start", &[("a", &plain)]);
+    ada.save("swap", &[("a", &format!("{second}{first}"))]);
+    for (at, text) in [&format!("{first}begin\nevil\nend\n"), &first, &plain].iter().enumerate() {
+        mallory.land(&format!("step-{at}"), &[("a", text)]).ok();
+        mallory.act("swap", "rebase", Value::Null);
+    }
+    mallory.submit("swap").ok();
+    assert_eq!(cluster.run("cat a").ok(), format!("{second}{first}"));
+}

@@ -168,3 +168,39 @@ fn a_submit_does_not_undo_the_land_of_a_draft_in_the_middle_of_its_stack() {
     ada.submit("top").refused(409, "conflict");
     assert_eq!(cluster.run("cat a").ok(), "second");
 }
+
+#[test]
+fn a_rebase_keeps_the_drafts_beneath_a_parent_that_has_landed_directly() {
+    let cluster = Cluster::small();
+    let [ada, olga, mallory] = ["ada", "olga", "mallory"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[("app/POLICY", "owners = ['olga']")]);
+    let fix = ada.save("fix", &[("app/a", "fixed")]);
+    ada.save_on(&ada.save_on(&fix, "notes", &[("notes", "1")]), "top", &[("b", "1")]);
+    mallory.land("notes", &[("notes", "1")]).ok();
+    mallory.act("top", "rebase", json!({})).ok();
+    assert_eq!(ada.submit("top").needs(), ["approval of app/a from olga"]);
+
+    olga.vote("fix", &fix, "approve");
+    ada.submit("top").ok();
+    assert_eq!(cluster.run("cat app/a").ok(), "fixed");
+}
+
+#[test]
+fn a_submit_does_not_undo_a_parent_that_has_landed_after_the_draft_above_it() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    let middle = ada.save_on(&ada.save("low", &[("a", "first")]), "middle", &[("a", "second")]);
+    ada.save_on(&middle, "top", &[("a", "second, and more")]);
+    ada.land("middle", &[("a", "second")]).ok();
+    ada.land("low", &[("a", "first")]).ok();
+    ada.submit("top").refused(409, "conflict");
+}
+
+/// The limits on a draft's history need the newest level.
+#[test]
+fn the_first_token_of_a_new_cluster_raises_it_to_the_newest_feature_level() {
+    let cluster = Cluster::small();
+    Person::named(&cluster, "ada").save("first", &[("a", "1")]);
+    let status = cluster.run("cluster status --json").json();
+    assert_eq!(status["feature_level"], status["nodes"][0]["supported_feature_level"]);
+}

@@ -133,3 +133,25 @@ fn a_drafts_id_does_not_stand_for_a_version_that_was_edited_through_its_parent()
         assert_eq!(run(command).error_json(3)["error"], "stale");
     }
 }
+
+#[test]
+fn submit_without_a_name_does_not_land_a_commit_that_was_edited_through_its_parent() {
+    let cluster = Cluster::small();
+    let mallory = Person::named(&cluster, "mallory");
+    cluster.land("Start", &[("a", "1\n2\n3\n4\n5\n")]);
+    cluster.shell("trunkline checkout w; cd w; echo 1 > b; trunkline draft save -m Parent").ok();
+    let script = "cd w; sed -i 's/1/check/; s/5/open/' a; trunkline draft save -m Work";
+    cluster.shell(script).ok();
+    let [work, parent] = <[String; 2]>::try_from(mallory.list("")).unwrap();
+    for files in [&[("a", "check\n2\n3\n4\n5\n")][..], &[]] {
+        mallory.save(&parent, files);
+        mallory.act(&work, "rebase", json!({})).ok();
+    }
+    mallory.submit(&parent).ok();
+    mallory.act(&work, "rebase", json!({})).ok();
+    for command in ["submit --json", "submit --override Now --json"] {
+        assert_eq!(cluster.run_in("w", command).error_json(3)["error"], "stale");
+    }
+    cluster.shell(&format!("trunkline checkout v; cd v; trunkline draft take {work}")).ok();
+    cluster.run_in("v", "submit --json").json();
+}

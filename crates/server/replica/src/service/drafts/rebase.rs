@@ -6,10 +6,10 @@
 //! An approval lapses for a file that an author has changed in a parent, as [`super::lineage`]
 //! explains. If such a parent takes a file out of the draft, the approvals lapse for all files.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use bytes::Bytes;
-use gix_imara_diff::{Algorithm, InternedInput};
+use gix_imara_diff::{Algorithm, Diff, InternedInput};
 use gix_merge::blob::Resolution;
 use gix_merge::blob::builtin_driver::text;
 use trunkline_admission::Budget;
@@ -19,12 +19,12 @@ use trunkline_model::{
 };
 use trunkline_protocol::{Error, ErrorCode, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{STRICT_RULES_FEATURE_LEVEL, StateInfo};
+use trunkline_state::{DraftRecord, STRICT_RULES_FEATURE_LEVEL, StateInfo};
 
 use super::base_tree::{files_replaced, find_all, with_changes};
 use super::lineage::{EditCache, Lineage};
 use super::save::{Origin, Unsaved};
-use super::stack::{LoadedVersion, has_any_landed};
+use super::stack::{LoadedVersion, ancestry, has_any_landed};
 use super::{
     ATTEMPTS_MAX, STACK_DRAFTS_MAX, keeps_changing, read_existing_version, read_record,
     refuse_to_displace_submit, require_open,
@@ -165,12 +165,16 @@ fn newest_of_stack(
                 "the drafts beneath this one form a circle, or too long a stack; save the stack again",
             ));
         }
-        if !drafts.is_empty() && read_record(live, &id)?.landed_as.is_some() {
-            break;
+        let has_landed = |record: &DraftRecord| !drafts.is_empty() && record.landed_as.is_some();
+        let record = read_record(live, &id)?;
+        if has_landed(&record) {
+            next = highest_unlanded_beneath(live, &record)?;
+            continue;
         }
         let draft = LoadedVersion::newest(live, &context.budget, &id)?;
-        if !drafts.is_empty() && draft.reviewed.record.landed_as.is_some() {
-            break;
+        if has_landed(&draft.reviewed.record) {
+            next = highest_unlanded_beneath(live, &draft.reviewed.record)?;
+            continue;
         }
         require_open(&draft.reviewed.record, &draft.reviewed.version, &replica.state.info())?;
         refuse_to_displace_submit(context.caller(), &draft.reviewed.record)?;
@@ -180,6 +184,17 @@ fn newest_of_stack(
     }
     drafts.reverse();
     Ok(drafts)
+}
+
+/// A draft that has landed directly has left the drafts beneath it in the stack.
+fn highest_unlanded_beneath(live: &LiveState, landed: &DraftRecord) -> Result<Option<ChangeId>> {
+    let parent = read_existing_version(live, landed.newest())?.parent;
+    for version in ancestry(live, parent)?.into_iter().rev() {
+        if read_record(live, &version.draft)?.landed_as.is_none() {
+            return Ok(Some(version.draft));
+        }
+    }
+    Ok(None)
 }
 
 /// What authors have changed beneath a draft since it was written.
@@ -327,6 +342,10 @@ fn later_of(a: Option<VersionNumber>, b: Option<VersionNumber>) -> Option<Versio
 }
 
 /// Merges as a working copy does. The result is `None` for a conflict or a binary file.
+///
+/// It is also `None` if the merged edit adds or removes a line that our edit did not. A move of one
+/// block can come to be read as a move of its neighbour, and later merges then take the neighbour's
+/// lines for the draft's own. They would land under the author's name and on the old approvals.
 fn merge_texts(texts: [Bytes; 3]) -> Option<Vec<u8>> {
     if texts.iter().any(|text| text.contains(&0)) {
         return None;
@@ -335,7 +354,29 @@ fn merge_texts(texts: [Bytes; 3]) -> Option<Vec<u8>> {
     let mut input = InternedInput::default();
     let merge = text::Merge::new(&mut input, ours, ancestor, theirs, Algorithm::Myers);
     let resolution = merge.run(&mut merged, Default::default(), Default::default());
-    (resolution == Resolution::Complete).then_some(merged)
+    let is_clean = resolution == Resolution::Complete
+        && edited_lines(theirs, &merged).is_subset(&edited_lines(ancestor, ours));
+    is_clean.then_some(merged)
+}
+
+#[derive(PartialEq, Eq, Hash)]
+enum EditedLine<'a> {
+    Removed(&'a [u8]),
+    Added(&'a [u8]),
+}
+
+/// Blank lines are left out, because equally good diffs often differ in them.
+fn edited_lines<'a>(before: &'a [u8], after: &'a [u8]) -> HashSet<EditedLine<'a>> {
+    let input = InternedInput::new(before, after);
+    let (diff, mut lines) = (Diff::compute(Algorithm::Myers, &input), HashSet::new());
+    let text = |token: &_| Some(input.interner[*token]).filter(|it| !it.trim_ascii().is_empty());
+    for hunk in diff.hunks() {
+        let removed = &input.before[hunk.before.start as usize..hunk.before.end as usize];
+        let added = &input.after[hunk.after.start as usize..hunk.after.end as usize];
+        lines.extend(removed.iter().filter_map(text).map(EditedLine::Removed));
+        lines.extend(added.iter().filter_map(text).map(EditedLine::Added));
+    }
+    lines
 }
 
 /// A rename is recorded only together with the deletion of its source, which the trunk may have made.

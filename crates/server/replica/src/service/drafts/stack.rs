@@ -208,9 +208,12 @@ impl Stack {
         let paths = drafts.iter().flat_map(|draft| draft.changes.iter().map(|it| &it.change.path));
         let mut conflicts = touched_since(live, paths, written_on).map_err(disk_error)?;
         // A parent that has landed directly may lie above unlanded drafts, which must not undo it.
+        // It may also have overwritten a higher parent, on which the drafts above were written.
         conflicts.retain(|PathConflict { path, touched_by }| {
-            let parent = landed.iter().find(|(seq, _)| seq == touched_by);
-            parent.is_none_or(|(_, beneath)| drafts[..*beneath].iter().any(|it| it.touches(path)))
+            landed.iter().position(|(seq, _)| seq == touched_by).is_none_or(|at| {
+                drafts[..landed[at].1].iter().any(|it| it.touches(path))
+                    || landed[at..].iter().any(|(higher, _)| higher < touched_by)
+            })
         });
         let base = landed.into_iter().map(|(seq, _)| seq).fold(written_on, Seq::max);
         Ok(Stack { drafts, base, conflicts, parent_needs })
