@@ -10,6 +10,6 @@ Tier 2. Cases: none.
 
 **Test.** `an_edit_does_not_resolve_a_conflict_that_a_killed_pull_has_not_reported` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing. The randomized test had come to excuse an edit of any conflicted binary file in a stopped pull. It now resolves that file, and again excuses only an edit that goes into a commit.
 
 **Cost.** After a killed command, a conflict that was resolved by an edit needs a `resolve`.

@@ -10,6 +10,6 @@ Tier 1. Cases: none.
 
 **Test.** `an_edit_follows_a_file_that_has_taken_the_name_of_a_folder` in `crates/cli/tests/e2e/working_copy/pulling.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** None.

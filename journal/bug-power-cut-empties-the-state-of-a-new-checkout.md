@@ -10,6 +10,6 @@ Tier 2. Cases: none.
 
 **Test.** `a_checkout_has_its_state_on_the_disk_when_it_returns` in `crates/cli/tests/e2e/working_copy/power.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review cut the power after `checkout --method volatile`, whose state was then empty (the open case `wc-power-cut-empties-a-volatile-checkout`).
 
 **Cost.** `checkout` waits for four syncs, or eight for an overlay. The time was not measured.

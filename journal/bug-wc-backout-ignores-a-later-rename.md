@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-backout-ignores-a-later-rename`.
 
 **Test.** `a_backout_follows_landed_and_local_renames` and `a_backout_follows_a_rename_out_of_the_paths_of_a_checkout` in `crates/cli/tests/e2e/working_copy/pulling.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review backed out lands under eleven histories of renames, in a checkout and in a mount, including chains, swaps and reused names. No backout lost a later change. If a renamed file is copied back unchanged to its old name, only that copy is changed.
 
 **Cost.** `backout` asks for the history of each file that has changed since the land.

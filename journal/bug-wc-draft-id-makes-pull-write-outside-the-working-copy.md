@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-draft-id-makes-pull-write-outside-the-working-copy`.
 
 **Test.** `the_id_of_a_draft_leads_no_write_out_of_the_displaced_folder` and `the_id_of_a_draft_sends_no_control_character_to_the_terminal` in `crates/cli/tests/e2e/working_copy/pulling.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** None.

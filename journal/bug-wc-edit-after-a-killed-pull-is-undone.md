@@ -10,6 +10,6 @@ Tier 2. Cases: `wc-edit-after-a-killed-pull-is-undone`.
 
 **Test.** `an_edit_after_a_killed_pull_is_kept_in_a_checkout` and `an_edit_after_a_killed_pull_is_kept_in_a_mount` and `an_edit_just_after_a_mount_has_moved_is_kept_or_becomes_a_conflict` in `crates/cli/tests/e2e/working_copy/plans.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review killed pulls of this version and of a0f6f1e, with symlinks and large files, and cut the power during a plan in a mount. It found four bugs, which have their own files: `file-put-back-after-a-killed-pull-is-deleted-again`, `undoing-a-change-after-a-killed-move-of-a-mount-is-lost`, `power-cut-brings-back-what-a-plan-deleted-in-a-mount` and `write-during-a-revert-of-a-large-file-blocks-every-command`.
 
 **Cost.** A saved plan has a new field, so a0f6f1e refuses a working copy until a newer command has finished its plan. A plan with steps makes two more syncs of folders, and in a mount it saves the state once more.

@@ -10,6 +10,6 @@ Tier 3. Cases: `wc-edit-after-interrupted-revert-breaks-every-command`.
 
 **Test.** `an_edit_after_a_killed_revert_is_kept_and_blocks_nothing` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review killed the revert of a large file, and found `write-during-a-revert-of-a-large-file-blocks-every-command`. By reading, a wrong match on the error's text can only cause a conflict.
 
 **Cost.** That one command needs the cluster.

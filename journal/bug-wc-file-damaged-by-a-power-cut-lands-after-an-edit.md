@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-file-damaged-by-a-power-cut-lands-after-an-edit`.
 
 **Test.** `a_damaged_file_that_is_edited_before_the_first_command_becomes_a_conflict` in `crates/cli/tests/e2e/working_copy/power.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** If a plain checkout was never synced before a reboot, the files that are edited before its first command need a `resolve`.

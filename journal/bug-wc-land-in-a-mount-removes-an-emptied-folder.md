@@ -10,6 +10,6 @@ Tier 3. Cases: `wc-land-in-a-mount-removes-an-emptied-folder`.
 
 **Test.** `a_land_keeps_the_folder_that_it_has_emptied_and_a_pull_does_not` in `crates/cli/tests/e2e/working_copy/pulling.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** None.

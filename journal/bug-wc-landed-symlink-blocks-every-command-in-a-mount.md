@@ -10,6 +10,6 @@ Tier 2. Cases: `wc-landed-symlink-blocks-every-command-in-a-mount`.
 
 **Test.** `a_mount_can_hold_a_symlink_that_looks_like_a_stub` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review pulled such a symlink into a bypassed folder, and found `symlink-in-a-bypassed-folder-becomes-another-file`.
 
 **Cost.** A node cache at a0f6f1e shows such a symlink with its escape.

@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-power-cut-during-a-pull-lets-damaged-files-land`.
 
 **Test.** `a_pull_records_no_plan_while_the_files_are_unsynced` in `crates/cli/tests/e2e/working_copy/power.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** The first command that changes a file in a plain checkout waits for one `syncfs`.

@@ -10,6 +10,6 @@ Tier 3. Cases: `wc-pull-beside-a-writer-breaks-every-command`.
 
 **Test.** `a_pull_beside_a_steady_writer_is_finished_once_the_writer_stops` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-pull-drops-a-conflicting-submodule-change`.
 
 **Test.** `a_pull_refuses_a_commit_whose_submodule_link_does_not_merge` in `crates/cli/tests/e2e/working_copy/pulling.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** Such a commit cannot be pulled until it is dropped.

@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-pull-makes-a-nested-working-copy-land`.
 
 **Test.** `no_command_puts_a_tracked_file_into_another_working_copy` in `crates/cli/tests/e2e/working_copy/pulling.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** These commands fail until the inner working copy is moved or released.

@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-pull-silently-discards-a-colleagues-change-to-a-renamed-binar
 
 **Test.** `an_uncommitted_edit_does_not_resolve_the_conflict_of_a_renamed_binary_file` in `crates/cli/tests/e2e/working_copy/pulling.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** None.

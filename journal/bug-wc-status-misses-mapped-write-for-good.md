@@ -10,6 +10,6 @@ Tier 2. Cases: `wc-status-misses-mapped-write-for-good`.
 
 **Test.** `a_second_write_to_a_mapped_page_is_not_hidden_by_a_cached_hash` and `a_mapped_write_on_a_tmpfs_is_not_hidden_by_a_cached_hash` in `crates/cli/tests/e2e/working_copy/mapped.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review repeated the case on an overlay over a tmpfs, and found `cached-hash-hides-a-mapped-write-on-an-overlay-over-a-tmpfs`.
 
 **Cost.** A scan that hashes more than 256 KiB waits for those files to reach the disk, so the first `status` of a plain checkout is slower. On a tmpfs and in a volatile overlay, every scan reads the files again.

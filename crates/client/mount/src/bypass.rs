@@ -37,8 +37,8 @@ impl Bypasses<'_> {
     pub fn set(&self, folder: &RepoPath, is_on: bool) -> Result<()> {
         let was_on = self.server.tree.lock().bypassed_paths().contains(folder);
         let set = || match (was_on, is_on) {
-            // Without FUSE, a stub would show as the symlink that it is.
-            (false, true) if self.server.upper.has_stubs(disk_path(folder))? => {
+            // Without FUSE, a stub would show as the symlink that it is, and an escape would show too.
+            (false, true) if self.server.upper.has_encoded_symlinks(disk_path(folder))? => {
                 Err(io::Error::other("landed files have been moved into it; copy them instead"))
             }
             (false, true) => self.bind(folder).and_then(|()| self.save_list()),
@@ -52,7 +52,9 @@ impl Bypasses<'_> {
     pub fn restore(&self) -> io::Result<()> {
         let bytes = std::fs::read(self.server.upper.private(LIST_FILE)).unwrap_or_default();
         let SavedBypasses { folders } = codec::decode(&bytes).unwrap_or_default();
-        folders.iter().for_each(|folder| drop(self.bind(folder)));
+        for folder in folders.iter().filter(|folder| self.bind(folder).is_err()) {
+            self.escape_symlinks(folder);
+        }
         if folders.is_empty() { Ok(()) } else { self.save_list() }
     }
 
@@ -83,8 +85,16 @@ impl Bypasses<'_> {
     fn unbind(&self, folder: &RepoPath) -> io::Result<()> {
         let place = self.server.root.join(disk_path(folder));
         unmount(place, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW)?;
+        self.escape_symlinks(folder);
         self.forget_folder(folder);
         Ok(())
+    }
+
+    /// A symlink that was made around FUSE may look like a stub, and would be read as another file.
+    fn escape_symlinks(&self, folder: &RepoPath) {
+        if let Err(cause) = self.server.upper.escape_symlinks(disk_path(folder)) {
+            tracing::warn!(%cause, "cannot examine the symlinks of a folder that was bypassed");
+        }
     }
 
     /// Drops the folder's inode here and in the kernel, since its files change without FUSE's knowledge.

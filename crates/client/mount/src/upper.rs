@@ -227,22 +227,43 @@ impl UpperLayer {
         Ok(decode_stub(fs::readlinkat(self, path, Vec::new())?.as_bytes()))
     }
 
-    /// Whether there is a stub anywhere beneath a folder.
-    pub fn has_stubs(&self, top: &Path) -> io::Result<bool> {
-        let mut folders = vec![top.to_owned()];
+    /// Whether there is a stub or an escaped symlink anywhere beneath a folder.
+    pub fn has_encoded_symlinks(&self, top: &Path) -> io::Result<bool> {
+        for (path, stored) in self.symlinks_beneath(top)? {
+            if decode_stub(&stored).is_some() || self.read_symlink(&path)? != stored {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Escapes what looks like a stub beneath a folder that has none, since it was bypassed.
+    pub fn escape_symlinks(&self, top: &Path) -> io::Result<()> {
+        let all = self.symlinks_beneath(top)?;
+        for (path, target) in all.iter().filter(|(_, target)| decode_stub(target).is_some()) {
+            let escaped = self.temporary();
+            self.make_symlink(&escaped.path, target)?;
+            self.add_despite_permissions(path, || fs::renameat(self, &escaped.path, self, path))?;
+            self.sync_folder(path.parent().unwrap_or(path))?;
+        }
+        Ok(())
+    }
+
+    /// The path and the stored target of each symlink beneath a folder.
+    fn symlinks_beneath(&self, top: &Path) -> io::Result<Vec<(PathBuf, Vec<u8>)>> {
+        let (mut symlinks, mut folders) = (Vec::new(), vec![top.to_owned()]);
         while let Some(folder) = folders.pop() {
             for (name, is_folder) in self.list(&folder)? {
                 let path = folder.join(name);
                 if is_folder {
                     folders.push(path);
-                } else if let Some(stat) = self.stat(&path)?
-                    && self.stub(&path, &stat)?.is_some()
-                {
-                    return Ok(true);
+                } else if self.stat(&path)?.is_some_and(|it| kind_of(&it) == FileType::Symlink) {
+                    let target = fs::readlinkat(self, &path, Vec::new())?.into_bytes();
+                    symlinks.push((path, target));
                 }
             }
         }
-        Ok(false)
+        Ok(symlinks)
     }
 }
 

@@ -24,7 +24,7 @@ use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, Name, RepoPath, identify_content};
 
 use crate::error::{DESCRIPTORS, Result, WithPath};
-use crate::{mount_table, parallel};
+use crate::{mapped_writes, mount_table, parallel};
 
 /// The folder at a working copy's root that holds its own state.
 pub const STATE_FOLDER: &str = ".trunkline";
@@ -66,7 +66,6 @@ const FUSE_MAGIC: fs::FsWord = 0x6573_5546;
 const FOLDER: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 
 const OVERLAYFS_MAGIC: fs::FsWord = 0x794C_7630;
-const TMPFS_MAGIC: fs::FsWord = 0x0102_1994;
 
 const EACH_FILE_COUNT_MAX: usize = 512;
 /// Fewer files than this are always synced one by one, which is quick enough.
@@ -103,8 +102,10 @@ impl Disk {
     /// Whether a sync makes the pages of a file clean. It does not on a tmpfs, which has no disk, nor on
     /// a volatile overlay, which ignores it.
     pub(crate) fn sync_cleans_pages(&self) -> bool {
+        // On a volatile overlay, another program's sync could make the trial succeed.
         let is_volatile = || mount_table::is_volatile(self.root.as_fd()).unwrap_or(true);
-        !(self.is_of_kind(TMPFS_MAGIC) || self.is_of_kind(OVERLAYFS_MAGIC) && is_volatile())
+        !(self.is_of_kind(OVERLAYFS_MAGIC) && is_volatile())
+            && mapped_writes::show_after_a_sync(&self.state_folder()).unwrap_or(false)
     }
 
     fn is_of_kind(&self, magic: fs::FsWord) -> bool {
@@ -281,7 +282,7 @@ impl Disk {
         let flags = RenameFlags::NOREPLACE;
         match fs::renameat_with(fs::CWD, staged, &folder.fd, name.as_bytes(), flags) {
             Err(Errno::EXIST) => Ok(false),
-            Err(cause) if needs_plain_way(cause) => folder.overwrite(staged, &name).map(|()| true),
+            Err(cause) if needs_plain_way(cause) => folder.link_in(staged, &name),
             other => other.map(|()| true).at(self.display_path(path)),
         }
     }
@@ -293,7 +294,7 @@ impl Disk {
         let flags = RenameFlags::EXCHANGE;
         match fs::renameat_with(&folder.fd, name.as_bytes(), fs::CWD, staged, flags) {
             Err(Errno::NOENT) => Ok(false),
-            Err(cause) if needs_plain_way(cause) => folder.overwrite(staged, &name).map(|()| true),
+            Err(cause) if needs_plain_way(cause) => folder.swap_in(staged, &name).map(|()| true),
             other => other.map(|()| true).at(self.display_path(path)),
         }
     }
@@ -500,6 +501,26 @@ impl Folder<'_> {
 
     fn reopen(&self) -> Result<OwnedFd, Errno> {
         fs::openat(&self.fd, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, fs::Mode::empty())
+    }
+
+    /// Does the work of `RENAME_NOREPLACE` with a hard link, if one can be made.
+    fn link_in(&self, staged: &Path, name: &Name) -> Result<bool> {
+        match fs::linkat(fs::CWD, staged, &self.fd, name.as_bytes(), AtFlags::empty()) {
+            Ok(()) => std::fs::remove_file(staged).at(staged).map(|()| true),
+            Err(Errno::EXIST) => Ok(false),
+            Err(_) => self.overwrite(staged, name).map(|()| true),
+        }
+    }
+
+    /// Does the work of `RENAME_EXCHANGE` with a hard link to the old file, if one can be made.
+    fn swap_in(&self, staged: &Path, name: &Name) -> Result<()> {
+        let old = staged.with_extension("old");
+        // A killed command may have left it.
+        let _ = std::fs::remove_file(&old);
+        let is_kept =
+            fs::linkat(&self.fd, name.as_bytes(), fs::CWD, &old, AtFlags::empty()).is_ok();
+        self.overwrite(staged, name)?;
+        if is_kept { std::fs::rename(&old, staged).at(staged) } else { Ok(()) }
     }
 
     /// Moves a staged file to `name`, and drops whatever file is there.

@@ -19,7 +19,7 @@ use trunkline_model::{BLOB_BYTES_MAX, ContentId, FileEntry, RepoPath, identify_c
 
 use crate::contents::ContentStore;
 use crate::disk::{Disk, Stat, SyncMethod};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::parallel;
 use crate::state::file::{encode, read_cache};
 
@@ -27,7 +27,8 @@ type CachedHashes = HashMap<RepoPath, (StatKey, FileEntry)>;
 /// The inode, size, mtime and ctime of a file.
 type StatKey = (u64, u64, i64, i64);
 
-const HASHES_FILE: &str = "hashes";
+/// Older versions keep a file `hashes`, whose entries may hide a write through a memory map.
+const HASHES_FILE: &str = "synced-hashes";
 /// Hashing less than this is quicker than rewriting the cache.
 const WORTH_KEEPING_BYTES: u64 = 256 << 10;
 /// The cost of opening a file, as the number of bytes that could be hashed in that time.
@@ -37,8 +38,7 @@ const OPENING_BYTES: u64 = 8 << 10;
 /// is.
 pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<Option<FileEntry>>> {
     let path = disk.state_folder().join(HASHES_FILE);
-    let may_cache = !files.is_empty() && disk.sync_cleans_pages();
-    let known: CachedHashes = may_cache.then(|| read_cache(&path)).flatten().unwrap_or_default();
+    let known: CachedHashes = read_cache(&path).unwrap_or_default();
     let recall = |(path, stat): &(RepoPath, Stat)| {
         known
             .get(path)
@@ -49,9 +49,8 @@ pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<Op
     let unknown = Vec::from_iter(files.iter().filter(|file| recall(file).is_none()));
     let cost_bytes: u64 = unknown.iter().map(|(_, stat)| stat.size + OPENING_BYTES).sum();
     // Failures are ignored, so that `status` works in a folder that cannot be written.
-    let is_worth_it = may_cache && cost_bytes >= WORTH_KEEPING_BYTES;
-    let next = is_worth_it.then(|| NextCache::start(&path).ok()).flatten();
-    let next = next.filter(|_| clean_pages(disk, &unknown).is_ok());
+    let next = (cost_bytes >= WORTH_KEEPING_BYTES).then(|| NextCache::start(&path).ok()).flatten();
+    let next = next.filter(|_| clean_pages(disk, &unknown).unwrap_or(false));
 
     let entries = parallel::map(files, 64, |file| match recall(file) {
         Some(entry) => Ok(Some(entry)),
@@ -66,16 +65,21 @@ pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<Op
     Ok(entries)
 }
 
-/// Makes the next write to any of these files change its ctime, even through a memory map.
-fn clean_pages(disk: &Disk, files: &[&(RepoPath, Stat)]) -> Result<()> {
+/// Makes the next write to any of these files change its ctime, even through a memory map. Gives
+/// `false` if the file system cannot do that.
+fn clean_pages(disk: &Disk, files: &[&(RepoPath, Stat)]) -> Result<bool> {
     // A mount changes the ctime whenever the kernel sends it a page, which it does at each `munmap`.
     if disk.is_live_fuse_mount() {
-        return Ok(());
+        return Ok(true);
+    }
+    if !disk.sync_cleans_pages() {
+        return Ok(false);
     }
     match disk.sync_method_for(files.len()) {
-        SyncMethod::AllAtOnce => disk.sync_all(),
-        SyncMethod::EachFile => parallel::map(files, 8, |(path, _)| disk.sync_file(path)).map(drop),
+        SyncMethod::AllAtOnce => disk.sync_all()?,
+        SyncMethod::EachFile => drop(parallel::map(files, 8, |(path, _)| disk.sync_file(path))?),
     }
+    Ok(true)
 }
 
 fn stat_key(stat: &Stat) -> StatKey {
@@ -179,10 +183,15 @@ impl<'a> Rechunker<'a> {
             return Some(file.content);
         }
         let bytes = LandedReader { contents, file, offset: 0, ahead: Bytes::new() };
-        let Ok(ours) = identify_content(bytes, file.mode) else {
-            // No more files are tried, because each of them would wait for the trunk too.
-            (self.contents, self.has_given_up) = (None, true);
-            return None;
+        let ours = match identify_content(bytes, file.mode) {
+            Ok(ours) => ours,
+            // A content that was never stored, such as a reverted edit, has no other id.
+            Err(cause) if is_missing_object(&cause) => return None,
+            Err(_) => {
+                // No more files are tried, because each of them would wait for the trunk too.
+                (self.contents, self.has_given_up) = (None, true);
+                return None;
+            }
         };
         ids.insert(file.content, ours.content);
         self.has_learned = true;
@@ -197,6 +206,11 @@ impl Drop for Rechunker<'_> {
             let _ = fs::write(&self.cache_path, encode(ids));
         }
     }
+}
+
+fn is_missing_object(cause: &io::Error) -> bool {
+    let cause = cause.get_ref().and_then(|it| it.downcast_ref());
+    matches!(cause, Some(Error::Trunk(cause)) if cause.is_missing_object())
 }
 
 /// The bytes of a landed file.

@@ -32,6 +32,7 @@ mod host;
 mod ignores;
 mod limits;
 mod lock;
+mod mapped_writes;
 mod merge;
 mod mount_table;
 mod parallel;

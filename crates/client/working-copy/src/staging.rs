@@ -24,6 +24,8 @@ const FOLDER: &str = "staged";
 /// An empty slot means that a step was made, unless somebody has emptied the folder. This file shows
 /// that nobody has.
 const INTACT_MARKER: &str = "intact";
+/// Takes the place of that file once every step has been made, so that the slots can be emptied.
+const ALL_MADE_MARKER: &str = "all-made";
 
 /// What a step's slot holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -81,6 +83,20 @@ impl Staging<'_> {
     /// Whether the slots are as the plan has left them.
     pub(crate) fn is_intact(self) -> Result<bool> {
         self.folder().join(INTACT_MARKER).try_exists().at(self.folder())
+    }
+
+    /// Records that every step has been made. This needs no room on the disk.
+    pub(crate) fn mark_all_made(self) -> Result<()> {
+        let folder = self.folder();
+        match fs::rename(folder.join(INTACT_MARKER), folder.join(ALL_MADE_MARKER)) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
+            other => other.at(&folder),
+        }
+    }
+
+    /// Whether [`Self::mark_all_made`] has been called for the plan.
+    pub(crate) fn are_all_made(self) -> Result<bool> {
+        self.folder().join(ALL_MADE_MARKER).try_exists().at(self.folder())
     }
 
     /// What the slot of each step holds.

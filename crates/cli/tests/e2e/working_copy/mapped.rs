@@ -54,6 +54,24 @@ fn a_mapped_write_on_a_tmpfs_is_not_hidden_by_a_cached_hash() {
     assert_eq!(printed(&cluster, &script), "X\n");
 }
 
+/// Such an overlay does not tell what kind of file system holds its files.
+#[test]
+fn a_mapped_write_on_an_overlay_over_a_tmpfs_is_not_hidden_by_a_cached_hash() {
+    if !needs::root() || !needs::overlays() || !needs::programs(&["python3", "unshare"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster(LARGE_FILE);
+    let write = while_mapped(&format!("m[:1] = b'1'; {STATUS}; m[:1] = b'X'"));
+    let script = format!(
+        "mkdir memory; mount -t tmpfs memory memory; cd memory; mkdir upper scratch both; HOME=$PWD
+        mount -t overlay -o lowerdir=../work,upperdir=upper,workdir=scratch both both; cd both
+        {write}; trunkline land -m Mapped > /dev/null; trunkline cat data | sed -n 1p"
+    );
+    let shown =
+        cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-ec", &script]));
+    assert_eq!(shown.ok(), "X\n");
+}
+
 #[test]
 fn a_pull_merges_a_write_to_a_file_that_is_still_mapped() {
     if !needs::programs(&["python3"]) {

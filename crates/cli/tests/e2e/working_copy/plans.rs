@@ -61,6 +61,34 @@ fn an_edit_just_after_a_mount_has_moved_is_kept_or_becomes_a_conflict() {
 }
 
 #[test]
+fn undoing_a_change_just_after_a_mount_has_moved_is_kept_or_becomes_a_conflict() {
+    if !needs::programs(&["strace"]) || !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("echo old > a");
+    elsewhere(&cluster, "echo theirs > a");
+    let script = "cd ..; quietly release --force work; quietly mount work --at 1; cd work
+        if ($killer trunkline pull) > /dev/null 2>&1; then exit; fi
+        cat a; echo old > a; code pull; cat a";
+    let expected = ["old\n0\ntheirs\n", "theirs\n0\nold\n", "theirs\n3\ntheirs\n"];
+    assert_eq!(at_every_kill(&cluster, script), expected);
+}
+
+#[test]
+fn a_file_that_is_put_back_after_a_killed_pull_has_deleted_it_is_kept() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo old > a");
+    elsewhere(&cluster, "rm a");
+    let script = "quietly pull --to 1
+        if ($killer trunkline pull) > /dev/null 2>&1; then exit; fi
+        if [ -e a ]; then echo not yet; exit; fi
+        echo old > a; quietly status; ls; quietly revert --all; echo done";
+    assert_eq!(at_every_kill(&cluster, script), ["a\ndone\n", "not yet\n"]);
+}
+
+#[test]
 fn an_edit_does_not_resolve_a_conflict_that_a_killed_pull_has_not_reported() {
     if !needs::programs(&["strace"]) {
         return;
@@ -122,12 +150,26 @@ fn an_edit_after_a_killed_revert_is_kept_and_blocks_nothing() {
     assert_eq!(at_every_kill(&cluster, script), ["second\nold\n"]);
 }
 
+/// The reverted version was never stored, so the replaced file cannot be compared with it.
+#[test]
+fn a_write_to_a_large_file_that_is_being_reverted_blocks_nothing() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo old > a");
+    let script = "head -c 5M /dev/urandom > a; exec 3<> a
+        if ($killer trunkline revert a) > /dev/null 2>&1 3>&-; then exit; fi
+        echo later >&3; exec 3>&-
+        code status; rm -rf .trunkline/displaced; quietly revert a; cat a";
+    assert_eq!(at_every_kill(&cluster, script), ["0\nold\n"]);
+}
+
 /// `stopped_at CALL COUNT COMMANDS` pulls, and runs the commands while the pull is stopped just after
-/// that call. It fails if the pull makes no such call.
+/// that call. It fails if the pull makes no such call. `$faults` holds further options for `strace`.
 const STOPPED_AT: &str = r#"
 stopped_at() {
     : > ../trace
-    strace -f -qq -o ../trace -e trace=$1 -e inject=$1:signal=STOP:when=$2 \
+    strace -f -qq -o ../trace -e trace=$1,renameat2 -e inject=$1:signal=STOP:when=$2 $faults \
         sh -c 'echo $$ > ../pid; exec trunkline pull' > ../pulled 2>&1 &
     local tracer=$! found=false
     while kill -0 $tracer 2> /dev/null; do
@@ -141,11 +183,11 @@ stopped_at() {
 
 /// The pull looks at a file with `statx`, so a write after each such call meets every gap between a
 /// look and the next act.
-fn a_write_at_any_moment_of_a_pull_is_kept(kind: Kind) {
+fn a_write_at_any_moment_of_a_pull_is_kept(kind: Kind, faults: &str) {
     let cluster = kind.in_new_cluster("seq 9 | tee replaced > deleted");
     elsewhere(&cluster, "sed -i s/1/theirs/ replaced; rm deleted; echo theirs > added");
     let script = format!(
-        r#"{STOPPED_AT}
+        r#"faults='{faults}'; {STOPPED_AT}
         for ((count = 1; ; count++)); do
             quietly pull --to 1; touch replaced deleted
             stopped_at statx $count 'for f in replaced deleted added; do echo mine $count $f >> $f; done' || break
@@ -163,14 +205,22 @@ fn a_write_at_any_moment_of_a_pull_is_kept(kind: Kind) {
 #[test]
 fn a_write_at_any_moment_of_a_pull_is_kept_in_a_checkout() {
     if needs::programs(&["strace"]) {
-        a_write_at_any_moment_of_a_pull_is_kept(Kind::Plain);
+        a_write_at_any_moment_of_a_pull_is_kept(Kind::Plain, "");
     }
 }
 
 #[test]
 fn a_write_at_any_moment_of_a_pull_is_kept_in_a_mount() {
     if needs::programs(&["strace"]) && needs::fuse() {
-        a_write_at_any_moment_of_a_pull_is_kept(Kind::Mount);
+        a_write_at_any_moment_of_a_pull_is_kept(Kind::Mount, "");
+    }
+}
+
+/// NFS refuses every flag of `renameat2`.
+#[test]
+fn a_write_at_any_moment_of_a_pull_is_kept_where_files_cannot_be_swapped() {
+    if needs::programs(&["strace"]) {
+        a_write_at_any_moment_of_a_pull_is_kept(Kind::Plain, "-e inject=renameat2:error=EINVAL");
     }
 }
 
@@ -219,6 +269,24 @@ fn a_plan_that_meets_a_read_only_folder_is_refused_before_it_begins() {
     assert_eq!(shown.ok(), "1\nold\nBased on trunk 1.\nNothing to commit.\n");
 }
 
+/// The target by which a mount would record a file that has been moved.
+const LIKE_A_STUB: &str = "\x01tl1:IAcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHrAIB";
+
+#[test]
+fn a_symlink_that_looks_like_a_stub_outlasts_the_bypass_of_its_folder() {
+    if !needs::root() || !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("echo build/ > .gitignore");
+    printed(&cluster, "quietly bypass build");
+    let link = json!([{"path": "build/link", "mode": "symlink", "text": LIKE_A_STUB}]);
+    cluster.land_changes("Link", link);
+    let script = "quietly pull; quietly bypass --undo build
+        trunkline status; code bypass build; readlink build/link || true";
+    let expected = format!("Based on trunk 2.\nNothing to commit.\n1\n{LIKE_A_STUB}\n");
+    assert_eq!(printed(&cluster, script), expected);
+}
+
 #[test]
 fn a_mount_can_hold_a_symlink_that_looks_like_a_stub() {
     if !needs::fuse() {
@@ -229,7 +297,7 @@ fn a_mount_can_hold_a_symlink_that_looks_like_a_stub() {
         &cluster,
         "rm -r generated; mkdir generated; echo mine > generated/a; quietly commit -m Mine",
     );
-    let target = "\x01tl1:IAcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHrAIB";
+    let target = LIKE_A_STUB;
     cluster.land_changes(
         "Link",
         json!([{"path": "generated/link", "mode": "symlink", "text": target}]),

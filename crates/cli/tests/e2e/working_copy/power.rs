@@ -3,6 +3,7 @@
 
 use insta::assert_snapshot;
 
+use super::interrupted::killer;
 use super::{ELSEWHERE, Kind, elsewhere, masked, printed};
 use crate::harness::{Cluster, needs};
 
@@ -200,6 +201,23 @@ fn a_checkout_has_its_state_on_the_disk_when_it_returns() {
             shown,
             "1\nLanded as 2.\na:old b:old c:old d/1:old d/2:old e/1:old new:mine p:old\n"
         );
+    }
+}
+
+/// Syncing another file makes the renames durable, but not the mount's record of the deletions.
+#[test]
+fn a_plan_deletes_again_what_a_power_cut_has_brought_back_in_a_mount() {
+    if !needs::programs(&["strace"]) || !needs::fuse() {
+        return;
+    }
+    let script = format!(
+        "({} trunkline backout 1) > /dev/null 2>&1 || ls | xargs
+        touch ../other; sync ../other
+        reboot; come_back; trunkline status > /dev/null 2>&1; ls",
+        killer("renameat", 3)
+    );
+    if let Some(shown) = with_power_cuts(Kind::Mount, &script) {
+        assert_eq!(shown, "c d e p\na:old b:old c:old d/1:old d/2:old e/1:old p:old\n");
     }
 }
 

@@ -22,7 +22,7 @@ use crate::merge::{Merged, Versions};
 use crate::parallel;
 use crate::rebase::{aside_name, moved_with};
 use crate::staging::{Slot, new_file};
-use crate::state::{MountMove, OpenWhile, Plan};
+use crate::state::{Layout, MountMove, OpenWhile, Plan};
 
 /// What is at a path on disk, and what the file there holds.
 pub(super) type Found = (Option<DiskEntry>, Option<FileEntry>);
@@ -43,6 +43,8 @@ struct Progress {
     /// The paths at which the user may have seen the new version already. If a merge changes the
     /// file at such a path, it may bring back what the user has removed, so it counts as a conflict.
     uncertain: HashSet<RepoPath>,
+    /// Those uncertain paths that have been touched, so that even the old version may be an edit.
+    maybe_undone: HashSet<RepoPath>,
 }
 
 impl WorkingCopy<'_> {
@@ -162,11 +164,11 @@ impl WorkingCopy<'_> {
 
     fn recover_progress(&mut self, plan: &mut Plan) -> Result<Progress> {
         let (mut progress, due) = (Progress::default(), due_steps(plan));
-        if plan.is_staged.is_some() && self.staging().is_intact()? && !self.is_untrusted() {
-            let due = Vec::from_iter(due.into_iter().cloned());
-            let slots = due.iter().zip(self.staging().read(&due)?);
-            let made = slots.filter(|(step, slot)| slot.shows_made(step));
-            progress.made.extend(made.map(|(step, _)| step.path.clone()));
+        let has_slots = plan.is_staged.is_some() && !self.is_untrusted();
+        if has_slots && self.staging().are_all_made()? {
+            progress.made.extend(due.iter().map(|step| step.path.clone()));
+        } else if has_slots && self.staging().is_intact()? {
+            progress.made = self.made_steps(&Vec::from_iter(due.into_iter().cloned()))?;
         } else if !due.is_empty() {
             progress.uncertain.extend(due.iter().map(|step| step.path.clone()));
             self.stage_anew(&due)?;
@@ -180,9 +182,26 @@ impl WorkingCopy<'_> {
             let late = Vec::from_iter(edited.filter(|it| !has_step(&plan.steps, &it.path)));
             let shown = self.base(&late.iter().map(|change| change.path.clone()).collect())?;
             let moved = late.into_iter().filter(|change| shown.get(&change.path) == change.file);
-            progress.uncertain.extend(moved.map(|change| change.path.clone()));
+            progress.maybe_undone.extend(moved.map(|change| change.path.clone()));
+            progress.uncertain.extend(progress.maybe_undone.iter().cloned());
         }
         Ok(progress)
+    }
+
+    /// The paths of those steps that the slots show to be made.
+    fn made_steps(&self, steps: &[FileEdit]) -> Result<HashSet<RepoPath>> {
+        let is_mount = self.state.origin.layout == Layout::Mount;
+        let touched = is_mount.then(|| self.touched_in_mount()).transpose()?;
+        let mut made = HashSet::new();
+        for (step, slot) in steps.iter().zip(self.staging().read(steps)?) {
+            // A mount records a deletion apart from the rename, and a power cut may lose that record.
+            // The base's file then shows again.
+            let has_come_back = step.new.is_none()
+                && touched.as_ref().is_some_and(|it| !it.overlaps(&step.path))
+                && matches!(self.disk.stat(&step.path)?, Some(DiskEntry::File(_)));
+            made.extend((slot.shows_made(step) && !has_come_back).then(|| step.path.clone()));
+        }
+        Ok(made)
     }
 
     fn finish_plan(
@@ -242,10 +261,9 @@ impl WorkingCopy<'_> {
     fn keep_overwritten_edits(&mut self, steps: &[FileEdit]) -> Result<()> {
         let slots = Vec::from_iter(steps.iter().zip(self.staging().read(steps)?));
         let holding = |wanted| slots.iter().filter(move |it| it.1 == wanted).map(|it| it.0);
-        // This comes first, because in an overlay these files may have filled the disk. The slot of a
-        // link stays, since no working file shows that its step was made.
-        let spent = holding(Slot::Old).filter(|step| new_file(step) == step.new);
-        self.staging().empty(&Vec::from_iter(spent))?;
+        self.staging().mark_all_made()?;
+        // This comes first, because in an overlay these files may have filled the disk.
+        self.staging().empty(&Vec::from_iter(holding(Slot::Old)))?;
         for step in holding(Slot::Changed) {
             if self.state.conflict_at(&step.path).is_none() {
                 let file = self.disk.file(&step.path)?;
@@ -317,7 +335,7 @@ impl WorkingCopy<'_> {
         for (step, (seen, mut ours)) in open.into_iter().zip(found) {
             if ours == step.new {
                 needless.push(step.clone());
-            } else if ours != step.old {
+            } else if ours != step.old || progress.maybe_undone.remove(&step.path) {
                 if ours.is_some() && step.old.is_some() && step.new.is_none() {
                     self.state.force_tracked.insert(step.path.clone());
                 }

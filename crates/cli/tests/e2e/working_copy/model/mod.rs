@@ -201,15 +201,24 @@ impl Day {
             is_binary = fs::read(self.work.join(file)).is_ok_and(|bytes| bytes.contains(&0));
         }
         let inserted = &words_under(&self.work) - &between;
-        // Editing a binary conflict resolves it, at once or, if the pull had not reported it yet, when
-        // `check` keeps the file. The word then goes into that commit, whose patch cannot show it,
-        // and the user's later version of the file takes its place in the folder.
+        // Editing a binary conflict resolves it, or needs `resolve` too if the pull had not reported
+        // it yet. The word then goes into that commit, whose patch cannot show it, and the user's
+        // later version of the file takes its place in the folder.
         let is_resolution = is_binary && {
-            let seen = Seen::now(&self.cluster);
-            let kept = seen.conflicts.iter().filter(|_| seen.is_stopped);
-            let mut resolved =
-                seen.resolved.iter().chain(kept).filter_map(|path| seen.files.get(Path::new(path)));
-            resolved.any(|(_, bytes)| !words_in(bytes).is_disjoint(&inserted))
+            let mut seen = Seen::now(&self.cluster);
+            let has_word = |seen: &Seen, path: &String| {
+                let file = seen.files.get(Path::new(path));
+                file.is_some_and(|(_, bytes)| !words_in(bytes).is_disjoint(&inserted))
+            };
+            let unreported =
+                self.marked_and_others(&seen).1.into_iter().find(|it| has_word(&seen, it));
+            if let Some(path) = unreported.filter(|_| seen.is_stopped) {
+                self.note_choices(&seen);
+                log(format!("resolve {path:?}"));
+                self.cluster.run_in("work", &format!("resolve {path}")).ok();
+                seen = Seen::now(&self.cluster);
+            }
+            seen.resolved.iter().any(|path| has_word(&seen, path))
         };
         before.words.extend(inserted.into_iter().filter(|_| !is_resolution));
         self.check("pull", &run, &before);
