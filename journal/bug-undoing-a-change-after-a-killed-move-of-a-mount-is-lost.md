@@ -6,9 +6,9 @@ Tier 2. Cases: none.
 
 **Cause.** Such a file became a conflict only if it differed from both versions.
 
-**Fix.** A file that was touched around the move, and holds the old version, becomes a conflict too. This doubt is not saved, so it is still lost if the next command is killed as well, between saving its steps and merging them.
+**Fix.** A file that was touched around the move, and holds the old version, becomes a conflict too. The move is not recorded as done before that, so a second kill changes nothing.
 
-**Test.** `undoing_a_change_just_after_a_mount_has_moved_is_kept_or_becomes_a_conflict` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed without the fix.
+**Test.** `undoing_a_change_just_after_a_mount_has_moved_is_kept_or_becomes_a_conflict` and `a_second_kill_does_not_end_the_doubt_about_an_edit_after_a_mount_has_moved` in `crates/cli/tests/e2e/working_copy/plans.rs`. They failed without the fix.
 
 **Attempt to break it.** None yet.
 

@@ -75,6 +75,23 @@ fn undoing_a_change_just_after_a_mount_has_moved_is_kept_or_becomes_a_conflict()
 }
 
 #[test]
+fn a_second_kill_does_not_end_the_doubt_about_an_edit_after_a_mount_has_moved() {
+    if !needs::programs(&["strace"]) || !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("echo old > a");
+    elsewhere(&cluster, "echo theirs > a");
+    let script = format!(
+        "cd ..; quietly release --force work; quietly mount work --at 1; cd work
+        ({} trunkline pull) > /dev/null 2>&1 || grep -q theirs a; echo old > a
+        if ($killer trunkline status) > /dev/null 2>&1; then exit; fi
+        code pull",
+        killer("rename", 2)
+    );
+    assert_eq!(at_every_kill(&cluster, &script), ["3\n"]);
+}
+
+#[test]
 fn a_file_that_is_put_back_after_a_killed_pull_has_deleted_it_is_kept() {
     if !needs::programs(&["strace"]) {
         return;

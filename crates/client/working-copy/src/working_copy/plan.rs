@@ -220,8 +220,9 @@ impl WorkingCopy<'_> {
                 plan.steps.extend(late);
                 plan.steps.sort_unstable_by(|left, right| left.path.cmp(&right.path));
             }
-            // From now on, an edit in the mount is an edit of the new base.
-            if plan.is_staged.is_some() {
+            // From now on, an edit in the mount is an edit of the new base. Doubts about earlier
+            // edits are not saved, so `decide` must settle those first.
+            if plan.is_staged.is_some() && progress.maybe_undone.is_empty() {
                 self.save_plan(&plan)?;
             }
         }
@@ -370,7 +371,7 @@ impl WorkingCopy<'_> {
             }
         }
         self.staging().empty(&Vec::from_iter(&needless))?;
-        if !replanned.is_empty() {
+        if !replanned.is_empty() || !progress.uncertain.is_empty() {
             self.staging().fill(&Vec::from_iter(replanned.iter().filter(|it| it.old != it.new)))?;
             self.save_plan(plan)?;
         }
