@@ -10,6 +10,6 @@ Tier 3. Cases: none.
 
 **Test.** `a_gateway_whose_disk_is_full_waits_for_room_and_goes_on` in `crates/cli/tests/e2e/git_gateway/node.rs`. Its new step failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran its test, and found no fault. The test has only gained a step, so it is as strict as before.
 
 **Cost.** None.

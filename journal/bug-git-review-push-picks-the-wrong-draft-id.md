@@ -10,6 +10,6 @@ Tier 3. Cases: none.
 
 **Test.** `reordered_commits_with_one_subject_and_date_keep_their_drafts` and `a_commit_whose_draft_id_would_name_a_version_gets_the_next_id` in `crates/cli/tests/e2e/git_gateway/review.rs`. Both failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review reordered three such commits, and put a new one beneath them, and each kept its draft. When it pushed only the second commit, that commit became a version of the first one's draft, with which it shared a file. This is the open bug `git-review-push-takes-another-change-for-an-amend`.
 
 **Cost.** If several commits have one identity, the gateway reads the whole file list of each of their drafts.

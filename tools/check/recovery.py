@@ -122,6 +122,7 @@ def accept_data_loss(rig):
     operator.compare("P34 P60", is_ready, True, f"whether all nodes were ready 60 s after the lost replicas returned: {[rig.status(it).get('role') for it in rig.replicas]}")
     if not is_ready:
         return
+    rig.learn_history_path()
     for node in rig.nodes:
         operator.eventually("P2 P60", lambda: [operator.text_at(it, node) for it in (kept, kept + 1, versions[0])], ["kept", "new", "other"],
                             f"the files on {node['name']} after the loss")

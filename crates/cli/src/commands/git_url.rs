@@ -1,7 +1,7 @@
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use serde_json::json;
 use trunkline_model::RepoPath;
-use trunkline_protocol::GitUserName;
+use trunkline_protocol::HistoryName;
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
@@ -31,9 +31,13 @@ pub fn run(context: &Context, Args { folder, no_token }: Args) -> Result {
     })?;
     let password =
         if no_token { String::new() } else { format!(":{}", context.settings()?.token()?) };
-    let user = GitUserName { trunk: status.trunk, era: context.block_on(client.era())? };
-    let login = format!("{user}{password}@");
-    let mut url = format!("{}/trunk.git", gateway.replacen("://", &format!("://{login}"), 1));
+    let rewound = context.block_on(client.rewound_history())?;
+    let user = rewound.unwrap_or(HistoryName { trunk: status.trunk, era: 0 });
+    let mut url = gateway.replacen("://", &format!("://{user}{password}@"), 1);
+    if let Some(history) = rewound {
+        url += &format!("{}{history}", HistoryName::PATH_PREFIX);
+    }
+    url += "/trunk.git";
     if let Some(folder) = folder {
         const ESCAPED: &percent_encoding::AsciiSet =
             &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');

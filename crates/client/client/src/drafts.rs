@@ -10,7 +10,8 @@ use trunkline_protocol::wire::{
 };
 use trunkline_protocol::{
     Draft, DraftAction, DraftEvents, DraftFeedMark, DraftPage, DraftQuery, DraftUpdate, Error,
-    ErrorCode, Freshness, Result, SaveRequest, Stream, SubmitRequest, Submitted, new_retry_id,
+    ErrorCode, Freshness, HistoryName, Result, SaveRequest, Stream, SubmitRequest, Submitted,
+    new_retry_id,
 };
 
 use crate::Client;
@@ -92,12 +93,15 @@ impl Client {
         self.with_quorum().call_on(ConnectionKind::LongPoll, DraftEventsCall(from)).await
     }
 
-    /// How many losses of data have been accepted, as a quorum confirms it. An older node says 0.
-    pub async fn era(&self) -> Result<u64> {
-        match self.draft_events(None).await {
-            Err(error) if error.code == ErrorCode::Unsupported => Ok(0),
-            answer => Ok(answer?.era.unwrap_or(0)),
-        }
+    /// The name of the present history as a quorum confirms it, if a restore or an accepted loss of
+    /// data may have taken lands away. An older node knows of neither.
+    pub async fn rewound_history(&self) -> Result<Option<HistoryName>> {
+        let end = match self.draft_events(None).await {
+            Err(error) if error.code == ErrorCode::Unsupported => return Ok(None),
+            answer => answer?,
+        };
+        let name = HistoryName { trunk: self.trunk(), era: end.era.unwrap_or(0) };
+        Ok((name.era > 0 || end.was_restored == Some(true)).then_some(name))
     }
 
     /// Every event of every draft from `from` on, with none missed or repeated, across the failures

@@ -390,6 +390,9 @@ pub struct DraftEvents {
     /// The time of the event before the requested start, if that event exists and `era` is above 0.
     #[n(4)]
     pub previous_time: Option<Timestamp>,
+    /// Set if the cluster began as a restore, and only in the answer to a request without a start.
+    #[n(5)]
+    pub was_restored: Option<bool>,
 }
 
 /// What a reader remembers of the feed of drafts, to tell whether the next answer continues it.

@@ -8,8 +8,8 @@ mod draft;
 mod error;
 mod error_body;
 mod feed;
-mod git_user_name;
 mod history;
+mod history_name;
 mod land;
 mod read;
 mod receive_buffer;
@@ -32,8 +32,8 @@ pub use error_body::ErrorBody;
 pub use feed::{
     ChangesPage, FEED_BATCH_BYTES, FEED_BATCH_LANDS_MAX, FeedEvent, Landed, Summary, Uploaded,
 };
-pub use git_user_name::GitUserName;
 pub use history::{Blame, BlameRequest, PathRevision};
+pub use history_name::HistoryName;
 pub use land::{Authorship, LandRequest, NewChangeset};
 pub use read::{
     FeatureLevels, Freshness, LogRequest, Manifest, ManifestRequest, NodeRole, ObjectRequester,

@@ -13,6 +13,7 @@
 //! - `fetch` makes a pack for each request. `push` turns commits into a land with the pusher's token.
 //! - `routes` is Git's HTTP protocol, and `service` is what every node offers beside it.
 
+mod clone_origin;
 mod config;
 mod contents;
 mod derive;

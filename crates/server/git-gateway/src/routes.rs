@@ -17,15 +17,17 @@ use http::header::{
 use http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use percent_encoding::percent_decode_str;
 use tower::ServiceExt;
+use trunkline_auth::claimed_trunk;
 use trunkline_git_format::Malformed;
 use trunkline_git_format::packet::{Band, FLUSH, put_band, put_line};
 use trunkline_git_format::request::{Push, UploadRequest, gunzip};
 use trunkline_http::{ApiError, ApiResult, AuthLayer, RoutePolicy};
 use trunkline_model::{RepoPath, TrunkId};
 use trunkline_protocol::wire::{Call, FindGitCommitCall, Wire};
-use trunkline_protocol::{Error, ErrorCode, GitUserName, Result, Stream};
+use trunkline_protocol::{Error, ErrorCode, HistoryName, Result, Stream};
 use trunkline_repo::Repo;
 
+use crate::clone_origin::{CloneOrigin, OUTDATED_CLONE_ADVICE};
 use crate::limits::{FETCH_REQUEST_BYTES_MAX, PUSH_BYTES_MAX, REQUEST_TIMEOUT};
 use crate::repository::RepositoryName;
 use crate::{GitGateway, Payer, fetch};
@@ -34,11 +36,6 @@ type State = axum::extract::State<Arc<GitGateway>>;
 
 const FETCH_SERVICE: &str = "git-upload-pack";
 const PUSH_SERVICE: &str = "git-receive-pack";
-
-const OUTDATED_CLONE: &str = "this clone is from another trunk, or from before a restore or a loss of data.\n\
-    It may hold the only copy of commits that the trunk has lost, and `git pull --rebase` would drop them.\n\
-    Give the remote a new URL from `trunkline git-url`, and run `git fetch`. Then run\n\
-    `git rebase --no-fork-point origin/main` on each of your branches, and push again.";
 
 /// What a URL asks of a repository.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,18 +60,28 @@ impl GitGateway {
         let trunk = self.client.trunk();
         // A folder's path comes before the endpoint's name, which a route's pattern cannot express.
         let git = any(async move |mut request: Request| {
-            let accepted = show_password_as_token(&mut request, trunk);
-            let (name, endpoint) = match accepted.and_then(|()| parse_url(request.uri())) {
+            let (user, token_trunk) = show_password_as_token(request.headers_mut());
+            let target = CloneOrigin::read(request.uri().path(), user, trunk)
+                .and_then(|(origin, path)| Ok((origin, parse_path(path)?)));
+            let (origin, (name, endpoint)) = match target {
                 Ok(target) => target,
                 Err(error) => {
                     return for_git(Endpoint::Advertise, ApiError::from(error).into_response());
                 }
             };
             request.extensions_mut().insert(name);
-            let Ok(response) = handlers[endpoint as usize].clone().oneshot(request).await;
+            request.extensions_mut().insert(origin);
+            let Ok(mut response) = handlers[endpoint as usize].clone().oneshot(request).await;
+            // A user who replaces an old token may replace the whole URL, and is then refused no more.
+            if token_trunk.is_some_and(|other| other != trunk)
+                && let Some(error) = response.extensions_mut().get_mut::<Error>()
+            {
+                error.message = format!("{}\n{OUTDATED_CLONE_ADVICE}", error.message);
+            }
             for_git(endpoint, response)
         });
         Router::new()
+            .route(&format!("{}{{*name}}", HistoryName::PATH_PREFIX), git.clone())
             .route("/trunk.git/{*endpoint}", git.clone())
             .route("/trunk.git:/{*folder}", git.clone())
             .route("/trunk.git%3A/{*folder}", git)
@@ -82,8 +89,8 @@ impl GitGateway {
     }
 }
 
-fn parse_url(uri: &Uri) -> Result<(RepositoryName, Endpoint)> {
-    let path = Vec::from_iter(percent_decode_str(uri.path()));
+fn parse_path(path: &str) -> Result<(RepositoryName, Endpoint)> {
+    let path = Vec::from_iter(percent_decode_str(path));
     let endings = [
         (".git/info/refs", Endpoint::Advertise),
         (".git/git-upload-pack", Endpoint::Fetch),
@@ -106,9 +113,8 @@ fn parse_url(uri: &Uri) -> Result<(RepositoryName, Endpoint)> {
 /// Git sends the token as the password of Basic authentication. Only these routes accept that, since
 /// a browser would repeat such a password on requests that another site makes it send.
 ///
-/// A [`GitUserName`] of another trunk is refused. One of this trunk is passed on to the handler.
-fn show_password_as_token(request: &mut Request, trunk: TrunkId) -> Result<()> {
-    let headers = request.headers_mut();
+/// Gives the history that the user name stands for, and the trunk that the token is for.
+fn show_password_as_token(headers: &mut HeaderMap) -> (Option<HistoryName>, Option<TrunkId>) {
     let login = || {
         let (scheme, encoded) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
         let decoded = BASE64_STANDARD
@@ -117,17 +123,11 @@ fn show_password_as_token(request: &mut Request, trunk: TrunkId) -> Result<()> {
             .filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
         let (user, password) = str::from_utf8(&decoded).ok()?.rsplit_once(':')?;
         let token = HeaderValue::try_from(format!("Bearer {password}")).ok()?;
-        Some((GitUserName::parse(user), token))
+        Some((HistoryName::parse(user), claimed_trunk(password).ok(), token))
     };
-    let Some((user, token)) = login() else { return Ok(()) };
-    if user.is_some_and(|user| user.trunk != trunk) {
-        return Err(Error::new(ErrorCode::WrongTrunk, OUTDATED_CLONE));
-    }
+    let Some((user, trunk, token)) = login() else { return (None, None) };
     headers.insert(AUTHORIZATION, token);
-    if let Some(user) = user {
-        request.extensions_mut().insert(user);
-    }
-    Ok(())
+    (user, trunk)
 }
 
 /// Rewrites an error so that Git shows its message. Git shows the text of a failed `GET`, but of a
@@ -141,6 +141,10 @@ fn for_git(endpoint: Endpoint, mut response: Response) -> Response {
                 HeaderValue::from_static("Basic realm=\"Trunkline token as the password\"");
             response.headers_mut().insert(WWW_AUTHENTICATE, challenge);
             body.extend(format!("{error}\n").bytes());
+            "text/plain; charset=utf-8"
+        }
+        (Endpoint::Advertise, ErrorCode::WrongTrunk) => {
+            body.extend(format!("{error}\n{OUTDATED_CLONE_ADVICE}\n").bytes());
             "text/plain; charset=utf-8"
         }
         (Endpoint::Advertise, _) => {
@@ -200,20 +204,16 @@ async fn advertise(
     gateway: State,
     Extension(repo): Extension<Repo>,
     Extension(name): Extension<RepositoryName>,
-    user: Option<Extension<GitUserName>>,
+    Extension(origin): Extension<CloneOrigin>,
     uri: Uri,
     headers: HeaderMap,
 ) -> ApiResult {
     gateway.store.check_has_database()?;
     let payer = gateway.payer(repo.context())?;
-    // Every fetch and every push begins with this request.
-    if let Some(Extension(user)) = user
-        && user.era < payer.client.era().await?
-    {
-        Err(Error::new(ErrorCode::WrongTrunk, OUTDATED_CLONE))?;
-    }
     let service =
         uri.query().unwrap_or_default().split('&').find_map(|it| it.strip_prefix("service="));
+    // Every fetch and every push begins with this request.
+    origin.check(&payer.client, service == Some(FETCH_SERVICE)).await?;
     let versions = headers.get("git-protocol").and_then(|it| it.to_str().ok()).unwrap_or_default();
     let (service, refs) = match service {
         Some(FETCH_SERVICE) if versions.split(':').any(|version| version == "version=2") => {

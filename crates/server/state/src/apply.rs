@@ -128,7 +128,10 @@ fn execute(
             state.info.feature_level = state.info.feature_level.max(level);
         }
         Command::RestoreDraftEvent(entry) => drafts::restore(state, *entry)?,
-        Command::FinishRestore => drafts::note_restore(&mut state.info),
+        Command::FinishRestore => {
+            state.info.was_restored = Some(true);
+            drafts::note_restore(&mut state.info)
+        }
         Command::Tick(number) => weeks::tick(&mut state.info, number),
         Command::BlobsStored(blobs) => uploads::add_lasting_receipts(state, &blobs)?,
         Command::RecordToken(record) => tokens::record(state, &record)?,

@@ -47,6 +47,9 @@ pub struct StateInfo {
     /// Counts the changesets that have changed the policies, once one has.
     #[n(11)]
     pub policy_version: Option<u64>,
+    /// Set for good if the cluster began as a restore. Programs before feature level 3 did not set it.
+    #[n(12)]
+    pub was_restored: Option<bool>,
     /// The last [tick](crate::Command::Tick), from which the [week](Self::week) follows.
     #[n(20)]
     pub ticks: Option<u64>,
@@ -110,6 +113,7 @@ impl Default for StateInfo {
             turn: 0,
             drafts: None,
             policy_version: None,
+            was_restored: None,
             ticks: None,
         }
     }

@@ -205,6 +205,41 @@ fn a_clone_from_before_a_restore_is_refused_and_keeps_its_commits() {
 }
 
 #[test]
+fn a_clone_from_before_a_restore_is_refused_with_any_login() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.run("backup safe").ok();
+    cluster.in_app("save work precious; git push -q").ok();
+    let old_token = cluster.manifest().token;
+
+    let cluster = crate::backups::destroy_and_restore(cluster, "safe");
+    let (address, token) = (cluster.node("git-1").url, cluster.manifest().token);
+    let pull = |url: String| {
+        cluster.in_app(&format!("git remote set-url origin {url}/trunk.git:/app.git")).ok();
+        cluster.in_app("git pull --rebase")
+    };
+    expect_refusal(pull(cluster.git_url("git-1", &old_token)), "--no-fork-point");
+    expect_refusal(pull(cluster.git_url("git-1", &token)), "--no-fork-point");
+    // The credential helper learns the present user name from a new clone, and gives it to the old one.
+    let new_clone = "mkdir -p $HOME; git config --global credential.helper store
+        git clone -q $(trunkline git-url app) new; git ls-remote $(trunkline git-url --no-token)";
+    cluster.shell(new_clone).ok();
+    expect_refusal(pull(address.clone()), "--no-fork-point");
+    assert_eq!(cluster.read("app/work"), "precious\n");
+
+    // The refusal is enough for a user who has no `trunkline` command.
+    let said = pull(address.clone()).to_string();
+    let path = &said[said.find("/history/").unwrap()..said.find("/trunk.git").unwrap()];
+    let url = cluster.git_url("git-1", &token);
+    let advice = format!(
+        "git remote set-url origin {url}{path}/trunk.git:/app.git; git fetch -q
+        git rebase --no-fork-point origin/main; git push"
+    );
+    cluster.in_app(&advice).ok();
+    assert_eq!(cluster.cat("app/work"), "precious\n");
+}
+
+#[test]
 fn a_clone_from_before_a_loss_of_data_is_refused_and_keeps_its_commits() {
     let cluster = for_git(Cluster::with("--caches 1"));
     cluster.land("Start", &[("app/a", "a\n")]);
@@ -221,6 +256,11 @@ fn a_clone_from_before_a_loss_of_data_is_refused_and_keeps_its_commits() {
     wait_until("the gateway serves again", || cluster.shell(list_refs).code() == 0);
 
     expect_refusal(cluster.in_app("git pull --rebase"), "--no-fork-point");
+    let earlier_history = "git fetch $(trunkline git-url app | sed 's,-1/trunk.git,/trunk.git,')";
+    let other_user = "git remote set-url origin $GIT/trunk.git:/app.git; git pull --rebase";
+    for fetch in [earlier_history, other_user] {
+        expect_refusal(cluster.in_app(fetch), "--no-fork-point");
+    }
     let advice = "git remote set-url origin $(trunkline git-url app); git fetch -q
         git rebase --no-fork-point origin/main; git push";
     cluster.in_app(advice).ok();

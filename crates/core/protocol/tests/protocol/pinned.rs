@@ -302,11 +302,19 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
                 week: None,
                 era: None,
                 previous_time: None,
+                was_restored: None,
             },
         ),
         message(
             "DraftEvents with a week",
-            DraftEvents { events: vec![], next: 2, week: Some(3), era: None, previous_time: None },
+            DraftEvents {
+                events: vec![],
+                next: 2,
+                week: Some(3),
+                era: None,
+                previous_time: None,
+                was_restored: None,
+            },
         ),
         message(
             "DraftEvents with an era",
@@ -316,6 +324,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
                 week: None,
                 era: Some(1),
                 previous_time: Some(Timestamp(7)),
+                was_restored: None,
             },
         ),
         message("DraftEventsCall", DraftEventsCall(Some(1))),

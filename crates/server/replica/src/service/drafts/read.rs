@@ -245,7 +245,11 @@ pub(super) async fn events(
         replica.confirm().await?;
         let info = replica.state.info();
         let none = no_events(replica, context, info.last_draft_event() + 1).await?;
-        return Ok(DraftEvents { week: Some(info.week()), ..none });
+        return Ok(DraftEvents {
+            week: Some(info.week()),
+            was_restored: info.was_restored,
+            ..none
+        });
     };
     let Ok(info) =
         timeout(READ_WAIT_MAX, replica.state.reach(move |info| info.last_draft_event() >= from))
@@ -269,7 +273,14 @@ pub(super) async fn events(
         let (era, next) = (replica.known_era()?, from + events.len() as u64);
         let previous = (era > 0 && from > 1).then(|| read_draft_event(live, from - 1));
         let previous_time = previous.transpose().map_err(disk_error)?.map(|event| event.time);
-        Ok(DraftEvents { events, next, week: None, era: Some(era), previous_time })
+        Ok(DraftEvents {
+            events,
+            next,
+            week: None,
+            era: Some(era),
+            previous_time,
+            was_restored: None,
+        })
     };
     replica.compute(&context.budget, read).await
 }
@@ -287,5 +298,12 @@ async fn no_events(
         };
         previous_time = Some(replica.compute(&context.budget, read).await?.time);
     }
-    Ok(DraftEvents { events: Vec::new(), next, week: None, era: Some(era), previous_time })
+    Ok(DraftEvents {
+        events: Vec::new(),
+        next,
+        week: None,
+        era: Some(era),
+        previous_time,
+        was_restored: None,
+    })
 }
