@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-pull-abort-in-a-mount-deletes-committed-files`, `wc-pull-in-a
 
 **Test.** `an_abort_brings_back_the_files_of_a_draft_that_has_landed` and `an_edit_that_equals_the_new_base_survives_a_pull` in `crates/cli/tests/e2e/working_copy/pulling.rs`. They failed without the fix.
 
-**Attempt to break it.** An independent review read the fix, ran the randomized tests with some hundreds of new seeds, and found nothing.
+**Attempt to break it.** An independent review read the fix, ran the randomized tests with about 200 new seeds, and found nothing.
 
 **Cost.** A pull that meets local work in a mount makes one more request to the node cache, with one sync.
