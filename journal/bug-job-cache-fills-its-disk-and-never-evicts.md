@@ -11,6 +11,6 @@ is also at most half of the disk.
 
 **Test.** `a_node_cache_whose_disk_is_full_drops_what_no_job_uses` in `crates/cli/tests/e2e/node_cache.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** A full disk empties the cache, and a small disk gives a smaller cache.

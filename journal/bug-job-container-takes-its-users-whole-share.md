@@ -12,6 +12,6 @@ is served as before.
 **Test.** `a_process_that_has_ended_does_not_count_as_a_container_of_its_own` in `crates/cli/tests/e2e/containers/hostile.rs`. It failed without the
 fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ check of the token.
 **Test.** `a_plain_checkout_reports_the_bytes_of_a_last_file_that_fills_whole_messages` in `crates/cli/tests/e2e/node_cache.rs`. It failed without the
 fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 3. Cases: `job-full-disk-gives-an-overlay-that-cannot-be-released`.
 
 **Test.** `a_full_disk_never_gives_a_read_only_overlay` in `crates/cli/tests/e2e/node_cache.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** None.

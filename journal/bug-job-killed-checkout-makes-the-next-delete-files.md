@@ -14,7 +14,8 @@ listed content, or that end early at a multiple of 4,096 bytes, as a killed writ
 **Test.** `cleaning_up_after_a_killed_checkout_removes_only_what_it_wrote` in `crates/cli/tests/e2e/working_copy/releasing.rs`, and
 `a_checkout_outlives_its_daemon_and_is_undone_if_it_is_interrupted` in `crates/cli/tests/e2e/node_cache.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found that a user's file was still deleted if its size was a multiple of 4,096 bytes. [That is
+fixed](bug-job-users-file-passes-for-half-written.md), and a shorter file is now removed only if it is empty.
 
 **Cost.** A plain checkout writes about 100 more bytes for each file, and undoing one reads its files. A checkout that a0f6f1e left half written has
 no listing, and needs `release --force`.

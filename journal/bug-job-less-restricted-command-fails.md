@@ -10,6 +10,6 @@ Tier 3. Cases: `job-less-restricted-command-fails`.
 
 **Test.** `a_less_restricted_command_accepts_the_next_daemon_whoever_starts_it` in `crates/cli/tests/e2e/node_cache.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ chunk, and takes as much more as is free.
 **Test.** `a_large_fetch_starts_beside_the_stalled_fetches_of_many_containers` in `crates/client/node-cache/tests/contents/main.rs`. It failed
 with the old rule for waiting.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** One container, or the user of a private node cache, may have 128 MiB in flight instead of 256 MiB. A fetch on a busy machine may take more
 round trips.

@@ -11,7 +11,7 @@ Tier 2. Cases: `job-overlay-ignores-the-umask`.
 
 **Test.** `an_overlay_has_the_umask_of_its_job_even_after_a_resume` in `crates/cli/tests/e2e/containers/mod.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** The call and its reply each gain an optional field. With a strict umask and a node cache at a0f6f1e, `--method overlay` fails, and a resume
 still ignores the umask.

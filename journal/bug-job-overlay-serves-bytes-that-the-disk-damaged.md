@@ -11,6 +11,6 @@ a damaged segment, and fetches its files again.
 
 **Test.** `an_overlay_shows_no_bytes_that_the_caches_disk_has_damaged` in `crates/cli/tests/e2e/node_cache.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** A warm overlay reads and hashes, on one thread, those of its files that are not in the cache's memory.

@@ -10,6 +10,6 @@ Tier 3. Cases: `job-plain-checkout-aborts-without-threads`.
 
 **Test.** `a_job_without_privileges_needs_no_threads_few_descriptors_and_no_writable_folders` in `crates/cli/tests/e2e/node_cache.rs`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ never be mounted, and the kernel answers `EBUSY` exactly if the upper folder is 
 
 **Test.** `a_checkout_that_is_mounted_in_another_namespace_is_not_resumed` in `crates/cli/tests/e2e/node_cache.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** The node cache has a new call, and each use leaves a line in the kernel's log. A node cache at a0f6f1e lacks the call, and resumes as
 before. An overlay that was unmounted by hand cannot be resumed while a program or a mount namespace still holds it.

@@ -13,6 +13,6 @@ overlay, so `release` without `--force` keeps and names all other files there.
 **Test.** `files_beneath_an_overlay_are_neither_hidden_by_a_resume_nor_deleted_by_a_release` in `crates/cli/tests/e2e/node_cache.rs`. It failed
 without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ unless it serves a mount.
 
 **Test.** `a_daemon_that_was_started_without_a_network_makes_way` in `crates/cli/tests/e2e/node_cache.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** None.

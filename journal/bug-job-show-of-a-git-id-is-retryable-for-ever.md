@@ -10,6 +10,6 @@ Tier 3. Cases: `job-show-of-a-git-id-is-retryable-for-ever`.
 
 **Test.** `a_git_id_gets_a_final_answer_through_the_shared_node_cache` in `crates/cli/tests/e2e/containers/mod.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review only ran the case again, and it held.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ Tier 3. Cases: `job-stopped-node-cache-keeps-its-memory`.
 **Test.** `a_daemon_that_is_stopped_beside_an_idle_connection_frees_its_idle_memory` in `crates/cli/tests/e2e/containers/mod.rs`. It failed without
 the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** None.

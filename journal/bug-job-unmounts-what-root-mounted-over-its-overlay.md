@@ -11,6 +11,6 @@ kernel refuses the step, so does the node cache. Mounts further inside do not co
 
 **Test.** `a_job_cannot_have_a_mount_removed_that_covers_its_overlay` in `crates/cli/tests/e2e/containers/hostile.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** None. The kernel cannot unmount by id, so a mount that arrives in the microseconds between the check and the unmount is not protected.

@@ -11,6 +11,6 @@ Tier 2. Cases: `job-warm-cache-refuses-a-small-checkout`.
 **Test.** `small_files_that_other_jobs_have_cached_in_large_segments_are_written_plain` in `crates/cli/tests/e2e/containers/mod.rs`. It failed without
 the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** None.

@@ -14,7 +14,8 @@ command ever runs beneath the mount.
 **Test.** `edits_from_beneath_a_mount_are_seen_and_commands_from_there_are_refused` in `crates/cli/tests/e2e/working_copy/mount.rs`. It failed without
 the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review lost [three further kinds of edit](bug-wc-release-misses-an-edit-from-beneath-a-mount.md), which is
+fixed. Until a command runs, the mount can still show a file's old bytes (`wc-mount-shows-old-bytes-after-an-edit-from-beneath`).
 
 **Cost.** Each command in a mount makes one `stat` for each name that the kernel knows in a changed folder, including build output. Each write to a
 mount makes two more.

@@ -15,7 +15,9 @@ the check and the removal. It names what it has kept, and fails.
 `a_release_that_is_run_again_keeps_what_was_saved_or_moved_in_since_it_was_killed` in `crates/cli/tests/e2e/working_copy/releasing.rs`. They failed
 without the fix. The checker of `working_copy::races` no longer excuses a save that was finished while the file was at its path.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review had [two kinds of folder that were moved in](bug-wc-release-enters-a-folder-that-was-moved-in.md)
+deleted, and [hard links](bug-wc-release-fails-on-hard-links.md) refused, and both are fixed. Releases worked on a disk that keeps only whole seconds.
+By the code, a file can still pass for checked if the clock is set back between the check and its save.
 
 **Cost.** A release without `--force` makes four calls for each file instead of one, and must create one empty file. It fails if a build still writes
 ignored files, or if files have times in the future.

@@ -13,7 +13,7 @@ anything. `status` names those folders at any base. The copies that each conflic
 **Test.** `release_keeps_the_work_that_an_abort_or_a_drop_has_set_aside` in `crates/cli/tests/e2e/working_copy/releasing.rs`. It failed without the
 fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran the case again, and found nothing.
 
 **Cost.** After such an abort or drop, the user must remove the folder or pass `--force`. Copies that `drop` made at a0f6f1e cannot be told from those
 of a conflict.

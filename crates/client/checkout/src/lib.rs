@@ -30,6 +30,7 @@ mod supplier;
 mod sweep;
 mod target;
 mod unfinished;
+mod unlinked;
 
 use std::sync::Arc;
 

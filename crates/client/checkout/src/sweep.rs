@@ -2,7 +2,6 @@
 //!
 //! No symlink is followed, and only one folder is open at a time, however deep the tree is.
 
-use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
@@ -15,12 +14,15 @@ use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, RepoPath, identify_content};
 use trunkline_working_copy::FileTime;
 
-/// A write that is cut short by a signal ends at a multiple of this.
-pub(crate) const PAGE_BYTES: u64 = 4096;
+use crate::unlinked::UnlinkedFiles;
+
+/// How the name of a file begins that a checkout is still writing.
+pub(crate) const PARTIAL_PREFIX: &str = ".trunkline-partial-";
 const OWNER_RIGHTS: u32 = 0o700;
-/// The sticky bit marks a folder that a removal has entered, and whose times therefore mean nothing
-/// to the next removal. Unlike a marker file, it needs no space on the disk.
-const ENTERED: u32 = 0o1000;
+/// These bits mark a folder that a removal has entered, and whose times therefore mean nothing to
+/// the next removal. Users set the sticky bit too, but set-user-id has no use on a folder. Unlike a
+/// marker file, the bits need no space on the disk.
+const ENTERED: u32 = 0o5000;
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
 /// What may be removed.
@@ -37,9 +39,16 @@ pub(crate) enum Removable<'a> {
 struct Level {
     /// As it was before anything in it was removed.
     stat: Stat,
-    names_left: Vec<(OsString, FileType)>,
+    names_left: Vec<Listed>,
     /// How many paths had been kept when the folder was entered.
     kept_before: usize,
+}
+
+/// An entry of a folder, as the folder's listing showed it.
+struct Listed {
+    name: OsString,
+    kind: FileType,
+    inode: u64,
 }
 
 struct Sweep<'a> {
@@ -48,8 +57,7 @@ struct Sweep<'a> {
     /// The path of `folder` from the top.
     path: PathBuf,
     levels: Vec<Level>,
-    /// Files that have lost one of several names, which has changed their ctime.
-    unlinked_inodes: HashSet<u64>,
+    unlinked: UnlinkedFiles,
     kept: Vec<PathBuf>,
 }
 
@@ -61,12 +69,16 @@ pub(crate) fn sweep(top: &Path, removable: Removable, spared: &[&str]) -> io::Re
     }
     let folder = fs::open(top, FOLDER | OFlags::NOFOLLOW, fs::Mode::empty())?;
     let mut level = Level::read(&folder, 0)?;
-    level.names_left.retain(|(name, _)| spared.iter().all(|spared| name != spared));
-    let (path, unlinked_inodes, kept) = Default::default();
-    let mut sweep = Sweep { removable, folder, path, levels: vec![level], unlinked_inodes, kept };
+    level.names_left.retain(|listed| spared.iter().all(|spared| listed.name != *spared));
+    let (path, kept) = Default::default();
+    let unlinked = match removable {
+        Removable::UnchangedSince(_) => UnlinkedFiles::of(top),
+        _ => UnlinkedFiles::default(),
+    };
+    let mut sweep = Sweep { removable, folder, path, levels: vec![level], unlinked, kept };
     while let Some(level) = sweep.levels.last_mut() {
         let step = match level.names_left.pop() {
-            Some((name, kind)) => sweep.visit(&name, kind),
+            Some(listed) => sweep.visit(listed),
             None => sweep.leave(),
         };
         match step {
@@ -86,7 +98,8 @@ impl Level {
             let entry = entry?;
             let name = OsStr::from_bytes(entry.file_name().to_bytes());
             if name != "." && name != ".." {
-                names_left.push((name.to_owned(), entry.file_type()));
+                let (name, kind, inode) = (name.to_owned(), entry.file_type(), entry.ino());
+                names_left.push(Listed { name, kind, inode });
             }
         }
         // The times are read last, so that they cover the arrival of every name.
@@ -95,51 +108,62 @@ impl Level {
 }
 
 impl Sweep<'_> {
-    fn visit(&mut self, name: &OsStr, listed_kind: FileType) -> io::Result<()> {
-        let may_be_folder = matches!(listed_kind, FileType::Directory | FileType::Unknown);
+    fn visit(&mut self, listed: Listed) -> io::Result<()> {
+        let name = listed.name.as_os_str();
+        let may_be_folder = matches!(listed.kind, FileType::Directory | FileType::Unknown);
         if matches!(self.removable, Removable::Everything) && !may_be_folder {
             return Ok(fs::unlinkat(&self.folder, name, AtFlags::empty())?);
         }
         let stat = fs::statat(&self.folder, name, AtFlags::SYMLINK_NOFOLLOW)?;
-        if kind_of(&stat) == FileType::Directory {
-            if self.may_enter(name, &stat) {
-                return self.enter(name);
-            }
-        } else if self.may_remove(name, &stat) && self.remove_unless_changed(name, &stat)? {
-            return Ok(());
-        }
-        self.kept.push(self.path.join(name));
+        let is_dealt_with = match kind_of(&stat) {
+            FileType::Directory => self.enter_if_removable(&listed, &stat)?,
+            _ => self.may_remove(&listed, &stat) && self.remove_unless_changed(name, &stat)?,
+        };
+        self.kept.extend((!is_dealt_with).then(|| self.path.join(name)));
         Ok(())
     }
 
-    fn may_enter(&self, name: &OsStr, stat: &Stat) -> bool {
+    /// Whether the entry has had its name since before `time`. Its arrival would have changed its
+    /// parent, unless it came after the listing, and then it is not the inode that was listed.
+    fn was_here_before(&self, listed: &Listed, stat: &Stat, time: FileTime) -> bool {
+        let parent = &self.levels.last().expect("an entry is in a folder").stat;
+        ctime(parent) < time && stat.st_ino == listed.inode
+    }
+
+    fn may_enter(&self, listed: &Listed, stat: &Stat) -> bool {
         match self.removable {
             Removable::Everything => true,
             // A folder that was moved here holds files with old times, which no check has seen. The
-            // move has changed both that folder and its parent.
+            // move has changed the folder's own ctime.
             Removable::UnchangedSince(time) => {
-                let parent = &self.levels.last().expect("an entry is in a folder").stat;
-                stat.st_mode & ENTERED != 0 || ctime(stat) < time || ctime(parent) < time
+                stat.st_mode & ENTERED == ENTERED
+                    || ctime(stat) < time
+                    || self.was_here_before(listed, stat, time)
             }
             Removable::Written(files) => self
-                .first_beneath(files, name)
+                .first_beneath(files, &listed.name)
                 .is_some_and(|(is_exact, file)| !is_exact || file.mode == Mode::Gitlink),
         }
     }
 
-    fn may_remove(&self, name: &OsStr, stat: &Stat) -> bool {
+    fn may_remove(&self, listed: &Listed, stat: &Stat) -> bool {
+        let name = listed.name.as_os_str();
         let holds_data = matches!(kind_of(stat), FileType::RegularFile | FileType::Symlink);
         match self.removable {
             Removable::Everything => true,
             // A removal was killed between its last two steps.
             _ if name == name_aside(stat) => true,
             Removable::UnchangedSince(time) => {
-                let is_relinked = self.unlinked_inodes.contains(&stat.st_ino);
-                !holds_data || (if is_relinked { mtime(stat) } else { ctime(stat) }) < time
+                // The ctime of a file that a package manager shares changes with its names elsewhere.
+                let is_shared = stat.st_nlink > 1 && self.was_here_before(listed, stat, time);
+                !holds_data
+                    || ctime(stat) < time
+                    || is_shared && mtime(stat) < time
+                    || self.unlinked.contains(&name_aside(stat))
             }
             Removable::Written(files) => match self.first_beneath(files, name) {
                 Some((true, file)) if holds_data => self.holds(name, stat, file).unwrap_or(false),
-                _ => false,
+                _ => name.as_bytes().starts_with(PARTIAL_PREFIX.as_bytes()),
             },
         }
     }
@@ -155,13 +179,13 @@ impl Sweep<'_> {
         wanted.covers(path).then_some((*path == wanted, file))
     }
 
-    /// Whether the name holds `file`, or is what a killed writer of `file` leaves.
+    /// Whether the name holds `file`, or is empty, as a killed writer of a small file leaves it.
     fn holds(&self, name: &OsStr, stat: &Stat, file: &FileEntry) -> io::Result<bool> {
         let size = stat.st_size as u64;
         let found = if kind_of(stat) == FileType::Symlink {
             identify_content(fs::readlinkat(&self.folder, name, Vec::new())?.as_bytes(), file.mode)?
         } else if size != file.size {
-            return Ok(size < file.size && size.is_multiple_of(PAGE_BYTES));
+            return Ok(size == 0);
         } else {
             let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
             let opened = fs::openat(&self.folder, name, flags, fs::Mode::empty())?;
@@ -175,7 +199,7 @@ impl Sweep<'_> {
     fn remove_unless_changed(&mut self, name: &OsStr, stat: &Stat) -> io::Result<bool> {
         let (folder, aside) = (&self.folder, name_aside(stat));
         if stat.st_nlink > 1 {
-            self.unlinked_inodes.insert(stat.st_ino);
+            self.unlinked.add(&aside);
         }
         let name_now = match fs::renameat(folder, name, folder, &aside) {
             // Space is often the reason for a removal, and the longer name may need some.
@@ -192,7 +216,11 @@ impl Sweep<'_> {
         Ok(false)
     }
 
-    fn enter(&mut self, name: &OsStr) -> io::Result<()> {
+    fn enter_if_removable(&mut self, listed: &Listed, stat: &Stat) -> io::Result<bool> {
+        if !self.may_enter(listed, stat) {
+            return Ok(false);
+        }
+        let name = listed.name.as_os_str();
         let open = || fs::openat(&self.folder, name, FOLDER | OFlags::NOFOLLOW, fs::Mode::empty());
         let folder = match open() {
             Err(Errno::ACCESS) => {
@@ -202,6 +230,10 @@ impl Sweep<'_> {
             other => other?,
         };
         let level = Level::read(&folder, self.kept.len())?;
+        // Another folder may have taken the name since this one was judged.
+        if level.stat.st_ino != stat.st_ino && !matches!(self.removable, Removable::Everything) {
+            return Ok(false);
+        }
         if !matches!(self.removable, Removable::Written(_)) {
             // Some build tools leave folders that nobody may write to. Another user's folder cannot
             // be changed, but may be writable as it is.
@@ -210,7 +242,7 @@ impl Sweep<'_> {
         self.folder = folder;
         self.path.push(name);
         self.levels.push(level);
-        Ok(())
+        Ok(true)
     }
 
     fn leave(&mut self) -> io::Result<()> {

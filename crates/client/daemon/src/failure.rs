@@ -51,6 +51,9 @@ impl From<CheckoutError> for Failure {
             Supplier(cause) => {
                 return cause.downcast().map_or_else(|other| Failure::local(other, ""), |it| *it);
             }
+            State(trunkline_working_copy::Error::MountLost) => {
+                return trunkline_protocol::Error::unavailable(error.to_string()).into();
+            }
             InUse(_) => {
                 let message = format!("{error}; try again once that has ended");
                 return trunkline_protocol::Error::unavailable(message).into();

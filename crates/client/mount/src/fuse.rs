@@ -18,12 +18,12 @@ use fuser::{
     ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
     SecurityContext, SetAttr, WriteFlags,
 };
-use rustix::fs::FileType;
+use rustix::fs::{FileType, OFlags};
 
 use crate::limits::{BACKGROUND_REQUESTS_MAX, NAME_BYTES_MAX, WRITE_BYTES_MAX};
 use crate::loopback;
 use crate::server::MountServer;
-use crate::tree::{NewEntry, fuse_kind};
+use crate::tree::{MergedTree, NewEntry, fuse_kind};
 use crate::watch_events::{NameChange, Replay};
 
 /// Nothing expires, because a move of the base invalidates what it changes.
@@ -73,7 +73,12 @@ impl FuseAdapter {
         self.server.serve(
             reply,
             move |tree, fetched, _| match is_replay {
-                false => tree.make(fetched, folder, &name, &new),
+                false => match new {
+                    NewEntry::HardLink(number) => {
+                        tree.change_inode(number, |tree| tree.make(fetched, folder, &name, &new))
+                    }
+                    _ => tree.make(fetched, folder, &name, &new),
+                },
                 true => {
                     let NewEntry::Node(kind, _) = new else {
                         return tree.look_up_kind(fetched, folder, &name, FileType::Symlink);
@@ -240,7 +245,9 @@ impl Filesystem for FuseAdapter {
         self.server.serve(
             reply,
             move |tree, fetched, _| match is_replay {
-                false => tree.remove(fetched, folder, &name),
+                false => {
+                    tree.change_name((folder, &name), |tree| tree.remove(fetched, folder, &name))
+                }
                 // After a success the kernel caches that the name is gone, which must be true.
                 true if tree.has_entry(fetched, folder, &name)? => {
                     Err(rustix::io::Errno::EXIST.into())
@@ -274,9 +281,13 @@ impl Filesystem for FuseAdapter {
         let (name, new_name) = (name.to_owned(), new_name.to_owned());
         self.server.serve(
             reply,
-            move |tree, fetched, _| match is_exchange {
-                true => tree.exchange(fetched, (folder, &name), (new_folder, &new_name)),
-                false => tree.rename(fetched, (folder, &name), (new_folder, &new_name)),
+            move |tree, fetched, _| {
+                let (from, to) = ((folder, &*name), (new_folder, &*new_name));
+                let rename = |tree: &mut MergedTree| match is_exchange {
+                    true => tree.exchange(fetched, from, to),
+                    false => tree.rename(fetched, from, to),
+                };
+                tree.change_name(from, |tree| tree.change_name(to, rename))
             },
             reply_done,
         );
@@ -312,10 +323,15 @@ impl Filesystem for FuseAdapter {
         offset: u64,
         data: &[u8],
         _: WriteFlags,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        // The kernel appends at the size that it has cached.
+        let is_append = OFlags::from_bits_retain(flags.0 as u32).contains(OFlags::APPEND);
+        let true_size =
+            is_append.then(|| self.server.tree.lock().size_changed_from_beneath(number));
+        let offset = true_size.flatten().unwrap_or(offset);
         self.server.write(number, offset, data, reply);
     }
 

@@ -23,6 +23,10 @@ pub const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 pub const TREE_CACHE_BYTES: u64 = 64 << 20;
 /// Well within the 5 s in which the revocation of a token must stop reads.
 pub const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// How often a mount of a small draft asks whether its version has expired.
+pub const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// The answer lists the draft's paths, so a larger draft is asked for less often.
+pub const EXPIRY_CHECK_PAUSE_PER_PATH: Duration = Duration::from_millis(100);
 
 /// Further prefetches of one mount are dropped, which only costs a later cache miss.
 pub const PREFETCHES_MAX: usize = 8;

@@ -23,7 +23,7 @@ use crate::error::{Error, Result};
 use crate::fuse::FuseAdapter;
 use crate::limits::WATCH_EVENTS_WAIT;
 use crate::mount_point::{NAME, device_at, is_mounted};
-use crate::server::{MountServer, check_token_periodically};
+use crate::server::{MountServer, check_expiry_periodically, check_token_periodically};
 use crate::source::TrunkSource;
 use crate::tree::{BaseMove, MergedTree, MountBase, disk_path};
 use crate::upper::UpperLayer;
@@ -94,6 +94,9 @@ impl Mount {
         let (notifier, unmounter) = (session.notifier(), session.unmount_callable().into());
         std::thread::Builder::new().name("mount".to_owned()).spawn(move || session.run())?;
         tokio::spawn(check_token_periodically(Arc::downgrade(&server)));
+        if let Some(draft) = draft {
+            tokio::spawn(check_expiry_periodically(Arc::downgrade(&server), draft));
+        }
         let (device, moving) = (device_at(root)?, Default::default());
         let mount = Mount { server, replay, notifier, unmounter, draft, device, moving };
         block_in_place(|| mount.bypasses().restore())?;

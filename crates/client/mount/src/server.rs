@@ -19,13 +19,16 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
-use trunkline_model::{FileEntry, Mode, Seq, TreeFetcher};
+use trunkline_model::{FileEntry, Mode, Seq, TreeFetcher, VersionNumber};
 use trunkline_protocol::ErrorCode;
 
 use crate::busy_poll::BusyPoll;
 use crate::error::{Attempt, AttemptError, Error, Result};
 use crate::keyed_mutex::KeyedMutex;
-use crate::limits::{COPY_BUFFER_BYTES, PREFETCHES_MAX, READ_AHEAD_BYTES, TOKEN_CHECK_INTERVAL};
+use crate::limits::{
+    COPY_BUFFER_BYTES, EXPIRY_CHECK_INTERVAL, EXPIRY_CHECK_PAUSE_PER_PATH, PREFETCHES_MAX,
+    READ_AHEAD_BYTES, TOKEN_CHECK_INTERVAL,
+};
 use crate::loopback;
 use crate::source::TrunkSource;
 use crate::tree::{Fetched, MergedTree, ReadSource};
@@ -41,6 +44,8 @@ pub(crate) struct MountServer {
     source: RwLock<Arc<TrunkSource>>,
     /// Whether the cluster refused the source's token when last asked.
     is_token_refused: AtomicBool,
+    /// Whether the mount shows a draft's version that is known to have expired.
+    has_expired: AtomicBool,
     /// Set once the FUSE device is open.
     pub busy_poll: Mutex<Option<BusyPoll>>,
     /// Held while folders and whiteouts are being synced. Another `fsync` that relies on them waits.
@@ -60,6 +65,7 @@ impl MountServer {
             runtime: Handle::current(),
             source: RwLock::new(Arc::new(source)),
             is_token_refused: AtomicBool::new(false),
+            has_expired: AtomicBool::new(false),
             busy_poll: Mutex::new(None),
             syncing: Mutex::new(()),
             prefetch_permits: Arc::new(Semaphore::new(PREFETCHES_MAX)),
@@ -155,7 +161,7 @@ impl MountServer {
     /// Fetches a file into a temporary copy, and syncs it. Otherwise a power cut could leave an empty
     /// copy that covers the base's file.
     async fn copy(&self, source: &TrunkSource, file: &FileEntry) -> Result<TemporaryFile> {
-        self.check_token().map_err(io::Error::from)?;
+        self.check_access().map_err(io::Error::from)?;
         let copy = self.upper.temporary();
         if file.mode == Mode::Symlink {
             let target = source.read(file, 0, COPY_BUFFER_BYTES).await?;
@@ -210,7 +216,7 @@ impl MountServer {
                 server.answer_read(number, length, reply, bytes);
             }
             Ok(ReadSource::BaseFile { file, is_read_ahead_due }) => {
-                if let Err(refused) = server.check_token() {
+                if let Err(refused) = server.check_access() {
                     return reply.error(io::Error::from(refused).into());
                 }
                 let source = server.source();
@@ -298,6 +304,12 @@ fn read_upper(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {
 /// the mount checks its token periodically. Only a refusal counts: while the cluster cannot be reached,
 /// cached files stay readable.
 impl MountServer {
+    /// Fails if the cluster would no longer give out the base's files.
+    fn check_access(&self) -> Result<(), Errno> {
+        self.check_token()?;
+        if self.has_expired.load(Ordering::Relaxed) { Err(Errno::STALE) } else { Ok(()) }
+    }
+
     /// Fails while the token is known to be revoked or expired.
     fn check_token(&self) -> Result<(), Errno> {
         if self.is_token_refused.load(Ordering::Relaxed) { Err(Errno::ACCESS) } else { Ok(()) }
@@ -325,5 +337,20 @@ pub(crate) async fn check_token_periodically(server: Weak<MountServer>) {
         server.recheck_token().await;
         drop(server);
         sleep(TOKEN_CHECK_INTERVAL).await;
+    }
+}
+
+/// Runs until the mount is dropped, or the version that it shows has expired.
+pub(crate) async fn check_expiry_periodically(server: Weak<MountServer>, draft: VersionNumber) {
+    while let Some(client) = server.upgrade().map(|server| server.source().client.clone()) {
+        let path_count = match client.draft_overlay(draft).await {
+            Ok(overlay) => overlay.path_count() as u32,
+            Err(refusal) if refusal.code == ErrorCode::Expired => {
+                server.upgrade().inspect(|it| it.has_expired.store(true, Ordering::Relaxed));
+                return;
+            }
+            Err(_) => 0,
+        };
+        sleep(EXPIRY_CHECK_INTERVAL + EXPIRY_CHECK_PAUSE_PER_PATH * path_count).await;
     }
 }

@@ -201,9 +201,20 @@ impl Error {
     pub fn io(path: &Path, cause: io::Error) -> Self {
         match cause.kind() {
             io::ErrorKind::NotConnected | io::ErrorKind::ConnectionAborted => Error::MountLost,
+            // The kernel gives this for a request that a dying node cache has half read or answered.
+            _ if Errno::from_io_error(&cause) == Some(Errno::IO) && is_in_dead_mount(path) => {
+                Error::MountLost
+            }
             _ => Error::Io { path: display_path(path), cause },
         }
     }
+}
+
+/// Unlike `stat`, `statfs` is never answered from the kernel's cache.
+fn is_in_dead_mount(path: &Path) -> bool {
+    let is_dead =
+        |path| matches!(rustix::fs::statfs(path), Err(Errno::NOTCONN | Errno::CONNABORTED));
+    path.ancestors().any(is_dead)
 }
 
 impl From<InvalidPath> for Error {

@@ -75,6 +75,26 @@ fn a_revoked_token_stops_reading_what_the_node_cache_holds() {
 }
 
 #[test]
+fn a_mount_of_a_draft_stops_reading_once_the_draft_has_expired() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    let save = "trunkline checkout author; cd author; for n in {1..2000}; do echo same > $n; done
+        trunkline land -m Start; echo new > new; trunkline draft save -m Draft; trunkline mount ../work --at d1";
+    cluster.shell(save).ok();
+    assert_eq!(cluster.read("work/1"), "same\n");
+
+    crate::garbage::set_week(&cluster, 1);
+    wait_until("it expires", || cluster.run("cat 1 --at d1").to_string().contains("expired"));
+    // The kernel keeps a file once it has been read, so each try takes another.
+    let mut unread = (2..=2000).map(|name| cluster.path(&format!("work/{name}")));
+    let mut read_next = || fs::read(unread.next().unwrap()).map_err(|error| error.kind());
+    wait_until("the mount refuses", || read_next() == Err(ErrorKind::StaleNetworkFileHandle));
+    cluster.run("release work").ok();
+}
+
+#[test]
 fn local_work_outlives_the_daemon_and_the_cache() {
     let Some(cluster) = cold_mount("mkdir d e; echo 1 | tee a b d/c > e/f") else { return };
     cluster
@@ -398,6 +418,52 @@ fn edits_from_beneath_a_mount_are_seen_and_commands_from_there_are_refused() {
         "exit 75\nappended:before appended:work covered:work d/file:old d/new:work new:work \
          replaced:work\nbefore\nwork\n"
     );
+}
+
+#[test]
+fn an_edit_from_beneath_a_mount_that_keeps_the_size_and_the_time_is_seen() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = super::Kind::Mount.in_new_cluster("echo old > file");
+    let script = r#"echo old > work/file; touch -r work/file time; trunkline daemon stop >&2
+        cd work; trunkline status >&2; cat "$PWD/file"
+        echo new > file; touch -r ../time file
+        cd ..; trunkline release work >&2 || cat work/file"#;
+    assert_eq!(cluster.shell(script).ok(), "old\nnew\n");
+}
+
+#[test]
+fn an_append_through_a_mount_follows_one_from_beneath() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = super::Kind::Mount.in_new_cluster("echo old > file");
+    let script = r#"echo first > work/file; trunkline daemon stop >&2; cd work; trunkline status >&2
+        test -s "$PWD/file"; echo beneath >> file; echo through >> "$PWD/file"
+        cd "$PWD"; trunkline status >&2; cat file"#;
+    assert_eq!(cluster.shell(script).ok(), "first\nbeneath\nthrough\n");
+}
+
+#[test]
+fn a_command_that_meets_a_dead_mount_may_be_tried_again() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = super::Kind::Mount.in_new_cluster("echo old > file");
+    cluster.run("checkout work/first").ok();
+    // The kernel gives this error for a request that the dying node cache has half read.
+    let is_lost = || {
+        let cause = rustix::io::Errno::IO.into();
+        let error = trunkline_working_copy::Error::io(&cluster.path("work/file"), cause);
+        matches!(error, trunkline_working_copy::Error::MountLost)
+    };
+    assert!(!is_lost());
+    super::kill_daemon(&cluster);
+    let commands = ["checkout work/second", "release work/first"];
+    assert_eq!((commands.map(|it| cluster.run(it).code()), is_lost()), ([75, 75], true));
+    cluster.run("mount work").ok();
+    commands.iter().for_each(|command| drop(cluster.run(command).ok()));
 }
 
 #[test]

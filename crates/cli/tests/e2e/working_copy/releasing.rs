@@ -1,6 +1,7 @@
 //! Making and removing a working copy while other commands are at work in it.
 
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::process::{Child, Output, Stdio};
 
 use insta::assert_snapshot;
@@ -287,10 +288,40 @@ fn cleaning_up_after_a_killed_checkout_removes_only_what_it_wrote() {
         assert!(refusal.code() == 1 && refusal.to_string().contains("work/thesis"), "{refusal}");
         assert_eq!(
             cluster.shell("cd work; find * | sort | xargs").ok(),
-            "d d/edited d/shortened project project/.git project/.git/refs thesis\n"
+            "d d/cut d/edited d/shortened project project/.git project/.git/refs thesis\n"
         );
         cluster.shell(&format!("rm -r work/*; trunkline {command} work; rm -rf work")).ok();
     }
+}
+
+#[test]
+fn a_file_that_a_killed_checkout_has_half_written_is_removed() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "seq 500000 > large");
+    // The node cache must not start under `strace`. Each write holds 1 MiB.
+    cluster.shell("trunkline checkout warm --method plain").ok();
+    let half_written = (1..20).any(|count| {
+        let checkout = format!("{} trunkline checkout work || exit", killer("write", count));
+        assert_ne!(cluster.shell(&checkout).code(), 0);
+        let found = cluster.shell("find work -type f -size 2097152c").ok();
+        cluster.shell("trunkline release work; test ! -e work").ok();
+        !found.is_empty()
+    });
+    assert!(half_written);
+}
+
+#[test]
+fn a_checkout_that_is_interrupted_as_it_finishes_succeeds() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("touch file");
+    let checkout = Paused::at(&cluster, "unlinkat -P unfinished", 1, ".", "checkout late").unwrap();
+    cluster.shell("kill -TERM $(cat pid)").ok();
+    assert!(checkout.finish().status.success() && cluster.path("late/file").exists());
 }
 
 #[test]
@@ -337,6 +368,81 @@ fn a_release_that_is_run_again_keeps_what_was_saved_or_moved_in_since_it_was_kil
         cluster.shell("cd work; find * -type f | sort | xargs").ok(),
         "older/new older/src/main.c thesis\n"
     );
+}
+
+#[test]
+fn a_release_keeps_a_folder_that_takes_the_place_of_another_while_it_runs() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("mkdir a b; touch a/file b/file");
+    cluster.write("older/thesis", "work");
+    // The release has listed both folders, and has marked the one that it has entered.
+    let release = Paused::at(&cluster, "fchmod", 1, ".", "release work").unwrap();
+    cluster
+        .shell("test -k work/a && other=b || other=a; rm -r work/$other; mv older work/$other")
+        .ok();
+    assert_eq!(release.finish().status.code(), Some(1));
+    assert_eq!(cluster.shell("cat work/*/thesis").ok(), "work");
+}
+
+#[test]
+fn a_release_that_is_run_again_keeps_a_sticky_folder_that_was_moved_in() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("touch {1..20}");
+    cluster.write("shared/thesis", "work");
+    let killed = format!("{} trunkline release work", killer("unlinkat", 2));
+    assert_ne!(cluster.shell(&format!("{killed} || exit")).code(), 0);
+    cluster.shell("test -e work/.trunkline/released; chmod 1777 shared; mv shared work").ok();
+    assert_eq!(cluster.run("release work").code(), 1);
+    assert_eq!(cluster.read("work/shared/thesis"), "work");
+}
+
+#[test]
+fn a_release_that_was_killed_between_two_names_of_a_file_can_be_finished() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo out > .gitignore");
+    cluster.shell("mkdir work/out; touch work/out/a; ln work/out/a work/out/b").ok();
+    let killed =
+        format!("{} -P $PWD/work/out trunkline release work", killer("?renameat,renameat2", 2));
+    assert_ne!(cluster.shell(&format!("{killed} || exit")).code(), 0);
+    cluster.shell("test -e work/.trunkline/released; trunkline release work; test ! -e work").ok();
+}
+
+#[test]
+fn a_release_removes_a_file_that_gains_a_name_elsewhere_but_none_that_is_linked_in() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("printf 'packages\nout' > .gitignore");
+    cluster.shell("mkdir work/{packages,out}; touch store thesis; ln store work/packages/one").ok();
+    // The release has checked the working copy, and has marked it.
+    let release =
+        Paused::at(&cluster, "?renameat,renameat2 -P state", 1, ".", "release work").unwrap();
+    cluster.shell("ln store of-another-job; ln thesis work/out").ok();
+    assert_eq!(release.finish().status.code(), Some(1));
+    assert_eq!(cluster.shell("cd work; find * -type f").ok(), "out/thesis\n");
+}
+
+#[test]
+fn a_release_sees_an_edit_from_beneath_its_mount_that_comes_just_before_its_check() {
+    if !(needs::fuse() && needs::programs(&["strace"])) {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("echo old > file");
+    cluster.run("daemon stop").ok();
+    let beneath = File::open(cluster.path("work")).unwrap();
+    let file = format!("/proc/{}/fd/{}/file", std::process::id(), beneath.as_raw_fd());
+    cluster.shell("trunkline mount work; echo old > work/file; cat work/file").ok();
+    let locks = "flock -P $top/work/.trunkline";
+    let release = Paused::at(&cluster, locks, 1, ".", "release work").unwrap();
+    fs::write(file, "new\n").unwrap();
+    assert_eq!(release.finish().status.code(), Some(1));
+    assert_eq!(cluster.read("work/file"), "new\n");
 }
 
 #[test]

@@ -16,7 +16,6 @@ use trunkline_model::{FileEntry, RepoPath};
 pub use self::send::{PINNED_BYTES_MAX, send_contents};
 use self::writer::Writer;
 use crate::error::At;
-use crate::sweep::PAGE_BYTES;
 use crate::{Error, Result, Target};
 
 const THREADS_MAX: usize = 8;
@@ -25,7 +24,7 @@ const THREADS_MAX: usize = 8;
 const BATCH_FILES_MAX: usize = 128;
 /// A larger file is written as it arrives, so that it is never in memory as a whole.
 const BATCH_BYTES_MAX: u64 = 2 << 20;
-const COPY_BYTES: u64 = 256 * PAGE_BYTES;
+const COPY_BYTES: u64 = 1 << 20;
 
 type Files = [(RepoPath, FileEntry)];
 
@@ -78,14 +77,13 @@ fn read_batches<'a>(
             }
         } else {
             count = 1;
-            writer.write(path, first.mode, |to| copy(contents, to, first.size)).map_err(failed)?;
+            writer.write(path, first, |to| copy(contents, to, first.size)).map_err(failed)?;
         }
         files = &files[count..];
     }
     Ok(())
 }
 
-/// Writes whole pages at a time, by which the undoing of a killed checkout knows a part of a file.
 fn copy(contents: &mut dyn Read, file: &mut dyn io::Write, mut left_bytes: u64) -> io::Result<()> {
     let mut buffer = vec![0; left_bytes.min(COPY_BYTES) as usize];
     while left_bytes > 0 {
@@ -104,7 +102,7 @@ fn write_batches(target: &Target, batches: &Mutex<Option<Receiver<Batch>>>) -> R
         let mut rest = &buffer[..];
         for (path, file) in files {
             let bytes = rest.split_off(..file.size as usize).expect("a batch holds its files");
-            let written = writer.write(path, file.mode, |to| to.write_all(bytes));
+            let written = writer.write(path, file, |to| to.write_all(bytes));
             written.map_err(|cause| target.error_at(path, cause))?;
         }
     }

@@ -8,10 +8,14 @@ use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::path::Path;
 
-use rustix::fs::{self, OFlags};
+use rustix::fs::{self, AtFlags, OFlags, RenameFlags};
 use rustix::io::Errno;
-use trunkline_model::{Mode, RepoPath};
+use trunkline_model::{FileEntry, Mode, RepoPath};
 
+use crate::sweep::PARTIAL_PREFIX;
+
+/// A kill never cuts a write of this size short.
+const PAGE_BYTES: u64 = 4096;
 /// Several writers must stay well within the usual limit of 1,024 open files.
 const OPEN_FOLDERS_MAX: usize = 16;
 
@@ -19,18 +23,22 @@ pub(super) struct Writer<'a> {
     root: OwnedFd,
     /// The folders down to the last file, which the next one mostly shares. Only the deepest are open.
     folders: Vec<(&'a [u8], Option<OwnedFd>)>,
+    /// The name of a file until it is whole. Under its own name, undoing a killed checkout could
+    /// not tell a part of it from a file of the user's.
+    partial_name: String,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(root: &Path) -> io::Result<Self> {
-        Ok(Writer { root: File::open(root)?.into(), folders: Vec::new() })
+        let partial_name = format!("{PARTIAL_PREFIX}{:016x}", rand::random::<u64>());
+        Ok(Writer { root: File::open(root)?.into(), folders: Vec::new(), partial_name })
     }
 
     /// Makes a file with the bytes that `fill` writes.
     pub fn write(
         &mut self,
         path: &'a RepoPath,
-        mode: Mode,
+        &FileEntry { mode, size, .. }: &FileEntry,
         fill: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut elements = path.elements();
@@ -40,13 +48,18 @@ impl<'a> Writer<'a> {
         match mode {
             Mode::File | Mode::Exec => {
                 let permissions = if mode == Mode::Exec { 0o777 } else { 0o666 };
-                let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-                let file = fs::openat(folder, name, flags, permissions.into())?;
-                // Undoing the checkout could not tell a part of the file from the user's own.
+                let is_small = size <= PAGE_BYTES;
+                let first_name = if is_small { name } else { self.partial_name.as_bytes() };
+                let mut file = create(folder, first_name, permissions)?;
                 let remove = |_: &io::Error| {
-                    let _ = fs::unlinkat(folder, name, fs::AtFlags::empty());
+                    let _ = fs::unlinkat(folder, first_name, AtFlags::empty());
                 };
-                fill(&mut File::from(file)).inspect_err(remove)
+                fill(&mut file).inspect_err(remove)?;
+                if is_small {
+                    Ok(())
+                } else {
+                    rename_new(folder, first_name, name).inspect_err(remove)
+                }
             }
             Mode::Symlink => {
                 let mut link = Vec::new();
@@ -81,5 +94,22 @@ impl<'a> Writer<'a> {
             self.folders.push((name, Some(folder)));
         }
         Ok(())
+    }
+}
+
+fn create(folder: &OwnedFd, name: &[u8], permissions: u32) -> io::Result<File> {
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    Ok(fs::openat(folder, name, flags, permissions.into())?.into())
+}
+
+/// Fails if the name `to` is taken.
+fn rename_new(folder: &OwnedFd, from: &[u8], to: &[u8]) -> io::Result<()> {
+    match fs::renameat_with(folder, from, folder, to, RenameFlags::NOREPLACE) {
+        // NFS and some other file systems lack the flag, so an empty file claims the name first.
+        Err(Errno::INVAL | Errno::NOSYS) => {
+            create(folder, to, 0o600)?;
+            Ok(fs::renameat(folder, from, folder, to)?)
+        }
+        other => Ok(other?),
     }
 }

@@ -41,7 +41,8 @@ pub struct CheckedOut {
 
 impl DaemonClient {
     /// Makes a working copy in `folder`, which must be missing or empty. If that fails or a signal
-    /// ends the process, nothing is left behind. Start other threads [`without_signals`].
+    /// ends the process, nothing is left behind. Start other threads [`without_signals`]. After a
+    /// success, this thread holds those signals back for good, so the process should soon exit.
     pub fn check_out(
         &mut self,
         folder: &Path,
@@ -78,10 +79,13 @@ impl DaemonClient {
             let (revision, absent) = (origin.revision(), absent(selection, &files));
             let method = target.fill(&origin, &files, method, is_overlay, &mut session)?;
             let fetched_bytes = session.fetched_bytes;
+            // A process that a signal ended now would leave a checkout that it has not reported.
+            std::mem::forget(signals);
             Ok(CheckedOut { revision, files: files.len() as u64, fetched_bytes, method, absent })
         })
         // A call that failed early may have left its reply unread.
         .inspect_err(|_| self.connection = None)
+        .map_err(|failure| blame_dead_mount(folder, failure))
     }
 
     /// The trunk number of a revision, or `None` for the head, and the draft's version over it.
@@ -159,7 +163,19 @@ impl DaemonClient {
                 other => Ok(other?),
             }
         })
+        .map_err(|failure| blame_dead_mount(folder.parent().unwrap_or(folder), failure))
     }
+}
+
+/// A mount whose daemon has ended fails every call, so any failure on this machine may be due to it.
+fn blame_dead_mount(folder: &Path, failure: Failure) -> Failure {
+    let Failure::Local { .. } = failure else { return failure };
+    let Some(mount) = trunkline_mount::dead_mount_above(folder) else { return failure };
+    let message = format!(
+        "the mount {} has stopped; bring it back with `trunkline mount`, and try again",
+        mount.display()
+    );
+    trunkline_protocol::Error::unavailable(message).into()
 }
 
 fn begin(

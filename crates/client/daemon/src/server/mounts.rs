@@ -65,7 +65,11 @@ impl Request<'_> {
     }
 
     pub async fn get_touched_in_mount(&mut self, call: GetTouchedInMount) -> Result<TouchedPaths> {
-        Ok(TouchedPaths { paths: self.mounts()?.get(&call.root)?.touched().await? })
+        let mount = self.mounts()?.get(&call.root)?;
+        // The command may have waited for its lock since it began, and a release deletes whatever
+        // was saved before this scan.
+        mount.show_changes_from_beneath().await;
+        Ok(TouchedPaths { paths: mount.touched().await? })
     }
 
     pub async fn list_mount_base(&mut self, call: ListMountBase) -> Result<BaseFiles> {

@@ -3,6 +3,7 @@
 //! The kernel caches everything for ever, so it must be told of them. It is told of nothing else,
 //! because a notification waits for the operations that are under way in its file or folder.
 
+use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -23,13 +24,15 @@ const CLOCK_TICK: Duration = Duration::from_millis(10);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct UpperStamp {
     inode: u64,
-    /// The mode, size and mtime of a regular file. Its ctime also changes with its names.
-    file: Option<(u32, i64, SystemTime)>,
+    /// The mode, size, mtime and ctime of a regular file.
+    file: Option<(u32, i64, SystemTime, SystemTime)>,
 }
 
 impl From<&Stat> for UpperStamp {
     fn from(stat: &Stat) -> Self {
-        let file = (stat.st_mode, stat.st_size, system_time(stat.st_mtime, stat.st_mtime_nsec));
+        let modified = system_time(stat.st_mtime, stat.st_mtime_nsec);
+        let changed = system_time(stat.st_ctime, stat.st_ctime_nsec);
+        let file = (stat.st_mode, stat.st_size, modified, changed);
         let file = (kind_of(stat) == FileType::RegularFile).then_some(file);
         UpperStamp { inode: stat.st_ino, file }
     }
@@ -49,6 +52,25 @@ impl MergedTree {
             self.renew_stamp(number);
         }
         outcome
+    }
+
+    /// Makes a change to a name. That changes the ctime of the inode that has the name, if any does.
+    pub fn change_name<T, E>(
+        &mut self,
+        (folder, name): (INodeNo, &OsStr),
+        change: impl FnOnce(&mut Self) -> Result<T, E>,
+    ) -> Result<T, E> {
+        match self.inodes.child(folder, name) {
+            Some(number) => self.change_inode(number, change),
+            None => change(self),
+        }
+    }
+
+    /// The size of a file that has been changed from beneath since the kernel was last told of it.
+    pub fn size_changed_from_beneath(&self, number: INodeNo) -> Option<u64> {
+        let known = self.inodes.get(number).ok()?.stamp?;
+        let (_, size, ..) = self.current_stamp(number).filter(|it| *it != known)?.file?;
+        Some(size as u64)
     }
 
     pub(super) fn renew_stamp(&mut self, number: INodeNo) {
