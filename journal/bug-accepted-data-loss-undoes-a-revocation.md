@@ -8,7 +8,7 @@ Tier 2. It has no case.
 
 **Fix.** `token revoke` also writes the revocation to the blob store before it answers. The command checks its caller against those copies. After a loss, a replica lets nobody in until it has put the missing revocations back in the log, followed by a mark for the new era. A request that a survivor had admitted before the command is not checked again. A revocation that a0f6f1e made has no copy. If a survivor has also missed an earlier accepted loss, it gives out that era's serials again, so a copy can be overwritten or can void a newer token of its name.
 
-**Test.** `a_revocation_outlives_the_loss_of_its_log_entry` and `a_revoked_administrator_cannot_accept_the_loss_of_their_revocation` in `crates/cli/tests/e2e/review/lost_data.rs`. Without the fix, the token worked again and the administrator was obeyed.
+**Test.** `a_revocation_outlives_the_loss_of_its_log_entry` and `a_revoked_administrator_cannot_accept_the_loss_of_their_revocation` in `crates/cli/tests/e2e/review/lost_data.rs`. Without the fix, the token worked again and the administrator was obeyed. A first version refused reads while a leader stepped down, which `without_a_majority_lands_are_retryable_and_known_numbers_stay_readable` caught.
 
 **Attempt to break it.** None yet.
 

@@ -24,6 +24,7 @@ mod views;
 use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -117,6 +118,8 @@ pub struct ReplicaInner {
     views: views::ViewCache,
     /// A view far from its checkpoint takes much memory, so only one is built at a time.
     far_view_lock: Mutex<()>,
+    /// The log's era when the revocations were last checked against it.
+    last_seen_era: AtomicU64,
     /// Ticks whenever a quorum has confirmed that this replica is current.
     pub(crate) heartbeat: watch::Sender<()>,
 }
@@ -181,6 +184,7 @@ impl Replica {
             check_queues: check_batches::CheckQueues::default(),
             views: views::cache(),
             far_view_lock: Mutex::default(),
+            last_seen_era: AtomicU64::new(0),
             heartbeat: watch::Sender::new(()),
         }))
     }

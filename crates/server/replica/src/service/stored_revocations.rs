@@ -6,6 +6,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -55,7 +56,12 @@ pub(super) async fn read_missing(replica: &Replica) -> Result<Revocations> {
 
 /// The state's revocations, unless an accepted loss may have left them incomplete.
 pub(super) fn if_complete(replica: &Replica) -> Option<Arc<Revocations>> {
-    let (era, revocations) = (replica.known_era().ok()?, replica.state.progress().revocations);
+    // The log is closed for a moment when a leader steps down, and reads must go on meanwhile.
+    if let Ok(era) = replica.known_era() {
+        replica.last_seen_era.store(era, Ordering::Release);
+    }
+    let era = replica.last_seen_era.load(Ordering::Acquire);
+    let revocations = replica.state.progress().revocations;
     (era == 0 || revocations.voids(COMPLETE_MARK, era)).then_some(revocations)
 }
 
