@@ -10,6 +10,6 @@ Tier 2. Cases: none. An independent review found it.
 
 **Test.** `a_watch_of_drafts_ends_at_a_loss_whether_it_is_open_or_resumed` in `crates/cli/tests/e2e/review/lost_data.rs`. It failed without the rule for `from`, and again without the comparison of times.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A second review restarted the example `draft-runner` before and after a loss and a restore. It resumed from ids of both forms and skipped no job, and it refused a state folder from before either event. Its message after a loss did not say to give a new folder, and now does.
 
 **Cost.** Once a cluster has accepted a loss, its watchers must resume with `Last-Event-ID`, because a `from` above 1 is refused. Each poll then reads one more event.

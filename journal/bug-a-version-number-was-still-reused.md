@@ -10,6 +10,6 @@ Tier 1. Cases: none. An independent review found it.
 
 **Test.** `a_skip_that_was_lost_is_not_repeated_even_soon_after_an_earlier_skip` and `the_first_save_of_an_era_waits_for_the_feature_level_and_then_skips_ahead` in `crates/server/state/tests/rule/drafts.rs`, and `a_cluster_that_is_restored_from_an_empty_backup_skips_the_lost_versions_too` in `crates/cli/tests/e2e/review/lost_data.rs`. All three failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A second review saved drafts after a loss, and again after a restore of that cluster's backup seconds later, and got new numbers each time. It read the changed test of the era, and found it stricter than before.
 
 **Cost.** In a cluster that has ever accepted a loss, an upgraded replica saves no draft until every replica has been upgraded or removed.

@@ -10,6 +10,6 @@ Tier 1. Cases: `mix-reused-version-gets-anothers-approval-and-check`.
 
 **Test.** `the_number_of_a_lost_version_is_not_given_to_other_files` and `a_restored_cluster_skips_the_versions_that_its_backup_lacks_and_can_be_restored_in_turn` in `crates/cli/tests/e2e/review/lost_data.rs`. Both failed without the fix. `the_first_save_of_an_era_waits_for_the_feature_level_and_then_skips_ahead` in `crates/server/state/tests/rule/drafts.rs`.
 
-**Attempt to break it.** An independent review upgraded a cluster with drafts from a0f6f1e node by node, which held. It got a number twice after three losses in a row, after a loss in the middle of an upgrade, and after the restore of an empty backup, [which are now fixed](bug-a-version-number-was-still-reused.md). It also got one from a cut-off leader, [which is open](bug-mix-a-leaders-uncommitted-save-takes-a-lost-number.md).
+**Attempt to break it.** An independent review upgraded a cluster with drafts from a0f6f1e node by node, which held. It got a number twice after three losses in a row, after a loss in the middle of an upgrade, and after the restore of an empty backup, [which are now fixed](bug-a-version-number-was-still-reused.md). It also got one from a cut-off leader, [which is fixed too](bug-mix-a-leaders-uncommitted-save-takes-a-lost-number.md).
 
 **Cost.** Versions have 13 digits after a loss or a restore. The skip needs feature level 3, so a restored cluster starts at that level. A program at a0f6f1e cannot restore a backup that has a gap.

@@ -10,6 +10,6 @@ Tier 2. Cases: none.
 
 **Test.** `a_file_named_policy_from_before_the_upgrade_binds_only_once_it_lands_again` in `crates/cli/tests/e2e/upgrades/rolling.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A second review read the fix and its test, and found nothing. The test only gained assertions.
 
 **Cost.** The JSON of `verify` has the field `policies_without_effect` if there are such files.

@@ -400,8 +400,8 @@ pub struct DraftEvents {
 pub struct DraftFeedMark {
     /// The era in which the feed was last read.
     pub era: Option<u64>,
-    /// The time of the last event. Two losses give the same era if the survivor of the second has not
-    /// heard of the first, and only this time then tells their events apart.
+    /// The time of the last event. Two losses can give the same era if an older version accepted one of
+    /// them, and only this time then tells their events apart.
     pub time: Option<Timestamp>,
 }
 

@@ -175,7 +175,17 @@ impl Consensus {
     /// It is also refused if the machine of any replica within reach has an
     /// [objection](Machine::objection) to `asker`.
     pub async fn accept_data_loss(&self, asker: Bytes) -> Result<(), Error> {
-        guard::accept_data_loss(&self.node, asker).await
+        self.accept_data_loss_in(asker, |lowest, _| std::future::ready(Ok(lowest))).await
+    }
+
+    /// Like [`Self::accept_data_loss`], for a caller that may know of overrides which the replicas
+    /// within reach have missed. `choose_era` gets the lowest possible era and the survivor's name.
+    pub async fn accept_data_loss_in<Era: Future<Output = Result<u64, Error>>>(
+        &self,
+        asker: Bytes,
+        choose_era: impl FnOnce(u64, String) -> Era,
+    ) -> Result<(), Error> {
+        guard::accept_data_loss(&self.node, asker, choose_era).await
     }
 
     /// A number that rises with each override, as of a [`Self::read_barrier`] that this call makes.

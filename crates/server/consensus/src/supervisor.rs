@@ -105,7 +105,9 @@ async fn run_sessions(
         Some(floor) => floor,
         None => tokio::select! {
             biased;
-            order = guard::next_override(&mut overrides, disk) => order.carry_out(disk).await?,
+            order = guard::next_override(&mut overrides, disk) => {
+                order.carry_out(disk, &*node.machine).await?
+            }
             floor = guard::find_floor(node, disk) => floor,
         },
     };
@@ -124,7 +126,7 @@ async fn run_sessions(
         match ending {
             // The process remembers all that it promised, so the guard is not needed again.
             Ending::SteppedDown => {}
-            Ending::Overridden(order) => floor = order.carry_out(disk).await?,
+            Ending::Overridden(order) => floor = order.carry_out(disk, &*node.machine).await?,
         }
     }
 }

@@ -130,8 +130,9 @@ fn execute(
         Command::RestoreDraftEvent(entry) => drafts::restore(state, *entry)?,
         Command::FinishRestore => {
             state.info.was_restored = Some(true);
-            drafts::note_restore(&mut state.info)
+            drafts::skip_at_next_save(&mut state.info)
         }
+        Command::FollowLoss(loss) => drafts::follow_loss(state, loss)?,
         Command::Tick(number) => weeks::tick(&mut state.info, number),
         Command::BlobsStored(blobs) => uploads::add_lasting_receipts(state, &blobs)?,
         Command::RecordToken(record) => tokens::record(state, &record)?,

@@ -170,7 +170,7 @@ pub struct DraftTotals {
     /// The log's era when the newest version was saved, if a loss of data was accepted before that.
     #[n(2)]
     pub era: Option<u64>,
-    /// Set from the end of a restore until the next save.
+    /// Set from a restore or an accepted loss of data until the next save.
     #[n(3)]
-    pub is_restored: Option<bool>,
+    pub must_skip: Option<bool>,
 }

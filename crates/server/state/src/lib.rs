@@ -56,10 +56,10 @@ mod weeks;
 pub use apply::{Applied, apply};
 pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
-    Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, EntryHeader, FEATURE_LEVEL,
-    Fragment, InlineObject, NewVersion, PolicyEdit, PreparedLand, STAGING_FEATURE_LEVEL,
-    STRICT_RULES_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord,
-    UploadedObject, WaitingSubmit, check_feature_level,
+    Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand, DraftOperation, EntryHeader,
+    FEATURE_LEVEL, Fragment, InlineObject, NewVersion, PolicyEdit, PreparedLand,
+    STAGING_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL,
+    TokenId, TokenRecord, UploadedObject, WaitingSubmit, check_feature_level,
 };
 pub use drafts::{
     DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version,

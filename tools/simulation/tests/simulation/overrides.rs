@@ -1,7 +1,14 @@
 //! The cases that need the operator: each stays stopped without the override, and goes on with it.
 
+use bytes::Bytes;
 use trunkline_consensus::Role;
+use trunkline_model::{
+    Actor, ChangeId, ChangesDigest, DraftVersion, RetryId, Seq, Timestamp, VersionNumber,
+};
 use trunkline_simulation::{Image, Options, World};
+use trunkline_state::{
+    Command, DraftCommand, DraftOperation, FEATURE_LEVEL, NewVersion, decode_reply,
+};
 
 use crate::{Outcome, assert_lands, assert_no_lands, busy_cluster, cluster, lands_within_ms};
 
@@ -71,6 +78,58 @@ fn a_replica_that_returns_with_lands_that_were_given_up_is_rebuilt() -> Outcome 
     world.start(leader);
     world.settle()?;
     world.finish()
+}
+
+/// The log entry that saves the first version of a draft.
+fn first_save(draft: &str) -> Bytes {
+    let (id, actor) = (ChangeId::new(draft).unwrap(), Actor { name: "ada".into(), acts_for: None });
+    let (time, retry_id) = (Timestamp(0), RetryId::of(draft));
+    let version = DraftVersion {
+        number: VersionNumber::default(),
+        draft: id.clone(),
+        base: Seq::ZERO,
+        parent: None,
+        message: draft.into(),
+        actor: actor.clone(),
+        time,
+        change_count: 0,
+        rebase_of: None,
+        digest: ChangesDigest([0; 32]),
+        week: 0,
+        merged_authors: None,
+    };
+    let operation = DraftOperation::Save(Box::new(NewVersion::new(None, version, &[], Vec::new())));
+    let command = DraftCommand { token: None, actor, time, id, retry_id, operation };
+    Command::Draft(Box::new(command)).encode()
+}
+
+/// Gives the number of a draft's first version, which is saved unless it exists.
+fn first_version(world: &mut World, host: usize, draft: &str) -> VersionNumber {
+    let entry = first_save(draft);
+    let reply = world.call(host, |replica| async move { replica.propose(entry).await }).unwrap();
+    match decode_reply(&reply).unwrap() {
+        Ok(trunkline_state::Outcome::Drafted(receipt)) => receipt.version,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_save_that_only_a_cut_off_leader_held_does_not_take_a_lost_number() -> Outcome {
+    let (mut world, [leader, first, second]) = cluster()?;
+    let raise = Command::RaiseFeatureLevel(FEATURE_LEVEL).encode();
+    world.call(leader, |replica| async move { replica.propose(raise).await }).unwrap();
+    let committed = first_version(&mut world, leader, "committed");
+    world.cut(&[leader], &[first, second]);
+    let entry = first_save("cut-off");
+    world.call(leader, |replica| async move { replica.propose(entry).await }).unwrap_err();
+    let lost = first_version(&mut world, first, "lost");
+    world.kill(first);
+    world.kill(second);
+    world.forget_clients();
+    needs_the_override(&mut world, leader);
+    assert_eq!(first_version(&mut world, leader, "committed"), committed);
+    assert!(first_version(&mut world, leader, "cut-off") > lost);
+    Ok(())
 }
 
 /// It has checkpoints at 256 and 512 of a history that now ends before the first.

@@ -60,6 +60,24 @@ fn the_number_of_a_lost_version_is_not_given_to_other_files() {
 }
 
 #[test]
+fn a_second_loss_counts_as_later_although_its_survivor_has_not_heard_of_the_first() {
+    let cluster = Cluster::with("--caches 1");
+    stop_the_survivor(&cluster);
+    let first = accept_the_loss(&cluster);
+    let tokens = [(); 3].map(|()| Person::named(&cluster, "bot").token);
+    let first_git_url = cluster.run("git-url").ok();
+    drop(first);
+    let _second = continue_alone(&cluster, "replica-2");
+    cluster.run("token revoke bot").ok();
+    let url = cluster.node("replica-2").url;
+    for token in tokens {
+        let answer = cluster.run(&format!("head --json --url {url} --token {token}")).to_string();
+        assert!(answer.contains("unauthenticated"), "{answer}");
+    }
+    assert_ne!(cluster.run("git-url").ok(), first_git_url);
+}
+
+#[test]
 fn a_restored_cluster_skips_the_versions_that_its_backup_lacks_and_can_be_restored_in_turn() {
     let cluster = Cluster::small();
     cluster.land("Policy", &[("lib/POLICY", "owners = ['olga']")]);
@@ -127,8 +145,9 @@ fn a_watch_of_drafts_ends_at_a_loss_whether_it_is_open_or_resumed() {
     assert!(first.starts_with("id: 1-1-") && second.starts_with("id: 2-1-"), "{first}, {second}");
     assert!(resume(&first.replace("-1-", "-2-")).contains("wrong_trunk"));
 
-    // This survivor has not heard of the first loss, so it begins an era with the same number.
+    // Had an older version accepted the first loss, the next survivor would begin the same era again.
     drop(survivor);
+    std::fs::remove_dir_all(cluster.path("cluster/blobs/eras")).unwrap();
     let time = second["id: 2-1-".len()..].parse().unwrap();
     wait_until("that second has passed", || UNIX_EPOCH.elapsed().unwrap().as_secs() > time);
     let _survivor = continue_alone(&cluster, "replica-2");

@@ -10,17 +10,21 @@ use tokio::sync::watch;
 
 use super::report;
 use super::survey::gather;
-use crate::Error;
 use crate::disk::Disk;
 use crate::node::Node;
 use crate::peer::{Floor, Lane, Override, Report, Request, Response};
-use crate::types::{Entry, Membership, is_quorum, log_id, spent_vote};
+use crate::types::{Command, Entry, Membership, is_quorum, log_id, spent_vote};
+use crate::{Error, Machine};
 
 /// Puts the new history beyond any term of the missing replicas, so that when they return they
 /// follow it, and notice where their own differs.
 const TERM_LEAP: u64 = 1 << 20;
 
-pub(crate) async fn accept_data_loss(node: &Node, asker: Bytes) -> Result<(), Error> {
+pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
+    node: &Node,
+    asker: Bytes,
+    choose_era: impl FnOnce(u64, String) -> Era,
+) -> Result<(), Error> {
     // The first round only finds members that this replica has not heard of.
     gather(node).await;
     let mut reports = gather(node).await;
@@ -39,6 +43,7 @@ pub(crate) async fn accept_data_loss(node: &Node, asker: Bytes) -> Result<(), Er
         return Err(Error::Refused(advice.into()));
     };
     let term = reports.iter().map(|report| report.term).max().unwrap_or(0) + TERM_LEAP;
+    let term = term.max(choose_era(era(term), best.member.name.clone()).await? * TERM_LEAP);
     let as_sole_voter = !is_quorum(&best.membership, |id| reports.iter().any(|r| r.id == Some(id)));
     let order = Override { floor: Floor { term, log: best.log }, as_sole_voter };
     tracing::warn!(from = best.member.name, as_sole_voter, "the operator accepts a loss of data");
@@ -79,7 +84,7 @@ pub(crate) async fn next_override(
 
 impl Override {
     /// Raft must not be running.
-    pub async fn carry_out(self, disk: &Disk) -> io::Result<Floor> {
+    pub async fn carry_out(self, disk: &Disk, machine: &dyn Machine) -> io::Result<Floor> {
         if self.as_sole_voter {
             let last = disk.last_log_id();
             if let Some(applied) = last.filter(|_| last > disk.log.last()) {
@@ -88,12 +93,17 @@ impl Override {
             let members: BTreeMap<_, _> =
                 disk.membership().nodes().map(|(id, member)| (*id, member.clone())).collect();
             let membership = Membership::new(vec![BTreeSet::from([disk.id])], members);
-            let entry = Entry {
-                log_id: log_id(self.floor.term, last.next_index()),
-                payload: EntryPayload::Membership(membership.map_err(io::Error::other)?),
-            };
+            let committed = disk.log.term_and_committed().1.max(disk.progress.applied());
+            let unconfirmed = disk.log.commands_after(committed).await?;
+            let command = machine.command_after_loss(era(self.floor.term), &unconfirmed);
+            // The command comes first, because a change of members ends the batch that is applied.
+            let payloads = (command.into_iter().map(|it| EntryPayload::Normal(Command(it))))
+                .chain([EntryPayload::Membership(membership.map_err(io::Error::other)?)]);
+            let entries = (last.next_index()..)
+                .zip(payloads)
+                .map(|(index, payload)| Entry { log_id: log_id(self.floor.term, index), payload });
             disk.log.set_vote(spent_vote(self.floor.term)).await?;
-            disk.log.push([entry], IOFlushed::noop());
+            disk.log.push(entries, IOFlushed::noop());
             disk.log.flush().await?;
         }
         Ok(self.floor)

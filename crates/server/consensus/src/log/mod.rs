@@ -10,6 +10,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 pub use disk_log::DiskLog;
 use minicbor::{Decode, Encode};
 use openraft::storage::IOFlushed;
@@ -121,6 +122,21 @@ impl Log {
             }
         }
         Ok(())
+    }
+
+    /// The commands of all entries after `known`.
+    pub async fn commands_after(&self, known: Option<LogId>) -> io::Result<Vec<Bytes>> {
+        let (held, mut commands) = (self.header().indexes(), Vec::new());
+        let mut index = known.next_index().max(held.start);
+        while index < held.end {
+            for entry in self.read_some(index..held.end).await? {
+                if let EntryPayload::Normal(command) = entry.payload {
+                    commands.push(command.0);
+                }
+                index += 1;
+            }
+        }
+        Ok(commands)
     }
 
     pub fn header(&self) -> Header {

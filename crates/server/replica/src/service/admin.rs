@@ -8,7 +8,7 @@ use trunkline_repo::{ReadService, RequestContext};
 use trunkline_state::{Command, Outcome};
 
 use super::validate::is_one_line;
-use super::{Replica, log_error, stored_revocations, token_list, unexpected};
+use super::{Replica, eras, log_error, stored_revocations, token_list, unexpected};
 use crate::state::token_id;
 
 const NAME_BYTES_MAX: usize = 256;
@@ -61,7 +61,8 @@ pub(super) async fn admin(
         AdminRequest::RemoveReplica { name } => done(replica.log.remove_member(&name).await),
         AdminRequest::AcceptDataLoss => {
             context.token.check_revocation(&stored_revocations::read_missing(replica).await?)?;
-            done(replica.log.accept_data_loss(token_id(caller).encode()).await)
+            let claim = |lowest, survivor| eras::claim(replica, lowest, survivor);
+            done(replica.log.accept_data_loss_in(token_id(caller).encode(), claim).await)
         }
     }
 }

@@ -4,6 +4,7 @@ mod admin;
 mod check_batches;
 mod contents;
 mod drafts;
+mod eras;
 mod feed;
 mod git_files;
 mod history;

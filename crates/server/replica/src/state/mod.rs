@@ -33,8 +33,8 @@ use trunkline_derived::LandSource;
 use trunkline_policy::Policies;
 use trunkline_protocol::Revocations;
 use trunkline_state::{
-    EntryHeader, PolicyEdit, Reply, StateInfo, Table, Tables, TokenId, Writes, check_feature_level,
-    encode_reply, policies_in_force, revocations,
+    Command, DataLoss, EntryHeader, PolicyEdit, Reply, StateInfo, Table, Tables, TokenId, Writes,
+    check_feature_level, encode_reply, policies_in_force, revocations,
 };
 
 use backlog_shares::BacklogShares;
@@ -381,6 +381,10 @@ impl Machine for State {
         let is_good = |it: TokenId| !self.progress().revocations.voids(&it.name, it.serial);
         (!TokenId::decode(asker).is_ok_and(is_good))
             .then(|| "the token has been revoked; ask for a new one".into())
+    }
+
+    fn command_after_loss(&self, era: u64, unconfirmed: &[Bytes]) -> Option<Bytes> {
+        Some(Command::FollowLoss(DataLoss::new(era, trunkline_auth::now(), unconfirmed)).encode())
     }
 
     async fn sync(&self) -> io::Result<()> {

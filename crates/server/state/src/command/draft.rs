@@ -7,7 +7,7 @@ use trunkline_model::{
     VersionNumber, Vote, codec,
 };
 
-use super::TokenId;
+use super::{Command, TokenId};
 
 /// Changes the records of one draft.
 #[derive(Debug, Clone, Encode, Decode)]
@@ -146,4 +146,34 @@ pub struct WaitingSubmit {
     /// Tells this request from a later one.
     #[n(4)]
     pub retry_id: RetryId,
+}
+
+/// What the drafts must know about an accepted loss of data.
+#[derive(Debug, Clone, Copy, Encode, Decode)]
+pub struct DataLoss {
+    /// The log's era from now on.
+    #[n(0)]
+    pub(crate) era: u64,
+    /// The survivor's clock.
+    #[n(1)]
+    pub(crate) time: Timestamp,
+    /// At most this many of the newest versions come from entries that had not committed.
+    #[n(2)]
+    pub(crate) unconfirmed_saves: u64,
+}
+
+impl DataLoss {
+    /// `unconfirmed` holds the entries that the survivor does not know to have committed.
+    pub fn new(era: u64, time: Timestamp, unconfirmed: &[Bytes]) -> Self {
+        let may_save = |entry: &&Bytes| match Command::decode(entry) {
+            Ok(Command::Draft(command)) => matches!(command.operation, DraftOperation::Save(_)),
+            Ok(Command::FinishDraft(_)) => true,
+            _ => false,
+        };
+        DataLoss {
+            era,
+            time,
+            unconfirmed_saves: unconfirmed.iter().filter(may_save).count() as u64,
+        }
+    }
 }

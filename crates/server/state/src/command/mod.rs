@@ -11,7 +11,7 @@ use trunkline_model::{
     Timestamp, codec,
 };
 
-pub use self::draft::{DraftCommand, DraftOperation, NewVersion, WaitingSubmit};
+pub use self::draft::{DataLoss, DraftCommand, DraftOperation, NewVersion, WaitingSubmit};
 use crate::limits::{DROP_CONTENTS_MEMORY_BYTES, WRITE_OVERHEAD_BYTES};
 use crate::tables::{decode, encode};
 use crate::{BatchNumber, UploadNumber};
@@ -222,6 +222,9 @@ pub enum Command {
     /// Ends a restore. It is applied directly, and never enters the log.
     #[n(23)]
     FinishRestore,
+    /// Follows the survivor's entries when a loss of data is accepted. It is never proposed.
+    #[n(24)]
+    FollowLoss(#[n(0)] DataLoss),
     /// Adds a token to the list, and removes a few tokens that had expired when it was created. The
     /// list grants nothing. A duplicate writes the same row again.
     #[n(30)]
@@ -433,7 +436,7 @@ impl Command {
             Command::Tick(_) | Command::BlobsStored(_) | Command::RestoreDraftEvent(_) => {
                 STAGING_FEATURE_LEVEL
             }
-            Command::FinishRestore => STRICT_RULES_FEATURE_LEVEL,
+            Command::FinishRestore | Command::FollowLoss(_) => STRICT_RULES_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
         }
     }

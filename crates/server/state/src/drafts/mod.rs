@@ -10,11 +10,13 @@
 mod apply;
 mod entries;
 mod numbering;
+mod renumbering;
 mod room;
 mod rows;
 
 pub(crate) use apply::{apply, blocks_were_judged, drafts_of_land, mark_landed, restore};
-pub(crate) use numbering::note_restore;
+pub(crate) use numbering::skip_at_next_save;
+pub(crate) use renumbering::follow_loss;
 pub use rows::{
     DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version,
     version_changes, version_landed_as, waiting_drafts,

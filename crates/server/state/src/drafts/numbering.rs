@@ -24,10 +24,10 @@ pub(super) fn next_version(
 ) -> VersionNumber {
     let totals = info.drafts.get_or_insert_default();
     let next = totals.last_version.0 + 1;
-    if era <= totals.era && totals.is_restored.is_none() {
+    if era <= totals.era && totals.must_skip.is_none() {
         return VersionNumber(next);
     }
-    (totals.era, totals.is_restored) = (era.max(totals.era), None);
+    (totals.era, totals.must_skip) = (era.max(totals.era), None);
     let time_ms = 1000 * time.clamp(Timestamp(0), Timestamp::MAX).0.unsigned_abs();
     match time_ms > next.max(LOST_VERSIONS_MAX) {
         true => VersionNumber(time_ms),
@@ -35,7 +35,7 @@ pub(super) fn next_version(
     }
 }
 
-/// Makes the next save skip the numbers that were given out after the backup was taken.
-pub(crate) fn note_restore(info: &mut StateInfo) {
-    info.drafts.get_or_insert_default().is_restored = Some(true);
+/// Makes the next save skip the numbers that a restore or a loss of data has forgotten.
+pub(crate) fn skip_at_next_save(info: &mut StateInfo) {
+    info.drafts.get_or_insert_default().must_skip = Some(true);
 }

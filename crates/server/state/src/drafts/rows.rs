@@ -24,6 +24,7 @@ const EVENT: u8 = b'e';
 const RECEIPT: u8 = b'r';
 const BY_STATE: u8 = b's';
 const WAITING: u8 = b'w';
+const MOVED: u8 = b'm';
 
 fn key(kind: u8, parts: &[&[u8]]) -> Vec<u8> {
     [&[DRAFT_KEY_PREFIX, kind][..], &parts.concat()].concat()
@@ -35,6 +36,11 @@ pub(super) fn record_key(id: &ChangeId) -> Vec<u8> {
 
 pub(super) fn version_key(number: VersionNumber) -> Vec<u8> {
     key(VERSION, &[&number.0.to_be_bytes()])
+}
+
+/// The row holds the number that a version got in place of `old` after a loss of data.
+pub(super) fn moved_key(old: VersionNumber) -> Vec<u8> {
+    key(MOVED, &[&old.0.to_be_bytes()])
 }
 
 pub(super) fn page_key(number: VersionNumber, page: usize) -> Vec<u8> {
@@ -67,7 +73,14 @@ impl DraftReceipt {
         caller: &Actor,
         retry_id: RetryId,
     ) -> io::Result<Option<Self>> {
-        read(tables, Table::History, &receipt_key(id, &caller.name, retry_id))
+        let mut receipt: Option<Self> =
+            read(tables, Table::History, &receipt_key(id, &caller.name, retry_id))?;
+        while let Some(receipt) = &mut receipt
+            && let Some(new) = read(tables, Table::History, &moved_key(receipt.version))?
+        {
+            receipt.version = new;
+        }
+        Ok(receipt)
     }
 }
 

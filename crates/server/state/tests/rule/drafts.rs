@@ -6,9 +6,10 @@ use trunkline_model::{
     Revision, Seq, Timestamp, VersionNumber, Vote,
 };
 use trunkline_state::{
-    Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, DraftRecord, ENTRY_BYTES,
-    EntryHeader, NewVersion, Outcome, PolicyEdit, Proposal, Refusal, Reply,
-    STRICT_RULES_FEATURE_LEVEL, WaitingSubmit, policies_in_force,
+    Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand, DraftOperation, DraftRecord,
+    ENTRY_BYTES, EntryHeader, NewVersion, Outcome, PolicyEdit, Proposal, Refusal, Reply,
+    STRICT_RULES_FEATURE_LEVEL, WaitingSubmit, drafts_in_state, policies_in_force,
+    read_draft_event, read_version, version_changes,
 };
 
 use crate::support::{Trunk, changes, header, path, proposal, token};
@@ -244,6 +245,62 @@ fn a_skip_that_was_lost_is_not_repeated_even_soon_after_an_earlier_skip() {
         });
         assert!(kept >= lost + 5000, "{lost} was lost, and {kept} was given out");
     }
+}
+
+/// The entry of Ada's command about any draft.
+fn entry_about(draft: &str, retry_id: &str, operation: DraftOperation) -> Bytes {
+    let id = ChangeId::new(draft).unwrap();
+    let (token, actor, retry_id) = (Some(token(0)), actor("ada"), RetryId::of(retry_id));
+    let command = DraftCommand { token, actor, time: Timestamp(0), id, retry_id, operation };
+    command.into_entries(ENTRY_BYTES).verdict
+}
+
+#[test]
+fn a_loss_renumbers_the_versions_that_nothing_shows_to_have_committed() {
+    const SKIP: u64 = 1_800_000_000_000;
+    // The drafts are named after the numbers of their first versions.
+    let saves = ["1", "2", "3", "4"].map(|draft| entry_about(draft, "first", save(None)));
+    let mut vote = review(Some(Vote::Approve), 0, true);
+    let DraftOperation::Review { version, .. } = &mut vote else { unreachable!() };
+    *version = VersionNumber(3);
+    for (last_entry, expected) in [
+        (Command::Noop.encode(), [1, SKIP, SKIP + 1, SKIP + 2]),
+        (entry_about("3", "end", DraftOperation::Abandon), [1, SKIP, SKIP + 1, SKIP + 2]),
+        (entry_about("3", "vote", vote), [1, 2, 3, SKIP]),
+        (entry_about("2", "second", save(Some(2))), [1, SKIP + 2, SKIP, SKIP + 1]),
+    ] {
+        let mut trunk = raised();
+        trunk.command(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL)).unwrap();
+        let log = [&saves[..], &[last_entry]].concat();
+        log.iter().for_each(|entry| assert!(trunk.apply(entry.clone()).is_ok()));
+        let loss = DataLoss::new(1, Timestamp(SKIP as i64 / 1000), &log[1..]);
+        trunk.command(Command::FollowLoss(loss)).unwrap();
+
+        for (draft, number) in (1..).zip(expected.map(VersionNumber)) {
+            let id = ChangeId::new(draft.to_string()).unwrap();
+            let record = DraftRecord::read(&trunk.0, &id).unwrap().unwrap();
+            assert_eq!(record.newest(), number);
+            let version = read_version(&trunk.0, number).unwrap().unwrap();
+            assert_eq!(version_changes(&trunk.0, &version, &path("")).unwrap().items.len(), 1);
+            let listed = drafts_in_state(&trunk.0, record.state, None).map(Result::unwrap);
+            assert!(listed.filter(|it| it.1 == id).eq([(number, id.clone())]));
+            let last_event = read_draft_event(&trunk.0, *record.events.last().unwrap()).unwrap();
+            assert_eq!(last_event.version, number);
+
+            let first = record.versions[0];
+            let old = read_version(&trunk.0, VersionNumber(draft)).unwrap();
+            assert_eq!(old.is_some(), first.0 == draft);
+            let again = trunk.apply(saves[draft as usize - 1].clone());
+            assert!(matches!(again, Ok(Outcome::Drafted(it)) if it.version == first), "{again:?}");
+        }
+    }
+}
+
+#[test]
+fn a_save_that_was_proposed_before_a_loss_and_is_applied_after_it_skips_ahead() {
+    let mut trunk = strict_with_draft();
+    trunk.command(Command::FollowLoss(DataLoss::new(1, Timestamp(0), &[]))).unwrap();
+    assert_eq!(save_in_era(&mut trunk, 0, Timestamp(0)), Ok(1_000_000_002));
 }
 
 /// A trunk under the strict rules, with a draft by Ada.
