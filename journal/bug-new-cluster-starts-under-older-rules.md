@@ -10,6 +10,6 @@ Tier 2. Cases: `draft-stranger-freezes-a-draft-for-good`, `draft-owner-who-saved
 
 **Test.** `the_first_token_of_a_new_cluster_raises_it_to_the_newest_feature_level` in `crates/cli/tests/e2e/review/hostile.rs`. It failed without the fix. On a slow machine it can also pass without it, because the survey comes first.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the raise, which uses the same survey of all members as the leader does, and found no fault. It saw a new cluster at level 3 after its first tokens, and upgraded clusters from a0f6f1e one node at a time.
 
 **Cost.** None.
