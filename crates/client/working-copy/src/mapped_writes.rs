@@ -41,10 +41,11 @@ impl MappedByte {
         }
     }
 
-    /// The kernel makes the write, so that a full disk causes an error and not a `SIGBUS`.
+    /// The kernel makes the write, so that a full disk causes an error and not a `SIGBUS`. The
+    /// C library's `getrandom` would not do, because since glibc 2.41 it may write from user space.
     fn write(&self) -> io::Result<()> {
         // SAFETY: the byte is mapped and writable for as long as `self` lives.
-        match unsafe { libc::getrandom(self.0, 1, 0) } {
+        match unsafe { libc::syscall(libc::SYS_getrandom, self.0, 1usize, 0usize) } {
             1 => Ok(()),
             _ => Err(io::Error::last_os_error()),
         }
