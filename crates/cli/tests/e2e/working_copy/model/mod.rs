@@ -365,14 +365,25 @@ impl Day {
         for path in trunk.keys().chain(seen.files.keys()).filter(|path| seen.holds(path)) {
             let [theirs, ours] =
                 [&trunk, &seen.files].map(|all| all.get(path).filter(|it| it.0 != "folder"));
-            // An ignored file stays hidden when it is moved aside.
-            let mut names = path.iter().flat_map(|name| name.to_str()?.split("~local").next());
-            let may_be_ignored = theirs.is_none() && names.any(|name| name == "o");
+            let may_be_ignored = theirs.is_none() && path.iter().any(|name| name == "o");
             let is_listed = seen.since_base.contains_key(path.to_str().unwrap());
             assert!(
-                may_be_ignored || is_listed == (ours != theirs),
+                may_be_ignored
+                    || is_listed == (ours != theirs)
+                    || theirs.is_none() && self.is_hidden_aside(path),
                 "{path:?} holds {ours:?}, and the base {theirs:?}"
             );
+        }
+    }
+
+    /// Whether this is an ignored file that was moved aside, and `status` says that it stays hidden.
+    fn is_hidden_aside(&self, path: &Path) -> bool {
+        path.iter().any(|name| name.to_str().unwrap().starts_with("o~local")) && {
+            let status = self.cluster.run_in("work", "status").to_string();
+            let warning = status.split_once("stay hidden:\n").unwrap_or_default().1;
+            // A long list is cut short.
+            let mut listed = warning.lines().map(str::trim);
+            listed.any(|line| Path::new(line) == path || line.starts_with("and "))
         }
     }
 
