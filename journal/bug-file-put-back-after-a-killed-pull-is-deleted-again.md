@@ -10,6 +10,6 @@ Tier 2. Cases: none.
 
 **Test.** `a_file_that_is_put_back_after_a_killed_pull_has_deleted_it_is_kept` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review killed `revert --all` and `pull` at 16 points in each kind of working copy, and edited a file afterwards. Every edit was kept. By reading, it found no way for one plan's record to count for the next plan.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_node_whose_port_was_taken_for_a_moment_still_comes_up` in `crates/cli/tests/e2e/garage.rs`. The same steps, run by hand, hung without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the script and the test, and found nothing. Only the log since a node's last start is searched, so an old message restarts no healthy node. A port that stays taken ends in an error after two minutes.
 
 **Cost.** None.

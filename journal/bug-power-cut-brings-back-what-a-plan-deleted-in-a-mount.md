@@ -10,6 +10,6 @@ Tier 2. Cases: none.
 
 **Test.** `a_plan_deletes_again_what_a_power_cut_has_brought_back_in_a_mount` in `crates/cli/tests/e2e/working_copy/power.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and the order of its syncs, and found nothing. It did not cut the power.
 
 **Cost.** None.

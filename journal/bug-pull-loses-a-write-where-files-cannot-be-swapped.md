@@ -10,6 +10,6 @@ Tier 2. Cases: `wc-pull-loses-a-save-where-files-cannot-be-swapped`.
 
 **Test.** `a_write_at_any_moment_of_a_pull_is_kept_where_files_cannot_be_swapped` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed without the fix. The case shows what is left.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found no further loss.
 
 **Cost.** On such file systems, each replaced file takes three more calls.

@@ -10,6 +10,6 @@ Tier 2. Cases: none.
 
 **Test.** `undoing_a_change_just_after_a_mount_has_moved_is_kept_or_becomes_a_conflict` and `a_second_kill_does_not_end_the_doubt_about_an_edit_after_a_mount_has_moved` in `crates/cli/tests/e2e/working_copy/plans.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review killed a pull in a mount at six points, and killed the next command too. Where the mount had moved, it restored a changed file and a deleted file between the two kills. Both were kept.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 1. Cases: none.
 
 **Test.** `an_ignored_file_that_a_pull_moves_aside_stays_hidden`, `a_file_that_has_lost_its_rule_is_hidden_again_after_an_aborted_pull` and `a_file_that_was_ignored_when_a_killed_pull_resumed_stays_hidden` in `crates/cli/tests/e2e/working_copy/ignoring.rs`. They failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review killed a pull that removes a subfolder's rule at 16 points, in each kind of working copy. It then made an ignored file and a new file, and killed the resuming command too. The ignored files stayed hidden, and the new files counted.
 
 **Cost.** Resuming a plan that changes a `.gitignore` scans that file's folder. The record of an unfinished pull has a new optional field.

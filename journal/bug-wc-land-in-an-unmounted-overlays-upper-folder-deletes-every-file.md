@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-land-in-an-unmounted-overlays-upper-folder-deletes-every-file
 
 **Test.** `the_upper_folder_of_an_overlay_does_not_pass_for_a_checkout` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs`. It failed without the fix.
 
-**Attempt to break it.** An independent review copied the upper folder of an overlay that a0f6f1e had made, and the copy passed for a checkout. Now any command in a mounted overlay writes the marker, and the kernel's attributes on an upper folder count as a marker too. `the_upper_folder_of_an_overlay_without_a_marker_does_not_pass_for_a_checkout` failed without that change, which nobody else has reviewed.
+**Attempt to break it.** An independent review copied the upper folder of an overlay that a0f6f1e had made, and the copy passed for a checkout. Now any command in a mounted overlay writes the marker, and the kernel's attributes on an upper folder count as a marker too. `the_upper_folder_of_an_overlay_without_a_marker_does_not_pass_for_a_checkout` failed without that change, and a second review read it and found nothing.
 
-**Cost.** A whole copy of a mounted overlay that has an uncommitted deletion is refused, until the user removes the marker that the error names. One copy cannot be recognised: one made without extended attributes, of an overlay that a0f6f1e made and in which no newer command has run. It has the same bytes as a plain checkout whose other files were deleted.
+**Cost.** A whole copy of a mounted overlay that has an uncommitted deletion is refused, until the user removes the marker that the error names. One copy cannot be recognised: one made without extended attributes, of an overlay that a0f6f1e made and in which no newer command has run. It has the same bytes as a plain checkout whose other files were deleted. That bug is open, and the case `wc-copy-of-an-old-upper-folder-deletes-every-file` shows it.

@@ -10,6 +10,6 @@ Tier 1. Cases: none.
 
 **Test.** `a_change_that_was_undone_after_the_save_stays_undone_when_another_version_lands` in `crates/cli/tests/e2e/working_copy/landed.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read `saved_on_the_base`. It also landed the lower of two drafts of one file, undid and repeated that land, and submitted the upper draft. The pull left no false undoing.
 
 **Cost.** `pull` makes one more request for such a commit.

@@ -10,6 +10,6 @@ Tier 2. Cases: none.
 
 **Test.** `a_release_keeps_a_file_that_another_version_of_its_draft_replaced` in `crates/cli/tests/e2e/working_copy/landed.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read how `pull` makes the copy, and found nothing.
 
 **Cost.** After such a pull, the author must remove the folder or pass `--force`.

@@ -10,6 +10,6 @@ Tier 1. Cases: none.
 
 **Test.** `a_submit_never_lands_the_draft_of_a_commit_that_the_user_has_emptied` in `crates/cli/tests/e2e/working_copy/landed.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** `submit` with no name reads each draft beneath the newest once more.

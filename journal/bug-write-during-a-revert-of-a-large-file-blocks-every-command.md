@@ -10,6 +10,6 @@ Tier 3. Cases: none.
 
 **Test.** `a_write_to_a_large_file_that_is_being_reverted_blocks_nothing` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing.
 
 **Cost.** None.
