@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_revocation_voids_the_tokens_approvals_and_passed_checks_but_not_its_blocks` in `crates/cli/tests/e2e/review/evidence.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found that a check which is requested again [made later backups impossible to restore](bug-a-repeated-check-request-breaks-the-restore.md), which is fixed. `trunkline-faults reviews` found no violation with CI's arguments or with 3,000 submits. Its revoked tokens only submit, as do those of `tools/check`, so neither tests the new rule.
 
 **Cost.** Revoking a token in order to replace it also voids its holder's open approvals and results. A draft's record has a new field, and reading it takes one more lookup for each approval and passed check.

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{NONE, Person, needs};
+use crate::backups::destroy_and_restore;
 use crate::harness::Cluster;
 
 const OWNED: (&str, &str) = ("app/POLICY", "owners = ['olga', 'pat']");
@@ -154,6 +155,22 @@ fn a_revocation_voids_the_tokens_approvals_and_passed_checks_but_not_its_blocks(
     assert_eq!(ada.own_needs("blocked"), needs_of_blocked);
     approve_and_pass();
     ada.submit("fix").ok();
+}
+
+#[test]
+fn a_backup_is_restored_although_a_voided_check_was_requested_again() {
+    let cluster = Cluster::small();
+    cluster.land("Policy", &[("lib/POLICY", "owners = ['olga']\n[check.test]\nby = 'ci'\n")]);
+    wait_for_strict_rules(&cluster);
+    let ada = Person::named(&cluster, "ada");
+    let version = ada.save("fix", &[("lib/a", "fixed")]);
+    Person::named(&cluster, "ci").check("fix", "test", &version, true).ok();
+    cluster.run("token revoke ci").ok();
+    assert!(ada.submit("fix").needs().contains(&"check of lib/a from ci".to_owned()));
+    cluster.run("backup safe").ok();
+
+    let cluster = destroy_and_restore(cluster, "safe");
+    assert_eq!(cluster.run(&format!("cat lib/a --at {version}")).ok(), "fixed");
 }
 
 fn wait_for_strict_rules(cluster: &Cluster) {

@@ -104,7 +104,11 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
             (DraftEventKind::Checked(result), _) => {
                 edit.perform(DraftOperation::Check { version, result, is_required: true });
             }
-            (DraftEventKind::Run { run, .. }, _) => edit.request_checks(vec![run]),
+            (DraftEventKind::Run { run, .. }, _) => {
+                // A check is requested again after a revocation, which a backup does not record.
+                edit.record.requested_checks.retain(|requested| *requested != run);
+                edit.request_checks(vec![run]);
+            }
             (DraftEventKind::Abandoned, _) => edit.perform(DraftOperation::Abandon),
             (
                 kind @ (DraftEventKind::Commented(_)
