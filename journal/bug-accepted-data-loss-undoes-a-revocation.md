@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_revocation_outlives_the_loss_of_its_log_entry` and `a_revoked_administrator_cannot_accept_the_loss_of_their_revocation` in `crates/cli/tests/e2e/review/lost_data.rs`. Without the fix, the token worked again and the administrator was obeyed. A first version refused reads while a leader stepped down, which `without_a_majority_lands_are_retryable_and_known_numbers_stay_readable` caught.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found that [an unmounted store still undid revocations](bug-an-unmounted-store-undoes-a-revocation.md), which is fixed. Lands and reads went on while the store was unmounted after a loss, and 24 seeds of the simulation gave the same fingerprint twice, with reviews and without. One regression stays open, in the case `log-upgrade-after-a-loss-needs-the-blob-store`: if an older program accepted the loss, the log has no mark, so upgraded replicas answer 503 until one of them has read the store.
 
 **Cost.** While the blob store is down, `token revoke` takes effect but exits 75, `accept-data-loss` exits 75, and a cluster that has just accepted a loss answers 503. The blob store has a new folder, `revocations`.

@@ -10,6 +10,6 @@ Tier 3. Cases: `git-killed-bootstrap-cannot-be-repeated`.
 
 **Test.** `a_bootstrap_that_was_killed_can_be_repeated` in `crates/cli/tests/e2e/cluster_folder.rs`. It failed without the fix.
 
-**Attempt to break it.** An independent review ended a bootstrap between the blob store's record and the rename. The next attempt was refused and deleted the bootstrap file, so a cluster of one replica could never start. The random number fixes that, and `a_bootstrap_that_ended_after_its_record_in_the_blob_store_can_be_repeated` failed without it. After that, `up` was killed at 89 renames, unlinks and syncs, and the next `up` always succeeded.
+**Attempt to break it.** An independent review ended a bootstrap between the blob store's record and the rename. The next attempt was refused and deleted the bootstrap file, so a cluster of one replica could never start. The random number fixes that, and `a_bootstrap_that_ended_after_its_record_in_the_blob_store_can_be_repeated` failed without it. After that, `up` was killed at 89 renames, unlinks and syncs, and the next `up` always succeeded. A second review read that repair, and found no fault.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 1. Cases: `git-restore-keeps-old-keys`.
 
 **Test.** `the_keys_of_an_earlier_cluster_start_no_second_history` in `crates/cli/tests/e2e/cluster_folder.rs`. It failed without the fix.
 
-**Attempt to break it.** An independent review found that a kill just before the mark's removal left the mark in a folder that `up` then ran, so the next change wrote bootstrap files for the running cluster. `up` and each change now finish such a folder first, and `a_cluster_whose_creation_was_killed_at_its_last_step_is_not_founded_again` failed without that. One way to a second history stays open, in the case `git-unused-node-folder-starts-a-second-history`: the folder that `init` wrote keeps its bootstrap files, and cannot know that a copy has run if the blob store is emptied too.
+**Attempt to break it.** An independent review found that a kill just before the mark's removal left the mark in a folder that `up` then ran, so the next change wrote bootstrap files for the running cluster. `up` and each change now finish such a folder first, and `a_cluster_whose_creation_was_killed_at_its_last_step_is_not_founded_again` failed without that. One way to a second history stays open, in the case `git-unused-node-folder-starts-a-second-history`: the folder that `init` wrote keeps its bootstrap files, and cannot know that a copy has run if the blob store is emptied too. A second review read that repair, and found no fault.
 
 **Cost.** An `init` of a0f6f1e that was interrupted must be repeated in a new folder.

@@ -84,6 +84,13 @@ impl Folder {
         Folder { path, mark, threads, prepared_week }
     }
 
+    pub(super) async fn check_mark(&self) -> Result<(), Error> {
+        let mark = self.mark.clone();
+        let check = tokio::task::spawn_blocking(move || mark.check());
+        let checked = async { timeout(TIMEOUT, check).await?? };
+        checked.await.map_err(|cause: io::Error| Error::Unavailable(cause.to_string()))
+    }
+
     pub(super) async fn put_all(&self, area: Area, objects: Vec<Object>) -> Result<(), Error> {
         let write = move |path: &Path, batch: &[Object]| write_files(path, area, batch);
         if let Area::Staging(week) = area {

@@ -176,7 +176,18 @@ impl BlobStore {
                 found => found?.bytes().await.map(Some),
             }
         };
-        self.reads.call(read).await
+        self.while_mounted(self.reads.call(read)).await
+    }
+
+    /// Runs a request that would otherwise take a bare mount point for an empty store.
+    async fn while_mounted<T>(
+        &self,
+        request: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let Some(folder) = &self.folder else { return request.await };
+        folder.check_mark().await?;
+        let answer = request.await?;
+        folder.check_mark().await.map(|()| answer)
     }
 
     /// Durably replaces a named value. If the put is interrupted, either the old or the new value
@@ -185,7 +196,7 @@ impl BlobStore {
     /// A request that was repeated or given up can still arrive after a later put. So a name whose
     /// value changes may go back to any earlier value.
     pub async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        self.write(Area::Permanent, name, &bytes).await
+        self.while_mounted(self.write(Area::Permanent, name, &bytes)).await
     }
 
     /// The names of the values and subfolders directly inside a folder, without the folder's name.
@@ -195,7 +206,7 @@ impl BlobStore {
             store.list_with_delimiter(Some(folder)).await
         };
         // A listing is as slow as a multipart write, and would look stalled in another pool.
-        let found = self.multipart_writes.call(list).await?;
+        let found = self.while_mounted(self.multipart_writes.call(list)).await?;
         let paths = found.objects.iter().map(|it| &it.location).chain(&found.common_prefixes);
         Ok(paths.filter_map(|path| Some(path.filename()?.to_owned())).collect())
     }

@@ -110,3 +110,16 @@ async fn a_node_starts_before_its_folder_is_mounted_and_creates_nothing() {
         assert!(store.get(object(1).id()).await.unwrap().is_some());
     }
 }
+
+#[tokio::test]
+async fn a_node_neither_reads_nor_writes_named_values_beneath_a_bare_mount_point() {
+    let mount_point = tempfile::tempdir().unwrap();
+    let store = BlobStore::open_for_node(&Config::Folder(mount_point.path().into())).unwrap();
+    assert!(matches!(store.list_named("notes").await, Err(Error::Unavailable(_))));
+    assert!(matches!(store.get_named("notes/1").await, Err(Error::Unavailable(_))));
+    assert!(matches!(store.put_named("notes/1", "text".into()).await, Err(Error::Unavailable(_))));
+
+    fs::create_dir(mount_point.path().join(trunkline_store::FOUNDERS)).unwrap();
+    assert!(store.list_named("notes").await.unwrap().is_empty());
+    assert_eq!(store.get_named("notes/1").await.unwrap(), None);
+}
