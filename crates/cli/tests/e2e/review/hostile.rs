@@ -204,3 +204,18 @@ fn the_first_token_of_a_new_cluster_raises_it_to_the_newest_feature_level() {
     let status = cluster.run("cluster status --json").json();
     assert_eq!(status["feature_level"], status["nodes"][0]["supported_feature_level"]);
 }
+
+#[test]
+fn a_rebase_does_not_bring_back_what_a_parent_that_landed_directly_has_removed() {
+    let cluster = Cluster::small();
+    let (ada, body) = (Person::named(&cluster, "ada"), "1\n2\n3\n4\n5\n");
+    cluster.land("Start", &[("a", body)]);
+    let low = ada.save("low", &[("a", &format!("debug\n{body}"))]);
+    let cleaned = [("a", &*format!("{body}end\n"))];
+    let notes = ada.save_on(&ada.save_on(&low, "middle", &cleaned), "notes", &[("notes", "1")]);
+    ada.save_on(&notes, "top", &[("b", "1")]);
+    ada.land("middle", &cleaned).ok();
+    ada.land("notes", &[("notes", "1")]).ok();
+    let refusal = ada.act("top", "rebase", json!({})).refused(409, "conflict");
+    assert_eq!(refusal["paths"], json!(["a"]));
+}

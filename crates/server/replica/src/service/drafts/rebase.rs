@@ -14,8 +14,8 @@ use gix_merge::blob::Resolution;
 use gix_merge::blob::builtin_driver::text;
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Change, ChangeId, Changes, DraftChange, FileEntry, Mode, RepoPath, RetryId, Seq, TreeSource,
-    VersionNumber, View, pack_content,
+    Change, ChangeId, Changes, DraftChange, DraftVersion, FileEntry, Mode, RepoPath, RetryId, Seq,
+    TreeSource, VersionNumber, View, pack_content,
 };
 use trunkline_protocol::{Error, ErrorCode, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
@@ -24,7 +24,7 @@ use trunkline_state::{DraftRecord, STRICT_RULES_FEATURE_LEVEL, StateInfo};
 use super::base_tree::{files_replaced, find_all, with_changes};
 use super::lineage::{EditCache, Lineage};
 use super::save::{Origin, Unsaved};
-use super::stack::{LoadedVersion, ancestry, has_any_landed};
+use super::stack::{LoadedVersion, ancestry, has_any_landed, read_changes};
 use super::{
     ATTEMPTS_MAX, STACK_DRAFTS_MAX, keeps_changing, read_existing_version, read_record,
     refuse_to_displace_submit, require_open,
@@ -159,6 +159,7 @@ fn newest_of_stack(
     id: &ChangeId,
 ) -> Result<Vec<LoadedVersion>> {
     let (mut drafts, mut next) = (Vec::<LoadedVersion>::new(), Some(id.clone()));
+    let mut landed_above = Vec::new();
     while let Some(id) = next {
         if drafts.len() == STACK_DRAFTS_MAX || drafts.iter().any(|it| it.reviewed.record.id == id) {
             return Err(Error::invalid(
@@ -168,16 +169,17 @@ fn newest_of_stack(
         let has_landed = |record: &DraftRecord| !drafts.is_empty() && record.landed_as.is_some();
         let record = read_record(live, &id)?;
         if has_landed(&record) {
-            next = highest_unlanded_beneath(live, &record)?;
+            next = highest_unlanded_beneath(live, &record, &mut landed_above)?;
             continue;
         }
         let draft = LoadedVersion::newest(live, &context.budget, &id)?;
         if has_landed(&draft.reviewed.record) {
-            next = highest_unlanded_beneath(live, &draft.reviewed.record)?;
+            next = highest_unlanded_beneath(live, &draft.reviewed.record, &mut landed_above)?;
             continue;
         }
         require_open(&draft.reviewed.record, &draft.reviewed.version, &replica.state.info())?;
         refuse_to_displace_submit(context.caller(), &draft.reviewed.record)?;
+        refuse_to_undo(live, &context.budget, &draft, &landed_above)?;
         let parent = draft.reviewed.version.parent.map(|it| read_existing_version(live, it));
         next = parent.transpose()?.map(|parent| parent.draft);
         drafts.push(draft);
@@ -186,15 +188,45 @@ fn newest_of_stack(
     Ok(drafts)
 }
 
-/// A draft that has landed directly has left the drafts beneath it in the stack.
-fn highest_unlanded_beneath(live: &LiveState, landed: &DraftRecord) -> Result<Option<ChangeId>> {
-    let parent = read_existing_version(live, landed.newest())?.parent;
-    for version in ancestry(live, parent)?.into_iter().rev() {
-        if read_record(live, &version.draft)?.landed_as.is_none() {
+/// A draft that has landed directly has left the drafts beneath it in the stack. This adds the
+/// version of each landed draft that it passes to `passed`.
+fn highest_unlanded_beneath(
+    live: &LiveState,
+    landed: &DraftRecord,
+    passed: &mut Vec<DraftVersion>,
+) -> Result<Option<ChangeId>> {
+    for version in ancestry(live, Some(landed.newest()))?.into_iter().rev() {
+        let record = read_record(live, &version.draft)?;
+        if record.landed_as.is_none() {
             return Ok(Some(version.draft));
         }
+        passed.push(read_existing_version(live, record.newest())?);
     }
     Ok(None)
+}
+
+/// A draft that landed from higher in the stack has replaced this draft's edit of a shared file.
+/// Merging that edit onto the head would bring back whatever the higher draft removed.
+fn refuse_to_undo(
+    live: &LiveState,
+    budget: &Budget,
+    draft: &LoadedVersion,
+    landed_above: &[DraftVersion],
+) -> Result<()> {
+    for landed in landed_above {
+        let paths = read_changes(live, budget, landed)?.into_iter().map(|it| it.change.path);
+        let paths = Vec::from_iter(paths.filter(|path| draft.touches(path)));
+        if !paths.is_empty() {
+            let message = format!(
+                "the draft {:?} has landed ahead of {:?} beneath it, and both change the same files; \
+                 save the stack again with only what should still land",
+                landed.draft.as_str(),
+                draft.reviewed.record.id.as_str()
+            );
+            return Err(Error { paths, ..Error::new(ErrorCode::Conflict, message) });
+        }
+    }
+    Ok(())
 }
 
 /// What authors have changed beneath a draft since it was written.

@@ -56,7 +56,7 @@ impl LoadedVersion {
         })
     }
 
-    fn touches(&self, path: &RepoPath) -> bool {
+    pub(super) fn touches(&self, path: &RepoPath) -> bool {
         self.changes.binary_search_by(|it| it.change.path.cmp(path)).is_ok()
     }
 
