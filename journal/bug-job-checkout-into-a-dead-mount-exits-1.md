@@ -12,6 +12,7 @@ working copy counts as a lost mount if the mount is dead.
 
 **Test.** `a_command_that_meets_a_dead_mount_may_be_tried_again` in `crates/cli/tests/e2e/working_copy/mount.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review killed the node cache, and then ran a checkout three missing folders deep in the mount and a release in
+it. Both exited 75, and a checkout into a full folder elsewhere still exited 1.
 
 **Cost.** None.

@@ -10,6 +10,7 @@ Tier 3. Cases: none.
 
 **Test.** `a_checkout_that_is_interrupted_as_it_finishes_succeeds` in `crates/cli/tests/e2e/working_copy/releasing.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review sent SIGTERM to eight checkouts after 10 to 400 ms. Each either ended by the signal and left no files,
+or exited 0 with a checkout.
 
 **Cost.** SIGINT, SIGTERM and SIGHUP no longer end a checkout that is printing its result.

@@ -13,6 +13,7 @@ file at a listed path only if it has the listed content or is empty.
 **Test.** `cleaning_up_after_a_killed_checkout_removes_only_what_it_wrote` in `crates/cli/tests/e2e/working_copy/releasing.rs`. It failed without the
 fix. `a_file_that_a_killed_checkout_has_half_written_is_removed` shows that the checkout's own remains still go.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review killed checkouts as they renamed a temporary file, and `release` then removed the folder. It also
+checked the changed test, which is stricter: the file that was cut to 8,192 bytes must now stay.
 
 **Cost.** A plain checkout makes one more call for each file of over 4,096 bytes.

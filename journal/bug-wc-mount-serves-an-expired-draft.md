@@ -11,6 +11,7 @@ with `ESTALE`. As after a revoked token, the kernel keeps the files that were al
 
 **Test.** `a_mount_of_a_draft_stops_reading_once_the_draft_has_expired` in `crates/cli/tests/e2e/working_copy/mount.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and looked for a way to move such a mount to the trunk, where the mark of expiry would be
+wrong. The mount refused `draft take`, because it is only for reading and testing.
 
 **Cost.** Each mount of a draft makes one more request at that interval.

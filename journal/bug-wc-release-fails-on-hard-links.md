@@ -15,6 +15,7 @@ has come into its folder since the check.
 `a_release_that_was_killed_between_two_names_of_a_file_can_be_finished` in `crates/cli/tests/e2e/working_copy/releasing.rs`. The first failed without
 the fix, and so did the steps of the second as a script.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found that the fix let `release` [delete a file that was saved with an old
+mtime](bug-wc-release-deletes-a-linked-file-saved-with-an-old-time.md), if all its names were in the working copy.
 
 **Cost.** A release without `--force` writes one line for each file that has several names.

@@ -17,7 +17,8 @@ the old bytes, as the case `wc-mount-shows-old-bytes-after-an-edit-from-beneath`
 `crates/cli/tests/e2e/working_copy/mount.rs`. The first two failed without the fix,
 and so did the steps of the third as a script.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review appended in turns from beneath and through a mount, and renamed a file through the mount after an edit
+from beneath. Every line and edit was there after `status`, and `release` refused.
 
 **Cost.** Each scan for changes in a mount makes one more `stat` for each name that the kernel knows in a changed folder. A rename, link or deletion
 makes up to four more.

@@ -198,7 +198,10 @@ impl Sweep<'_> {
     /// then checked again. A save that was finished while the file had its name is thus never lost.
     fn remove_unless_changed(&mut self, name: &OsStr, stat: &Stat) -> io::Result<bool> {
         let (folder, aside) = (&self.folder, name_aside(stat));
-        if stat.st_nlink > 1 {
+        // A later ctime may come from a save that has set an old mtime, so the last name must stay.
+        let is_checked =
+            matches!(self.removable, Removable::UnchangedSince(time) if ctime(stat) < time);
+        if stat.st_nlink > 1 && is_checked {
             self.unlinked.add(&aside);
         }
         let name_now = match fs::renameat(folder, name, folder, &aside) {

@@ -429,6 +429,21 @@ fn a_release_removes_a_file_that_gains_a_name_elsewhere_but_none_that_is_linked_
 }
 
 #[test]
+fn a_release_keeps_the_last_name_of_a_file_that_is_saved_with_an_old_mtime() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("mkdir notes; touch notes/{one,two}");
+    cluster.shell("echo work > thesis; ln -f work/notes/one work/notes/two").ok();
+    // The release has checked the working copy, and has marked it.
+    let release =
+        Paused::at(&cluster, "?renameat,renameat2 -P state", 1, ".", "release work").unwrap();
+    cluster.shell("cp -p thesis work/notes/one").ok();
+    assert_eq!(release.finish().status.code(), Some(1));
+    assert_eq!(cluster.shell("cat work/notes/* | uniq").ok(), "work\n");
+}
+
+#[test]
 fn a_release_sees_an_edit_from_beneath_its_mount_that_comes_just_before_its_check() {
     if !(needs::fuse() && needs::programs(&["strace"])) {
         return;
