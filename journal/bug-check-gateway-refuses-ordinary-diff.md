@@ -10,6 +10,6 @@ Tier 3. Cases: `check-gateway-refuses-ordinary-diff`.
 
 **Test.** `a_diff_of_many_files_is_the_same_as_on_a_cache` in `crates/cli/tests/e2e/git_gateway/node.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review sent a gateway eight requests at once for a diff of 400 files, three of them with 20,000 lines. Each answer was the same as a cache's.
 
 **Cost.** None.

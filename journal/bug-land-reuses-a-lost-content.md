@@ -10,6 +10,6 @@ Tier 2. Cases: `log-rename-of-a-lost-content-while-the-store-is-down`.
 
 **Test.** `a_land_cannot_name_a_content_that_the_store_has_lost_or_damaged` and `a_land_takes_a_content_that_the_store_has_lost_from_staging` in `crates/server/node/tests/replicas/contents.rs`. Both failed without the fix, when they still made only one land each. The case shows what remains.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review renamed 700 stored files while the blob store's folder was missing, while it was an empty mount point, and 25 times while every read of those files hung. Every rename landed, most of the hung ones after about 1.2 s and the slowest after 3.1 s. Lands of new files went on at all three replicas.
 
 **Cost.** A land that reuses stored contents reads them, which takes up to 1 s. A lost file cannot be renamed until it is repaired.

@@ -10,6 +10,6 @@ Tier 2. Cases: `log-revoking-the-last-admin-token-locks-everyone-out`.
 
 **Test.** `the_owner_of_the_folder_gets_an_admin_token_after_revoking_the_last`, `a_cache_that_returns_under_a_revoked_name_gets_a_valid_token` and `the_link_to_the_web_view_works_after_an_earlier_link_was_revoked` in `crates/cli/tests/e2e/cluster_folder.rs`. All failed without the fix.
 
-**Attempt to break it.** An independent review read the change and its test, and found no fault.
+**Attempt to break it.** An independent review read the change and its test, and found no fault. A second review revoked the only admin token three times in a row, each time the one that `init` had just signed. Each revoked token was refused, and each new one could create a token.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 3.
 
 **Test.** `without_a_majority_every_request_fails_within_five_seconds` in `tools/simulation/tests/simulation/availability.rs` is one of the four.
 
-**Attempt to break it.** An independent review found both excuses too wide, because a land that was applied without a majority in the first 100 ms met them. A retry is now excused only if its land was applied before the fault, or is in the logs of a majority. A killed process excuses no retry. `a_land_without_a_majority_is_noticed` plants a leader that takes silence for an acknowledgement, and the check catches it.
+**Attempt to break it.** An independent review found both excuses too wide, because a land that was applied without a majority in the first 100 ms met them. A retry is now excused only if its land was applied before the fault, or is in the logs of a majority. A killed process excuses no retry. `a_land_without_a_majority_is_noticed` plants a leader that takes silence for an acknowledgement, and the check catches it. A second review read the repaired check beside that of commit a0f6f1e. It excuses more acknowledgements, but only those of lands that were applied before the count began, or that a majority held within its first 100 ms.
 
 **Cost.** None.

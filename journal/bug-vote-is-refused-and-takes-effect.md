@@ -10,6 +10,6 @@ Tier 2.
 
 **Test.** `two_copies_of_a_vote_get_one_verdict_while_the_draft_is_abandoned` in `tools/simulation/tests/simulation/reviews.rs`. It failed without either half of the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review sent copies of a comment to three real replicas at once, while its draft was abandoned or submitted, 120 times. Either all copies were accepted and the comment was recorded once, or all were refused and it was not recorded. It did not try a copy that is delayed until the next save.
 
 **Cost.** None.
