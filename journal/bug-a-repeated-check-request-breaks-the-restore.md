@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_backup_is_restored_although_a_voided_check_was_requested_again` in `crates/cli/tests/e2e/review/evidence.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review voided and requested one check three times, and continued a backup after each. The backup restored and verified, and the restored cluster could continue it.
 
 **Cost.** The program of a0f6f1e cannot restore such a backup.

@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_node_neither_reads_nor_writes_named_values_beneath_a_bare_mount_point` in `crates/core/store/tests/store/blob.rs`. Its first assertion, about the listing, failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review put an empty folder in the place of a running cluster's store. `token revoke` exited 75 and wrote nothing there, and succeeded once the store was back.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 2. Cases: none.
 
 **Test.** `a_mapped_write_on_an_overlay_over_a_tmpfs_is_not_hidden_by_a_cached_hash` in `crates/cli/tests/e2e/working_copy/mapped.rs`. It failed without the fix.
 
-**Attempt to break it.** An independent review read the three `unsafe` calls, and found them sound. But a newer C library may serve `getrandom` in user space, where a full disk would cause a `SIGBUS`, so the trial now makes the system call itself. No test shows that, because the C library of the test machine is older.
+**Attempt to break it.** An independent review read the three `unsafe` calls, and found them sound. But a newer C library may serve `getrandom` in user space, where a full disk would cause a `SIGBUS`, so the trial now makes the system call itself. No test shows that, because the C library of the test machine is older. A further review read that call, and found nothing.
 
 **Cost.** A scan that renews the cache makes one more sync. The first scan after an upgrade reads every file again.

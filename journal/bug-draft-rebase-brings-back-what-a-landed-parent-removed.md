@@ -10,6 +10,6 @@ Tier 1. Cases: `draft-rebase-brings-back-what-a-landed-parent-removed`.
 
 **Test.** `a_rebase_does_not_bring_back_what_a_parent_that_landed_directly_has_removed` in `crates/cli/tests/e2e/review/hostile.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review rebased the lowest draft first, moved the middle draft off the stack before it landed, and tried to land it with other files than it had saved. No line came back that a landed draft had removed.
 
 **Cost.** Such a stack must be saved again from a working copy.

@@ -10,6 +10,6 @@ Tier 1. Cases: `git-pull-after-two-losses-drops-commits`.
 
 **Test.** `a_second_loss_counts_as_later_although_its_survivor_has_not_heard_of_the_first` in `crates/cli/tests/e2e/review/lost_data.rs`. The case holds with the fix, and was removed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and its test, and found nothing.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 1. Cases: none. An independent review found it.
 
 **Test.** `a_second_loss_counts_as_later_although_its_survivor_has_not_heard_of_the_first` in `crates/cli/tests/e2e/review/lost_data.rs`. It failed without the fix. The return of the first survivor was tried with real processes: the replicas disagreed in three runs of three before the fix, and in none of five after it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found nothing. The test of watches now deletes `eras/`, so it still meets two eras of one number and is as strict as before.
 
 **Cost.** `cluster accept-data-loss` needs the blob store, and fails with a retryable error without it. A loss that an older version accepted has no record.

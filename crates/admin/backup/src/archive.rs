@@ -4,7 +4,9 @@ use std::io::Write;
 
 use futures::TryStreamExt;
 use trunkline_client::Client;
-use trunkline_model::{Changeset, Content, EventNumber, FileEntry, Mode, Seq, codec, pack_content};
+use trunkline_model::{
+    Changeset, Content, DraftEvent, EventNumber, FileEntry, Mode, Seq, codec, pack_content,
+};
 use trunkline_protocol::{Freshness, ObjectRequester};
 use trunkline_state::{DraftHistoryEntry, oldest_live_week};
 use trunkline_store::BlobStore;
@@ -130,6 +132,12 @@ impl Backup {
         if !is_same {
             return Err(BackupError::OtherDrafts(last.through));
         }
+        // A loss of data can renumber the newest versions, and leave later events as they were.
+        if let Some(save) = self.newest_save().await?
+            && client.draft_feed(Some(save.number)).try_next().await?.as_ref() != Some(&save)
+        {
+            return Err(BackupError::OtherVersion(save.version));
+        }
         if self.index.drafts.week > end.week {
             return Err(BackupError::LaterWeek {
                 backup: self.index.drafts.week,
@@ -137,6 +145,20 @@ impl Backup {
             });
         }
         Ok(())
+    }
+
+    /// The last event that made a version.
+    async fn newest_save(&self) -> Result<Option<DraftEvent>, BackupError> {
+        let mut segments = &self.index.drafts.segments[..];
+        while let [earlier @ .., segment] = segments {
+            let after = earlier.last().map_or(0, |it| it.through);
+            let entries = self.read_draft_segment(after, segment).await?;
+            if let Some(entry) = entries.into_iter().rfind(|it| it.version.is_some()) {
+                return Ok(Some(entry.event));
+            }
+            segments = earlier;
+        }
+        Ok(None)
     }
 
     /// Copies every content into `target`, and writes the changesets to `history`. All is verified.

@@ -27,7 +27,7 @@ pub use archive::Backup;
 pub use history_file::{empty_history, read_history};
 use progress::ProgressCounter;
 pub use progress::{BackupProgress, OnProgress};
-use trunkline_model::Seq;
+use trunkline_model::{Seq, VersionNumber};
 pub use verify::{VerifyReport, verify_cluster};
 
 /// Why a backup, a restore or a check stopped.
@@ -61,6 +61,11 @@ pub enum BackupError {
         "the backup ends at an event {0} of drafts that this cluster does not have; back up to a new place"
     )]
     OtherDrafts(u64),
+    /// Later events would name a version that the backup holds under another number.
+    #[error(
+        "the backup holds a version {0} that this cluster has lost or renumbered; back up to a new place"
+    )]
+    OtherVersion(VersionNumber),
     /// Believing the index's week would delete the contents of drafts that have not expired.
     #[error(
         "the backup was updated in week {backup}, and this cluster is only in week {cluster}, so the \

@@ -101,6 +101,37 @@ fn a_cluster_that_is_restored_from_an_empty_backup_skips_the_lost_versions_too()
     assert_ne!(Person::admin(&cluster).save("fix", &[("a", "not seen")]), lost);
 }
 
+/// Whether a loss renumbers a version is a race, so two clusters stand for the drafts before and after.
+#[test]
+fn a_backup_is_not_continued_if_its_newest_version_differs_although_its_last_event_is_the_same() {
+    let clusters = [Cluster::small(), Cluster::small()];
+    let [first, second] = &clusters.each_ref().map(Person::admin);
+    for (admin, newest) in [(first, "before"), (second, "after")] {
+        admin.save("old", &[("a", "1")]);
+        admin.save(newest, &[("b", "1")]);
+    }
+    let backup = format!("backup {}", clusters[0].path("safe").display());
+    clusters[0].run(&backup).ok();
+    let mut round = 0;
+    wait_until("both clusters record a comment with the same time", || {
+        round += 1;
+        let comment = json!({"version": "d1", "comments": [{"text": format!("Round {round}")}]});
+        let times = std::thread::scope(|scope| {
+            let send = |admin: &Person| {
+                let draft = admin.act("old", "review", comment.clone()).ok();
+                let thread = draft["threads"].as_array().unwrap().last().unwrap();
+                thread["comments"][0]["time"].as_i64().unwrap()
+            };
+            let other = scope.spawn(move || send(second));
+            (send(first), other.join().unwrap())
+        });
+        times.0 == times.1
+    });
+    clusters[0].run(&backup).ok();
+    let refusal = clusters[1].run(&backup);
+    assert!(refusal.code() == 1 && refusal.to_string().contains("a version d2"), "{refusal}");
+}
+
 #[test]
 fn a_watch_of_drafts_ends_at_a_loss_whether_it_is_open_or_resumed() {
     let cluster = Cluster::with("--caches 1");
