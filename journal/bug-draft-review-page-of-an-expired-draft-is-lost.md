@@ -10,6 +10,6 @@ Tier 3. Cases: `draft-review-page-of-an-expired-draft-is-lost`.
 
 **Test.** `the_review_of_an_expired_draft_is_still_shown` in `crates/cli/tests/e2e/web/review.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review opened five pages after the contents were deleted: old versions, comparisons with an expired version, a reopened draft and a child. Each showed its comments.
 
 **Cost.** The page loads the version's overlay, which nodes cache.
