@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_new_store_syncs_each_write_and_an_old_store_keeps_its_engine` in `crates/cli/tests/e2e/garage.rs`. It failed without the fix. It checks the choice of engine, and does not cut the power.
 
-**Attempt to break it.** An independent review read every caller of the script. The fault test on separate machines named no engine, so its workload would have changed. It now asks for SQLite too.
+**Attempt to break it.** An independent review read every caller of the script. The fault test on separate machines named no engine, and its scripts are left as they are. Its next run will therefore use LMDB, unless `GARAGE_ENGINE=sqlite` is set on its machines.
 
 **Cost.** A new store from the script takes writes at about half the rate.
