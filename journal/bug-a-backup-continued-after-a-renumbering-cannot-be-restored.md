@@ -10,6 +10,6 @@ Tier 1. Cases: none. An independent review found it.
 
 **Test.** `a_backup_is_not_continued_if_its_newest_version_differs_although_its_last_event_is_the_same` in `crates/cli/tests/e2e/review/lost_data.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review looked for honest backups that are now refused. It continued an old and a new backup three times after a loss that renumbered nothing, restored both, and backed the restored clusters up twice. All succeeded. It did not provoke a renumbering.
 
 **Cost.** Each run reads the backup's events back to its newest version, and fails if those are damaged. After a renumbering, the next backup may need a new place.
