@@ -11,6 +11,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 
 ### Tier 1: lost work, wrong lands, false reports of success and ways in
 
+- [A backup that was continued after a renumbering could not be restored](bug-a-backup-continued-after-a-renumbering-cannot-be-restored.md)
 - [A backup could not be restored once a voided check had been requested again](bug-a-repeated-check-request-breaks-the-restore.md)
 - [A version's number was still reused after a repeated loss, a loss during an upgrade, or the restore of an empty backup](bug-a-version-number-was-still-reused.md)
 - [Any token could land its own files under another person's name](bug-draft-any-token-lands-under-anothers-name.md)
