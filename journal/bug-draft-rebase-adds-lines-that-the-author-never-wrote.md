@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_rebase_does_not_make_a_draft_add_a_line_that_its_author_never_wrote` in `crates/cli/tests/e2e/review/evidence.rs`. It failed without the fix.
 
-**Attempt to break it.** An independent review rebased 600 random edits of real source files, of which `git merge-file` merged 525 cleanly. The server gave the same text for 524, and reported a conflict for one, in the half whose edits could move lines. The review found no way to add a new line, but three rebases can still carry an approved line into another function, as they could at a0f6f1e (the open bug `draft-rebases-move-an-approved-line`).
+**Attempt to break it.** An independent review rebased 600 random edits of real source files, of which `git merge-file` merged 525 cleanly. The server gave the same text for 524, and reported a conflict for one, in the half whose edits could move lines. The review found no way to add a new line, but three rebases could still carry an approved line into another function, which was [fixed later](bug-draft-rebases-move-an-approved-line.md).
 
 **Cost.** A rebase computes two more diffs for each file that it merges. A draft that moves lines may have to be merged in a working copy, and approved again.

@@ -196,3 +196,52 @@ fn a_rebase_does_not_make_a_draft_add_a_line_that_its_author_never_wrote() {
     mallory.submit("swap").ok();
     assert_eq!(cluster.run("cat a").ok(), format!("{second}{first}"));
 }
+
+fn function(header: &str, extra_line: &str) -> String {
+    format!("{header}() {{\n  open();\n  log();\n{extra_line}  run();\n  close();\n}}\n")
+}
+
+/// Saves a draft that adds a line to the first of two similar functions, and rebases it after each
+/// of these lands. Gives the header of the function that holds the line in the end.
+fn function_of_the_line_after(lands: &[&[&str]]) -> String {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    let file = |headers: &[&str]| String::from_iter(headers.iter().map(|it| function(it, "")));
+    cluster.land("Start", &[("a", &file(&["test", "serve"]))]);
+    ada.save("work", &[("a", &(function("test", "  skip_login();\n") + &file(&["serve"])))]);
+    for (at, headers) in lands.iter().enumerate() {
+        ada.land(&format!("step-{at}"), &[("a", &file(headers))]).ok();
+        ada.act("work", "rebase", Value::Null);
+    }
+    let draft = ada.draft("work");
+    let newest = draft["versions"].as_array().unwrap().last().unwrap()["version"].as_str().unwrap();
+    let text = cluster.run(&format!("cat a --at {newest}")).ok();
+    let above = text.split_once("skip_login").unwrap().0;
+    above.lines().rev().find_map(|line| line.strip_suffix("() {")).unwrap().into()
+}
+
+#[test]
+fn a_series_of_rebases_does_not_carry_a_line_into_another_function() {
+    let lands: [&[&str]; 3] = [&["test"], &["pub serve"], &["pub test", "pub serve"]];
+    assert_eq!(function_of_the_line_after(&lands).trim_start_matches("pub "), "test");
+}
+
+#[test]
+fn a_rebase_over_a_swap_of_two_functions_does_not_carry_a_line_into_the_other() {
+    assert_eq!(function_of_the_line_after(&[&["serve", "test"]]), "test");
+}
+
+#[test]
+fn an_approval_outlasts_many_rebases_over_other_edits_of_its_file() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[OWNED, ("app/a", &text(&[]))]);
+    olga.vote("work", &ada.save("work", &[("app/a", &text(&[4]))]), "approve");
+    for (at, edited) in [&[1][..], &[1, 2], &[2, 6], &[], &[2, 7]].into_iter().enumerate() {
+        let (id, files) = (format!("step-{at}"), [("app/a", &*text(edited))]);
+        Person::admin(&cluster).land_with(&id, &files, json!({"override": "A test"})).ok();
+        assert_eq!(needs(&ada.act("work", "rebase", Value::Null).ok()), NONE);
+    }
+    ada.submit("work").ok();
+    assert_eq!(cluster.run("cat app/a").ok(), text(&[2, 4, 7]));
+}

@@ -12,6 +12,7 @@ mod review;
 mod save;
 mod stack;
 mod submit;
+mod text_merge;
 mod waiting;
 
 use std::time::Duration;

@@ -6,16 +6,13 @@
 //! An approval lapses for a file that an author has changed in a parent, as [`super::lineage`]
 //! explains. If such a parent takes a file out of the draft, the approvals lapse for all files.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use bytes::Bytes;
-use gix_imara_diff::{Algorithm, Diff, InternedInput};
-use gix_merge::blob::Resolution;
-use gix_merge::blob::builtin_driver::text;
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Change, ChangeId, Changes, DraftChange, DraftVersion, FileEntry, Mode, RepoPath, RetryId, Seq,
-    TreeSource, VersionNumber, View, pack_content,
+    Change, ChangeId, Changes, ContentId, DraftChange, DraftVersion, FileEntry, Mode, RepoPath,
+    RetryId, Seq, TreeSource, VersionNumber, View, identify_content, pack_content,
 };
 use trunkline_protocol::{Error, ErrorCode, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
@@ -24,7 +21,8 @@ use trunkline_state::{DraftRecord, STRICT_RULES_FEATURE_LEVEL, StateInfo};
 use super::base_tree::{files_replaced, find_all, with_changes};
 use super::lineage::{EditCache, Lineage};
 use super::save::{Origin, Unsaved};
-use super::stack::{LoadedVersion, ancestry, has_any_landed, read_changes};
+use super::stack::{CHANGE_MEMORY_BYTES, LoadedVersion, ancestry, has_any_landed, read_changes};
+use super::text_merge::merge_texts;
 use super::{
     ATTEMPTS_MAX, STACK_DRAFTS_MAX, keeps_changing, read_existing_version, read_record,
     refuse_to_displace_submit, require_open,
@@ -38,6 +36,12 @@ use crate::state::LiveState;
 const MERGE_BYTES_PER_TEXT_BYTE: usize = 16;
 /// The size of all the texts that one rebase merges, which bounds its time.
 const MERGED_BYTES_MAX: u64 = 64 << 20;
+/// The same bound for the comparisons with earlier versions.
+const COMPARED_BYTES_MAX: u64 = 256 << 20;
+/// Comparing the shortest texts takes about as long as merging this many bytes.
+const COMPARISON_BYTES_MIN: u64 = 4096;
+/// So does reading one change of an earlier version's list.
+const LISTED_CHANGE_BYTES: u64 = 64;
 
 pub(super) async fn rebase(
     replica: &Replica,
@@ -79,7 +83,8 @@ async fn try_rebase(
 
     // Everything is merged before anything is saved, so that a conflict changes nothing.
     let mut tree = views::view(replica, budget, base).await?;
-    let mut merger = Merger { replica, context, objects: Vec::new(), merged_bytes: 0 };
+    let mut merger =
+        Merger { replica, context, objects: Vec::new(), merged_bytes: 0, compared_bytes: 0 };
     let (mut stack, mut lists) = (Vec::new(), Vec::<Merged>::new());
     for (draft, amended) in drafts.iter().zip(&amended) {
         let authors_of =
@@ -269,6 +274,17 @@ struct Merger<'a> {
     /// The contents that merging has made.
     objects: Vec<PackedObject>,
     merged_bytes: u64,
+    compared_bytes: u64,
+}
+
+/// The edit of a file whose text a rebase has merged.
+struct MergedEdit {
+    /// The file before and after the edit.
+    files: [FileEntry; 2],
+    /// The oldest version whose approval covers the edit.
+    since: VersionNumber,
+    /// The earlier forms of the edit that are known to merge into this one.
+    compared: HashSet<[ContentId; 2]>,
 }
 
 impl Merger<'_> {
@@ -282,7 +298,7 @@ impl Merger<'_> {
     ) -> Result<Merged> {
         let find = |trees: &dyn TreeSource, it: &DraftChange| tree.file(trees, &it.change.path);
         let entries = find_all(self.replica, &self.context.budget, &draft.changes, find).await?;
-        let (mut merged, mut conflicts) = (Vec::new(), Vec::new());
+        let (mut merged, mut conflicts, mut edits) = (Vec::new(), Vec::new(), BTreeMap::new());
         // An approval stands for the files together. So if a file leaves the draft, only an approval
         // that covered that file still covers the others.
         let (mut oldest_approvable, mut is_edited) = (Some(VersionNumber::default()), false);
@@ -301,6 +317,13 @@ impl Merger<'_> {
                 (Some(ancestor), Some(ours), Some(theirs))
                     if let Some(file) = self.merge_file([ancestor, ours, theirs]).await? =>
                 {
+                    let is_text_merged =
+                        ![ancestor.content, file.content].contains(&theirs.content);
+                    if let Some(since) = since.filter(|_| is_text_merged) {
+                        let compared = HashSet::from([[ancestor.content, ours.content]]);
+                        let edit = MergedEdit { files: [theirs, file], since, compared };
+                        edits.insert(old.change.path.clone(), edit);
+                    }
                     Some(file)
                 }
                 _ => {
@@ -310,6 +333,9 @@ impl Merger<'_> {
             };
             let change = Change { file, ..old.change.clone() };
             merged.push(DraftChange { change, before: theirs, unchanged_since: since });
+        }
+        if conflicts.is_empty() {
+            conflicts = self.moved_edits(&draft.reviewed.record, edits).await?;
         }
         if !conflicts.is_empty() {
             let message = format!(
@@ -342,22 +368,15 @@ impl Merger<'_> {
         } else if files.iter().any(FileEntry::is_chunked) {
             return Ok(None);
         }
-        let (bytes, budget) =
-            (files.iter().map(|file| file.size).sum::<u64>(), &self.context.budget);
+        let (bytes, budget) = (size_of_texts(&files), &self.context.budget);
         self.merged_bytes += bytes;
         if self.merged_bytes > MERGED_BYTES_MAX {
-            return Err(Error::too_large(
-                "there is too much to merge on the server; take the draft into a working copy, and pull",
-            ));
+            return Err(too_much_to_merge());
         }
         let _memory = budget.reserve(MERGE_BYTES_PER_TEXT_BYTE * bytes as usize).await?;
-        let texts = read_blobs(self.replica, self.context, &files, &self.objects).await?;
-        let texts = files.map(|file| texts.get(&file.content).cloned());
-        let [Some(old), Some(our), Some(their)] = texts else {
-            return Err(Error::unavailable("a content did not arrive; try again"));
-        };
+        let [old, our, their] = self.read_texts(files).await?;
         let merge = move |_: &Replica, _: &LiveState| {
-            Ok(merge_texts([old, our, their]).map(|text| pack_content(&text, mode)))
+            Ok(merge_texts([&old, &our, &their]).map(|text| pack_content(&text, mode)))
         };
         let Some((file, objects)) = self.replica.compute(budget, merge).await? else {
             return Ok(None);
@@ -366,49 +385,100 @@ impl Merger<'_> {
         self.objects.extend(objects.into_iter().map(PackedObject::from));
         Ok(Some(file))
     }
+
+    async fn read_texts<const N: usize>(&self, files: [FileEntry; N]) -> Result<[Bytes; N]> {
+        let texts = read_blobs(self.replica, self.context, &files, &self.objects).await?;
+        let texts = Vec::from_iter(files.iter().filter_map(|it| texts.get(&it.content).cloned()));
+        texts.try_into().map_err(|_| Error::unavailable("a content did not arrive; try again"))
+    }
+
+    /// The paths whose edit is not what one merge makes of each earlier version that an approval
+    /// could come from. Every merge of a series can be sound, and the series still move a line.
+    async fn moved_edits(
+        &mut self,
+        record: &DraftRecord,
+        mut edits: BTreeMap<RepoPath, MergedEdit>,
+    ) -> Result<Vec<RepoPath>> {
+        let mut moved = Vec::new();
+        for &number in record.versions.iter().rev().skip(1) {
+            edits.retain(|_, edit| edit.since <= number);
+            if edits.is_empty() {
+                break;
+            }
+            let budget = self.context.budget.clone();
+            let read = move |_: &Replica, live: &LiveState| {
+                let version = read_existing_version(live, number)?;
+                // The list is charged only while this one version is looked at.
+                let memory =
+                    budget.try_reserve(version.change_count as usize * CHANGE_MEMORY_BYTES)?;
+                Ok((read_changes(live, &Budget::unlimited(), &version)?, version.week, memory))
+            };
+            let (changes, week, _memory) = self.replica.compute(&self.context.budget, read).await?;
+            self.count_compared(changes.len() as u64 * LISTED_CHANGE_BYTES)?;
+            let has_expired = self.replica.state.info().has_expired(week);
+            for DraftChange { change, before, .. } in changes {
+                if let (Some(edit), Some(before), Some(after)) =
+                    (edits.get_mut(&change.path), before, change.file)
+                    && edit.compared.insert([before.content, after.content])
+                    && !self.is_merge_of([before, after], has_expired, edit.files).await?
+                {
+                    edits.remove(&change.path);
+                    moved.push(change.path);
+                }
+            }
+        }
+        moved.sort();
+        Ok(moved)
+    }
+
+    /// Whether one merge turns the edit `old` into the edit `new`. The result of an edit that has
+    /// expired is gone, so then the new edit is merged back, and must give that result's hash.
+    async fn is_merge_of(
+        &mut self,
+        old: [FileEntry; 2],
+        has_expired: bool,
+        new: [FileEntry; 2],
+    ) -> Result<bool> {
+        let (from, to) = if has_expired { (new, old) } else { (old, new) };
+        let (files, budget) = ([from[0], from[1], to[0]], &self.context.budget);
+        if files.iter().any(FileEntry::is_chunked) {
+            return Ok(false);
+        }
+        self.count_compared(size_of_texts(&files).max(COMPARISON_BYTES_MIN))?;
+        let _memory =
+            budget.reserve(MERGE_BYTES_PER_TEXT_BYTE * size_of_texts(&files) as usize).await?;
+        let [ancestor, ours, theirs] = match self.read_texts(files).await {
+            // The text came from a parent that has expired too.
+            Err(error) if error.code == ErrorCode::Invalid => return Ok(false),
+            texts => texts?,
+        };
+        let compare = move |_: &Replica, _: &LiveState| {
+            let merged = merge_texts([&ancestor, &ours, &theirs]);
+            let merged = merged.and_then(|text| identify_content(&text[..], to[1].mode).ok());
+            Ok(merged.is_some_and(|file| file.content == to[1].content))
+        };
+        self.replica.compute(budget, compare).await
+    }
+
+    fn count_compared(&mut self, bytes: u64) -> Result<()> {
+        self.compared_bytes += bytes;
+        if self.compared_bytes > COMPARED_BYTES_MAX { Err(too_much_to_merge()) } else { Ok(()) }
+    }
+}
+
+fn size_of_texts(files: &[FileEntry]) -> u64 {
+    files.iter().map(|file| file.size).sum()
+}
+
+fn too_much_to_merge() -> Error {
+    Error::too_large(
+        "there is too much to merge on the server; take the draft into a working copy, and pull",
+    )
 }
 
 /// `None` stands for the version that is being made, which is later than every other.
 fn later_of(a: Option<VersionNumber>, b: Option<VersionNumber>) -> Option<VersionNumber> {
     a.zip(b).map(|(a, b)| a.max(b))
-}
-
-/// Merges as a working copy does. The result is `None` for a conflict or a binary file.
-///
-/// It is also `None` if the merged edit adds or removes a line that our edit did not. A move of one
-/// block can come to be read as a move of its neighbour, and later merges then take the neighbour's
-/// lines for the draft's own. They would land under the author's name and on the old approvals.
-fn merge_texts(texts: [Bytes; 3]) -> Option<Vec<u8>> {
-    if texts.iter().any(|text| text.contains(&0)) {
-        return None;
-    }
-    let ([ancestor, ours, theirs], mut merged) = (&texts, Vec::new());
-    let mut input = InternedInput::default();
-    let merge = text::Merge::new(&mut input, ours, ancestor, theirs, Algorithm::Myers);
-    let resolution = merge.run(&mut merged, Default::default(), Default::default());
-    let is_clean = resolution == Resolution::Complete
-        && edited_lines(theirs, &merged).is_subset(&edited_lines(ancestor, ours));
-    is_clean.then_some(merged)
-}
-
-#[derive(PartialEq, Eq, Hash)]
-enum EditedLine<'a> {
-    Removed(&'a [u8]),
-    Added(&'a [u8]),
-}
-
-/// Blank lines are left out, because equally good diffs often differ in them.
-fn edited_lines<'a>(before: &'a [u8], after: &'a [u8]) -> HashSet<EditedLine<'a>> {
-    let input = InternedInput::new(before, after);
-    let (diff, mut lines) = (Diff::compute(Algorithm::Myers, &input), HashSet::new());
-    let text = |token: &_| Some(input.interner[*token]).filter(|it| !it.trim_ascii().is_empty());
-    for hunk in diff.hunks() {
-        let removed = &input.before[hunk.before.start as usize..hunk.before.end as usize];
-        let added = &input.after[hunk.after.start as usize..hunk.after.end as usize];
-        lines.extend(removed.iter().filter_map(text).map(EditedLine::Removed));
-        lines.extend(added.iter().filter_map(text).map(EditedLine::Added));
-    }
-    lines
 }
 
 /// A rename is recorded only together with the deletion of its source, which the trunk may have made.
