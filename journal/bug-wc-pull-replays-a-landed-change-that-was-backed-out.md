@@ -10,6 +10,6 @@ Tier 1. Cases: none.
 
 **Test.** `a_backed_out_land_of_a_later_commit_does_not_come_back` and `a_backed_out_land_of_a_copy_does_not_come_back_with_an_amendment_of_the_same_file` in `crates/cli/tests/e2e/working_copy/landed.rs`. They failed without the fix.
 
-**Attempt to break it.** An independent review landed the second of two commits to one file in eight ways, with and without a backout, and no work was lost. The backed-out change still stays in the stack if the two commits change neighbouring lines, or if the land has a further edit of that file. That bug is open, and the case `wc-pull-keeps-a-backed-out-land-of-a-later-commit` shows both ways.
+**Attempt to break it.** An independent review landed the second of two commits to one file in eight ways, with and without a backout, and no work was lost. The backed-out change still stayed in the stack if the two commits changed neighbouring lines, or if the land had a further edit of that file. [That is fixed too](bug-wc-pull-keeps-a-backed-out-land-of-a-later-commit.md).
 
 **Cost.** None.

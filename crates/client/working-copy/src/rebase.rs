@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use trunkline_model::{Change, Changes, FileEntry, Name, RepoPath, Selection, Seq};
+use trunkline_model::{Change, ChangeId, Changes, FileEntry, Name, RepoPath, Selection, Seq};
 use trunkline_protocol::{NewChangeset, PathRevision};
 
 use crate::disk::DiskEntry;
@@ -69,8 +69,8 @@ impl Rebase {
         stack: Vec<NewChangeset>,
         old_files: &FileList,
     ) -> Self {
-        let mut rebase =
-            Rebase { old_base, paths: BTreeMap::new(), waiting: Vec::new(), set_aside: Vec::new() };
+        let (paths, waiting, set_aside, since_lands) = Default::default();
+        let mut rebase = Rebase { old_base, paths, waiting, set_aside, since_lands };
         for FileEdit { path, old, new } in incoming {
             rebase.include(path, *old, *new);
         }
@@ -92,6 +92,13 @@ impl Rebase {
             rebased,
             ..Default::default()
         });
+    }
+
+    fn take_edits_since_land(&mut self, commit: &ChangeId) -> Vec<FileEdit> {
+        let all = self.since_lands.take().into_iter().flatten();
+        let (taken, left): (Vec<_>, Vec<_>) = all.partition(|(id, _)| id == commit);
+        self.since_lands = Some(left).filter(|it| !it.is_empty());
+        taken.into_iter().map(|(_, edit)| edit).collect()
     }
 
     pub(crate) fn paths(&self) -> impl Iterator<Item = &RepoPath> {
@@ -168,6 +175,14 @@ struct Outcome<'c> {
     merged: Merged,
     /// What the commit holds at `path` until a conflict there is resolved, if that is a change.
     meanwhile: Option<FileEntry>,
+    /// What the working file holds if the merge is impossible.
+    proposed: Option<FileEntry>,
+}
+
+impl<'c> Outcome<'c> {
+    fn new(change: &'c Change, path: &RepoPath, merged: Merged) -> Self {
+        Outcome { change, path: path.clone(), merged, meanwhile: None, proposed: change.file }
+    }
 }
 
 impl Replayer<'_> {
@@ -217,6 +232,29 @@ impl Replayer<'_> {
         Ok(discovered)
     }
 
+    /// Notes how much the trunk has undone of these landed edits, each of which a waiting commit may
+    /// repeat. Call this before the first commit is replayed.
+    pub(crate) fn note_undone_lands(
+        &self,
+        rebase: &mut Rebase,
+        landed: Vec<(ChangeId, FileEdit)>,
+    ) -> Result<()> {
+        for (commit, FileEdit { path, old, new }) in landed {
+            let now = rebase.state(rebase.locate(&path)).rebased;
+            // Making the land's edit again leaves out what other lands have done to the file.
+            let versions = Versions { ancestor: old, ours: new, theirs: now };
+            let with_land = match self.merger.merge(versions, Labels::default)? {
+                Merged::Clean(file) => file,
+                Merged::Markers(_) | Merged::Impossible => new,
+            };
+            if with_land != now {
+                let undoing = FileEdit { path, old: with_land, new: now };
+                rebase.since_lands.get_or_insert_default().push((commit, undoing));
+            }
+        }
+        Ok(())
+    }
+
     /// Moves waiting commits to `stack`, up to and including the first that has conflicts. That
     /// commit holds only the files that did merge, since no commit ever holds markers.
     pub(crate) fn replay_commits(
@@ -228,7 +266,8 @@ impl Replayer<'_> {
             let (number, total) = (stack.len() + 1, stack.len() + rebase.waiting.len());
             let commit = rebase.waiting.remove(0);
             let label = format!("commit {number} of {total}: {}", subject(&commit.message));
-            let (changes, unmerged) = self.replay(rebase, &commit.changes, &label)?;
+            let since_land = rebase.take_edits_since_land(&commit.change_id);
+            let (changes, unmerged) = self.replay(rebase, &commit.changes, &since_land, &label)?;
             stack.push(NewChangeset { changes: Changes::new(changes)?, ..commit });
             if !unmerged.is_empty() {
                 return Ok(unmerged);
@@ -238,10 +277,12 @@ impl Replayer<'_> {
     }
 
     /// Replays `changes`, which are in path order. Gives the changes that merged, and the others.
+    /// `since_land` holds the trunk's edits since a land that these changes may repeat.
     pub(crate) fn replay(
         &mut self,
         rebase: &mut Rebase,
         changes: &[Change],
+        since_land: &[FileEdit],
         label: &str,
     ) -> Result<(Vec<Change>, Vec<Unmerged>)> {
         let (mut outcomes, mut unmerged) = (Vec::new(), Vec::new());
@@ -252,18 +293,21 @@ impl Replayer<'_> {
                 // The old path is deleted in any case, so the trunk's version must move to the new
                 // one. Otherwise `revert` would resolve a conflict there by deleting the file.
                 let meanwhile = rebase.state(&source.path).rebased;
-                outcomes.push(Outcome { change, path: change.path.clone(), merged, meanwhile });
-                outcomes.push(Outcome {
-                    change: source,
-                    path: source.path.clone(),
-                    merged: Merged::Clean(None),
-                    meanwhile: None,
-                });
+                outcomes.push(Outcome { meanwhile, ..Outcome::new(change, &change.path, merged) });
+                outcomes.push(Outcome::new(source, &source.path, Merged::Clean(None)));
                 renamed.extend([&source.path, &change.path]);
             }
         }
         for change in changes.iter().filter(|change| !renamed.contains(&change.path)) {
             outcomes.push(self.merge_change(rebase, changes, change, label)?);
+        }
+        let places = HashMap::<_, _>::from_iter(
+            outcomes.iter().enumerate().map(|(place, it)| (&it.change.path, place)),
+        );
+        for edit in since_land {
+            if let Some(place) = places.get(&edit.path) {
+                self.merge_edit_since_land(rebase, &mut outcomes[*place], edit, label)?;
+            }
         }
         for Change { path, file, .. } in changes {
             let state = rebase.state_mut(path);
@@ -275,7 +319,7 @@ impl Replayer<'_> {
         outcomes.sort_by_key(|outcome| !matches!(outcome.merged, Merged::Clean(None)));
         let (mut replayed, mut deleted, mut aside_names) =
             (Vec::new(), BTreeSet::new(), HashMap::new());
-        for Outcome { change, path, merged, meanwhile } in outcomes {
+        for Outcome { change, path, merged, meanwhile, proposed } in outcomes {
             let needs_room = change.file.is_some() && !matches!(merged, Merged::Clean(None));
             let mut leave_to_user = |path: &RepoPath, file, kind| {
                 unmerged.push(Unmerged { path: path.clone(), file, kind, ours: change.clone() });
@@ -304,7 +348,7 @@ impl Replayer<'_> {
                     meanwhile.or(before)
                 }
                 Merged::Impossible => {
-                    leave_to_user(&path, change.file, UnmergedKind::Impossible);
+                    leave_to_user(&path, proposed, UnmergedKind::Impossible);
                     meanwhile.or(before)
                 }
             };
@@ -386,7 +430,43 @@ impl Replayer<'_> {
         self.followed.extend(
             moved.filter(|_| change.file.is_some()).map(|to| (change.path.clone(), to.clone())),
         );
-        Ok(Outcome { change, path, merged, meanwhile: None })
+        Ok(Outcome::new(change, &path, merged))
+    }
+
+    /// Keeps a merge from bringing back what has landed and has been undone since. A land and its
+    /// backout cancel out between the two bases, so the merge itself has seen neither.
+    fn merge_edit_since_land(
+        &self,
+        rebase: &Rebase,
+        outcome: &mut Outcome<'_>,
+        edit: &FileEdit,
+        label: &str,
+    ) -> Result<()> {
+        let unchanged = rebase.state(&outcome.path).rebased;
+        let merge = |ours| {
+            let versions = Versions { ancestor: edit.old, ours, theirs: edit.new };
+            self.merger.merge(versions, || self.labels(rebase, label, &outcome.path))
+        };
+        (outcome.merged, outcome.proposed) = match outcome.merged {
+            Merged::Clean(file) if file != unchanged => match merge(file)? {
+                Merged::Clean(left) if left == file || left == unchanged => {
+                    (Merged::Clean(left), left)
+                }
+                // Only the user can tell whether the part that has gone was meant to land again.
+                Merged::Clean(left) => (Merged::Impossible, left),
+                conflict => (conflict, file),
+            },
+            Merged::Markers(file) if edit.old.is_some() && edit.new.is_some() => {
+                match merge(Some(file))? {
+                    Merged::Clean(Some(left)) | Merged::Markers(left) => {
+                        (Merged::Markers(left), Some(left))
+                    }
+                    _ => return Ok(()),
+                }
+            }
+            _ => return Ok(()),
+        };
+        Ok(())
     }
 
     fn is_going_back(&self, rebase: &Rebase) -> bool {

@@ -1,5 +1,7 @@
 //! A commit counts as landed or as saved only as far as the server has its files.
 
+use serde_json::json;
+
 use super::interrupted::{at_every_point, was_killed};
 use super::{ELSEWHERE, Kind};
 use crate::backups::destroy_and_restore;
@@ -214,4 +216,48 @@ fn a_submit_never_lands_the_draft_of_a_commit_that_the_user_has_emptied() {
         trunkline submit || { trunkline draft save; trunkline submit; }",
     );
     assert_eq!(cluster.shell("trunkline cat a | wc -l; trunkline cat b").ok(), "20\nmine\n");
+}
+
+/// Saves two commits to `a` as drafts. A colleague lands the second without the first, as the result
+/// of the `sed` script `landed`, and backs it out.
+fn second_commit_is_backed_out(kind: Kind, second: &str, landed: &str) -> Cluster {
+    let cluster = kind.in_new_cluster(TWO_FILES);
+    in_work(
+        &cluster,
+        &format!(
+            "sed -i s/^4$/first/ a; trunkline commit -m First
+            sed -i '{second}' a; trunkline commit -m Second; trunkline draft save
+            elsewhere 'sed -i s/^4$/other/ a'"
+        ),
+    );
+    let without_first = format!(
+        "trunkline pull || {{ trunkline revert a; trunkline pull --continue || true; }}
+        seq 20 | sed 's/^4$/other/; {landed}' > a; trunkline commit --amend; trunkline land
+        trunkline backout 3; trunkline land; trunkline backout 2"
+    );
+    land_another_version(&cluster, "d2", &without_first);
+    cluster
+}
+
+#[test]
+fn a_backed_out_land_of_a_later_commit_does_not_come_back_if_it_had_a_further_edit() {
+    for kind in Kind::all() {
+        let cluster = second_commit_is_backed_out(kind, "s/^12$/bad/", "s/12/bad/; s/18/further/");
+        in_work(&cluster, "trunkline pull; trunkline land");
+        assert_eq!(cluster.shell("trunkline cat a | sed '/[0-9]/d'").ok(), "first\n", "{kind:?}");
+    }
+}
+
+#[test]
+fn a_backed_out_land_that_cannot_be_taken_out_of_the_stack_becomes_a_conflict() {
+    let cases =
+        [("s/^5$/bad/", "s/^5$/bad/"), ("s/^12$/bad/; s/^15$/mine/", "s/12/bad/; s/18/further/")];
+    for (second, landed) in cases {
+        let cluster = second_commit_is_backed_out(Kind::Plain, second, landed);
+        assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["a"]));
+        assert_eq!(cluster.run_in("work", "land").code(), 3, "{second}");
+        assert_eq!(cluster.read("work/a").contains("mine"), second.contains("mine"));
+        in_work(&cluster, "trunkline revert a; trunkline land");
+        assert_eq!(cluster.shell("trunkline cat a | sed '/[0-9]/d'").ok(), "first\n", "{second}");
+    }
 }

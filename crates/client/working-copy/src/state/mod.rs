@@ -238,6 +238,10 @@ pub(crate) struct Rebase {
     /// Uncommitted edits that were taken out of the working files when the rebase stopped.
     #[n(3)]
     pub(crate) set_aside: Vec<Change>,
+    /// How the trunk has changed files since it got them from a land that a waiting commit may still
+    /// repeat. It is `None` rather than empty.
+    #[n(4)]
+    pub(crate) since_lands: Option<Vec<(ChangeId, FileEdit)>>,
 }
 
 #[derive(Debug, Clone, Default, Encode, Decode)]

@@ -7,7 +7,8 @@
 //! The part that has landed is laid over the base, and the rest of the commit is replayed from there.
 //! A change that is not sure to have landed stays in the commit, and meets the trunk in an ordinary
 //! merge. If the land has other content than ours, our version is also copied to `displaced`, and
-//! `release` keeps that copy.
+//! `release` keeps that copy. What the trunk has done to the file since the land is then merged into
+//! ours too, so that a change which was backed out does not come back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +21,7 @@ use super::WorkingCopy;
 use super::commit::new_change_id;
 use crate::contents::{REPLACED, displaced_folder};
 use crate::error::Result;
+use crate::files::FileEdit;
 use crate::host::edits_between;
 use crate::merge::{Labels, Merged, Versions};
 use crate::rebase::short_id;
@@ -36,6 +38,8 @@ pub(super) struct LandedCommits {
     pub(super) remaining: Vec<NewChangeset>,
     /// The first of those, if it holds the part of the landed commits that has not landed.
     pub(super) unsaved_id: Option<ChangeId>,
+    /// The landed edits that may still be in one of the `remaining` commits, with its id.
+    pub(super) maybe_repeated: Vec<(ChangeId, FileEdit)>,
 }
 
 /// Where a commit's change id has landed.
@@ -53,9 +57,19 @@ type Outcomes = BTreeMap<RepoPath, Option<FileEntry>>;
 struct Split {
     landed: Outcomes,
     remaining: Vec<NewChangeset>,
+    maybe_repeated: Vec<(ChangeId, FileEdit)>,
 }
 
 impl Split {
+    /// Adds the commit of what has not landed. `doubtful` holds landed edits that it may repeat.
+    fn push_rest(&mut self, rest: Option<NewChangeset>, doubtful: Vec<FileEdit>) {
+        let Some(rest) = rest else { return };
+        let changed = outcomes_of(&rest.changes);
+        let repeated = doubtful.into_iter().filter(|it| changed.contains_key(&it.path));
+        self.maybe_repeated.extend(repeated.map(|it| (rest.change_id.clone(), it)));
+        self.remaining.push(rest);
+    }
+
     fn remaining_changes(&self) -> impl Iterator<Item = &Change> {
         self.remaining.iter().flat_map(|commit| commit.changes.iter())
     }
@@ -67,6 +81,10 @@ struct Comparison {
     landed: Outcomes,
     /// The commit's files, at the paths where the land has something else.
     replaced: Vec<(RepoPath, FileEntry)>,
+    /// The land's own files, at the commit's paths.
+    of_land: Outcomes,
+    /// Whether the land is exactly what this working copy has saved.
+    is_own_land: bool,
 }
 
 impl WorkingCopy<'_> {
@@ -85,12 +103,13 @@ impl WorkingCopy<'_> {
         let has_landed = |commit: &NewChangeset| lands.contains_key(&commit.change_id);
         let oldest = stack.iter().take_while(|it| has_landed(it) || it.changes.is_empty());
         let (oldest_count, mut split) = (oldest.count(), Split::default());
+        let mut doubtful = Vec::new();
         for commit in &stack[..oldest_count] {
             if let Some(land) = lands.get(&commit.change_id) {
-                self.take_landed_part(commit, land, &mut split, to)?;
+                doubtful.extend(self.take_landed_part(commit, land, &mut split, to)?);
             }
         }
-        split.remaining.extend(self.commit_of_the_rest(&stack[..oldest_count], &split)?);
+        split.push_rest(self.commit_of_the_rest(&stack[..oldest_count], &split)?, doubtful);
         let unsaved_id = split.remaining.first().map(|commit| commit.change_id.clone());
         // Another working copy may have landed a later commit without those beneath it.
         for (index, commit) in stack.iter().enumerate().skip(oldest_count) {
@@ -98,8 +117,8 @@ impl WorkingCopy<'_> {
                 split.remaining.push(commit.clone());
                 continue;
             };
-            self.take_landed_part(commit, land, &mut split, to)?;
-            split.remaining.extend(self.commit_of_the_rest(&stack[..=index], &split)?);
+            let doubtful = self.take_landed_part(commit, land, &mut split, to)?;
+            split.push_rest(self.commit_of_the_rest(&stack[..=index], &split)?, doubtful);
         }
         let draft_count = lands.values().filter(|land| land.draft.is_some()).count();
         Ok(Some(LandedCommits {
@@ -108,18 +127,21 @@ impl WorkingCopy<'_> {
             changes: as_changes(&split.landed).collect(),
             remaining: split.remaining,
             unsaved_id,
+            maybe_repeated: split.maybe_repeated,
         }))
     }
 
     /// Adds the part of `commit` that has landed to `split`, and keeps the files that the land replaced.
+    /// Gives the land's edits that may not have been taken out of the commit entirely.
     fn take_landed_part(
         &mut self,
         commit: &NewChangeset,
         land: &Land,
         split: &mut Split,
         to: Seq,
-    ) -> Result<()> {
-        let Comparison { landed, replaced } = self.compare_with_land(commit, land, split, to)?;
+    ) -> Result<Vec<FileEdit>> {
+        let Comparison { landed, replaced, mut of_land, is_own_land } =
+            self.compare_with_land(commit, land, split, to)?;
         let folder = format!("{}-{REPLACED}", short_id(commit));
         for (path, file) in replaced {
             self.just_displaced = Some(displaced_folder(&self.disk, to));
@@ -127,14 +149,21 @@ impl WorkingCopy<'_> {
         }
         let written = Selection::from_iter(split.remaining_changes().map(|it| it.path.clone()));
         for (path, file) in landed {
-            if !written.overlaps(&path) {
-                split.landed.insert(path, file);
-            } else if let Some(remaining) = self.rebase_remaining(split, &path, file)? {
+            if written.overlaps(&path) {
+                let Some(remaining) = self.rebase_remaining(split, &path, file)? else { continue };
                 split.remaining = remaining;
-                split.landed.insert(path, file);
             }
+            if is_own_land || of_land.get(&path) == Some(&file) {
+                of_land.remove(&path);
+            }
+            split.landed.insert(path, file);
         }
-        Ok(())
+        if of_land.is_empty() {
+            return Ok(Vec::new());
+        }
+        let before = self.files_before(land.seq, &of_land.keys().cloned().collect())?;
+        let edit = |(path, new)| Some(FileEdit { old: *before.get(&path)?, path, new });
+        Ok(of_land.into_iter().filter_map(edit).collect())
     }
 
     /// The remaining commits of `split` as they would be on top of the `landed` file at `path`. Gives
@@ -224,8 +253,9 @@ impl WorkingCopy<'_> {
             false => self.files_before(*seq, &paths)?,
         };
 
-        let mut comparison = Comparison::default();
+        let mut comparison = Comparison { is_own_land, ..Comparison::default() };
         for path in paths {
+            comparison.of_land.extend(theirs.get(&path).map(|file| (path.clone(), *file)));
             let (ancestor, our_file) = (parent.get(&path), ours.get(&path).copied());
             let (landed, is_replaced) = match (current.get(&path), theirs.get(&path).copied()) {
                 // The server's rebase leaves out a change that another land has made already.

@@ -260,8 +260,9 @@ impl WorkingCopy<'_> {
         &self,
         old_base: Seq,
         changes: &[FileChange],
-        landed: Option<LandedCommits>,
+        mut landed: Option<LandedCommits>,
     ) -> Result<(Replay, LocalFindings)> {
+        let repeated = landed.as_mut().map(|it| std::mem::take(&mut it.maybe_repeated));
         let unsaved_id = landed.as_ref().and_then(|it| it.unsaved_id.clone());
         let committed = self.state.stack_changes();
         let mut committed_paths = BTreeSet::from_iter(committed.iter().map(|it| it.path.clone()));
@@ -293,6 +294,7 @@ impl WorkingCopy<'_> {
         self.contents.prefetch(contested.flat_map(|edit| [edit.old, edit.new]).flatten())?;
         let mut replayer = self.replayer(changes.iter().map(|it| it.path.clone()).collect());
         let mut discovered = replayer.find_trunk_renames(&mut rebase, &committed_paths)?;
+        replayer.note_undone_lands(&mut rebase, repeated.unwrap_or_default())?;
         let mut stack = Vec::new();
         let unmerged = replayer.replay_commits(&mut rebase, &mut stack)?;
         if unmerged.is_empty() {
@@ -563,7 +565,7 @@ impl Replay {
             let (old_tip, new_tip) = (rebase.original_tree(0), rebase.rebased_tree());
             let edits = std::mem::take(&mut rebase.set_aside);
             let changes;
-            (changes, unmerged) = replayer.replay(&mut rebase, &edits, "not committed")?;
+            (changes, unmerged) = replayer.replay(&mut rebase, &edits, &[], "not committed")?;
             let written = changes.into_iter().filter(|it| it.file.is_some()).map(|it| it.path);
             untracked
                 .extend(written.filter(|path| old_tip[path].is_some() && new_tip[path].is_none()));
