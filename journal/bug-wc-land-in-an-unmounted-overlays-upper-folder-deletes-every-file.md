@@ -12,4 +12,4 @@ Tier 1. Cases: `wc-land-in-an-unmounted-overlays-upper-folder-deletes-every-file
 
 **Attempt to break it.** An independent review copied the upper folder of an overlay that a0f6f1e had made, and the copy passed for a checkout. Now any command in a mounted overlay writes the marker, and the kernel's attributes on an upper folder count as a marker too. `the_upper_folder_of_an_overlay_without_a_marker_does_not_pass_for_a_checkout` failed without that change, and a second review read it and found nothing.
 
-**Cost.** A whole copy of a mounted overlay that has an uncommitted deletion is refused, until the user removes the marker that the error names. One copy cannot be recognised: one made without extended attributes, of an overlay that a0f6f1e made and in which no newer command has run. It has the same bytes as a plain checkout whose other files were deleted. That bug is open, and the case `wc-copy-of-an-old-upper-folder-deletes-every-file` shows it.
+**Cost.** A whole copy of a mounted overlay that has an uncommitted deletion is refused, until the user removes the marker that the error names. One copy cannot be recognised: one made without extended attributes, of an overlay that a0f6f1e made and in which no newer command has run. It has the same bytes as a plain checkout whose other files were deleted. Its missing files [become conflicts](bug-wc-copy-of-an-old-upper-folder-deletes-every-file.md).

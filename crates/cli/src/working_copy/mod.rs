@@ -123,6 +123,14 @@ impl<'a> CurrentWorkingCopy<'a> {
                 count(uncertain.len(), "file")
             ));
         }
+        if let missing @ 1.. = working_copy.maybe_not_copied().len() {
+            self.context.ui.note(format_args!(
+                "An older version made this checkout, and it lacks {}. It may be a copy of only the \
+                 changed files of an overlay. `trunkline revert PATH` restores a file, and \
+                 `trunkline resolve PATH` confirms its deletion.",
+                count(missing, "file")
+            ));
+        }
         Ok(working_copy)
     }
 

@@ -464,3 +464,21 @@ fn the_upper_folder_of_an_overlay_without_a_marker_does_not_pass_for_a_checkout(
         assert_eq!(cluster.run_in("rescued", "land -m Edit").code(), 1, "{copy}");
     }
 }
+
+#[test]
+fn a_copy_of_an_upper_folder_without_any_marker_lands_no_deletion_that_is_not_confirmed() {
+    if !Kind::Overlay.is_possible() {
+        return;
+    }
+    let cluster = Kind::Overlay.in_new_cluster("echo 1 | tee edited unwanted > untouched");
+    let rescue = "rm work/.trunkline/overlay; echo 2 > work/edited; umount work
+        cp -r work/.trunkline/layers/upper rescued";
+    cluster.shell(rescue).ok();
+    for _ in 0..2 {
+        assert_eq!(cluster.run_in("rescued", "land -m Edit").code(), 3);
+    }
+    let settle = "trunkline revert untouched; trunkline resolve unwanted; trunkline land -m Edit";
+    cluster.shell(&format!("set -e; cd rescued; {settle}")).ok();
+    assert_eq!(cluster.shell("trunkline ls; trunkline cat edited").ok(), "edited\nuntouched\n2\n");
+    cluster.shell("cd rescued; rm untouched; trunkline land -m Delete").ok();
+}

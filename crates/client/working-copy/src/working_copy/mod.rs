@@ -51,6 +51,8 @@ pub struct WorkingCopy<'a> {
     state: State,
     lock: WorkingCopyLock,
     recovered: PowerCutRecovery,
+    /// The missing files that became conflicts when the working copy was opened.
+    maybe_not_copied: Vec<RepoPath>,
     /// The folder to which this command has copied versions that left a commit.
     just_displaced: Option<PathBuf>,
     /// The new files that this command has committed.
@@ -154,6 +156,7 @@ impl<'a> WorkingCopy<'a> {
             return Err(Error::MountLost);
         }
         overlay_copy::refuse_upper_folder(&disk, &state)?;
+        let may_be_upper_folder = overlay_copy::may_be_upper_folder(&disk, &state);
         // An older version or a power cut may have left that file out. In a read-only folder this
         // fails, which does no harm.
         let _ = hide_from_git(&disk.state_folder());
@@ -165,13 +168,23 @@ impl<'a> WorkingCopy<'a> {
             state,
             lock,
             recovered,
+            maybe_not_copied: Vec::new(),
             just_displaced: None,
             just_added: Vec::new(),
             just_followed: BTreeMap::new(),
         };
         working_copy.resume_plan()?;
         working_copy.recovered = working_copy.recover_from_power_cut()?;
+        if may_be_upper_folder {
+            working_copy.maybe_not_copied = working_copy.question_missing_files()?;
+        }
         Ok(working_copy)
+    }
+
+    /// The missing files that have just become conflicts, because this folder may be a copy of only
+    /// the changed files of an overlay checkout.
+    pub fn maybe_not_copied(&self) -> &[RepoPath] {
+        &self.maybe_not_copied
     }
 
     /// What was repaired after a power cut when the working copy was opened.

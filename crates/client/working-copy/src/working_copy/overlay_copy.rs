@@ -2,19 +2,28 @@
 //!
 //! The upper folder holds the real state, but only the files that were changed. By itself it would pass
 //! for a plain checkout in which all other files were deleted, and so would a copy of it.
+//!
+//! So each kind of checkout has a marker. Older versions wrote none, and a file that is missing from
+//! a checkout without a marker counts as deleted only once the user has confirmed that.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::{fs, io};
 
 use rustix::fs::{getxattr, removexattr};
+use trunkline_model::{RepoPath, Selection};
 
+use super::WorkingCopy;
+use super::power_cut::is_marked_unsynced;
 use crate::disk::{Disk, STATE_FOLDER};
 use crate::error::{Error, Result, display_path};
-use crate::state::State;
+use crate::state::{Conflict, Layout, OpenWhile, State};
 
 const UPPER_FOLDER: &str = ".trunkline/layers/upper";
 /// An empty file in the state folder.
 const OVERLAY_MARKER: &str = "overlay";
+/// An empty file in the state folder of a checkout whose folder is known to hold all its files itself.
+const PLAIN_MARKER: &str = "plain";
 /// The kernel puts these on an upper folder, and hides them in the mount. `cp -a` and `mv` keep them.
 const UPPER_ATTRIBUTES: [&str; 4] =
     ["trusted.overlay.uuid", "trusted.overlay.impure", "user.overlay.uuid", "user.overlay.impure"];
@@ -58,4 +67,40 @@ pub(super) fn refuse_upper_folder(disk: &Disk, state: &State) -> Result<()> {
     }
     let _ = fs::remove_file(marker);
     Ok(())
+}
+
+/// Whether a missing file may never have been in the folder. Call this after [`refuse_upper_folder`].
+pub(super) fn may_be_upper_folder(disk: &Disk, state: &State) -> bool {
+    state.origin.layout == Layout::Checkout
+        && !disk.is_mounted_overlay()
+        && !disk.state_folder().join(PLAIN_MARKER).exists()
+        && !is_marked_unsynced(disk)
+}
+
+/// If this fails, the next command merely looks for missing files.
+pub(super) fn mark_as_plain(disk: &Disk) {
+    let _ = fs::write(disk.state_folder().join(PLAIN_MARKER), "");
+}
+
+impl WorkingCopy<'_> {
+    /// Makes a conflict of each tracked file that is missing, and gives those files.
+    pub(super) fn question_missing_files(&mut self) -> Result<Vec<RepoPath>> {
+        let tip = self.tip(&Selection::everything())?;
+        let known = HashSet::<_>::from_iter(self.state.conflicts.iter().map(|it| &it.path));
+        let mut missing = Vec::new();
+        for (path, _) in tip.under(&RepoPath::root()).iter().filter(|it| !known.contains(&it.0)) {
+            missing.extend(self.disk.stat(path)?.is_none().then(|| path.clone()));
+        }
+        self.state.conflicts.extend(missing.iter().map(|path| Conflict {
+            path: path.clone(),
+            commit: None,
+            open_while: OpenWhile::Unchanged(None),
+            merged_file: None,
+        }));
+        // A read-only folder can still be looked at.
+        if missing.is_empty() || self.save().is_ok() {
+            mark_as_plain(&self.disk);
+        }
+        Ok(missing)
+    }
 }

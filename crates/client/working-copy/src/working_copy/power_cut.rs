@@ -19,7 +19,8 @@ use std::{fs, io};
 use trunkline_model::{Mode, RepoPath, Selection, identify_content};
 
 use super::WorkingCopy;
-use crate::disk::{DiskEntry, STATE_FOLDER, Stat, sync_path};
+use super::overlay_copy::mark_as_plain;
+use crate::disk::{Disk, DiskEntry, STATE_FOLDER, Stat, sync_path};
 use crate::error::{Result, WithPath};
 use crate::files::FileEdit;
 use crate::hash_cache;
@@ -58,6 +59,11 @@ pub fn mark_untrusted(root: &Path) -> Result<()> {
         Err(cause) if cause.kind() != io::ErrorKind::AlreadyExists => Err(cause).at(&folder),
         _ => sync_path(&folder),
     }
+}
+
+/// Whether the working copy still has the marker that [`mark_unsynced`] gives a plain checkout.
+pub(super) fn is_marked_unsynced(disk: &Disk) -> bool {
+    fs::read_link(disk.state_folder().join(MARK)).is_ok_and(|it| it != Path::new(UNTRUSTED))
 }
 
 fn boot_id() -> io::Result<PathBuf> {
@@ -145,6 +151,9 @@ impl WorkingCopy<'_> {
 
     fn remove_mark(&self) -> Result<()> {
         let folder = self.disk.state_folder();
+        if is_marked_unsynced(&self.disk) {
+            mark_as_plain(&self.disk);
+        }
         self.disk.sync_all()?;
         fs::remove_file(folder.join(MARK)).at(&folder)?;
         sync_path(&folder)

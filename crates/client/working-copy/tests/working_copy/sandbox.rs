@@ -44,6 +44,7 @@ impl Sandbox {
             draft: None,
         };
         create(sandbox.root(), origin, &history.tree(base)).unwrap();
+        trunkline_working_copy::mark_unsynced(sandbox.root()).unwrap();
         drop(history);
         sandbox
     }
