@@ -17,8 +17,8 @@ without the fix. The checker of `working_copy::races` no longer excuses a save t
 
 **Attempt to break it.** An independent review had [two kinds of folder that were moved in](bug-wc-release-enters-a-folder-that-was-moved-in.md)
 deleted, and [hard links](bug-wc-release-fails-on-hard-links.md) refused, and both are fixed. Releases worked on a disk that keeps only whole seconds.
-A file can still pass for checked if the clock is set back between the check and its save, as the case
-`wc-release-deletes-a-save-after-the-clock-is-set-back` shows.
+A file could still pass for checked if the clock was set back between the check and its save, which
+[is fixed too](bug-wc-release-deletes-a-save-after-the-clock-is-set-back.md).
 
 **Cost.** A release without `--force` makes four calls for each file instead of one, and must create one empty file. It fails if a build still writes
 ignored files, or if files have times in the future.

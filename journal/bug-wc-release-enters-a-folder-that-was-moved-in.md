@@ -15,7 +15,7 @@ its listing showed, and the removal enters only the inode that it has judged.
 `a_release_keeps_a_folder_that_takes_the_place_of_another_while_it_runs` in `crates/cli/tests/e2e/working_copy/releasing.rs`. They failed without the
 fix.
 
-**Attempt to break it.** An independent review read the fix. By the code, a folder that another unfinished release has already marked still passes for
-checked if it is moved in.
+**Attempt to break it.** An independent review read the fix. By the code, a folder that another unfinished release has already marked still passed for
+checked if it was moved in. [That is fixed too](bug-wc-release-deletes-a-save-after-the-clock-is-set-back.md).
 
 **Cost.** None.

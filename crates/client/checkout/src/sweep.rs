@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, Stat};
 use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, RepoPath, identify_content};
-use trunkline_working_copy::FileTime;
+use trunkline_working_copy::{CheckedFiles, FileTime};
 
 use crate::unlinked::UnlinkedFiles;
 
@@ -57,6 +57,7 @@ struct Sweep<'a> {
     /// The path of `folder` from the top.
     path: PathBuf,
     levels: Vec<Level>,
+    checked: CheckedFiles,
     unlinked: UnlinkedFiles,
     kept: Vec<PathBuf>,
 }
@@ -71,11 +72,11 @@ pub(crate) fn sweep(top: &Path, removable: Removable, spared: &[&str]) -> io::Re
     let mut level = Level::read(&folder, 0)?;
     level.names_left.retain(|listed| spared.iter().all(|spared| listed.name != *spared));
     let (path, kept) = Default::default();
-    let unlinked = match removable {
-        Removable::UnchangedSince(_) => UnlinkedFiles::of(top),
-        _ => UnlinkedFiles::default(),
+    let (checked, unlinked) = match removable {
+        Removable::UnchangedSince(_) => (CheckedFiles::of(top), UnlinkedFiles::of(top)),
+        _ => Default::default(),
     };
-    let mut sweep = Sweep { removable, folder, path, levels: vec![level], unlinked, kept };
+    let mut sweep = Sweep { removable, folder, path, levels: vec![level], checked, unlinked, kept };
     while let Some(level) = sweep.levels.last_mut() {
         let step = match level.names_left.pop() {
             Some(listed) => sweep.visit(listed),
@@ -156,10 +157,12 @@ impl Sweep<'_> {
             Removable::UnchangedSince(time) => {
                 // The ctime of a file that a package manager shares changes with its names elsewhere.
                 let is_shared = stat.st_nlink > 1 && self.was_here_before(listed, stat, time);
-                !holds_data
-                    || ctime(stat) < time
+                let is_old = ctime(stat) < time
                     || is_shared && mtime(stat) < time
-                    || self.unlinked.contains(&name_aside(stat))
+                    || self.unlinked.contains(&name_aside(stat));
+                let path = self.path.join(name);
+                !holds_data
+                    || is_old && self.checked.contains(path.as_os_str().as_bytes(), mtime(stat))
             }
             Removable::Written(files) => match self.first_beneath(files, name) {
                 Some((true, file)) if holds_data => self.holds(name, stat, file).unwrap_or(false),

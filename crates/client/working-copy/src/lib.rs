@@ -17,12 +17,14 @@
 //! | `rebase` | Replays commits on a new base |
 //! | `scan`, `merge`, `renames`, `patch` | Compare the working files with a tree, and files with each other |
 //! | `staging` | The new files of a plan, and the record of which steps were made |
+//! | `checked_files` | The files that a release may remove |
 //! | `ignores`, `hash_cache` | Which files a scan looks at, and which it need not read again |
 //! | `state` | What is stored under `.trunkline`, and its format |
 //! | `contents`, `lock` | File contents that have not landed; the lock that each command holds |
 //! | `disk`, `host`, `mount_table` | The local file system, and everything outside the working copy |
 //! | `files`, `parallel`, `error`, `limits` | Plain data and helpers |
 
+mod checked_files;
 mod contents;
 mod disk;
 mod error;
@@ -44,6 +46,7 @@ mod staging;
 mod state;
 mod working_copy;
 
+pub use checked_files::CheckedFiles;
 pub use contents::ContentStore;
 pub use disk::STATE_FOLDER;
 pub use error::{Error, Result, UnfinishedPull};

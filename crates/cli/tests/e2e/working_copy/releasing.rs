@@ -485,3 +485,37 @@ fn release_keeps_the_work_that_an_abort_or_a_drop_has_set_aside() {
     // The versions that only met a conflict are still there, and are no reason to refuse.
     cluster.shell("grep -rq mine work/.trunkline/displaced; trunkline release work").ok();
 }
+
+/// A test cannot set the clock back, so it moves the recorded time of the check forward.
+#[test]
+fn a_release_keeps_what_is_saved_after_the_clock_has_been_set_back() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster("echo old | tee edited > untouched");
+        // The release has checked the working copy, and has marked it.
+        let release =
+            Paused::at(&cluster, "?renameat,renameat2 -P state", 1, ".", "release work").unwrap();
+        let save =
+            "cd work; touch -d '1 hour' .trunkline/checked; echo precious | tee new > edited";
+        cluster.shell(save).ok();
+        assert_eq!(release.finish().status.code(), Some(1), "{kind:?}");
+        assert_eq!(cluster.shell("grep -rlx precious work | wc -l").ok(), "2\n", "{kind:?}");
+    }
+}
+
+#[test]
+fn a_release_keeps_a_folder_that_another_release_has_entered_and_that_is_moved_in() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("touch file");
+    // These bits are all that a removal leaves on a folder in which it has kept a file.
+    cluster.shell("mkdir kept; echo work > kept/thesis; chmod 5755 kept").ok();
+    let release =
+        Paused::at(&cluster, "?renameat,renameat2 -P state", 1, ".", "release work").unwrap();
+    cluster.shell("mv kept work").ok();
+    assert_eq!(release.finish().status.code(), Some(1));
+    assert_eq!(cluster.read("work/kept/thesis"), "work\n");
+}

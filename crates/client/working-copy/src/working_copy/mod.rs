@@ -30,10 +30,10 @@ use crate::ignores::Ignores;
 use crate::lock::WorkingCopyLock;
 use crate::merge::Merger;
 use crate::rebase::short_id;
-use crate::renames;
 use crate::scan::{Differences, compare};
 use crate::staging::Staging;
 use crate::state::{LandStatus, Layout, Origin, State, hide_from_git};
+use crate::{checked_files, renames};
 
 pub use self::conflicts::{ConflictKind, MarkerPolicy};
 pub use self::drafts::{DraftStatus, SaveOptions, SaveOutcome};
@@ -409,8 +409,17 @@ impl<'a> WorkingCopy<'a> {
     /// removal that follows keeps whatever has changed since the check began.
     pub fn release(self) -> Result<()> {
         self.lock.mark_check_start()?;
-        self.refuse_to_lose_work().inspect_err(|_| self.lock.unmark_check_start())?;
+        self.list_files().and_then(|()| self.refuse_to_lose_work()).inspect_err(|_| {
+            self.lock.unmark_check_start();
+            checked_files::forget(&self.disk);
+        })?;
         self.lock.mark_released()
+    }
+
+    fn list_files(&self) -> Result<()> {
+        let base = self.listed_base()?.unwrap_or_default();
+        let roots = self.host.touched()?.roots(&self.disk, &base)?;
+        checked_files::record(&self.disk, &roots, self.state.origin.layout)
     }
 
     fn refuse_to_lose_work(&self) -> Result<()> {
