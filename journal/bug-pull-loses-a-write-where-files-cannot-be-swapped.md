@@ -1,15 +1,15 @@
-# Without `RENAME_EXCHANGE`, a pull lost a write to a file that it was replacing (open)
+# Without `RENAME_EXCHANGE`, a pull lost a write to a file that it was replacing
 
 Tier 2. Cases: `wc-pull-loses-a-save-where-files-cannot-be-swapped`.
 
-**How it showed.** With the flags of `renameat2` refused, as on NFS, a pull lost lines that were appended to a replaced file and to a new one.
+**How it showed.** With the flags of `renameat2` refused, as on NFS, a pull lost lines that were appended to a file, and a file that an editor saved by a rename. The same happened in a folder on another mount.
 
-**Cause.** The pull fell back to a plain rename, which drops whatever file is there.
+**Cause.** The pull fell back to a plain rename, which drops whatever file is there. A first fix kept a hard link to the old file, which missed a save between the link and the rename.
 
-**Fix.** The pull keeps a hard link to the old file, and makes a new file by a hard link. That ends the loss of writes in place. A save by rename between the link and the replacement is still lost, and so is a write where no hard link can be made, as in a folder on another mount. Moving the old file away first would leave a moment in which readers find no file, so that was not done.
+**Fix.** The pull renames the old file away, and then makes the new one by a hard link, which fails if a program has taken the name. The old file is examined afterwards, as after a swap. The next command finishes or undoes such steps if they were cut short. In a folder on another mount, the pull swaps the file with a copy in that folder, and then moves the old file to the state folder.
 
-**Test.** `a_write_at_any_moment_of_a_pull_is_kept_where_files_cannot_be_swapped` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed without the fix. The case shows what is left.
+**Test.** `a_save_at_any_moment_of_a_pull_is_kept_where_files_cannot_be_swapped` and `a_save_at_any_moment_of_a_pull_is_kept_in_a_folder_on_another_mount` in `crates/cli/tests/e2e/working_copy/plans.rs`. They failed with the binary of 978f3a5. `a_pull_that_is_killed_within_a_swap_of_several_steps_is_finished` covers the new steps.
 
-**Attempt to break it.** An independent review read the fix, and found no further loss.
+**Attempt to break it.** None yet.
 
-**Cost.** On such file systems, each replaced file takes three more calls.
+**Cost.** Without `RENAME_EXCHANGE`, a reader can find a file missing for a moment, or until the next command if the pull is killed. A file on another mount is copied once more. A file system with neither hard links nor `RENAME_NOREPLACE` has no call that makes a whole file appear without replacing another, so there a save between the last look and the rename can still be lost.

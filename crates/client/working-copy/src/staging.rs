@@ -80,6 +80,18 @@ impl Staging<'_> {
         sync_path(&folder).and_then(|()| sync_path(&self.disk.state_folder()))
     }
 
+    /// Settles the step's swap, if that has not come to its end. Gives the path of the replaced file
+    /// if it has lost its place, and holds something that the step has not seen.
+    pub(crate) fn settle_swap(self, step: &FileEdit) -> Result<Option<PathBuf>> {
+        let Some(old) = self.disk.settle_swap(&self.slot(step), &step.path)? else {
+            return Ok(None);
+        };
+        if identify(&old)?.flatten() == step.old {
+            return fs::remove_file(&old).at(&old).map(|()| None);
+        }
+        Ok(Some(old))
+    }
+
     /// Whether the slots are as the plan has left them.
     pub(crate) fn is_intact(self) -> Result<bool> {
         self.folder().join(INTACT_MARKER).try_exists().at(self.folder())

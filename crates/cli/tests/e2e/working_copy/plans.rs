@@ -241,6 +241,63 @@ fn a_write_at_any_moment_of_a_pull_is_kept_where_files_cannot_be_swapped() {
     }
 }
 
+/// Saves each file by a rename, just after each of the pull's looks at a file, links and renames.
+fn a_save_at_any_moment_of_a_pull_is_kept(cluster: &Cluster, faults: &str) {
+    let base = cluster.run("head").ok();
+    elsewhere(cluster, "cd d; sed -i s/1/theirs/ replaced; rm deleted; echo theirs > added");
+    let script = format!(
+        r#"faults='{faults}'; base={base}{STOPPED_AT}
+        save() {{ for f in replaced deleted added; do echo mine $f > d/next; mv d/next d/$f; done; }}
+        for call in statx linkat renameat; do for ((count = 1; ; count++)); do
+            quietly pull --to $base; rm -rf .trunkline/displaced
+            stopped_at $call $count save || break
+            quietly status
+            for f in replaced deleted added; do
+                grep -rqsx "mine $f" d .trunkline/displaced || echo lost $call $count $f
+            done
+            quietly revert --all; quietly pull
+        done; done"#
+    );
+    assert_eq!(printed(cluster, &script), "");
+}
+
+const FILES_IN_A_FOLDER: &str = "mkdir d; seq 9 | tee d/kept d/replaced > d/deleted";
+
+#[test]
+fn a_save_at_any_moment_of_a_pull_is_kept_where_files_cannot_be_swapped() {
+    if needs::programs(&["strace"]) {
+        let cluster = Kind::Plain.in_new_cluster(FILES_IN_A_FOLDER);
+        a_save_at_any_moment_of_a_pull_is_kept(&cluster, "-e inject=renameat2:error=EINVAL");
+    }
+}
+
+#[test]
+fn a_save_at_any_moment_of_a_pull_is_kept_in_a_folder_on_another_mount() {
+    if needs::programs(&["strace"]) && needs::root() && needs::fuse() {
+        let cluster = Kind::Mount.in_new_cluster("echo d > .gitignore");
+        printed(&cluster, "quietly bypass d");
+        elsewhere(&cluster, &format!("rm .gitignore; {FILES_IN_A_FOLDER}"));
+        a_save_at_any_moment_of_a_pull_is_kept(&cluster, "");
+    }
+}
+
+#[test]
+fn a_pull_that_is_killed_within_a_swap_of_several_steps_is_finished() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("seq 3 > a");
+    elsewhere(&cluster, "sed -i s/1/theirs/ a");
+    let script = "for call in linkat rename renameat; do for ((count = 1; ; count++)); do
+            quietly pull --to 1; echo mine >> a
+            (strace -f -qq -o /dev/null -e trace=$call,renameat2 -e inject=renameat2:error=EINVAL \\
+                -e inject=$call:signal=KILL:when=$count trunkline pull) &> /dev/null && count=0
+            quietly pull; xargs < a; quietly revert --all
+            [ $count != 0 ] || break
+        done; done 2> /dev/null | uniq";
+    assert_eq!(printed(&cluster, script), "theirs 2 3 mine\n");
+}
+
 #[test]
 fn a_pull_that_does_not_fit_changes_nothing() {
     if !needs::root() || !needs::programs(&["unshare"]) {

@@ -8,6 +8,7 @@
 //! `staging`). So a plan can be resumed at any point, and loses no edit made in between.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::path::Path;
 
 use trunkline_model::{FileChange, FileEntry, Mode, RepoPath, Selection};
 
@@ -147,6 +148,7 @@ impl WorkingCopy<'_> {
     /// Finishes the plan of an earlier command, if there is one.
     pub(super) fn resume_plan(&mut self) -> Result<()> {
         let Some(mut plan) = self.state.plan.clone() else { return Ok(()) };
+        due_steps(&plan).into_iter().try_for_each(|it| self.settle_swap(it)).map_err(blocked)?;
         self.reopen_unreported_conflicts().map_err(blocked)?;
         let progress = self.recover_progress(&mut plan).map_err(blocked)?;
         // The rules that are still to change may hide files that were made since the plan was saved.
@@ -266,19 +268,28 @@ impl WorkingCopy<'_> {
         // This comes first, because in an overlay these files may have filled the disk.
         self.staging().empty(&Vec::from_iter(holding(Slot::Old)))?;
         for step in holding(Slot::Changed) {
-            if self.state.conflict_at(&step.path).is_none() {
-                let file = self.disk.file(&step.path)?;
-                let file = file.map(|file| {
-                    Rechunker::new(&self.disk, Some(&self.contents)).recognize(file, &[step.new])
-                });
-                self.state.note_conflict(&step.path, OpenWhile::Unchanged(file), file);
-                self.save()?;
-            }
-            let (base, slot) = (self.state.origin.base, self.staging().slot(step));
-            move_to_displaced(&self.disk, base, OVERWRITTEN, &step.path, &slot)?;
-            self.just_displaced = Some(displaced_folder(&self.disk, base));
+            self.keep_overwritten(step, &self.staging().slot(step))?;
         }
         Ok(())
+    }
+
+    fn keep_overwritten(&mut self, step: &FileEdit, replaced: &Path) -> Result<()> {
+        if self.state.conflict_at(&step.path).is_none() {
+            let file = self.disk.file(&step.path)?;
+            let file = file.map(|file| {
+                Rechunker::new(&self.disk, Some(&self.contents)).recognize(file, &[step.new])
+            });
+            self.state.note_conflict(&step.path, OpenWhile::Unchanged(file), file);
+            self.save()?;
+        }
+        let base = self.state.origin.base;
+        move_to_displaced(&self.disk, base, OVERWRITTEN, &step.path, replaced)?;
+        self.just_displaced = Some(displaced_folder(&self.disk, base));
+        Ok(())
+    }
+
+    fn settle_swap(&mut self, step: &FileEdit) -> Result<()> {
+        self.staging().settle_swap(step)?.map_or(Ok(()), |old| self.keep_overwritten(step, &old))
     }
 
     /// Moves the mount, and gives the further steps that late edits have made necessary.
@@ -502,6 +513,7 @@ impl WorkingCopy<'_> {
             if is_done {
                 progress.made.insert(step.path.clone());
             } else {
+                self.settle_swap(step)?;
                 changed = Some(step.path.clone());
             }
         }

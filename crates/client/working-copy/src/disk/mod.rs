@@ -9,6 +9,8 @@
 //! its lock dies too. The command that held the lock then loses all access as well, so it cannot write
 //! into the next mount at that place, where another command may be at work.
 
+mod in_steps;
+
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::File;
@@ -16,13 +18,13 @@ use std::io::{Cursor, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, ResolveFlags, StatxFlags};
 use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, Name, RepoPath, identify_content};
 
+use self::in_steps::moved_away;
 use crate::error::{DESCRIPTORS, Result, WithPath};
 use crate::{mapped_writes, mount_table, parallel};
 
@@ -282,21 +284,52 @@ impl Disk {
         let flags = RenameFlags::NOREPLACE;
         match fs::renameat_with(fs::CWD, staged, &folder.fd, name.as_bytes(), flags) {
             Err(Errno::EXIST) => Ok(false),
-            Err(cause) if needs_plain_way(cause) => folder.link_in(staged, &name),
+            Err(Errno::XDEV) => folder.put_new_across(staged, &name).at(self.display_path(path)),
+            Err(cause) if needs_plain_way(cause) => {
+                let is_put = folder.link_in(staged, &name).at(self.display_path(path))?;
+                is_put.then(|| remove_if_present(staged)).transpose().at(staged).map(|_| is_put)
+            }
             other => other.map(|()| true).at(self.display_path(path)),
         }
     }
 
     /// Swaps the file at `path` with a staged one. Gives `false` if nothing is at `path`.
+    ///
+    /// Without `RENAME_EXCHANGE` this takes several steps, and gives `false` too if a new file appears
+    /// between them. [`Self::settle_swap`] must follow a `false`, an error or a kill.
     pub(crate) fn swap(&self, staged: &Path, path: &RepoPath) -> Result<bool> {
         let Some((folder, name)) = self.open_parent(path)? else { return Ok(false) };
         // With the names in this order, a file watcher hears last that the file has arrived.
         let flags = RenameFlags::EXCHANGE;
         match fs::renameat_with(&folder.fd, name.as_bytes(), fs::CWD, staged, flags) {
             Err(Errno::NOENT) => Ok(false),
-            Err(cause) if needs_plain_way(cause) => folder.swap_in(staged, &name).map(|()| true),
+            Err(Errno::XDEV) => folder.swap_across(staged, &name).at(self.display_path(path)),
+            Err(cause) if needs_plain_way(cause) => {
+                folder.swap_in_steps(staged, &name).at(self.display_path(path))
+            }
             other => other.map(|()| true).at(self.display_path(path)),
         }
+    }
+
+    /// Finishes or undoes a swap that has not come to its end. If another file has taken the place of
+    /// the old one, this gives the path at which the old one is left.
+    pub(crate) fn settle_swap(&self, staged: &Path, path: &RepoPath) -> Result<Option<PathBuf>> {
+        let old = moved_away(staged);
+        if old.symlink_metadata().is_err() {
+            return Ok(None);
+        }
+        let Some((folder, name)) = self.open_parent(path)? else { return Ok(Some(old)) };
+        let is_in_place = match fs::lstat(staged) {
+            Err(Errno::NOENT) => true,
+            other => {
+                let new = other.at(staged)?.st_ino;
+                matches!(folder.stat(&name)?, Some(DiskEntry::File(now)) if now.inode == new)
+            }
+        };
+        if is_in_place {
+            return std::fs::rename(&old, staged).at(staged).map(|()| None);
+        }
+        Ok((!self.put_new(&old, path)?).then_some(old))
     }
 
     /// Removes the file at `path` by moving it to `kept`, which lies under `.trunkline`.
@@ -304,6 +337,9 @@ impl Disk {
         let Some((folder, name)) = self.open_parent(path)? else { return Ok(()) };
         match fs::renameat(&folder.fd, name.as_bytes(), fs::CWD, kept) {
             Err(Errno::NOENT) if folder.stat(&name)?.is_none() => Ok(()),
+            Err(Errno::XDEV) => {
+                return folder.take_away_across(&name, kept).at(self.display_path(path));
+            }
             Err(cause) if needs_plain_way(cause) => {
                 fs::unlinkat(&folder.fd, name.as_bytes(), AtFlags::empty())
             }
@@ -502,66 +538,19 @@ impl Folder<'_> {
     fn reopen(&self) -> Result<OwnedFd, Errno> {
         fs::openat(&self.fd, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, fs::Mode::empty())
     }
+}
 
-    /// Does the work of `RENAME_NOREPLACE` with a hard link, if one can be made.
-    fn link_in(&self, staged: &Path, name: &Name) -> Result<bool> {
-        match fs::linkat(fs::CWD, staged, &self.fd, name.as_bytes(), AtFlags::empty()) {
-            Ok(()) => std::fs::remove_file(staged).at(staged).map(|()| true),
-            Err(Errno::EXIST) => Ok(false),
-            Err(_) => self.overwrite(staged, name).map(|()| true),
-        }
-    }
-
-    /// Does the work of `RENAME_EXCHANGE` with a hard link to the old file, if one can be made.
-    fn swap_in(&self, staged: &Path, name: &Name) -> Result<()> {
-        let old = staged.with_extension("old");
-        // A killed command may have left it.
-        let _ = std::fs::remove_file(&old);
-        let is_kept =
-            fs::linkat(&self.fd, name.as_bytes(), fs::CWD, &old, AtFlags::empty()).is_ok();
-        self.overwrite(staged, name)?;
-        if is_kept { std::fs::rename(&old, staged).at(staged) } else { Ok(()) }
-    }
-
-    /// Moves a staged file to `name`, and drops whatever file is there.
-    fn overwrite(&self, staged: &Path, name: &Name) -> Result<()> {
-        let shown = self.disk.display_path(&self.path).join(name.to_string());
-        match fs::renameat(fs::CWD, staged, &self.fd, name.as_bytes()) {
-            Err(Errno::XDEV) => self.copy_in(staged, name).at(shown),
-            other => other.at(shown),
-        }
-    }
-
-    /// Moves a staged file into a folder that is on another mount. The file is first copied to the
-    /// name `.trunkline`, which never counts as a change, so a killed command leaves nothing that
-    /// could land.
-    fn copy_in(&self, staged: &Path, name: &Name) -> std::io::Result<()> {
-        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-        let _turn = ONE_AT_A_TIME.lock();
-        let _ = fs::unlinkat(&self.fd, STATE_FOLDER, AtFlags::empty());
-        if let Ok(target) = staged.read_link() {
-            fs::symlinkat(target, &self.fd, STATE_FOLDER)?;
-        } else {
-            let mut source = File::open(staged)?;
-            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-            let mode = fs::Mode::from_raw_mode(fs::fstat(&source)?.st_mode);
-            let mut copy = File::from(fs::openat(&self.fd, STATE_FOLDER, flags, mode)?);
-            std::io::copy(&mut source, &mut copy)?;
-            copy.sync_all()?;
-        }
-        fs::renameat(&self.fd, STATE_FOLDER, &self.fd, name.as_bytes())?;
-        std::fs::remove_file(staged)
+fn remove_if_present(path: &Path) -> std::io::Result<()> {
+    match std::fs::remove_file(path) {
+        Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        other => other,
     }
 }
 
 /// Whether a rename that keeps the old file has failed where one that drops it may work. The file
-/// system may lack the flag, the folder may be on another mount, or an overlay may have no room for a
-/// copy of a file of its lower layer.
+/// system may lack the flag, or an overlay may have no room for a copy of a file of its lower layer.
 fn needs_plain_way(cause: Errno) -> bool {
-    matches!(
-        cause,
-        Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP | Errno::XDEV | Errno::NOSPC | Errno::DQUOT
-    )
+    matches!(cause, Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP | Errno::NOSPC | Errno::DQUOT)
 }
 
 /// How many bytes are waiting in this machine's page cache to be written to any disk.
