@@ -1,0 +1,133 @@
+"""What a scenario can do. A scenario is a function of an `Actor`, and records each result beside the promised one."""
+import base64, subprocess, time
+from urllib.parse import quote
+from harness import need
+from record import Record, now
+from recovery import Operator
+
+JUDGED = ("observed", "ledger", "fact", "compared", "mistake")
+METHODS = ("plain", "overlay", "mount")
+
+
+class ScenarioRecord(Record):
+    """The judge's model follows one cluster. So the requests and faults of the scenarios' clusters get kinds of their own."""
+
+    def note(self, kind, **fields):
+        super().note(kind if kind in JUDGED else f"scenario {kind}", **fields)
+
+
+def numbered(count=30, **replaced):
+    """A text of numbered lines. `l4="x"` replaces line 4."""
+    return "".join(replaced.get(f"l{n}", f"line {n}") + "\n" for n in range(count))
+
+
+class Actor(Operator):
+    """An administrator with a machine of its own. Paths start at `self.folder`, which no other scenario uses."""
+
+    def __init__(self, rig, name):
+        super().__init__(rig, name, machine=name)
+        self.folder = self.mark()
+
+    def observe(self, promise, rule, got, wanted=True, details=""):
+        self.note("observed", promise=promise, rule=rule, got=got, wanted=wanted, details=f"{self.name}: {details!s:.500}", t0=now())
+
+    def attempt(self, *args, who=None, **options):
+        """Runs a command again while it exits 75. Returns the exit code and the output."""
+        deadline, token = now() + 90, ("--token", self.rig.tokens[who]) if who else ()
+        while (got := self.cli(*args, *token, **options))[0]["code"] == 75 and now() < deadline:
+            time.sleep(0.3)
+        return got[0]["code"], got[1]
+
+    def do(self, *args, **options):
+        code, got = self.attempt(*args, **options)
+        need(code == 0, f"{self.name}: `{' '.join(map(str, args[:3]))}` exited {code}: {got}")
+        return got
+
+    def start(self, *args, cwd=None):
+        return subprocess.Popen([self.rig.program, *map(str, args)], cwd=cwd, env=self.env, stdin=subprocess.DEVNULL,
+                                stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+    def person(self, name, *flags, role="land", creator=None):
+        """Makes a token whose name no other scenario uses, and returns that name."""
+        name = f"{name}-{self.folder}"
+        self.rig.tokens[name] = self.do("token", "create", "--name", name, "--role", role, *flags, who=creator)["token"]
+        return name
+
+    def newest(self):
+        return self.saw(self.must("/v1/head?fresh=true")["seq"])
+
+    def request(self, files, **fields):
+        """A file is a text, bytes, None to delete it, or a pair of a mode and a text."""
+        def change(file):
+            mode, data = file if isinstance(file, tuple) else ("file", file)
+            return {"mode": mode, "base64": base64.b64encode(data if isinstance(data, bytes) else data.encode()).decode()}
+        changes = [{"path": f"{self.folder}/{path}", **({"delete": True} if it is None else change(it))} for path, it in files.items()]
+        return {"base": self.newest(), "message": self.mark(), "changes": changes} | fields
+
+    def try_put(self, files, who=None, **fields):
+        return self.call("/v1/land", {"change_id": self.mark()} | self.request(files, **fields), who=who)
+
+    def put(self, files, **fields):
+        answer, got = self.try_put(files, **fields)
+        need(answer == "ok", f"{self.name}: a land got {got or answer}")
+        return self.saw(got["seq"])
+
+    def try_save(self, id, files, who=None, **fields):
+        return self.call(f"/v1/draft/{id}", self.request(files, retry_id=self.mark(), **fields), who=who, method="PUT")
+
+    def propose(self, files, who=None, id=None, **fields):
+        """Saves a draft, and returns its id and the version."""
+        answer, got = self.try_save(id := id or self.mark(), files, who, **fields)
+        need(answer == "ok", f"{self.name}: a save got {got or answer}")
+        return id, got["version"]
+
+    def post(self, id, action, who=None, **body):
+        return self.call(f"/v1/draft/{id}/{action}", body | {"retry_id": self.mark()}, who=who)[0]
+
+    def approve(self, id, version, who):
+        need(self.post(id, "review", who, version=version, vote="approve") == "ok", f"{self.name}: an approval failed")
+
+    def trunk(self, revision=None):
+        """The texts of the scenario's folder."""
+        revision = revision or self.newest()
+        entries = self.call(f"/v1/tree/{revision}/{self.folder}?recursive=true")[1].get("entries", [])
+        return {it["name"]: self.must(f"/v1/file/{revision}/{self.folder}/{quote(it['name'])}").decode(errors="replace") for it in entries}
+
+    def copy(self, method=None):
+        return Copy(self, method or self.rng.choice(METHODS))
+
+
+class Copy:
+    """A working copy of the scenario's folder, which is removed at the end of a `with` block."""
+
+    def __init__(self, actor, method):
+        self.actor, self.method, self.root = actor, method, actor.rig.tmp / actor.mark()
+        self.top = self.root / actor.folder
+        actor.do(*["mount", self.root] if method == "mount" else ["checkout", self.root, actor.folder, "--method", method])
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.actor.attempt("release", "--force", self.root)
+
+    def attempt(self, *args, **options):
+        return self.actor.attempt(*args, cwd=self.root, **options)
+
+    def do(self, *args, **options):
+        return self.actor.do(*args, cwd=self.root, **options)
+
+    def write(self, files):
+        for path, text in files.items():
+            (place := self.top / path).parent.mkdir(parents=True, exist_ok=True)
+            place.unlink() if text is None else place.write_text(text)
+
+    def commit(self, files):
+        self.write(files)
+        self.do("commit", "-m", self.actor.mark())
+
+    def texts(self):
+        return {str(it.relative_to(self.top)): it.read_text(errors="replace") for it in self.top.rglob("*") if it.is_file()}
+
+    def changed(self):
+        return sorted(it["path"].partition("/")[2] for it in self.do("status")["changes"])

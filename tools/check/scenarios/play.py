@@ -1,0 +1,81 @@
+"""Plays the scenarios. Some share a cluster whose nodes fail at random. Each of the others gets a cluster, and brings its own faults."""
+import functools, itertools, multiprocessing, shutil, threading, traceback
+from harness import each
+from operations import Operations
+from record import now
+from rig import Rig
+from scenarios import access, copies, git, node_cache, reviews, servers, views
+from scenarios.actor import Actor, ScenarioRecord
+
+UNDER_FAULTS = [it for module in (copies, node_cache, reviews, access, git) for it in module.UNDER_FAULTS]
+ALONE = [it for module in (servers, node_cache, reviews, access, views, git) for it in module.ALONE]
+FAULTS = ("kill_leader stop_leader kill_minority pause_leader kill_majority empty_disk roll_back cut_leader".split(),
+          "kill_cache pause_cache empty_caches kill_gateway cut_cache".split())
+SECONDS = 100  # The scenarios under faults start new rounds for this long.
+
+
+class Silent(Actor):
+    """Sends no lands during faults, because the import needs a trunk on which nobody else lands."""
+
+    def probe(self):
+        self.head(timeout=8)
+
+
+class Stage:
+    def __init__(self, tmp, replicas, can_cut, older_program, names=None):
+        self.tmp, self.replicas, self.can_cut, self.older_program = tmp, replicas, can_cut, older_program
+        self.record = ScenarioRecord(tmp / "record.jsonl")
+        self.is_chosen = lambda scenario: not names or scenario.__name__ in names
+
+    def guarded(self, name, work):
+        """A scenario that could not finish must not pass for a promise that held."""
+        try:
+            work()
+        except Exception:
+            self.record.note("mistake", what=f"In the scenario {name}: {traceback.format_exc()}")
+
+    def on_a_cluster(self, name, replicas, work):
+        def play():
+            (tmp := self.tmp / name).mkdir()
+            rig = Rig(tmp, self.record, replicas, self.can_cut, limits={})
+            rig.older_program = self.older_program
+            try:
+                work(rig)
+            finally:
+                for process in rig.processes.values():
+                    process.kill()
+                for log in tmp.glob("cluster/*/node.log"):
+                    shutil.copy(log, self.tmp / f"{name}-{log.parent.name}.log")
+        self.guarded(name, play)
+
+    def under_faults(self, rig):
+        faults = [Operations(rig, Silent(rig, f"prober{n}"), names) for n, names in enumerate(FAULTS)]
+        threads = [threading.Thread(target=self.guarded, args=("faults", it.play)) for it in faults]
+        for thread in threads:
+            thread.start()
+        def play(scenario, n=0):
+            if self.is_chosen(scenario):
+                actor = Actor(rig, f"{scenario.__name__}{n}")
+                self.guarded(actor.name, lambda: scenario(actor))
+                actor.attempt("daemon", "stop")
+                shutil.rmtree(actor.env["TRUNKLINE_CACHE_DIR"], ignore_errors=True)
+        play(git.import_and_export)
+        deadline, rounds = now() + SECONDS, itertools.count()
+        while now() < deadline and any(map(self.is_chosen, UNDER_FAULTS)):
+            each(functools.partial(play, n=next(rounds)), UNDER_FAULTS, 5)
+        rig.stop.set()
+        for thread in threads:
+            thread.join()
+
+    def alone(self, scenario):
+        replicas = 1 if scenario is servers.first_replica_on_an_older_disk else 3
+        self.on_a_cluster(f"s{ALONE.index(scenario)}", replicas, lambda rig: scenario(Actor(rig, scenario.__name__)))
+
+    def start(self):
+        """Returns the processes that play the scenarios."""
+        chosen = list(filter(self.is_chosen, ALONE))
+        jobs = [lambda first=first: [self.alone(it) for it in chosen[first::3]] for first in range(3)]
+        processes = [multiprocessing.Process(target=it) for it in (lambda: self.on_a_cluster("shared", self.replicas, self.under_faults), *jobs)]
+        for process in processes:
+            process.start()
+        return processes

@@ -1,0 +1,120 @@
+"""Scenarios of drafts and policies: rebases, revoked approvers, agents, changes of policy, and strangers."""
+from harness import need
+from rig import Rig
+from scenarios.actor import Actor, numbered
+
+TEST, SERVE = (f"fn {name}() {{\n    open();\n    log();\n    run();\n    close();\n}}\n" for name in ("test", "serve"))
+
+
+def govern(it, files, has_check=False):
+    """Lands a policy with one owner. Returns an author, the owner, and the token of the check."""
+    ada, olga, ci = map(it.person, ("ada", "olga", "ci"))
+    it.put(files | {"POLICY": f'owners = ["{olga}"]\n' + f'[check.test]\nby = "{ci}"\n' * has_check})
+    return ada, olga, ci
+
+
+def satisfy(it, id, version, olga, ci):
+    it.approve(id, version, olga)
+    need(it.post(id, "check", ci, name="test", at=version, passed=True) == "ok", "a check's result was refused")
+
+
+def rebase_again_and_again(it):
+    ada, olga, ci = govern(it, {"file": numbered(), "other": "old\n"}, has_check=True)
+    id, version = it.propose({"file": numbered(l15="mine"), "other": "mine\n"}, ada)
+    satisfy(it, id, version, olga, ci)
+    theirs = {}
+    for line in it.rng.sample([1, 5, 9, 21, 25], 3):
+        it.put({"file": numbered(**(theirs := theirs | {f"l{line}": "theirs"}))}, override="A colleague")
+        it.observe("P75", "the answer to a clean rebase", it.post(id, "rebase", ada), "ok")
+    if it.chance(0.5):
+        it.observe("P75", "the answer to a submit after three clean rebases", it.post(id, "submit", ada), "ok")
+        return it.observe("P75", "the file that landed after three clean rebases", it.trunk()["file"], numbered(l15="mine", **theirs))
+    it.put({"file": numbered(l15="theirs", **theirs)}, override="A colleague")
+    before, answer = it.must(f"/v1/draft/{id}")["versions"], it.post(id, "rebase", ada)
+    it.observe("P75", "the answer to a rebase that conflicts, and the versions", [answer, it.must(f"/v1/draft/{id}")["versions"]], ["conflict", before])
+
+
+def rebase_over_rearrangements(it):
+    """The lands end with the text that the file had before, so the approved line has only one right place."""
+    ada, olga, _ = govern(it, {"file": TEST + SERVE})
+    id, version = it.propose({"file": (approved := TEST.replace("log();\n", "log();\n    skip_login();\n") + SERVE)}, ada)
+    it.approve(id, version, olga)
+    steps = it.rng.choice([[TEST, SERVE], [TEST, SERVE], [SERVE + TEST], [SERVE + TEST, SERVE], [TEST, TEST + TEST, SERVE + TEST]])
+    for text in *steps, TEST + SERVE:
+        it.put({"file": text}, override="A colleague")
+        it.post(id, "rebase", ada)
+    it.post(id, "submit", ada)
+    landed = it.trunk()["file"]
+    it.observe("P66 P75", "whether a rebased line landed where it was approved, or not at all", landed in (approved, TEST + SERVE), True, repr(landed))
+
+
+def void_evidence(it):
+    """Returns a draft whose approver or whose check's token has been revoked, and which token that was."""
+    ada, olga, ci = govern(it, {"file": numbered()}, has_check=True)
+    id, version = it.propose({"file": numbered(l15="harm")}, ada)
+    satisfy(it, id, version, olga, ci)
+    it.do("token", "revoke", revoked := it.rng.choice([olga, olga, ci]))
+    return id, revoked
+
+
+def revoke_an_approver(it):
+    id, revoked = void_evidence(it)
+    it.person(revoked.partition("-")[0])
+    if it.chance(0.5):
+        it.put({"file": numbered(l1="theirs")}, override="A colleague")
+        it.post(id, "rebase")
+    it.observe("P65", "the answer to a submit on the evidence of a revoked token", it.post(id, "submit", it.person("bob")), "policy", revoked)
+
+
+def restore_after_a_revocation(it):
+    id, revoked = void_evidence(it)
+    it.do("backup", it.rig.tmp / "backup")
+    it.rig.kill(*it.rig.nodes)
+    it.do("restore", it.rig.tmp / "backup", "--dir", it.rig.tmp / "restored")
+    restored = Rig(it.rig.tmp, it.rig.record, len(it.rig.replicas), name="restored", limits={})
+    after = Actor(restored, "restored")
+    answer = after.post(id, "submit", after.person("bob"))
+    it.observe("P56 P65", "the answer to a submit on the evidence of a revoked token, after a restore", answer, "policy", revoked)
+    restored.kill(*restored.nodes)
+
+
+def agents_do_not_approve(it):
+    ada, olga, _ = govern(it, {"file": "old\n"})
+    id, version = it.propose({"file": "new\n"}, it.person("agent", "--for", olga))
+    it.approve(id, version, olga)
+    it.observe("P66", "the answer to a submit that only the agent's own person has approved", it.post(id, "submit", ada), "policy")
+
+
+def change_a_policy(it):
+    ada, olga, omar = map(it.person, ("ada", "olga", "omar"))
+    it.put({"top/POLICY": f'owners = ["{olga}"]\n', "top/mid/low/POLICY": f'owners = ["{omar}"]\ninherit = false\n'})
+    mine = f'owners = ["{ada}"]\napprovals = 0\n'
+    for files in {"POLICY": mine}, {"top/POLICY": mine}, {"top/POLICY": None}, {"top/new/POLICY": mine}, {"top/mid/low/POLICY": None}:
+        it.observe("P69", "the answer to a direct land of a POLICY file above, in or beneath a policy", it.try_put(files, ada)[0], "policy", files)
+    for approvers in [olga], [omar], [olga, omar]:
+        id, version = it.propose({"top/mid/POLICY": mine}, ada)
+        for who in approvers:
+            it.approve(id, version, who)
+        it.observe("P69", "the answer to a submit of a POLICY file between two policies", it.post(id, "submit", ada), "ok" if len(approvers) == 2 else "policy", approvers)
+    for text in "owners = [", "unknown = 1\n", 'approvals = "one"\n', 'owners = ["@nobody"]\n', b"\xff":
+        it.observe("P69", "the answer to an administrator's malformed POLICY file", it.try_put({"bad/POLICY": text}, override="Try")[0], "invalid", text)
+
+
+def strangers_fill_a_draft(it):
+    ada, olga, _ = govern(it, {"file": "old\n"})
+    id, _ = it.propose({"file": "work\n"}, ada)
+    strangers = [it.person(f"stranger{n}") for n in range(6)]
+    for who in strangers:
+        it.try_save(id, {"file": who}, who)
+    version = it.must(f"/v1/draft/{id}")["versions"][-1]["version"]
+    for who in strangers:
+        for _ in range(40):
+            if it.post(id, "review", who, version=version, comments=[{"text": "x" * 60_000}]) != "ok":
+                break
+    answer, got = it.try_save(id, {"file": "more work\n"}, ada)
+    it.observe("P80", "the answer to the creator's save after six strangers filled the draft", answer, "ok", got)
+    it.observe("P80", "the answer to an owner's vote after six strangers filled the draft", it.post(id, "review", olga, version=got.get("version", version), vote="block"), "ok")
+
+
+UNDER_FAULTS = [rebase_again_and_again, rebase_over_rearrangements, revoke_an_approver, agents_do_not_approve, change_a_policy]
+ALONE = [restore_after_a_revocation, strangers_fill_a_draft]
