@@ -235,6 +235,26 @@ fn a_node_whose_own_token_is_revoked_serves_no_reader_that_is_revoked_later() {
 }
 
 #[test]
+fn nodes_without_a_majority_learn_of_a_revocation_from_the_blob_store_and_serve_other_tokens() {
+    let cluster = Cluster::with("--regions 2 --caches 1");
+    let [thief, ada] =
+        ["thief", "ada"].map(|name| create_token(&cluster, &format!("--name {name} --role read")));
+    let trunk = cluster.run("token print --json").json()["trunk"].as_str().unwrap().to_owned();
+    let nodes = [vec!["replica-1".into()], cluster.names("cache")].concat();
+    nodes.iter().for_each(|node| assert_eq!(read_status(&cluster, node, &thief), 200));
+    cluster.stop("replica-2", Signal::KILL);
+    cluster.stop("replica-3", Signal::KILL);
+    // This is all that the other nodes would see of a revocation by a majority out of their reach.
+    cluster.write("copy", "thief");
+    let folder = format!("cluster/blobs/revocations/{trunk}");
+    cluster.shell(&format!("mkdir -p {folder} && mv copy {folder}/1000")).ok();
+    for node in &nodes {
+        wait_until("the token is refused", || read_status(&cluster, node, &thief) == 401);
+        wait_until("another token is served", || read_status(&cluster, node, &ada) == 200);
+    }
+}
+
+#[test]
 fn a_revocation_outlasts_a_restart_of_everything_and_the_loss_of_every_disk() {
     let cluster = Cluster::with("--caches 1");
     let nodes = [cluster.names("replica"), cluster.names("cache")].concat();

@@ -3,17 +3,18 @@
 //! - [`BlobStore`] holds one object for each id, in a local folder or behind any S3 endpoint. An
 //!   object is durable once its put returns, and every get verifies the object. Contents that have
 //!   not landed are *staged* under a separate prefix for each week, which is deleted as a whole.
+//! - [`StoredRevocations`] keeps a copy of each revoked name in the blob store.
 //! - [`DiskCache`] keeps a bounded number of bytes on a local disk, and may drop any of them.
 //! - [`SingleFlight`] merges concurrent cache misses, so that a key which many callers want is
 //!   fetched once.
 //!
-//! This crate knows nothing of trunks or trunk numbers, because an id names the same bytes in every
+//! Objects are not kept by trunk or trunk number, because an id names the same bytes in every
 //! history.
 
 mod blob;
 mod disk;
 mod single_flight;
 
-pub use blob::{BlobStore, Config, Error, FOUNDERS, ReadResult, S3Config};
+pub use blob::{BlobStore, Config, Error, FOUNDERS, ReadResult, S3Config, StoredRevocations};
 pub use disk::DiskCache;
 pub use single_flight::{FetchClaim, FetchReceiver, SingleFlight};

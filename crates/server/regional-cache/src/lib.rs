@@ -24,6 +24,7 @@ mod memory;
 mod objects;
 mod prefetch;
 mod replicas;
+mod revocations;
 mod send_queue;
 mod service;
 mod start;

@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use trunkline_admission::{BackgroundPriority, FairPool};
 use trunkline_client::Client;
 use trunkline_model::TrunkId;
-use trunkline_store::{BlobStore, DiskCache};
+use trunkline_store::{BlobStore, DiskCache, StoredRevocations};
 
 use crate::congestion::CongestionProbe;
 use crate::limits::{
@@ -24,7 +24,7 @@ use crate::replicas::Replicas;
 use crate::send_queue::SendQueues;
 use crate::trees::TreeCache;
 use crate::trunk::TrunkState;
-use crate::{Config, RegionalCache};
+use crate::{Config, RegionalCache, revocations};
 
 impl RegionalCache {
     /// Starts a cache, and gives it a moment to get ready. Its background work runs until the set of
@@ -82,6 +82,10 @@ async fn assemble(
         MEMORY_SIXTEENTHS.map(|parts| config.memory_bytes / 16 * parts);
     let prefetch_burst_bytes = (objects_bytes as f64 * NEW_ITEMS_SHARE) as u64;
     let replicas = Replicas::start(&client, &config.replicas, tasks)?;
+    let trunk = Arc::new(TrunkState::new(replicas.clone(), trunk_bytes, run.clone()));
+    let copies = store.clone().map(|store| StoredRevocations::new(store, trunk_id));
+    let upstreams = near_region.iter().cloned().chain([replicas.client()]).collect();
+    tasks.spawn(revocations::keep_current(trunk.clone(), copies, upstreams));
     let objects = Arc::new(ObjectCache::new(
         LocalObjects::new(objects_bytes, disk),
         Peers::new(&client, &config.region, own_index)?,
@@ -100,7 +104,7 @@ async fn assemble(
         trunk_id,
         region: config.region.clone(),
         git_gateways: config.git_gateways.clone(),
-        trunk: Arc::new(TrunkState::new(replicas.clone(), trunk_bytes, run.clone())),
+        trunk,
         trees: Arc::new(TreeCache::new(objects.clone(), trees_bytes)),
         send_queues,
         draft_polls: FairPool::new(DRAFT_POLLS_MAX),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use metrics::gauge;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use trunkline_consensus::Role;
 use trunkline_state::{Command, staged_lands};
 
@@ -33,7 +33,9 @@ pub(crate) async fn run(replica: Replica) {
 async fn beat(replica: &Replica) {
     loop {
         sleep(HEARTBEAT_INTERVAL).await;
+        let asked_at = Instant::now();
         if replica.heartbeat.receiver_count() > 0 && replica.log.read_barrier().await.is_ok() {
+            replica.revocation_lease.renew(asked_at);
             replica.heartbeat.send_replace(());
         }
     }

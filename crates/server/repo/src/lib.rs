@@ -16,6 +16,7 @@ mod files;
 mod history;
 mod repo;
 mod request_trees;
+mod revocation_lease;
 mod service;
 mod shared_builds;
 
@@ -24,5 +25,6 @@ pub use diff::{DIFF_BYTES_PER_TEXT_BYTE, Hunk, diff_lines};
 pub use draft_views::FETCHES_PER_VIEW;
 pub use files::FileDifference;
 pub use repo::{Repo, RepoFactory};
+pub use revocation_lease::RevocationLease;
 pub use service::{AdminService, DraftService, HeldView, ReadService, Service, WriteService};
 pub use shared_builds::SharedBuilds;

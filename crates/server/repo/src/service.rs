@@ -54,15 +54,16 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
     /// The node's role and head. This never waits, and also answers while the node is recovering.
     fn status(&self) -> Status;
 
-    /// The revoked tokens. This is `None` until the node has heard of them, and while its own token is
-    /// refused. Nobody is let in then.
+    /// The revoked tokens. This is `None` until the node has heard of them, while its own token is
+    /// refused, and once its [lease](crate::RevocationLease) has ended. Nobody is let in then.
     fn revocations(&self) -> Option<Arc<Revocations>>;
 
     /// Like [`Self::revocations`], with the error for a caller who cannot be let in.
     fn known_revocations(&self) -> Result<Arc<Revocations>> {
         self.revocations().ok_or_else(|| {
             Error::unavailable(
-                "this node is still starting, or its own token is refused; try again, or ask another",
+                "this node is still starting, is cut off from the cluster, or its own token is \
+                 refused; try again, or ask another",
             )
         })
     }

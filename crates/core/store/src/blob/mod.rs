@@ -5,6 +5,7 @@ mod config;
 mod endpoints;
 mod folder;
 mod read;
+mod revocations;
 mod staging;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub use config::{Config, S3Config};
 use endpoints::EndpointPool;
 use folder::Folder;
 pub use read::ReadResult;
+pub use revocations::StoredRevocations;
 
 /// The prefix of the records that bootstrapping a trunk leaves in its blob store.
 pub const FOUNDERS: &str = "founders";

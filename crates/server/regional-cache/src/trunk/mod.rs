@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::{RwLock, RwLockReadGuard};
 use quick_cache::Weighter;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use trunkline_admission::{Budget, FairPool};
 use trunkline_client::Client;
@@ -25,7 +25,7 @@ use trunkline_model::{Change, ChangeId, ChangesetId, Checkpoint, Page, RepoPath,
 use trunkline_protocol::{
     Caller, Error, FeedEvent, Freshness, LogRequest, Result, Revocations, Summary,
 };
-use trunkline_repo::{FETCHES_PER_VIEW, HeldView, SharedBuilds};
+use trunkline_repo::{FETCHES_PER_VIEW, HeldView, RevocationLease, SharedBuilds};
 
 use crate::limits::{FEED_WAIT, HEAD_WAIT, HISTORY_FEEDS_MAX, LOG_PAGE_MAX, UPSTREAM_TIMEOUT};
 use crate::replicas::Replicas;
@@ -47,6 +47,7 @@ pub(crate) struct TrunkState {
     revocations: RwLock<Option<Arc<Revocations>>>,
     /// Set while the replicas refuse this cache's own token, so that it hears of no revocation.
     is_refused: AtomicBool,
+    pub(crate) revocation_lease: RevocationLease,
     /// The replicas' feeds that are open for followers who are behind the recent lands.
     history_feeds: Arc<FairPool>,
     /// Cancelling it restarts the cache.
@@ -81,6 +82,7 @@ impl TrunkState {
             signal: watch::Sender::default(),
             revocations: RwLock::default(),
             is_refused: AtomicBool::new(false),
+            revocation_lease: RevocationLease::default(),
             history_feeds: FairPool::new(HISTORY_FEEDS_MAX),
             run,
         }
@@ -114,7 +116,10 @@ impl TrunkState {
                 self.record_checkpoint(checkpoint, TreeLocation::Upstream)
             }
             FeedEvent::Revocations(received) => self.revoke(&received),
-            FeedEvent::Heartbeat(head) => self.record_seq(head),
+            FeedEvent::Heartbeat(head) => {
+                self.revocation_lease.renew(Instant::now());
+                self.record_seq(head);
+            }
             FeedEvent::ChangesPage(page) => return self.recent.write().push_page(page),
             FeedEvent::Uploaded(_) => return,
         }
@@ -149,6 +154,18 @@ impl TrunkState {
     }
 
     pub(crate) fn revocations(&self) -> Option<Arc<Revocations>> {
+        let (from_log, lease) = (self.revocations_from_log()?, &self.revocation_lease);
+        (!lease.has_ended()).then(|| lease.complete(from_log))
+    }
+
+    /// Adds revocations that the feed has not brought, and tells this cache's followers.
+    pub(crate) fn learn_revocations(&self, revocations: &Revocations) {
+        if self.revocation_lease.learn(revocations) {
+            self.signal.send_modify(|_| ());
+        }
+    }
+
+    pub(crate) fn revocations_from_log(&self) -> Option<Arc<Revocations>> {
         self.revocations.read().clone().filter(|_| !self.is_refused.load(Ordering::Acquire))
     }
 

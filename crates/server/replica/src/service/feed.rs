@@ -92,7 +92,8 @@ impl Cursor {
         let mut events = Vec::new();
         if self.revocations_sent.replace(info.revocations_version) != Some(info.revocations_version)
         {
-            events.push(FeedEvent::Revocations(revocations));
+            events
+                .push(FeedEvent::Revocations(self.replica.revocation_lease.complete(revocations)));
         }
         if self.is_regional_cache && self.upload_sent < info.uploads.last {
             let (uploaded, through) =

@@ -121,6 +121,7 @@ pub struct ReplicaInner {
     far_view_lock: Mutex<()>,
     /// The log's era when the revocations were last checked against it.
     last_seen_era: AtomicU64,
+    pub(crate) revocation_lease: trunkline_repo::RevocationLease,
     /// Ticks whenever a quorum has confirmed that this replica is current.
     pub(crate) heartbeat: watch::Sender<()>,
 }
@@ -149,6 +150,7 @@ impl Replica {
         tasks.spawn(maintenance::run(replica.clone()));
         tasks.spawn(feature_level::keep_raising(replica.log.clone(), state.clone()));
         tasks.spawn(stored_revocations::keep_complete(replica.clone()));
+        tasks.spawn(stored_revocations::keep_current(replica.clone()));
         (replica, tasks)
     }
 
@@ -186,6 +188,7 @@ impl Replica {
             views: views::cache(),
             far_view_lock: Mutex::default(),
             last_seen_era: AtomicU64::new(0),
+            revocation_lease: Default::default(),
             heartbeat: watch::Sender::new(()),
         }))
     }
@@ -356,7 +359,9 @@ impl ReadService for Replica {
 
     fn revocations(&self) -> Option<Arc<Revocations>> {
         let is_ready = self.log.status().borrow().role.is_ready();
-        stored_revocations::if_complete(self).filter(|_| is_ready)
+        let lease = &self.revocation_lease;
+        let from_log = stored_revocations::if_complete(self)?;
+        (is_ready && !lease.has_ended()).then(|| lease.complete(from_log))
     }
 
     /// After a failure the walk asks for the node through [`Self::trees`], which reports the cause.

@@ -1,33 +1,34 @@
 //! Keeps a copy of each revocation in the blob store, which outlives an accepted loss of data.
 //!
-//! Each copy is named after the revocation's serial, and holds the revoked name. A copy never
-//! changes, and applying one again does no harm. After a loss, a replica lets nobody in until the
-//! log holds them all again.
+//! Applying a copy again does no harm. After a loss, a replica lets nobody in until the log holds
+//! them all again. A replica that is cut off from the majority reads the copies too.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use trunkline_protocol::{Error, Result, Revocations};
 use trunkline_state::Command;
+use trunkline_store::StoredRevocations;
 
 use super::{Replica, log_error};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a replica waits for a majority before it asks the blob store instead.
+const MAJORITY_WAIT: Duration = Duration::from_secs(1);
+const STORE_WAIT: Duration = Duration::from_secs(10);
 /// No token has this name. It is revoked through the number of an era once the log holds all the
 /// stored revocations, which every version of the program can apply.
 const COMPLETE_MARK: &str = "";
 
-fn folder(replica: &Replica) -> String {
-    format!("revocations/{}", replica.key.trunk())
+fn copies(replica: &Replica) -> StoredRevocations {
+    StoredRevocations::new(replica.store.clone(), replica.key.trunk())
 }
 
 /// Stores the copy of a revocation that the log holds already.
 pub(super) async fn store(replica: &Replica, name: String, through: u64) -> Result<()> {
-    let key = format!("{}/{through}", folder(replica));
-    replica.store.put_named(&key, name.into()).await.map_err(|cause| {
+    copies(replica).put(name, through).await.map_err(|cause| {
         Error::unavailable(format!(
             "the name is revoked, but a loss of data could undo that, because the blob store has \
              failed ({cause}); revoke it again"
@@ -40,18 +41,24 @@ pub(super) async fn read_missing(replica: &Replica) -> Result<Revocations> {
     let failed = |cause| {
         Error::unavailable(format!("cannot read the revocations in the blob store: {cause}"))
     };
-    let (folder, known) = (folder(replica), replica.state.progress().revocations);
-    let known_serials = HashSet::<_>::from_iter(known.0.values());
-    let keys = replica.store.list_named(&folder).await.map_err(failed)?;
-    let mut serials = Vec::from_iter(keys.iter().filter_map(|key| key.parse::<u64>().ok()));
-    serials.sort();
-    let mut missing = Revocations::default();
-    for through in serials.into_iter().filter(|serial| !known_serials.contains(serial)) {
-        let name = replica.store.get_named(&format!("{folder}/{through}")).await.map_err(failed)?;
-        let name = name.map(|name| String::from_utf8_lossy(&name).into_owned());
-        missing.0.extend(name.filter(|name| !known.voids(name, through)).zip(Some(through)));
+    copies(replica).read_missing(&replica.state.progress().revocations).await.map_err(failed)
+}
+
+/// Runs for as long as the replica does. Without a majority, it learns of revocations from their copies.
+pub(super) async fn keep_current(replica: Replica) {
+    let (lease, mut copies) = (&replica.revocation_lease, copies(&replica));
+    loop {
+        let asked_at = lease.wait_until_news_is_due().await;
+        if let Ok(Ok(())) = timeout(MAJORITY_WAIT, replica.confirm()).await {
+            lease.renew(asked_at);
+            continue;
+        }
+        let known = replica.state.progress().revocations;
+        if let Ok(Ok(missing)) = timeout(STORE_WAIT, copies.read_missing(&known)).await {
+            lease.learn(&missing);
+            lease.renew(asked_at);
+        }
     }
-    Ok(missing)
 }
 
 /// The state's revocations, unless an accepted loss may have left them incomplete.

@@ -1,0 +1,51 @@
+//! The copies of revocations in the blob store.
+//!
+//! Each copy is named after the revocation's serial, and holds the revoked name. A copy never changes.
+
+use std::collections::HashSet;
+
+use trunkline_model::TrunkId;
+use trunkline_protocol::Revocations;
+
+use super::{BlobStore, Error};
+
+/// Writes and reads the copies of one trunk. It remembers what it has read.
+pub struct StoredRevocations {
+    store: BlobStore,
+    folder: String,
+    read_serials: HashSet<u64>,
+    missing: Revocations,
+}
+
+impl StoredRevocations {
+    /// Nothing is read yet.
+    pub fn new(store: BlobStore, trunk: TrunkId) -> Self {
+        let (folder, (read_serials, missing)) = (format!("revocations/{trunk}"), <_>::default());
+        StoredRevocations { store, folder, read_serials, missing }
+    }
+
+    /// Durably stores the copy of a revocation.
+    pub async fn put(&self, name: String, through: u64) -> Result<(), Error> {
+        self.store.put_named(&format!("{}/{through}", self.folder), name.into()).await
+    }
+
+    /// The stored revocations that `known` lacks. The next call continues one that was cancelled.
+    pub async fn read_missing(&mut self, known: &Revocations) -> Result<Revocations, Error> {
+        self.read_serials.extend(known.0.values());
+        let keys = self.store.list_named(&self.folder).await?;
+        let mut serials = Vec::from_iter(keys.iter().filter_map(|key| key.parse::<u64>().ok()));
+        serials.retain(|serial| !self.read_serials.contains(serial));
+        // The newest come first, because the older ones are mostly covered by `known`.
+        serials.sort_by_key(|serial| std::cmp::Reverse(*serial));
+        for through in serials {
+            if let Some(name) = self.store.get_named(&format!("{}/{through}", self.folder)).await? {
+                let name = String::from_utf8_lossy(&name).into_owned();
+                let highest = self.missing.0.entry(name).or_default();
+                *highest = through.max(*highest);
+                self.read_serials.insert(through);
+            }
+        }
+        self.missing.0.retain(|name, through| !known.voids(name, *through));
+        Ok(self.missing.clone())
+    }
+}
