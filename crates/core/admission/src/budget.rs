@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::caller_memory::{MemoryAccount, RequestSize};
 use crate::land_queue::QueuePosition;
 use crate::pool::drop_after;
+use crate::quota::{DailyQuota, QuotaPurpose, UnrecordedQuota};
 use crate::{Acquire, Admission, CallerName, FairPool, Permit, Refusal, Resource, Workload};
 
 /// Under overload, a queue of lands is kept so short that its lands wait for this part of `queue_wait_ms`.
@@ -228,21 +229,31 @@ impl Budget {
         pool.acquire_within(caller, least..=most)
     }
 
-    /// Counts bytes that are stored before any land has been accepted for them.
-    pub fn spend_upload_quota(&self, bytes: u64) -> Result<(), Refusal> {
-        match self.0.as_deref() {
-            Some(Request { node, caller, is_administrator: false, .. }) => {
-                node.upload_quota.spend(caller, bytes)
-            }
-            _ => Ok(()),
-        }
+    /// Counts bytes that are about to be stored. The replicas' shared record shows that the caller has
+    /// used `recorded_bytes`. [`Self::settle_quota`] must follow.
+    pub fn spend_quota(
+        &self,
+        purpose: QuotaPurpose,
+        bytes: u64,
+        recorded_bytes: u64,
+    ) -> Result<(), Refusal> {
+        self.quota().map_or(Ok(()), |it| it.spend(self.caller(), purpose, bytes, recorded_bytes))
     }
 
-    /// Gives back quota that was spent for bytes which were not stored after all.
-    pub fn refund_upload_quota(&self, bytes: u64) {
-        if let Some(Request { node, caller, is_administrator: false, .. }) = self.0.as_deref() {
-            node.upload_quota.refund(caller, bytes);
-        }
+    /// Gives back the quota of bytes that were not stored after all. Returns an amount that is due to be
+    /// added to the shared record.
+    pub fn settle_quota(&self, kept_bytes: u64, refunded_bytes: u64) -> Option<UnrecordedQuota> {
+        self.quota()?.settle(self.caller(), kept_bytes, refunded_bytes)
+    }
+
+    /// Takes back an amount from [`Self::settle_quota`] that could not be recorded.
+    pub fn record_quota_later(&self, amount: UnrecordedQuota) {
+        self.quota().into_iter().for_each(|it| it.record_later(self.caller(), amount));
+    }
+
+    /// Administrators have no quota.
+    fn quota(&self) -> Option<&DailyQuota> {
+        self.0.as_ref().filter(|it| !it.is_administrator).map(|it| &it.node.upload_quota)
     }
 
     /// Keeps the request charged for a while after it was dropped, because the log cannot take back an

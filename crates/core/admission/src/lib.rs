@@ -32,4 +32,5 @@ pub use budget::{Budget, CancelOnDrop};
 pub use limits::{Limits, Resource, Workload};
 pub use node::{Admission, CallerName};
 pub use pool::{Acquire, FairPool, Permit};
+pub use quota::{QuotaPurpose, UnrecordedQuota};
 pub use refusal::Refusal;

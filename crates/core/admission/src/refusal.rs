@@ -29,7 +29,7 @@ pub enum Refusal {
         /// The caller's share.
         limit_bytes: usize,
     },
-    /// The caller has stored its daily quota ahead of lands. This is no verdict, because another copy
+    /// The caller has stored its daily quota. This is no verdict, because another copy
     /// of the request may have spent that quota, and may be landing.
     #[error(
         "this token has used its upload quota, which refills by {} MiB an hour; land fewer new \

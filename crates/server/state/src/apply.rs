@@ -7,8 +7,8 @@ use bytes::Bytes;
 use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
-    StateInfo, Tables, UploadEvent, Writes, backlog, check_feature_level, drafts, policies, rule,
-    staging, tokens, uploads, weeks,
+    StateInfo, Tables, UploadEvent, Writes, backlog, check_feature_level, drafts, policies, quotas,
+    rule, staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -136,6 +136,7 @@ fn execute(
         Command::Tick(number) => weeks::tick(&mut state.info, number),
         Command::BlobsStored(blobs) => uploads::add_lasting_receipts(state, &blobs)?,
         Command::RecordToken(record) => tokens::record(state, &record)?,
+        Command::RecordQuotaUse { id, added } => quotas::record(state, id, added)?,
         Command::Noop => {}
     }
     Ok(Ok(Outcome::Done))

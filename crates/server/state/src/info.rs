@@ -50,6 +50,9 @@ pub struct StateInfo {
     /// Set for good if the cluster began as a restore. Programs before feature level 3 did not set it.
     #[n(12)]
     pub was_restored: Option<bool>,
+    /// Counts the changes to the [used quotas](crate::quota_uses), once there has been one.
+    #[n(19)]
+    pub quotas_version: Option<u64>,
     /// The last [tick](crate::Command::Tick), from which the [week](Self::week) follows.
     #[n(20)]
     pub ticks: Option<u64>,
@@ -114,6 +117,7 @@ impl Default for StateInfo {
             drafts: None,
             policy_version: None,
             was_restored: None,
+            quotas_version: None,
             ticks: None,
         }
     }

@@ -43,6 +43,7 @@ mod memory;
 mod path_key;
 mod policies;
 mod proposal;
+mod quotas;
 mod reply;
 mod restore;
 mod rule;
@@ -58,8 +59,9 @@ pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
     Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand, DraftOperation, EntryHeader,
     FEATURE_LEVEL, Fragment, InlineObject, NewVersion, PolicyEdit, PreparedLand,
-    STAGING_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL,
-    TokenId, TokenRecord, UploadedObject, WaitingSubmit, check_feature_level,
+    SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, StagingId,
+    TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord, UploadedObject, WaitingSubmit,
+    check_feature_level,
 };
 pub use drafts::{
     DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version,
@@ -73,6 +75,7 @@ pub use memory::MemoryTables;
 pub use path_key::{PathKey, PathWalk};
 pub use policies::policies_in_force;
 pub use proposal::{InvalidProposal, Proposal};
+pub use quotas::{QuotaUse, quota_uses};
 pub use reply::{
     DraftReceipt, Misfit, Outcome, PathConflict, Refusal, Reply, decode_reply, encode_reply,
 };

@@ -21,7 +21,7 @@ const RESERVED_BYTE: u8 = 0xff;
 /// one of these. In `History`, the first bytes 0 and `d` are taken.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Table {
-    /// The [`StateInfo`](crate::StateInfo), the tokens, the revocations, the policies and the list of staged lands.
+    /// The [`StateInfo`](crate::StateInfo), the tokens, the revocations, the used quotas, the policies and the list of staged lands.
     Metadata,
     /// For each path and folder that was ever touched: when that was, and what is there now.
     Paths,

@@ -195,6 +195,52 @@ async fn what_a_token_stores_ahead_of_a_verdict_counts_against_its_own_quota() {
     }
 }
 
+#[tokio::test]
+async fn small_lands_count_against_the_quota_unless_they_are_refused() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].admission.upload_bytes_per_day = 1_000_000;
+    cluster.start_all().await;
+    let ada = writer(&cluster.only(0), "ada").await;
+    let land = |seed, name: &str| {
+        let files = [(name, &incompressible(name, seed)[0].1[..200_000])];
+        ada.land(request(&format!("land-{seed}"), 0, &files))
+    };
+    for seed in 0..5 {
+        land(seed, &format!("file-{seed}")).await.unwrap();
+        land(seed + 100, "file-0").await.unwrap_err();
+    }
+    let refusal = land(5, "file-5").await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::Overloaded);
+    assert!(refusal.message.contains("upload_bytes_per_day"));
+    assert_eq!(land(4, "file-4").await, Ok(Seq(5)), "a retry still gets its number");
+}
+
+#[tokio::test]
+async fn all_replicas_share_the_count_of_a_quota_and_keep_it_over_a_restart() {
+    let mut cluster = Cluster::create(3, &[]).await;
+    cluster.configs.iter_mut().for_each(|it| it.admission.upload_bytes_per_day = 1_000_000);
+    cluster.start_all().await;
+    let level = async || Some(cluster.only(0).status().await.ok()?.feature_levels?.cluster);
+    until(async || level().await.filter(|level| *level >= 4)).await;
+    let token = create_token(&cluster.client, "ada").await.unwrap();
+    let upload = async |cluster: &Cluster, at, seed| {
+        let objects = request("unused", 0, &incompressible("a", seed)).objects;
+        cluster.only(at).with_token(&token).unwrap().upload(objects).await
+    };
+    let expect_refusal = async |cluster: &Cluster, at| {
+        let refusal = until(async || {
+            Some(upload(cluster, at, 2).await.unwrap_err())
+                .filter(|it| it.code != ErrorCode::Unavailable)
+        });
+        assert!(refusal.await.message.contains("upload_bytes_per_day"));
+    };
+    upload(&cluster, 0, 1).await.unwrap();
+    expect_refusal(&cluster, 1).await;
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    expect_refusal(&cluster, 0).await;
+}
+
 /// Lands a file of 12 MB that does not compress, as the client library does.
 pub async fn land_large_file(client: &Client, name: &str) -> Result<(Seq, FileEntry)> {
     let (staging, file) = upload_large_file(client, name).await?;

@@ -9,8 +9,8 @@ use futures::future::try_join;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::{counter, histogram};
 use tokio::time::timeout;
-use trunkline_admission::Budget;
-use trunkline_model::{ChangesetId, Extensions, Header, LandCost, Object, Seq};
+use trunkline_admission::{Budget, QuotaPurpose};
+use trunkline_model::{ChangesetId, Extensions, Header, LandCost, Object, Seq, codec};
 use trunkline_protocol::{Authorship, Caller, Error, ErrorCode, LandRequest, NewChangeset, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{Command, InlineObject, LandEntries, Outcome, Proposal, Refusal, Week};
@@ -20,6 +20,7 @@ use super::contents::{Contents, MOVE_BATCH_BYTES};
 use super::drafts::CHANGE_MEMORY_BYTES;
 use super::pacing::{charge_until_caught_up, propose_verdict};
 use super::policy_gate::{Judgement, PolicyGate, ReviewedVersion};
+use super::quota::QuotaCharge;
 use super::staging::{self, CopyProgress};
 use super::validate::validate_stack;
 use super::{Replica, disk_error, unexpected, uploads};
@@ -65,6 +66,13 @@ struct Ready {
     has_contents: bool,
     /// Kept only for a land that is too long for one entry.
     long_proposal: Option<Proposal>,
+}
+
+impl Ready {
+    fn logged_bytes(&self) -> u64 {
+        let fragments = self.entries.ahead.iter().map(codec::encoded_len);
+        (fragments.sum::<usize>() + self.entries.verdict.len()) as u64
+    }
 }
 
 /// What to do next with a land, judging by this replica's state.
@@ -137,8 +145,13 @@ async fn decide(
             Step::Landed(seq) => return Ok(seq),
             Step::Ready(ready) => {
                 budget.charge_rows(cost.rows as usize + asserted_rows).await?;
+                let bytes = ready.logged_bytes();
+                let charge = QuotaCharge::spend(replica, budget, QuotaPurpose::Land, bytes)?;
                 let entry = propose_ahead(replica, context, *ready).await?;
-                return propose_judged(replica, budget, &gate, judgement, entry, cost).await;
+                // A writer that hangs up stays charged, because its land may still be accepted.
+                charge.keep(bytes);
+                let verdict = propose_judged(replica, budget, &gate, judgement, entry, cost).await;
+                return verdict.inspect_err(|_| charge.refund(bytes));
             }
             Step::Unchecked(mut candidate) => {
                 candidate.contents.check_reused(replica, budget).await;

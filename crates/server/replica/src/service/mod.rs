@@ -13,6 +13,7 @@ mod lost_contents;
 mod objects;
 mod pacing;
 mod policy_gate;
+mod quota;
 mod staged_blobs;
 mod staging;
 mod staging_writes;

@@ -15,6 +15,7 @@ use trunkline_protocol::{Error, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::Week;
 
+use super::quota::QuotaCharge;
 use super::staged_blobs::{fresh_blob_size, remember_staged, verify_staged};
 use super::{Replica, uploads};
 
@@ -82,7 +83,7 @@ fn start_or_join(
     if objects.is_empty() {
         return Ok(joined);
     }
-    let charge = uploads::charge_and_log(context, &objects)?;
+    let charge = uploads::charge_and_log(replica, context, &objects)?;
     let (progress, write) = watch::channel(None);
     under_way.extend(objects.iter().map(|object| ((week, object.id()), write.clone())));
     joined.push(write);
@@ -105,7 +106,7 @@ async fn write_groups(
     replica: &Replica,
     week: Week,
     objects: &[Object],
-    charge: &uploads::QuotaCharge,
+    charge: &QuotaCharge,
     progress: &watch::Sender<Option<Result<()>>>,
 ) -> Result<()> {
     for group in objects.chunks(GROUP_OBJECTS) {

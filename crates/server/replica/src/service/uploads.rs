@@ -2,13 +2,12 @@
 //! the blob store, and every replica can find them.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use tokio::time::timeout;
-use trunkline_admission::Budget;
+use trunkline_admission::{Budget, QuotaPurpose};
 use trunkline_model::{Chunk, ChunkList, Object, ObjectId};
 use trunkline_protocol::{Caller, Error, ErrorCode, PackedObject, Result, Role};
 use trunkline_repo::RequestContext;
@@ -21,6 +20,7 @@ use super::contents::{
     LOGGED_OBJECT_BYTES_MAX, STORE_SILENCE_MAX, chunk_file, logged_bytes, verify,
 };
 use super::objects::fetch_batch;
+use super::quota::QuotaCharge;
 use super::{Replica, disk_error, unexpected};
 use crate::state::{LiveState, refusal_error};
 
@@ -132,7 +132,7 @@ pub(super) async fn replicate(
     wait_for_room(replica).await?;
     // Without a majority nothing can be stored, and the caller's retries must cost no quota.
     replica.confirm().await?;
-    let charge = charge_and_log(context, &objects)?;
+    let charge = charge_and_log(replica, context, &objects)?;
     let bytes: usize = objects.iter().map(|object| object.packed().len()).sum();
     // Only the chunk list of a file far above the default size limit is too long for the log.
     let (too_long, objects): (Vec<_>, Vec<_>) =
@@ -148,6 +148,7 @@ pub(super) async fn replicate(
         .map(|entry| propose(replica, uploader, &charge, entry))
         .buffer_unordered(ENTRIES_AT_ONCE);
     let numbers = numbers.try_collect().await?;
+    charge.finish().await;
     counter!("trunkline_uploaded_bytes_total").increment(bytes as u64);
     Ok(numbers)
 }
@@ -182,40 +183,21 @@ fn no_room() -> Error {
 }
 
 /// Charges the caller's quota, and logs who sent the objects, because no land may ever name them.
-pub(super) fn charge_and_log(context: &RequestContext, objects: &[Object]) -> Result<QuotaCharge> {
+pub(super) fn charge_and_log(
+    replica: &Replica,
+    context: &RequestContext,
+    objects: &[Object],
+) -> Result<QuotaCharge> {
     let bytes = quota_bytes(objects);
-    context.budget.spend_upload_quota(bytes)?;
+    let charge = QuotaCharge::spend(replica, &context.budget, QuotaPurpose::Upload, bytes)?;
     let ids = Vec::from_iter(objects.iter().map(|it| format!("{:.12}", it.id().to_string())));
     let token = &context.caller().grant.name;
     tracing::info!(token, bytes, objects = ids.join(","), "storing contents ahead of a land");
-    Ok(QuotaCharge { budget: context.budget.clone(), unused_bytes: bytes.into() })
+    Ok(charge)
 }
 
 pub(super) fn quota_bytes(objects: &[Object]) -> u64 {
     objects.iter().map(|object| STORED_BYTES_MIN.max(object.packed().len()) as u64).sum()
-}
-
-/// Upload quota that a request has spent. Dropping it refunds the part that was not kept.
-pub(super) struct QuotaCharge {
-    budget: Budget,
-    unused_bytes: AtomicU64,
-}
-
-impl QuotaCharge {
-    pub(super) fn keep(&self, bytes: u64) {
-        self.unused_bytes.fetch_sub(bytes, Ordering::Relaxed);
-    }
-
-    /// Undoes [`Self::keep`].
-    fn refund(&self, bytes: u64) {
-        self.unused_bytes.fetch_add(bytes, Ordering::Relaxed);
-    }
-}
-
-impl Drop for QuotaCharge {
-    fn drop(&mut self) {
-        self.budget.refund_upload_quota(*self.unused_bytes.get_mut());
-    }
 }
 
 /// Groups objects into entries of up to `entry_bytes`. A larger object gets an entry of its own.

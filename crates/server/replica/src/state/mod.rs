@@ -16,6 +16,7 @@ mod snapshot;
 mod tests;
 mod upload_shares;
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -33,8 +34,8 @@ use trunkline_derived::LandSource;
 use trunkline_policy::Policies;
 use trunkline_protocol::Revocations;
 use trunkline_state::{
-    Command, DataLoss, EntryHeader, PolicyEdit, Reply, StateInfo, Table, Tables, TokenId, Writes,
-    check_feature_level, encode_reply, policies_in_force, revocations,
+    Command, DataLoss, EntryHeader, PolicyEdit, QuotaUse, Reply, StateInfo, Table, Tables, TokenId,
+    Writes, check_feature_level, encode_reply, policies_in_force, quota_uses, revocations,
 };
 
 use backlog_shares::BacklogShares;
@@ -66,6 +67,7 @@ pub fn state_folder(path: PathBuf) -> Arc<dyn Folder> {
 pub(crate) struct Progress {
     pub(crate) info: StateInfo,
     pub(crate) revocations: Arc<Revocations>,
+    quota_uses: Arc<BTreeMap<String, QuotaUse>>,
     /// The policies whose version is in `info`.
     policies: Arc<Policies>,
     /// Changes when a peer's snapshot replaces the state.
@@ -152,6 +154,12 @@ impl State {
     /// The bytes of the backlog that came with the lands of one account.
     pub(crate) fn backlog_bytes_of(&self, account: &str) -> u64 {
         self.0.backlog_shares.lock().bytes_of(account)
+    }
+
+    /// How much of its daily quota an account has used, as far as the replicas have recorded that.
+    pub(crate) fn quota_bytes_of(&self, account: &str) -> u64 {
+        let progress = self.0.progress.borrow();
+        progress.quota_uses.get(account).map_or(0, |used| used.bytes_at(trunkline_auth::now()))
     }
 
     /// The bytes of one uploader's uploads that are neither stored nor expired.
@@ -291,6 +299,7 @@ impl State {
         let progress = Progress {
             info,
             revocations: Arc::new(Revocations(revocations(&live)?)),
+            quota_uses: Arc::new(quota_uses(&live)?),
             policies: with_edits(Arc::default(), policies_in_force(&live)?),
             generation: live.database.generation(),
         };
@@ -321,6 +330,9 @@ impl State {
         let mut progress = self.progress();
         if progress.info.revocations_version != applied.info.revocations_version {
             progress.revocations = Arc::new(Revocations(revocations(&*live)?));
+        }
+        if progress.info.quotas_version != applied.info.quotas_version {
+            progress.quota_uses = Arc::new(quota_uses(&*live)?);
         }
         progress.policies = with_edits(progress.policies, applied.policy_edits);
         if progress.info != applied.info {

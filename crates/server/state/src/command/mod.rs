@@ -38,6 +38,9 @@ pub const STAGING_FEATURE_LEVEL: u32 = 2;
 /// From this level on, the state holds drafts and policies, and a land may assert `unchanged`.
 pub const DRAFTS_FEATURE_LEVEL: u32 = 2;
 
+/// From this level on, the state counts how much of its daily quota each token has used.
+pub const SHARED_QUOTA_FEATURE_LEVEL: u32 = 4;
+
 /// From this level on, the state lists the tokens that are created.
 pub const TOKEN_LIST_FEATURE_LEVEL: u32 = 2;
 
@@ -229,6 +232,16 @@ pub enum Command {
     /// list grants nothing. A duplicate writes the same row again.
     #[n(30)]
     RecordToken(#[n(0)] TokenRecord),
+    /// Adds to the quota that an account has used. A duplicate finds its id, and changes nothing.
+    #[n(40)]
+    RecordQuotaUse {
+        /// Differs for each amount that is recorded.
+        #[n(0)]
+        id: u64,
+        /// The amount.
+        #[n(1)]
+        added: crate::QuotaUse,
+    },
 }
 
 /// A well-formed stack of changesets that land together. Only a [`Proposal`](crate::Proposal) makes
@@ -438,6 +451,7 @@ impl Command {
             }
             Command::FinishRestore | Command::FollowLoss(_) => STRICT_RULES_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
+            Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
         }
     }
 }

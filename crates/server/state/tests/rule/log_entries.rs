@@ -118,6 +118,30 @@ fn a_new_token_in_the_list_removes_only_those_that_have_expired() {
 }
 
 #[test]
+fn used_quota_adds_up_without_duplicates_and_is_forgotten_once_it_has_refilled() {
+    use trunkline_model::Timestamp;
+    use trunkline_state::{QuotaUse, quota_uses};
+
+    let mut trunk = Trunk::default();
+    // The quota refills by one byte a second.
+    let record = |id, account: &str, bytes, time| {
+        let (account, time) = (account.into(), Timestamp(time));
+        Command::RecordQuotaUse {
+            id,
+            added: QuotaUse { account, bytes, bytes_per_day: 86_400, time },
+        }
+    };
+    assert_eq!(trunk.command(record(1, "ada", 100, 0)), Err(Refusal::FeatureNotEnabled(4)));
+    trunk.command(Command::RaiseFeatureLevel(4)).unwrap();
+    for (id, time) in [(1, 0), (2, 30), (1, 0)] {
+        trunk.command(record(id, "ada", 100, time)).unwrap();
+    }
+    assert_eq!(quota_uses(&trunk.0).unwrap()["ada"].bytes_at(Timestamp(50)), 150);
+    trunk.command(record(3, "bob", 100, 200)).unwrap();
+    assert_eq!(Vec::from_iter(quota_uses(&trunk.0).unwrap().into_keys()), ["bob"]);
+}
+
+#[test]
 fn states_that_differ_have_different_digests() {
     let digest = |list| {
         let mut trunk = Trunk::default();

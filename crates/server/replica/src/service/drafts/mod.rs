@@ -21,7 +21,7 @@ use async_trait::async_trait;
 use metrics::counter;
 pub(super) use stack::{CHANGE_MEMORY_BYTES, ancestry};
 use tokio::time::timeout;
-use trunkline_admission::Budget;
+use trunkline_admission::{Budget, QuotaPurpose};
 use trunkline_model::{
     ChangeId, DraftChange, DraftState, DraftVersion, EventNumber, Page, RepoPath, RetryId,
     VersionNumber, codec,
@@ -38,6 +38,7 @@ use trunkline_state::{
 pub(crate) use waiting::keep_landing;
 
 use super::land::propose_fragments;
+use super::quota::QuotaCharge;
 use super::{READ_WAIT_MAX, Replica, disk_error, unexpected};
 use crate::state::{LiveState, refusal_error, token_id};
 
@@ -185,7 +186,8 @@ async fn record(
     let caller = context.caller();
     let (token, actor, time) = (Some(token_id(caller)), caller.actor(), trunkline_auth::now());
     let command = DraftCommand { token, actor, time, id: id.clone(), retry_id, operation };
-    context.budget.spend_upload_quota(codec::encoded_len(&command).max(RECORD_BYTES_MIN) as u64)?;
+    let bytes = codec::encoded_len(&command).max(RECORD_BYTES_MIN) as u64;
+    QuotaCharge::spend(replica, &context.budget, QuotaPurpose::Upload, bytes)?.keep(bytes);
     propose(replica, &context.budget, command).await
 }
 
