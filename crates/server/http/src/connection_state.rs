@@ -189,7 +189,14 @@ impl ConnectionState {
             input.record_http1_head(progress.head_bytes);
         }
         progress.pacer.record_read(count);
+        // An HTTP/1 client sends its next request only after the answer.
+        progress.pacer.set_backlog(input.meter.is_http2());
         count
+    }
+
+    /// Notes that the socket has no more input for now.
+    pub(crate) fn record_end_of_input(&self) {
+        self.progress.lock().pacer.set_backlog(false);
     }
 
     /// Wakes the connection's task when more input may be admitted.
@@ -351,6 +358,26 @@ mod tests {
         assert_eq!(state.admit_input(&frames[first_turn..], 0), 0);
         state.start_turn();
         assert_eq!(state.admit_input(&frames[first_turn..], 0), 320);
+    }
+
+    #[test]
+    fn a_refused_connection_is_paused_only_after_its_backlog_has_been_read() {
+        let state = ConnectionState::new(1, CancellationToken::new());
+        state.admit_input(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", 0);
+        let now = Instant::now();
+        let refuse = || state.progress.lock().pacer.record_refusal(now);
+        let mut frames = &b"\0\0\x01\0\0\0\0\0\x01x".repeat(100)[..];
+        state.record_end_of_input();
+        refuse();
+        while !frames.is_empty() {
+            state.start_turn();
+            frames = &frames[state.admit_input(frames, 0)..];
+            refuse();
+            assert_eq!(state.reads_paused_until(), None);
+        }
+        state.record_end_of_input();
+        refuse();
+        assert!(state.reads_paused_until().is_some());
     }
 
     #[test]

@@ -4,6 +4,9 @@
 //! connection unread for a moment. On HTTP/1.1 this limits how often the client can ask. On HTTP/2
 //! the requests collect in the kernel, and are then read and refused in batches. A client that waits
 //! as `Retry-After` asks is never slowed down.
+//!
+//! A pause begins only when all requests that have collected were read. Otherwise a connection that
+//! had once fallen behind would stay behind, and its requests would be answered ever later.
 
 use std::time::Duration;
 
@@ -38,6 +41,8 @@ pub(crate) struct ReadPacer {
     refused_at: Option<Instant>,
     /// The bytes read since that refusal.
     read_bytes: usize,
+    /// Whether further requests may be waiting in the socket.
+    has_backlog: bool,
     paused_until: Option<Instant>,
     /// When the last pause ended, and how long it took.
     resumed: Option<(Instant, TimeUnread)>,
@@ -48,7 +53,14 @@ impl ReadPacer {
         self.read_bytes += bytes;
     }
 
+    pub(crate) fn set_backlog(&mut self, has_backlog: bool) {
+        self.has_backlog = has_backlog;
+    }
+
     pub(crate) fn record_refusal(&mut self, now: Instant) {
+        if self.has_backlog {
+            return;
+        }
         if let Some(since) = self.refused_at.map(|then| now - then).filter(|it| *it < RETRY_AFTER) {
             if self.paused_until.is_some() || self.read_bytes == 0 {
                 // This request arrived together with the last refused one.

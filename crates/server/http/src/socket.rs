@@ -102,7 +102,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for MonitoredSocket<S> {
         let length = buffer.remaining().min(state.read_bytes_max());
         let count = if held_back.is_empty() {
             let mut part = ReadBuf::new(buffer.initialize_unfilled_to(length));
-            ready!(Pin::new(socket).poll_read(context, &mut part))?;
+            if Pin::new(socket).poll_read(context, &mut part)?.is_pending() {
+                state.record_end_of_input();
+                return Poll::Pending;
+            }
             let count = state.admit_input(part.filled(), paid_bytes);
             *held_back = Bytes::copy_from_slice(&part.filled()[count..]);
             buffer.advance(count);
