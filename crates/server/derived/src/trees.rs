@@ -7,8 +7,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use metrics::counter;
 use minicbor::{Decode, Encode};
-use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
 use trunkline_database::damaged;
 use trunkline_model::{
     Change, Checkpoint, FileChange, FileEntry, LandCost, Object, ObjectId, RepoPath, Seq, TreeId,
@@ -25,6 +25,10 @@ pub(crate) const KIND: Kind = Kind { name: "trees", version: 1, key_space: b't' 
 
 /// The memory of a pending change beside its path: its slot in the map and its place in the list.
 const PENDING_CHANGE_OVERHEAD_BYTES: usize = 224;
+
+/// The share of the cache for nodes that were read again. The rest holds new nodes until the next
+/// checkpoint needs them. By default nodes that were long replaced would keep nearly all the room.
+const REUSED_NODES_SHARE: f64 = 0.5;
 
 /// A checkpoint whose tree is derived. The default is trunk 0.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
@@ -84,7 +88,13 @@ impl Weighter<TreeId, Arc<TreeNode>> for NodeWeight {
 
 impl Trees {
     pub(crate) fn new(cache_bytes: u64) -> Self {
-        Trees(Cache::with_weighter((cache_bytes / 2048) as usize, cache_bytes, NodeWeight).into())
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity((cache_bytes / 2048) as usize)
+            .weight_capacity(cache_bytes)
+            .hot_allocation(REUSED_NODES_SHARE)
+            .build()
+            .expect("the cache's options are valid");
+        Trees(Arc::new(Cache::with_options(options, NodeWeight, <_>::default(), <_>::default())))
     }
 
     pub(crate) fn cached_node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
@@ -212,5 +222,27 @@ impl TreeSource for DiskSource<'_> {
             self.failure.replace(Some(cause));
             None
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trunkline_model::{Mode, pack_content};
+
+    use super::*;
+
+    #[test]
+    fn a_full_cache_keeps_the_nodes_of_one_checkpoint_until_the_next() {
+        const NODES: u64 = 5000;
+        let node = Arc::new(TreeNode::Leaf(Vec::new()));
+        let id = |number: u64| TreeId(pack_content(&number.to_be_bytes(), Mode::File).0.content.0);
+        let trees = Trees::new(5 * NODES * NodeWeight.weight(&id(0), &node));
+        let mut found = 0;
+        for checkpoint in 1..20 {
+            let replaced = (checkpoint - 1) * NODES..checkpoint * NODES;
+            found = replaced.clone().filter_map(|number| trees.cached_node(id(number))).count();
+            replaced.for_each(|number| trees.0.insert(id(number + NODES), node.clone()));
+        }
+        assert!(found as u64 > NODES * 9 / 10, "only {found} nodes were still in memory");
     }
 }
