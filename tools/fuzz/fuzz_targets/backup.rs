@@ -23,7 +23,9 @@ async fn restore(store: BlobStore, index: Vec<u8>) {
     if backup.restore(&self::store(), &mut history, &|_| ()).await.is_ok() {
         let read = read_history(&history[..]).unwrap().map(Result::unwrap);
         let events = backup.draft_event_count();
-        assert_eq!(read.count() as u64, backup.seq().0 + events + u64::from(events > 0));
+        // Events come after an item with their week, and an empty backup has an item that says so.
+        let markers = u64::from(events > 0 || backup.seq().0 == 0);
+        assert_eq!(read.count() as u64, backup.seq().0 + events + markers);
     }
 }
 
