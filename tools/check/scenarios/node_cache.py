@@ -1,7 +1,8 @@
-"""Scenarios in which a node cache dies, loses its folder, fills its disk, is shared, or has no cluster."""
+"""Scenarios in which a node cache dies, loses its folder, fills its disk, is shared, has no cluster, or loses its power."""
 import contextlib, os, shutil, signal, time
 from pathlib import Path
 from harness import files_in, need, run, until
+from scenarios.actor import METHODS
 
 FILES = {f"d{n % 9}/f{n}": f"file {n}\n" * (1 + n) for n in range(300)}
 
@@ -115,5 +116,38 @@ def work_offline(it):
             it.observe("P104", "the exit code of a read of a file that is not cached, within 40 s", event["code"], 1)
 
 
+POWER_CUT = r"""
+folder=$1 method=$2
+truncate -s 128M before; mkfs.ext4 -q before; mkdir disk; mount -o loop before disk
+if [ $method = mount ]; then "$0" mount disk/work; else "$0" checkout disk/work $folder --method $method; fi
+(cd disk/work/$folder; echo committed > d1/f1; rm d2/f2; "$0" commit -m Committed; echo synced > d3/f3; sync d3/f3 d3)
+pid=$("$0" daemon status --json | python3 -c 'import json; print(json.load(open(0))["pid"])')
+# This request shuts ext4 down, and drops all that has not been synced.
+python3 -c 'import fcntl, os; fcntl.ioctl(os.open("disk", os.O_RDONLY), 0x8004587d, (2).to_bytes(4, "little"))'
+kill -KILL $pid; umount -l disk; cp before after; mount -o loop after disk
+cat /proc/sys/kernel/random/uuid > boot; mount --bind boot /proc/sys/kernel/random/boot_id
+echo "The power is back."; set +e
+case $method in mount) "$0" mount disk/work;; overlay) "$0" checkout disk/work --resume;; esac
+# A plain checkout cannot tell an edit from damage, so it asks. The user vouches only for the file that they edited.
+(cd disk/work; "$0" status; "$0" resolve $folder/d3/f3; "$0" land -m Synced)
+"$0" daemon stop
+"""
+
+
+def cut_the_power(it):
+    if not it.rig.can_cut:
+        return
+    for method in METHODS:
+        it.folder = it.mark()
+        it.put(FILES)
+        (machine := it.rig.tmp / it.mark()).mkdir()
+        it.env["TRUNKLINE_CACHE_DIR"] = str(machine / "disk/cache")
+        event, output = it.command("unshare", "--mount", "bash", "-ec", POWER_CUT, it.rig.program, it.folder, method, cwd=machine)
+        need(b"The power is back." in output, f"there was no power cut: {event['said']}")
+        it.note("fault", name="power_cut", t0=event["t0"], t1=event["t1"])
+        wanted = {path: text for path, text in (FILES | {"d1/f1": "committed\n", "d3/f3": "synced\n"}).items() if path != "d2/f2"}
+        it.observe("P100", "the files that are wrong on the trunk after a power cut and `land`", differences(it.trunk(), wanted), [], f"{method}: {event['said']}")
+
+
 UNDER_FAULTS = [checkouts_outlive_the_cache, checkout_is_interrupted, mount_stops]
-ALONE = [work_offline, cache_disk_is_full, shared_node_cache]
+ALONE = [work_offline, cache_disk_is_full, shared_node_cache, cut_the_power]

@@ -1,5 +1,5 @@
 """Scenarios of the servers: older disks and replaced machines, accepted data loss, failover, the blob store, and repairs."""
-import contextlib, re, shutil, signal, threading, time
+import contextlib, http.client, re, resource, shutil, signal, threading, time
 from pathlib import Path
 from harness import each, files_in, free_ports, need, run, until
 from operations import Operations
@@ -58,6 +58,16 @@ def use_older_disk(node):
     Path(node["data_dir"] + ".older").rename(node["data_dir"])
 
 
+def add_replicas(it, *numbers):
+    rig = it.rig
+    for n in numbers:
+        folder, port = rig.cluster.dir / f"replica-{n}", free_ports(4)
+        node = {"name": folder.name, "url": f"http://127.0.0.1:{port}", "ports": [str(port + 1), str(port)], "group": 61100 + n,
+                "command": [*rig.replicas[0]["command"][:-1], str(folder / "node.toml")], "data_dir": str(folder / "data"), "log": folder / "node.log"}
+        need(Operations(rig, it, []).join(node), "a replica could not be added")
+        rig.replicas.append(node)
+
+
 def first_replica_on_an_older_disk(it):
     """The disk is from when the cluster had one replica, and the other two are silent at first."""
     rig, first = it.rig, it.rig.replicas[0]
@@ -65,12 +75,7 @@ def first_replica_on_an_older_disk(it):
         more_lands(acknowledged)
         copy_disk(it, first)
         more_lands(acknowledged)
-        for n in 2, 3:
-            folder, port = rig.cluster.dir / f"replica-{n}", free_ports(4)
-            node = {"name": folder.name, "url": f"http://127.0.0.1:{port}", "ports": [str(port + 1), str(port)], "group": 61100 + n,
-                    "command": [*first["command"][:-1], str(folder / "node.toml")], "data_dir": str(folder / "data"), "log": folder / "node.log"}
-            need(Operations(rig, it, []).join(node), "a replica could not be added")
-            rig.replicas.append(node)
+        add_replicas(it, 2, 3)
         more_lands(acknowledged)
         rig.kill(first)
         use_older_disk(first)
@@ -79,6 +84,34 @@ def first_replica_on_an_older_disk(it):
             time.sleep(10)
         note_fault(it, "older_disk_after_growth")
     read_ledger(it, "P43", acknowledged)
+
+
+def removed_machine_returns(it):
+    """One of three replicas dies and is removed, and the cluster grows to five. The two oldest then restart on disks from
+    before that, the removed machine boots, and the three newest are silent at first."""
+    rig = it.rig
+    *oldest, removed = rig.replicas
+    with landing(it, oldest) as acknowledged:
+        more_lands(acknowledged)
+        for node in oldest:
+            copy_disk(it, node)
+            need(rig.settle(rig.replicas), "the replicas did not settle")
+        rig.kill(removed)
+        shutil.copytree(rig.cluster.dir / removed["name"], folder := rig.cluster.dir / "old-machine")
+        old = removed | {"name": "old-machine", "command": [*removed["command"][:-1], str(folder / "node.toml")], "log": folder / "node.log"}
+        rig.replicas.remove(removed)
+        it.do("cluster", "remove-replica", removed["name"], "--dir", rig.cluster.dir)
+        add_replicas(it, 4, 5, 6)
+        more_lands(acknowledged)
+        rig.kill(*oldest)
+        for node in oldest:
+            use_older_disk(node)
+        with rig.paused(*rig.replicas[2:]):
+            rig.start(old, *oldest)
+            time.sleep(10)
+            rig.kill(old)
+        note_fault(it, "removed_machine")
+    read_ledger(it, "P43 P50", acknowledged)
 
 
 def replaced_machine_returns(it, is_emptied=False):
@@ -280,6 +313,61 @@ def collect_garbage(it):
     it.eventually("P78", large_contents, False, "whether the blob store has an expired draft's or a refused land's contents after 70 weeks")
 
 
+CLOCK = """
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int code = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec += atol(getenv("CLOCK_OFFSET_S"));
+    return code;
+}
+"""
+
+
+def set_the_date(it):
+    """The replicas restart under load, each with a date that is off by months."""
+    rig, library = it.rig, it.rig.tmp / "clock.so"
+    run("cc", "-shared", "-fPIC", "-x", "c", "-o", library, "-", stdin=CLOCK.encode())
+    id, version = it.propose({"draft": "text\n"})
+    with landing(it, rig.replicas) as acknowledged:
+        for days in [90, -90, 60], [100] * 3:
+            for node, offset in zip(rig.replicas, days):
+                rig.cluster.env |= {"LD_PRELOAD": str(library), "CLOCK_OFFSET_S": str(offset * 86400)}
+                with rig.killed(node):
+                    note_fault(it, "set_the_date")
+                need(rig.settle(rig.replicas), "the replicas did not settle")
+                more_lands(acknowledged)
+    need(it.must(f"/v1/changeset/{it.put({'late': ''})}")["time"] > time.time() + 99 * 86400, "the date was not set")
+    it.observe("P48", "the answer to a submit after the date has moved by 100 days", it.post(id, "submit", version=version), "ok")
+    read_ledger(it, "P48", acknowledged)
+
+
+def hold_idle_connections(it):
+    node, bound_mib, count = it.rig.replicas[0], 64, 8000
+    files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
+    with it.rig.killed(node), open(node["command"][-1], "a") as config:
+        config.write(f"\n[admission]\ntotal_memory_bytes = {bound_mib << 20}\n")
+    need(it.rig.settle(), "the replica did not come back")
+    reader = it.person("reader", role="read")
+    def resident_mib():
+        return int(re.search(r"VmRSS:\s*(\d+)", Path(f"/proc/{it.rig.processes[node['name']].pid}/status").read_text())[1]) >> 10
+    def connect(_):
+        link = http.client.HTTPConnection(node["url"].split("/")[2], timeout=10)
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            link.request("GET", "/v1/head?min=0", headers={"Authorization": f"Bearer {it.rig.tokens[reader]}"})
+            link.getresponse().read()
+        return link
+    before, links = resident_mib(), each(connect, range(count))
+    growth = resident_mib() - before
+    for link in links:
+        link.close()
+    it.observe("P128", "whether a token's idle connections kept to `total_memory_bytes`", growth <= bound_mib, True, f"{growth} MiB of {bound_mib} MiB")
+
+
 def older_program_meets_newer_data(it):
     if not (rig := it.rig).older_program:
         return
@@ -296,5 +384,6 @@ def older_program_meets_newer_data(it):
     it.observe("P52", "whether a replica was ready again after an older program had tried its folder", rig.settle([node]))
 
 
-ALONE = [first_replica_on_an_older_disk, replaced_machine_returns, emptied_machine_returns, json_land_on_a_lost_base, fail_over,
-         jobs_meet_empty_caches, repair_a_lost_content, rename_a_lost_content, collect_garbage, older_program_meets_newer_data]
+ALONE = [first_replica_on_an_older_disk, removed_machine_returns, replaced_machine_returns, emptied_machine_returns, json_land_on_a_lost_base, fail_over,
+         jobs_meet_empty_caches, repair_a_lost_content, rename_a_lost_content, collect_garbage, set_the_date, hold_idle_connections,
+         older_program_meets_newer_data]
