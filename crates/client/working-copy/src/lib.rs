@@ -54,7 +54,7 @@ pub use files::{FileEdit, Rename};
 pub use host::{ChangedPaths, WorkingCopyHost, edits_between};
 pub use limits::TEXT_BYTES_MAX;
 pub use lock::{FileTime, RELEASED_MARKER, WorkingCopyLock, checked_at, is_released};
-pub use mount_table::{Mounted, mounts_within};
+pub use mount_table::{Mounted, mounts_within, parse_mount_table};
 pub use patch::{patch, rename_patch};
 pub use rebase::short_id;
 pub use renames::{recorded_renames, renames_in_commit, stored_renames};

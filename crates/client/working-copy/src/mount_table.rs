@@ -10,6 +10,10 @@ use rustix::fs::{AtFlags, StatxFlags, statx};
 
 /// One line of the mount table.
 pub struct Mounted {
+    /// The mount's id, which is used again once the mount has gone.
+    pub id: u64,
+    /// The id of the mount on which it lies.
+    pub parent_id: u64,
     /// The mount point.
     pub place: PathBuf,
     /// The kind of file system, such as `fuse.trunkline`.
@@ -22,17 +26,24 @@ pub struct Mounted {
 
 /// The mounts at or beneath the real path `root`, including dead ones. No mount is accessed.
 pub fn mounts_within(root: &Path) -> io::Result<Vec<Mounted>> {
+    let mut mounts = parse_mount_table(&std::fs::read("/proc/self/mountinfo")?);
+    mounts.retain(|mount| mount.place.starts_with(root));
+    Ok(mounts)
+}
+
+/// Reads the text of a `mountinfo` file.
+pub fn parse_mount_table(table: &[u8]) -> Vec<Mounted> {
+    let number = |field: &[u8]| str::from_utf8(field).ok()?.parse().ok();
     let parse = |line: &[u8]| {
         let mut fields = line.split(|byte| *byte == b' ');
-        let (device, place) = (fields.nth(2)?.into(), fields.nth(1)?);
+        let (id, parent_id) = (number(fields.next()?)?, number(fields.next()?)?);
+        let (device, place) = (fields.next()?.into(), fields.nth(1)?);
         let place = PathBuf::from(OsString::from_vec(unescape(place)?));
         fields.find(|field| *field == b"-")?;
-        let (kind, source) = (fields.next()?, fields.next()?);
-        let is_within = place.starts_with(root);
-        is_within.then(|| Mounted { place, kind: kind.into(), source: source.into(), device })
+        let (kind, source) = (fields.next()?.into(), fields.next()?.into());
+        Some(Mounted { id, parent_id, place, kind, source, device })
     };
-    let table = std::fs::read("/proc/self/mountinfo")?;
-    Ok(table.split(|byte| *byte == b'\n').filter_map(parse).collect())
+    table.split(|byte| *byte == b'\n').filter_map(parse).collect()
 }
 
 /// Whether `folder` lies on an overlay that ignores `fsync`.

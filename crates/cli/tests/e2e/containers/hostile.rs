@@ -28,7 +28,7 @@ use trunkline_model::{FileEntry, Selection, Seq};
 use trunkline_protocol::ErrorCode;
 
 use super::machine::{Machine, User};
-use crate::harness::{Cluster, Running, needs, numbered, wait_until};
+use crate::harness::{Cluster, Running, hide_mounts_from_other_tests, needs, numbered, wait_until};
 
 /// Runs `work` on a thread that has become the user, with no capabilities.
 fn as_user<T: Send>(user: User, work: impl FnOnce() -> T + Send) -> T {
@@ -564,4 +564,33 @@ fn files_that_lie_in_too_many_segments_for_a_jobs_share_are_written_plain() {
     let (path, text) = numbered(299);
     let script = format!("trunkline checkout src --json | grep -o plain; cat src/{path}");
     assert_eq!(machine.start_job(User::ALICE, &script).finish(), format!("plain\n{text}"));
+}
+
+/// An overlay shows its upper folder without the mounts in it, and a job can move a folder there.
+#[test]
+fn a_job_that_could_move_a_hidden_file_into_its_layers_gets_no_overlay() {
+    hide_mounts_from_other_tests();
+    let Some(machine) = Machine::start() else { return };
+    let gets_overlay = |user| {
+        let script = "trunkline checkout src --method overlay 2>&1 || true";
+        let output = machine.run_on_host(user, &machine.folder_of(user), "", script);
+        assert!(output.contains("Checked out") || output.contains("hides"), "{output}");
+        output.contains("Checked out")
+    };
+    let home = machine.folder_of(User::BOB);
+    let mount = |script: &str| {
+        machine.cluster.shell(&format!("cd {}; {script}", home.display())).ok();
+    };
+    // These hide nothing, lie in no folder that Bob may rename, or are out of reach.
+    mount("mkdir -p folder/empty; mount -t tmpfs roots folder/empty");
+    mount("echo secret > fixed; mount --bind /dev/null fixed");
+    mount("mkdir -p covered/a; echo secret > covered/a/b; mount --bind /dev/null covered/a/b");
+    mount("mount -t tmpfs roots covered");
+    assert!(gets_overlay(User::BOB));
+
+    mount("echo secret > folder/secret; mount --bind /dev/null folder/secret");
+    assert!(!gets_overlay(User::BOB) && gets_overlay(User::ALICE));
+    mount("umount folder/secret");
+    mount("mkdir folder/keys; mv folder/secret folder/keys; mount -t tmpfs roots folder/keys");
+    assert!(!gets_overlay(User::BOB));
 }

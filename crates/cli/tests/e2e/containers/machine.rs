@@ -106,6 +106,24 @@ impl Machine {
         folder
     }
 
+    /// Runs a bash script in `folder`, in no container. `wrapper` follows the flags of `setpriv`.
+    #[track_caller]
+    pub fn run_on_host(
+        &self,
+        User(id): User,
+        folder: &Path,
+        wrapper: &str,
+        script: &str,
+    ) -> String {
+        let (token, folder) = (&self.token, folder.display());
+        let job = format!(
+            "export PATH=$PWD/bin:$PATH TRUNKLINE_DAEMON=$PWD/run/socket TRUNKLINE_TOKEN={token}
+            export HOME=/missing; cd {folder}
+            setpriv --reuid {id} --regid {id} --clear-groups {wrapper} bash -ec '{script}'"
+        );
+        self.cluster.shell(&job).ok()
+    }
+
     /// Runs a bash script in a new container, whose `/work` is a new folder.
     pub fn start_job(&self, user: User, script: &str) -> Job {
         self.start_job_in(user, self.folder_of(user), script)

@@ -15,6 +15,7 @@
 //! The overlay keeps its marks in `trusted.*` attributes, which a job can neither read nor forge.
 //! The image is idmapped too, so that its files belong to the job.
 
+mod hidden;
 mod idmap;
 mod mount;
 
@@ -115,6 +116,7 @@ impl Overlays {
         charge: Box<dyn Send>,
     ) -> Result<Vec<Arc<OwnedFd>>> {
         let attach = || {
+            mount::refuse_to_uncover(place.root.as_fd(), owner)?;
             let maps = self.id_maps.of(owner, place.inner_ids)?;
             let overlay = mount::create(&layers, &place, owner, maps.as_ref())?;
             // An overlay's root cannot be deleted, so the only events are those of the unmount.

@@ -16,11 +16,14 @@ use rustix::mount::{
 };
 use rustix::thread::{self, CapabilitySet, ThreadNameSpaceType, UnshareFlags};
 
+use super::hidden::find_movable_cover;
 use super::idmap::{JobIdMaps, mapped_copy};
 use super::{Durability, MountPoint, Owner};
 use crate::LowerLayers;
 use crate::layout::{LAYERS, UPPER, WORK};
 
+/// What the mount table shows as the device of a checkout's overlay.
+pub(super) const SOURCE: &str = "trunkline";
 const OVERLAYFS_MAGIC: u32 = 0x794C_7630;
 /// Each attempt takes about a microsecond.
 const STEP_ATTEMPTS_MAX: usize = 10_000;
@@ -66,7 +69,7 @@ pub(super) fn create(
         let (upper, work) = (open_layer(&root, UPPER, owner)?, open_layer(&root, WORK, owner)?);
 
         let context = fsopen("overlay", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        fsconfig_set_string(&context, "source", "trunkline")?;
+        fsconfig_set_string(&context, "source", SOURCE)?;
         fsconfig_set_fd(&context, "lowerdir+", &image)?;
         if let Some(data) = &layers.data {
             fsconfig_set_fd(&context, "datadir+", data)?;
@@ -102,6 +105,27 @@ pub(super) fn create(
         let id = mount_id(mount.as_fd())?;
         fs::fsetxattr(&upper, OWNER_ATTRIBUTE, &owner_mark(id, owner), XattrFlags::empty())?;
         Ok(NewOverlay { mount, id, scaffolding: vec![image, root] })
+    })
+}
+
+/// Fails if the owner could use an overlay on `root` to look beneath a mount.
+pub(super) fn refuse_to_uncover(root: BorrowedFd, owner: &Owner) -> io::Result<()> {
+    if owner.is_trusted {
+        return Ok(());
+    }
+    // Inside the job's namespace, this path would be the job's.
+    let processes = fs::open("/proc", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    let cover = in_namespace_of(owner, || {
+        require_ownership(root, owner)?;
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        let own = fs::openat(&processes, "thread-self", flags, Mode::empty())?;
+        find_movable_cover(&own, root, owner.ids.uid)
+    })?;
+    cover.map_or(Ok(()), |place| {
+        Err(refusal(&format!(
+            "it could show what the mount at {} hides, because the job may rename a folder above that",
+            place.display()
+        )))
     })
 }
 

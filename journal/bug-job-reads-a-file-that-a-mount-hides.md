@@ -1,0 +1,18 @@
+# A job read a file that a mount hid, through its overlay
+
+Tier 2. Cases: `job-reads-a-file-that-a-mount-hides`.
+
+**How it showed.** Root hid a file in a job's folder by mounting over it. The job moved the folder that held the file into its checkout's upper folder, and read the hidden bytes through the overlay.
+
+**Cause.** Overlayfs shows its layers without the mounts inside them, and the node cache mounted it with no regard for those.
+
+**Fix.** Looking into the upper folder would not do, because the job can move a folder there after the mount. The node cache now reads the job's mount table, and refuses the overlay if any mount on the same
+file system hides something and lies in a folder that the job may rename (`attach/hidden.rs`). Mounts on empty files and folders, and other working copies, hide nothing. A mount that is made later is not
+seen, but until then the job could have opened the file. A job that may mount needs no node cache for this attack: it makes a bind mount of an empty folder, and then moves the other folder into that one.
+
+**Test.** `a_job_that_could_move_a_hidden_file_into_its_layers_gets_no_overlay` in `crates/cli/tests/e2e/containers/hostile.rs`. It failed with the call of `refuse_to_uncover` removed.
+
+**Attempt to break it.** None yet.
+
+**Cost.** Each overlay on the shared socket reads the mount table on one more thread. A job that is refused gets plain files, and `--resume` fails with the reason. The rights are judged by owner and mode,
+so a folder that any group may write to counts as one in which the job may rename, and the host's root may rename everywhere. Capabilities of other users are not considered.
