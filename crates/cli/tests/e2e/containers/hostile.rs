@@ -594,3 +594,21 @@ fn a_job_that_could_move_a_hidden_file_into_its_layers_gets_no_overlay() {
     mount("mkdir folder/keys; mv folder/secret folder/keys; mount -t tmpfs roots folder/keys");
     assert!(!gets_overlay(User::BOB));
 }
+
+#[test]
+fn an_overlay_of_the_hosts_root_creates_nothing_in_another_users_folder() {
+    hide_mounts_from_other_tests();
+    let Some(machine) = Machine::start() else { return };
+    // On a file system of its own, no mount of the machine's can cost the job its overlay.
+    let (home, file) = (machine.folder_of(User(0)), numbered(0).0);
+    machine.cluster.shell(&format!("mount -t tmpfs roots {}", home.display())).ok();
+    let job = |script: &str| machine.run_on_host(User(0), &home, "--bounding-set=-all", script);
+    job("trunkline checkout src --method overlay");
+    rustix::mount::unmount(home.join("src"), UnmountFlags::empty()).unwrap();
+    let alices = home.join("src/.trunkline/layers/upper").join(&file).parent().unwrap().to_owned();
+    fs::create_dir_all(&alices).unwrap();
+    chown(&alices, Some(User::ALICE.0), None).unwrap();
+    let alices = File::open(alices).unwrap();
+    job(&format!("trunkline checkout --resume src; echo > src/own; echo > src/{file} || true"));
+    assert_eq!(rustix::fs::Dir::read_from(&alices).unwrap().count(), 2, "more than `.` and `..`");
+}

@@ -38,10 +38,11 @@ impl Default for IdMaps {
 }
 
 impl IdMaps {
-    /// `None` for a job that runs as the daemon's own user, from whom ownership protects nothing.
+    /// `None` for a job that could do all that the daemon can. Having the daemon's user id is not
+    /// enough for that, since the job may lack the daemon's capabilities.
     pub fn of(&self, owner: &Owner, inner: Ids) -> io::Result<Option<JobIdMaps>> {
         let (own, job) = (Ids::own(), owner.ids);
-        if job.uid == own.uid {
+        if owner.is_trusted {
             return Ok(None);
         }
         let one = |stored: u32, shown: u32| format!("{stored} {shown} 1");
