@@ -17,6 +17,7 @@
 
 mod attach;
 mod background;
+mod child;
 mod error;
 mod fill;
 mod layers;
@@ -37,6 +38,7 @@ use std::sync::Arc;
 use trunkline_model::{FileEntry, RepoPath};
 
 pub use attach::{DetachedOverlay, Durability, Ids, MountPoint, Overlays, Owner};
+pub use child::EndingChild;
 pub use error::{Error, Result};
 pub use layers::{DormantCheckout, UpperFolder};
 pub use layout::is_dormant;

@@ -612,3 +612,21 @@ fn an_overlay_of_the_hosts_root_creates_nothing_in_another_users_folder() {
     job(&format!("trunkline checkout --resume src; echo > src/own; echo > src/{file} || true"));
     assert_eq!(rustix::fs::Dir::read_from(&alices).unwrap().count(), 2, "more than `.` and `..`");
 }
+
+#[test]
+fn a_job_that_may_mount_cannot_lift_the_flags_that_its_folder_has() {
+    hide_mounts_from_other_tests();
+    let Some(machine) = Machine::start() else { return };
+    for (flag, lifted) in [("noexec", "exec"), ("nodev", "dev"), ("nosuid", "suid")] {
+        let volume = machine.folder_of(User::BOB);
+        machine.cluster.shell(&format!("mount --bind -o {flag} {0} {0}", volume.display())).ok();
+        let script = format!(
+            "trunkline checkout src --method overlay > /dev/null; echo new > src/new
+            mount -o remount,bind,{lifted} src 2> /dev/null || echo refused
+            trunkline release --force src"
+        );
+        let output = machine.run_on_host(User::BOB, &volume, "unshare -Urm", &script);
+        assert_eq!(output, "refused\nReleased src.\n");
+    }
+    wait_until("nothing is held", || machine.metric("trunkline_cache_overlays") == 0.0);
+}

@@ -1,6 +1,5 @@
 //! Idmapped mounts, which show a file system's files under other owners.
 
-use std::ffi::c_void;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
@@ -8,9 +7,9 @@ use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 use rustix::mount::OpenTreeFlags;
-use rustix::process::{Pid, WaitOptions, waitpid};
 
 use super::{Ids, Owner};
+use crate::EndingChild;
 
 /// A machine's jobs run as a few users, or as one user for each container.
 const NAMESPACES_KEPT_MAX: usize = 512;
@@ -60,34 +59,14 @@ impl IdMaps {
     fn namespace(&self, uid_map: String, gid_map: String) -> io::Result<Arc<OwnedFd>> {
         let key = (uid_map, gid_map);
         self.0.get_or_insert_with(&key, || {
-            let child = exited_child_in_new_user_namespace()?;
-            let file = |name| format!("/proc/{}/{name}", child.as_raw_nonzero());
-            let namespace = fs::write(file("uid_map"), &key.0)
-                .and_then(|()| fs::write(file("gid_map"), &key.1))
-                .and_then(|()| File::open(file("ns/user")));
-            rustix::io::retry_on_intr(|| waitpid(Some(child), WaitOptions::empty()))?;
-            Ok(Arc::new(namespace?.into()))
+            // A process with several threads cannot make a user namespace for itself.
+            let child = EndingChild::run(libc::CLONE_NEWUSER, &mut || {})?;
+            let file = |name| format!("/proc/{}/{name}", child.id());
+            fs::write(file("uid_map"), &key.0)?;
+            fs::write(file("gid_map"), &key.1)?;
+            Ok(Arc::new(File::open(file("ns/user"))?.into()))
         })
     }
-}
-
-/// A process with several threads cannot make a user namespace for itself. A child keeps its
-/// namespace until it is waited for.
-#[expect(unsafe_code, reason = "no safe wrapper starts a child that shares this process's memory")]
-fn exited_child_in_new_user_namespace() -> io::Result<Pid> {
-    extern "C" fn exit_at_once(_: *mut c_void) -> libc::c_int {
-        0
-    }
-    // Large enough for a signal handler, should one run in the child.
-    let mut stack = vec![0u128; 4096];
-    // Sharing memory and descriptors spares the kernel from copying their tables.
-    let shared = libc::CLONE_VM | libc::CLONE_FILES | libc::CLONE_VFORK;
-    let flags = libc::CLONE_NEWUSER | shared | libc::SIGCHLD;
-    let top = stack.as_mut_ptr_range().end.cast();
-    // SAFETY: the child touches only its own aligned stack, which outlives it, because CLONE_VFORK
-    // suspends this thread until the child has exited.
-    let pid = unsafe { libc::clone(exit_at_once, top, flags, std::ptr::null_mut()) };
-    (pid > 0).then(|| Pid::from_raw(pid)).flatten().ok_or_else(io::Error::last_os_error)
 }
 
 /// A detached copy of the mount at `folder`, which shows its owners through `namespace`.

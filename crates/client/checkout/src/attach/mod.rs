@@ -15,6 +15,7 @@
 //! The overlay keeps its marks in `trusted.*` attributes, which a job can neither read nor forge.
 //! The image is idmapped too, so that its files belong to the job.
 
+mod flags;
 mod hidden;
 mod idmap;
 mod mount;

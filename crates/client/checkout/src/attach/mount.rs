@@ -18,7 +18,7 @@ use rustix::thread::{self, CapabilitySet, ThreadNameSpaceType, UnshareFlags};
 
 use super::hidden::find_movable_cover;
 use super::idmap::{JobIdMaps, mapped_copy};
-use super::{Durability, MountPoint, Owner};
+use super::{Durability, MountPoint, Owner, flags};
 use crate::LowerLayers;
 use crate::layout::{LAYERS, UPPER, WORK};
 
@@ -55,7 +55,7 @@ pub(super) fn create(
     owner: &Owner,
     maps: Option<&JobIdMaps>,
 ) -> io::Result<NewOverlay> {
-    in_namespace_of(owner, || {
+    let (mut mount, upper, scaffolding) = in_namespace_of(owner, || {
         require_ownership(place.root.as_fd(), owner)?;
         let (mut image, mut root) = (layers.image.clone(), Arc::new(place.root.try_clone()?));
         if let Some(maps) = maps {
@@ -102,10 +102,18 @@ pub(super) fn create(
         if fs::fstatvfs(&mount)?.f_flag.contains(StatVfsMountFlags::RDONLY) {
             return Err(io::Error::other("it would be read-only, as happens if the disk is full"));
         }
-        let id = mount_id(mount.as_fd())?;
-        fs::fsetxattr(&upper, OWNER_ATTRIBUTE, &owner_mark(id, owner), XattrFlags::empty())?;
-        Ok(NewOverlay { mount, id, scaffolding: vec![image, root] })
-    })
+        Ok((mount, upper, vec![image, root]))
+    })?;
+    // A job may have the right to mount in a namespace of its own. Lifting a flag that its folder
+    // does not have would gain it nothing.
+    let limits = StatVfsMountFlags::NOEXEC | StatVfsMountFlags::NODEV | StatVfsMountFlags::NOSUID;
+    let may_remount = !owner.is_trusted && owner.process.is_some();
+    if may_remount && fs::fstatvfs(&place.root)?.f_flag.intersects(limits) {
+        mount = flags::lock(mount)?;
+    }
+    let id = mount_id(mount.as_fd())?;
+    fs::fsetxattr(&upper, OWNER_ATTRIBUTE, &owner_mark(id, owner), XattrFlags::empty())?;
+    Ok(NewOverlay { mount, id, scaffolding })
 }
 
 /// Fails if the owner could use an overlay on `root` to look beneath a mount.
