@@ -8,7 +8,9 @@ Tier 2. Cases: `job-reads-a-file-that-a-mount-hides`.
 
 **Fix.** Looking into the upper folder would not do, because the job can move a folder there after the mount. The node cache now reads the job's mount table, and refuses the overlay if any mount on the same
 file system hides something and lies in a folder that the job may rename (`attach/hidden.rs`). Mounts on empty files and folders, and other working copies, hide nothing. A mount that is made later is not
-seen, but until then the job could have opened the file. A job that may mount needs no node cache for this attack: it makes a bind mount of an empty folder, and then moves the other folder into that one.
+seen, but until then the job could have opened the file.
+A job that may mount can ask from a namespace from which it has dropped the mount, and then passes this check. On Linux 7.3 the kernel still refused the hidden file with `ESTALE`, whether it was moved before
+or after the overlay was mounted. Older kernels were not tried.
 
 **Test.** `a_job_that_could_move_a_hidden_file_into_its_layers_gets_no_overlay` in `crates/cli/tests/e2e/containers/hostile.rs`. It failed with the call of `refuse_to_uncover` removed.
 

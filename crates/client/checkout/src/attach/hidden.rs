@@ -61,8 +61,7 @@ impl<'a> MountTable<'a> {
             own.ok_or_else(|| io::Error::other("the folder is in another mount namespace"))?;
         for mount in self.by_id.values() {
             // Another working copy hides only its own state.
-            let is_working_copy = mount.kind == b"fuse.trunkline"
-                || mount.kind == b"overlay" && mount.source == SOURCE.as_bytes();
+            let is_working_copy = mount.source == SOURCE.as_bytes();
             if is_working_copy
                 || self.parent(mount).is_none_or(|parent| parent.device != own.device)
             {

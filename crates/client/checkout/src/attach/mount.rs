@@ -22,7 +22,7 @@ use super::{Durability, MountPoint, Owner, flags};
 use crate::LowerLayers;
 use crate::layout::{LAYERS, UPPER, WORK};
 
-/// What the mount table shows as the device of a checkout's overlay.
+/// What the mount table shows as the device of a working copy's overlay or FUSE mount.
 pub(super) const SOURCE: &str = "trunkline";
 const OVERLAYFS_MAGIC: u32 = 0x794C_7630;
 /// Each attempt takes about a microsecond.
