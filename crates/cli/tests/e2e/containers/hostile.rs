@@ -630,3 +630,25 @@ fn a_job_that_may_mount_cannot_lift_the_flags_that_its_folder_has() {
     }
     wait_until("nothing is held", || machine.metric("trunkline_cache_overlays") == 0.0);
 }
+
+#[test]
+fn subordinate_ids_take_from_the_share_of_their_owner() {
+    hide_mounts_from_other_tests();
+    let Some(mut machine) = Machine::start() else { return };
+    machine.kill_daemon();
+    // The machine may have no such file to mount over.
+    let ranges = format!("{}:500000:4", User::BOB.0);
+    let cover = "mount -t overlay etc -o lowerdir=etc:/etc /etc";
+    machine.cluster.shell(&format!("mkdir etc; echo {ranges} > etc/subuid; {cover}")).ok();
+    // There are 128 connections, and each container may have 32.
+    machine.start_daemon_with("--nofile=1024");
+    let address = Address::Shared(machine.socket());
+    let try_connect = |id| {
+        let mut connection = as_user(User(id), || Connection::existing(&address).unwrap().unwrap());
+        connection.call(&GetCluster {}, &[]).ok().map(|_| connection)
+    };
+    let ids = [User::BOB.0, 500_000, 500_001, 500_002, 500_003];
+    let held = Vec::from_iter(ids.repeat(32).into_iter().filter_map(try_connect));
+    assert!((1..=32).contains(&held.len()), "one user has {} connections", held.len());
+    assert!(try_connect(User::ALICE.0).is_some());
+}

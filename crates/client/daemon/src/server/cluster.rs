@@ -72,7 +72,7 @@ impl Daemon {
         let client = client.with_token_of_any_trunk(&access.token)?.metered(meter.clone());
         // Contents are kept under the token's trunk, which the token's signature covers.
         let contents = self.cache.contents(client.trunk(), Arc::new(Owners(client.clone())));
-        let (user, container) = (peer.owner.ids.uid.to_string(), peer.mount_namespace.to_string());
+        let (user, container) = (peer.user.to_string(), peer.mount_namespace.to_string());
         let mut contents = contents.for_caller(user.into(), container.into());
         if !peer.is_trusted() {
             contents = contents.with_pin_quota(Arc::new(self.quotas.pinned_segments.permit(peer)));

@@ -8,6 +8,7 @@ mod peer;
 mod quota;
 mod reads;
 mod session;
+mod subordinate;
 
 use std::fs::{self, Permissions};
 use std::io;
@@ -33,6 +34,7 @@ use self::mounts::Mounts;
 use self::orphans::OrphanReaper;
 use self::peer::{Peer, Socket};
 use self::quota::Quotas;
+use self::subordinate::SubordinateIds;
 use crate::calls::DaemonStatus;
 use crate::home::{Home, RUNNING_LOCK, STARTING_LOCK};
 use crate::limits::{CACHE_BYTES_DEFAULT, STOP_TIMEOUT};
@@ -70,6 +72,7 @@ struct Daemon {
     overlays: Arc<Overlays>,
     mounts: Mounts,
     quotas: Quotas,
+    subordinate_ids: SubordinateIds,
     orphans: OrphanReaper,
     /// The resource limits that the daemon inherited, if a command started it. See [`resources`].
     inherited: Option<Resources>,
@@ -138,6 +141,7 @@ impl Daemon {
             overlays: Arc::default(),
             mounts: Mounts::new(&segments),
             quotas: Quotas::new(&segments)?,
+            subordinate_ids: SubordinateIds::default(),
             orphans: OrphanReaper::new()?,
             has_reached_cluster: false.into(),
             has_missed_cluster: false.into(),
@@ -153,6 +157,10 @@ impl Daemon {
         // With a handler, writing beyond an inherited limit on file size is an error and does not
         // kill the process.
         let _too_large = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
+        let is_shared = self.inherited.is_none();
+        if is_shared {
+            self.subordinate_ids.refresh();
+        }
         let (mut acceptors, mut paths) = (tokio::task::JoinSet::new(), Vec::new());
         for (socket, listener, path) in sockets {
             listener.set_nonblocking(true)?;
@@ -171,6 +179,10 @@ impl Daemon {
             }
             self.overlays.tidy();
             self.orphans.reap();
+            if is_shared {
+                let daemon = self.clone();
+                let _ = std::thread::Builder::new().spawn(move || daemon.subordinate_ids.refresh());
+            }
         }
         self.stopping.cancel();
         acceptors.shutdown().await;

@@ -11,6 +11,8 @@ use rustix::fs::{self, AtFlags, Mode, OFlags};
 use rustix::thread::{self, ThreadNameSpaceType, UnshareFlags};
 use trunkline_checkout::{Ids, Owner};
 
+use super::subordinate::SubordinateIds;
+
 /// Linux 6.16 added it.
 const SO_PASSRIGHTS: libc::c_int = 83;
 
@@ -24,6 +26,8 @@ pub(super) enum Socket {
 /// The process that connected.
 pub(super) struct Peer {
     pub owner: Owner,
+    /// The user whose share of each quota the peer takes. It owns the peer's id if that is subordinate.
+    pub user: u32,
     /// Tells containers apart. It is 0 if the daemon may not look at the process.
     pub mount_namespace: u64,
     /// Whether paths mean the same to the peer as to the daemon.
@@ -35,7 +39,11 @@ pub(super) struct Peer {
 impl Peer {
     /// `None` for another user on the private socket, and for a process on the shared socket whose
     /// first thread has ended. That has no namespaces, and would count as one more container.
-    pub fn of(stream: &UnixStream, socket: Socket) -> io::Result<Option<Self>> {
+    pub fn of(
+        stream: &UnixStream,
+        socket: Socket,
+        subordinate_ids: &SubordinateIds,
+    ) -> io::Result<Option<Self>> {
         let credentials = getsockopt(stream, sockopt::PeerCredentials)?;
         let ids = Ids { uid: credentials.uid(), gid: credentials.gid() };
         let is_trusted = socket == Socket::Private;
@@ -68,7 +76,8 @@ impl Peer {
         let process = process.ok().filter(|_| !sees_same_folders);
         let owner = Owner { ids, process, is_trusted };
         let mount_namespace = namespace.unwrap_or(0);
-        Ok(Some(Peer { owner, mount_namespace, sees_same_folders, is_in_other_network }))
+        let user = subordinate_ids.user_of(ids.uid);
+        Ok(Some(Peer { owner, user, mount_namespace, sees_same_folders, is_in_other_network }))
     }
 
     /// Whether the peer came in on the private socket, and so is the daemon's own user.

@@ -86,7 +86,7 @@ impl Quota {
 
     /// A permit for nothing yet.
     pub fn permit(&self, peer: &Peer) -> Permit {
-        let uid = peer.owner.ids.uid;
+        let uid = peer.user;
         let accounts =
             [Account::Everyone, Account::User(uid), Account::Container(uid, peer.mount_namespace)];
         Permit {
@@ -181,7 +181,13 @@ mod tests {
 
     fn peer(uid: u32, mount_namespace: u64) -> Peer {
         let owner = Owner { ids: Ids { uid, gid: uid }, process: None, is_trusted: false };
-        Peer { owner, mount_namespace, sees_same_folders: false, is_in_other_network: false }
+        Peer {
+            owner,
+            user: uid,
+            mount_namespace,
+            sees_same_folders: false,
+            is_in_other_network: false,
+        }
     }
 
     #[test]

@@ -29,7 +29,7 @@ use crate::{Failure, Resources, Result, wire};
 
 /// Starts a thread that serves the connection, or refuses the connection. It does not block.
 pub(super) fn start(daemon: &Arc<Daemon>, socket: Socket, stream: UnixStream) -> io::Result<()> {
-    let Some(peer) = Peer::of(&stream, socket)? else { return Ok(()) };
+    let Some(peer) = Peer::of(&stream, socket, &daemon.subordinate_ids)? else { return Ok(()) };
     let permit = match daemon.quotas.connections.try_take(&peer, 1) {
         Ok(permit) => permit,
         Err(refusal) => {
