@@ -14,13 +14,13 @@ use trunkline_protocol::{Error, PackedObject};
 
 use crate::bundle::Bundle;
 use crate::bundle_index::BundleIndex;
-use crate::in_flight::InFlightBytes;
+use crate::in_flight::{Caller, InFlightBytes};
 use crate::limits::{
     BUNDLE_CAPACITY_DIVISOR, DESCRIPTORS_PER_SEGMENT, DISK_DIVISOR, IDLE_MEMORY_DIVISOR,
     SEGMENTS_MAX,
 };
 use crate::memory::MemoryStore;
-use crate::segment::Segment;
+use crate::segment::{Segment, SegmentBody};
 use crate::segment_index::SegmentIndex;
 use crate::{CachedContents, MemoryFile, Upstream};
 
@@ -76,8 +76,8 @@ impl NodeCache {
 
     /// The cache as seen from one trunk, with misses going to `upstream`.
     pub fn contents(&self, trunk: TrunkId, upstream: Arc<dyn Upstream>) -> CachedContents {
-        let (caller, pin_quota) = Default::default();
-        CachedContents { cache: self.clone(), trunk, upstream, caller, pin_quota }
+        let (caller, has_memory_share, pin_quota) = Default::default();
+        CachedContents { cache: self.clone(), trunk, upstream, caller, has_memory_share, pin_quota }
     }
 
     /// Takes effect with the next eviction.
@@ -133,6 +133,31 @@ impl NodeCache {
         drop(evicted);
     }
 
+    /// Evicts idle segments that were written for the payer, until `bytes` more fit its share of the
+    /// memory. Otherwise the files of its finished jobs would send those of its next job to the disk.
+    pub(crate) fn make_room_in_share(&self, payer: Option<&Caller>, bytes: u64) {
+        let (Some(memory), Some(payer)) = (&self.0.memory, payer) else { return };
+        let [mut of_user, mut of_container] = memory.shortfall_bytes(payer, bytes);
+        if of_user == 0 && of_container == 0 {
+            return;
+        }
+        let evicted = self.0.segments.lock().evict_if(|segment| {
+            let files = || segment.body().into_iter().flat_map(SegmentBody::memory_files);
+            let Some(owner) = files().next().and_then(|file| file.payer.as_ref()) else {
+                return false;
+            };
+            let is_own = owner.container == payer.container;
+            let helps = owner.user == payer.user && (of_user > 0 || is_own && of_container > 0);
+            if helps {
+                let freed_bytes = files().map(|file| file.charged_bytes).sum();
+                of_user = of_user.saturating_sub(freed_bytes);
+                of_container = of_container.saturating_sub(if is_own { freed_bytes } else { 0 });
+            }
+            helps
+        });
+        drop(evicted);
+    }
+
     /// If `cause` says that the disk is full, frees all that nobody uses, and returns `true`. Other
     /// programs fill the disk too, so keeping to the capacity is not enough.
     pub(crate) fn make_room_after(&self, cause: &io::Error) -> bool {
@@ -153,8 +178,12 @@ impl NodeCache {
     }
 
     /// An empty file for a segment of this size: in memory if there is room, and else on the disk.
-    pub(crate) fn segment_file(&self, bytes: u64) -> io::Result<(File, Option<Arc<MemoryFile>>)> {
-        match self.0.memory.as_ref().and_then(|memory| memory.create(bytes)) {
+    pub(crate) fn segment_file(
+        &self,
+        bytes: u64,
+        payer: Option<&Caller>,
+    ) -> io::Result<(File, Option<Arc<MemoryFile>>)> {
+        match self.0.memory.as_ref().and_then(|memory| memory.create(bytes, payer)) {
             Some((file, handle)) => Ok((file, Some(handle))),
             None => Ok((self.nameless_file()?, None)),
         }

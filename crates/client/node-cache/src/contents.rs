@@ -37,6 +37,7 @@ pub struct CachedContents {
     pub(crate) trunk: TrunkId,
     pub(crate) upstream: Arc<dyn Upstream>,
     pub(crate) caller: Caller,
+    pub(crate) has_memory_share: bool,
     pub(crate) pin_quota: Option<Arc<dyn PinQuota>>,
 }
 
@@ -52,6 +53,17 @@ impl CachedContents {
     #[must_use]
     pub fn with_pin_quota(self, quota: Arc<dyn PinQuota>) -> Self {
         CachedContents { pin_quota: Some(quota), ..self }
+    }
+
+    /// Lets this caller's fetches fill only a share of the cache's memory.
+    #[must_use]
+    pub fn with_memory_share(self) -> Self {
+        CachedContents { has_memory_share: true, ..self }
+    }
+
+    /// Whose share of the memory this caller's fetches take, if anybody's.
+    pub(crate) fn payer(&self) -> Option<&Caller> {
+        self.has_memory_share.then_some(&self.caller)
     }
 
     /// How many of these files, from the first, may be pinned at once. Each segment is an open file.

@@ -202,7 +202,8 @@ fn find_in_bundles(contents: &CachedContents, segment: &mut IncomingSegment) {
 
 /// If a bundle turns out to be damaged, the segment is left unwritten, and its users try again.
 fn write(contents: &CachedContents, segment: IncomingSegment) -> Result<()> {
-    let (cache, IncomingSegment { pending, objects, .. }) = (&contents.cache, segment);
+    let (cache, IncomingSegment { pending, objects, bytes, .. }) = (&contents.cache, segment);
+    cache.make_room_in_share(contents.payer(), bytes);
     BUFFERS.with_borrow_mut(|[plain, scratch]| {
         plain.clear();
         let (count, mut reader, mut source) = (objects.len(), BundleReader::default(), None);
@@ -231,14 +232,15 @@ fn write(contents: &CachedContents, segment: IncomingSegment) -> Result<()> {
                 }
             };
             let size = (plain.len() - start) as u32;
-            slots.push(Slot { id, kind, size, storage: store_last_object(cache, plain, start) });
+            slots.push(Slot { id, kind, size, storage: store_last_object(contents, plain, start) });
         }
         let bundle = cache.write_bundle(contents.trunk, &arrived, scratch).or(source);
         if slots.len() < count {
             return Ok(());
         }
         let disk_error = |cause| cache.disk_error(&cause);
-        let (mut file, memory_file) = cache.segment_file(plain.len() as u64).map_err(disk_error)?;
+        let (mut file, memory_file) =
+            cache.segment_file(plain.len() as u64, contents.payer()).map_err(disk_error)?;
         file.write_all(plain).map_err(disk_error)?;
         let stamp = file.metadata().map_err(disk_error)?.into();
         let is_large_file = false;
@@ -248,10 +250,11 @@ fn write(contents: &CachedContents, segment: IncomingSegment) -> Result<()> {
 }
 
 /// Moves the object at the end of `plain` into a memory file, or pads it for the segment's file.
-fn store_last_object(cache: &NodeCache, plain: &mut Vec<u8>, start: usize) -> SlotStorage {
+fn store_last_object(contents: &CachedContents, plain: &mut Vec<u8>, start: usize) -> SlotStorage {
     let object = &plain[start..];
-    let memory = cache.0.memory.as_ref().filter(|_| object.len() as u64 > SMALL_OBJECT_BYTES_MAX);
-    if let Some((_, file)) = memory.and_then(|memory| memory.write(object)) {
+    let memory =
+        contents.cache.0.memory.as_ref().filter(|_| object.len() as u64 > SMALL_OBJECT_BYTES_MAX);
+    if let Some((_, file)) = memory.and_then(|memory| memory.write(object, contents.payer())) {
         plain.truncate(start);
         return SlotStorage::OwnFile(file);
     }

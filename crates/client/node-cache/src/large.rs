@@ -57,7 +57,9 @@ async fn fetch_file(
     let chunks: Vec<PlacedChunk> = list.0.into_iter().map(place).collect();
 
     let disk_error = |cause| contents.cache.disk_error(&cause);
-    let (file, memory_file) = contents.cache.segment_file(size).map_err(disk_error)?;
+    contents.cache.make_room_in_share(contents.payer(), size);
+    let (file, memory_file) =
+        contents.cache.segment_file(size, contents.payer()).map_err(disk_error)?;
     // Overlayfs serves a memory file as it is, but EROFS reads a segment in whole blocks.
     let length = if memory_file.is_some() { size } else { size.next_multiple_of(BLOCK_BYTES) };
     file.set_len(length).map_err(disk_error)?;

@@ -26,6 +26,10 @@ pub const SMALL_OBJECT_BYTES_MAX: u64 = 8 << 10;
 pub(crate) const MEMORY_DIVISOR: u64 = 4;
 /// Segments that no job uses may take this fraction of the memory limit. The rest is for running jobs.
 pub(crate) const IDLE_MEMORY_DIVISOR: u64 = 2;
+/// The part of the memory limit that may be filled for one container. The rest of its files go to the disk.
+pub(crate) const CONTAINER_MEMORY_PERCENT: u64 = 50;
+/// The same for one user. It is large because all jobs of a machine often run as one user.
+pub(crate) const USER_MEMORY_PERCENT: u64 = 75;
 
 /// The capacity is at most this fraction of the cache's disk, which the jobs often need too.
 pub(crate) const DISK_DIVISOR: u64 = 2;

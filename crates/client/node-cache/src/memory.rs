@@ -4,17 +4,22 @@
 //! it. The machine thus holds one copy of their pages, however many jobs read them. Nothing here is
 //! written to a disk, although unmounting an overlay syncs the whole file system beneath it.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, Mode, OFlags};
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
-use crate::limits::{MEMORY_DIVISOR, PAGE_BYTES};
+use trunkline_admission::CallerName;
+
+use crate::in_flight::Caller;
+use crate::limits::{CONTAINER_MEMORY_PERCENT, MEMORY_DIVISOR, PAGE_BYTES, USER_MEMORY_PERCENT};
 
 /// The tmpfs. The kernel frees it once this process and all overlays that use it have ended.
 #[derive(Debug)]
@@ -22,7 +27,17 @@ pub(crate) struct MemoryStore {
     pub root: Arc<OwnedFd>,
     pub limit_bytes: u64,
     used_bytes: AtomicU64,
+    /// What the files take that were written for each user, and for each of a user's containers.
+    charged_bytes: Mutex<HashMap<Account, u64>>,
     next_number: AtomicU64,
+}
+
+/// A user, or one of a user's containers.
+type Account = (CallerName, Option<CallerName>);
+
+/// The accounts of a caller who has only a share of the memory. The user's comes first.
+fn accounts(payer: &Caller) -> [Account; 2] {
+    [(payer.user.clone(), None), (payer.user.clone(), Some(payer.container.clone()))]
 }
 
 impl MemoryStore {
@@ -38,26 +53,64 @@ impl MemoryStore {
         mount::fsconfig_create(&context)?;
         let attributes = MountAttrFlags::MOUNT_ATTR_NOATIME;
         let root = Arc::new(mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?);
-        Ok(Arc::new(MemoryStore { root, limit_bytes, used_bytes: 0.into(), next_number: 0.into() }))
+        let (used_bytes, charged_bytes, next_number) = Default::default();
+        Ok(Arc::new(MemoryStore { root, limit_bytes, used_bytes, charged_bytes, next_number }))
     }
 
-    /// An empty file with room for `bytes`, unless the store is full.
-    pub fn create(self: &Arc<Self>, bytes: u64) -> Option<(File, Arc<MemoryFile>)> {
+    /// An empty file with room for `bytes`, unless the store or the payer's share of it is full.
+    pub fn create(
+        self: &Arc<Self>,
+        bytes: u64,
+        payer: Option<&Caller>,
+    ) -> Option<(File, Arc<MemoryFile>)> {
         let charged_bytes = bytes.checked_next_multiple_of(PAGE_BYTES)?;
         let charge =
             |used: u64| used.checked_add(charged_bytes).filter(|it| *it <= self.limit_bytes);
+        let mut charged = self.charged_bytes.lock();
+        if payer.is_some_and(|it| self.excess_bytes(&charged, it, charged_bytes) != [0, 0]) {
+            return None;
+        }
         self.used_bytes.try_update(Ordering::Relaxed, Ordering::Relaxed, charge).ok()?;
+        for account in payer.filter(|_| charged_bytes > 0).into_iter().flat_map(accounts) {
+            *charged.entry(account).or_default() += charged_bytes;
+        }
+        drop(charged);
         let name = MemoryFileName::new(self.next_number.fetch_add(1, Ordering::Relaxed));
-        let handle = Arc::new(MemoryFile { store: self.clone(), name, charged_bytes });
+        let payer = payer.cloned();
+        let handle = Arc::new(MemoryFile { store: self.clone(), name, charged_bytes, payer });
         let flags = OFlags::CREATE | OFlags::EXCL | OFlags::RDWR | OFlags::CLOEXEC;
         let file = fs::openat(&self.root, name.as_bytes(), flags, Mode::RUSR).ok()?;
         Some((file.into(), handle))
     }
 
-    /// A file with these bytes, unless the store is full.
-    pub fn write(self: &Arc<Self>, bytes: &[u8]) -> Option<(File, Arc<MemoryFile>)> {
-        let (mut file, handle) = self.create(bytes.len() as u64)?;
+    /// A file with these bytes, unless the store or the payer's share of it is full.
+    pub fn write(
+        self: &Arc<Self>,
+        bytes: &[u8],
+        payer: Option<&Caller>,
+    ) -> Option<(File, Arc<MemoryFile>)> {
+        let (mut file, handle) = self.create(bytes.len() as u64, payer)?;
         file.write_all(bytes).ok().map(|()| (file, handle))
+    }
+
+    /// By how much `bytes` more would exceed the share of the payer's user, and of its container.
+    pub fn shortfall_bytes(&self, payer: &Caller, bytes: u64) -> [u64; 2] {
+        self.excess_bytes(&self.charged_bytes.lock(), payer, bytes)
+    }
+
+    fn excess_bytes(
+        &self,
+        charged: &HashMap<Account, u64>,
+        payer: &Caller,
+        bytes: u64,
+    ) -> [u64; 2] {
+        let [user, container] = accounts(payer);
+        [(user, USER_MEMORY_PERCENT), (container, CONTAINER_MEMORY_PERCENT)].map(
+            |(account, percent)| {
+                let wanted_bytes = charged.get(&account).unwrap_or(&0).saturating_add(bytes);
+                wanted_bytes.saturating_sub(self.limit_bytes / 100 * percent)
+            },
+        )
     }
 
     /// What all files take, including those that only running jobs still use.
@@ -94,7 +147,9 @@ impl MemoryFileName {
 pub struct MemoryFile {
     store: Arc<MemoryStore>,
     pub(crate) name: MemoryFileName,
-    charged_bytes: u64,
+    pub(crate) charged_bytes: u64,
+    /// Whose share of the memory the file takes.
+    pub(crate) payer: Option<Caller>,
 }
 
 impl MemoryFile {
@@ -109,6 +164,14 @@ impl Drop for MemoryFile {
         // This fails only if the file could not be created.
         let _ = fs::unlinkat(&self.store.root, self.name.as_bytes(), AtFlags::empty());
         self.store.used_bytes.fetch_sub(self.charged_bytes, Ordering::Relaxed);
+        let mut charged = self.store.charged_bytes.lock();
+        for account in self.payer.iter().filter(|_| self.charged_bytes > 0).flat_map(accounts) {
+            let left = charged.get_mut(&account).expect("a file's accounts hold its size");
+            *left -= self.charged_bytes;
+            if *left == 0 {
+                charged.remove(&account);
+            }
+        }
     }
 }
 

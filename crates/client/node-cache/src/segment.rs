@@ -53,6 +53,15 @@ impl SegmentBody {
         if self.is_large_file { stored_bytes(sizes.sum()) } else { sizes.map(stored_bytes).sum() }
     }
 
+    /// The files that the segment has in memory. They were all written for one caller.
+    pub fn memory_files(&self) -> impl Iterator<Item = &Arc<MemoryFile>> {
+        let own_files = self.slots.iter().filter_map(|slot| match &slot.storage {
+            SlotStorage::OwnFile(file) => Some(file),
+            SlotStorage::Offset(_) => None,
+        });
+        self.memory_file.iter().chain(own_files)
+    }
+
     /// Whether nothing has written to the segment's file, as root could through `/proc`.
     pub fn is_unchanged(&self) -> bool {
         self.file.metadata().is_ok_and(|now| self.stamp == now.into())

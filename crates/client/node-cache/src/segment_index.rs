@@ -277,6 +277,13 @@ impl SegmentIndex {
         evicted
     }
 
+    /// Offers every idle segment to `choose`, coldest first, and removes those that it chooses.
+    pub fn evict_if(&mut self, mut choose: impl FnMut(&Segment) -> bool) -> Vec<Arc<Segment>> {
+        let idle = self.coldest_first.iter().map(|(_, number)| *number);
+        let chosen = Vec::from_iter(idle.filter(|number| choose(&self.segments[number].segment)));
+        chosen.into_iter().filter_map(|number| self.remove(number)).collect()
+    }
+
     fn add(&mut self, trunk: TrunkId) -> Arc<Segment> {
         let segment = Arc::new(Segment { number: self.next_number, outcome: SetOnce::new() });
         self.next_number += 1;

@@ -87,3 +87,23 @@ async fn a_symlink_that_is_too_long_for_the_kernel_is_refused() {
     let tree = Tree::from([(b"link".to_vec(), (Mode::Symlink, vec![b'x'; 20_000]))]);
     assert!(machine.checkout(&machine.path("job"), &tree, Method::Overlay).await.is_err());
 }
+
+#[tokio::test]
+async fn a_caller_fills_only_its_share_of_the_memory_and_its_idle_files_make_way() {
+    let Some(machine) = machine_with_overlays(1 << 30, 17 * MIB).await else { return };
+    let pin = async |user: &str, container: &str, mark: u8| {
+        let mut files = tree("job");
+        files.values_mut().for_each(|(_, bytes)| bytes[0] = mark);
+        let files = Vec::from_iter(machine.list(&files).iter().map(|(_, file)| *file));
+        let contents = machine.contents.clone().for_caller(user.into(), container.into());
+        let pinned = contents.with_memory_share().pin(&files).await.unwrap();
+        let is_in_memory = |index: &usize| pinned.locate(*index).1.is_some();
+        ((0..files.len()).filter(is_in_memory).count(), pinned)
+    };
+    // A container may have 16 of these files in memory, and a user 25.
+    let jobs = [pin("a", "1", 1).await, pin("a", "2", 2).await, pin("b", "1", 3).await];
+    assert_eq!(jobs.each_ref().map(|(count, _)| *count), [16, 9, 9]);
+    drop(jobs);
+    drop(pin("a", "1", 4).await);
+    assert!(pin("a", "1", 5).await.0 > 8);
+}

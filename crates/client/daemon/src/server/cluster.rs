@@ -76,6 +76,7 @@ impl Daemon {
         let mut contents = contents.for_caller(user.into(), container.into());
         if !peer.is_trusted() {
             contents = contents.with_pin_quota(Arc::new(self.quotas.pinned_segments.permit(peer)));
+            contents = contents.with_memory_share();
         }
         let token_to_check = (!peer.is_trusted()).then_some(access.token);
         Ok(Remote { client, contents, meter, token_to_check })
