@@ -28,7 +28,7 @@ const VERSIONS: RangeInclusive<u16> = 5..=5;
 pub(crate) type Header = [u8; 8];
 /// A header that asks the daemon to stop, and that every version understands.
 pub(crate) const STOP: Header = *b"\0\0\0\0stop";
-const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTORS_IN_CALL_MAX));
+pub(crate) const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTORS_IN_CALL_MAX));
 
 #[derive(Encode, Decode)]
 struct RequestEnvelope {
@@ -153,25 +153,34 @@ pub(crate) fn send(
 
 /// The next header, and the descriptors that came with it. The kernel closes any that do not fit.
 pub(crate) fn receive_header(mut stream: &UnixStream) -> io::Result<(Header, Vec<OwnedFd>)> {
-    let (mut header, mut space) = (Header::default(), [MaybeUninit::uninit(); ANCILLARY_BYTES]);
-    let (mut ancillary, mut files) = (RecvAncillaryBuffer::new(&mut space), Vec::new());
-    let flags = RecvFlags::CMSG_CLOEXEC;
-    let received = retry_on_intr(|| {
-        recvmsg(stream, &mut [IoSliceMut::new(&mut header)], &mut ancillary, flags)
-    })?;
+    let (mut header, mut files) = (Header::default(), Vec::new());
+    let count = receive_with_descriptors(stream, &mut header, &mut files)?;
+    let rest = stream.read_exact(&mut header[count..]);
+    files.retain(may_be_file_or_folder);
+    rest.map(|()| (header, files))
+}
+
+/// Reads once, adds the descriptors that came to `files`, and gives the count of bytes.
+pub(crate) fn receive_with_descriptors(
+    stream: &UnixStream,
+    bytes: &mut [u8],
+    files: &mut Vec<OwnedFd>,
+) -> io::Result<usize> {
+    let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
+    let (mut ancillary, flags) = (RecvAncillaryBuffer::new(&mut space), RecvFlags::CMSG_CLOEXEC);
+    let received =
+        retry_on_intr(|| recvmsg(stream, &mut [IoSliceMut::new(bytes)], &mut ancillary, flags))?;
     for message in ancillary.drain() {
         if let RecvAncillaryMessage::ScmRights(received) = message {
             files.extend(received);
         }
     }
-    let rest = stream.read_exact(&mut header[received.bytes..]);
-    files.retain(may_be_file_or_folder);
-    rest.map(|()| (header, files))
+    Ok(received.bytes)
 }
 
 /// No call needs any other kind of descriptor, and any other may be or hold a FUSE device. A thread
 /// that closed a FUSE file while the daemon held its device would wait for ever, and could not be killed.
-fn may_be_file_or_folder(descriptor: &OwnedFd) -> bool {
+pub(crate) fn may_be_file_or_folder(descriptor: &OwnedFd) -> bool {
     let cached = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     // Another user's FUSE file system refuses even this question.
     statx(descriptor, "", cached, StatxFlags::TYPE).ok().is_none_or(|status| {

@@ -17,7 +17,7 @@ use rustix::net::{
     AddressFamily, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
     sendmsg,
 };
-use rustix::process::{Gid, Uid};
+use rustix::process::{Gid, Pid, Signal, Uid};
 use trunkline_checkout::Method;
 use trunkline_daemon::calls::{
     Access, AttachOverlay, BeginCheckout, DetachOverlay, FetchLayers, GetCluster, GetManifest,
@@ -651,4 +651,28 @@ fn subordinate_ids_take_from_the_share_of_their_owner() {
     let held = Vec::from_iter(ids.repeat(32).into_iter().filter_map(try_connect));
     assert!((1..=32).contains(&held.len()), "one user has {} connections", held.len());
     assert!(try_connect(User::ALICE.0).is_some());
+}
+
+#[test]
+fn a_fuse_file_that_is_never_flushed_keeps_no_daemon_from_exiting() {
+    let Some(mut machine) = needs::fuse().then(Machine::start).flatten() else { return };
+    machine.kill_daemon();
+    for signal in [Signal::TERM, Signal::KILL] {
+        let mut command = machine.cluster.command("trunkline");
+        let mut daemon = Running::start(command.args(["daemon", "run", "--shared", "run/socket"]));
+        wait_until("the daemon listens", || UnixStream::connect(machine.socket()).is_ok());
+        let (_job, mut connection) = connect_from_a_process(&machine);
+        // It is dropped before the daemon, whose end it would otherwise hold up.
+        let place = AbortOnDrop(machine.folder_of(User::BOB).join("file"));
+        let (mut device, file) = unanswered_fuse_file(&place.0);
+        send_descriptors(&connection, &[file.as_fd()]);
+        // The daemon refuses this version, and closes the file.
+        connection.write_all(&[0; 7]).unwrap();
+        let mut request = vec![0; 1 << 20];
+        const FLUSH: u8 = 25;
+        assert!(device.read(&mut request).unwrap() > 16 && request[4] == FLUSH);
+        std::thread::spawn(move || drop(file));
+        rustix::process::kill_process(Pid::from_child(&daemon.child), signal).unwrap();
+        wait_until("the daemon has exited", || daemon.child.try_wait().unwrap().is_some());
+    }
 }

@@ -2,6 +2,7 @@
 
 mod checkout;
 mod cluster;
+mod descriptors;
 mod mounts;
 mod orphans;
 mod peer;

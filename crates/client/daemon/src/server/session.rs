@@ -15,11 +15,11 @@ use tokio::runtime::Handle;
 use trunkline_client::Transport;
 use trunkline_protocol::Error;
 
-use super::Daemon;
 use super::checkout::PendingCheckout;
 use super::cluster::Remote;
 use super::peer::{self, Peer, Socket};
 use super::quota::Permit;
+use super::{Daemon, descriptors};
 use crate::calls::{
     Access, AnyCall, BeginCheckout, Call, ClusterNodes, DaemonStatus, Done, GetCluster, GetStatus,
     OpenTunnel, StartMount,
@@ -63,7 +63,10 @@ fn serve(
 ) -> io::Result<()> {
     let (mut checkout, mut kept, mut _under_way) = (None, None, None);
     loop {
-        let (header, descriptors) = wire::receive_header(stream)?;
+        let (header, descriptors) = match peer.is_trusted() {
+            true => wire::receive_header(stream)?,
+            false => descriptors::receive_header(stream)?,
+        };
         drop(kept.take());
         if header == wire::STOP && peer.is_trusted() {
             daemon.stopping.cancel();

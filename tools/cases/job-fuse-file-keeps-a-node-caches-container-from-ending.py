@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A job that has /dev/fuse sends the shared node cache a file whose closing it never answers. The node cache must still exit when it
-is told to stop, or at least when it is killed."""
+"""A job that has /dev/fuse sends the shared node cache a file whose closing it never answers. The node cache is the first process of a
+PID namespace, as in a container. That container must still end when the node cache is told to stop, or at least when it is killed."""
 from job_lib import *
 
 CLONE_NEWUSER, PR_SET_DUMPABLE = 0x10000000, 4
@@ -11,7 +11,7 @@ REPLIES = {INIT: struct.pack("<II56x", 7, 31), OPEN: bytes(16), GETATTR: struct.
 def main(tmp):
     private_mounts()
     cluster = Cluster(tmp, replicas=1, caches=1)
-    machine, libc = Machine(tmp, cluster), ctypes.CDLL(None)
+    machine, libc = Machine(tmp, cluster, prefix=["unshare", "--pid", "--fork", "--mount-proc"]), ctypes.CDLL(None)
     (devices := tmp / "dev").mkdir()
     run("mount", "-t", "tmpfs", "tmpfs", devices)
     run("mknod", "-m", "666", devices / "fuse", "c", "10", "229")
@@ -37,8 +37,10 @@ def main(tmp):
             elif reply := REPLIES.get(opcode):
                 os.write(device, struct.pack("<IiQ", 16 + len(reply), 0, unique) + reply)
 
+    inner = int(Path(f"/proc/{machine.daemon.pid}/task/{machine.daemon.pid}/children").read_text())
+
     def has_exited(number):
-        machine.daemon.send_signal(number)
+        os.kill(inner, number)
         with contextlib.suppress(subprocess.TimeoutExpired):
             return machine.daemon.wait(8) is not None
 
@@ -48,8 +50,8 @@ def main(tmp):
     is_stuck = not (has_exited(signal.SIGTERM) or has_exited(signal.SIGKILL))
     os.kill(pid, signal.SIGKILL)
     machine.daemon.wait(20)
-    expect(not is_stuck, "the node cache outlived SIGTERM and SIGKILL, and exited only once the job had ended")
-    return "the node cache exited"
+    expect(not is_stuck, "the container outlived SIGTERM and SIGKILL, and ended only once the job had ended")
+    return "the container ended"
 
 
 case(main)

@@ -1,0 +1,18 @@
+# A job's FUSE file kept a shared node cache from exiting
+
+Tier 2. Cases: `job-fuse-file-keeps-a-node-cache-from-exiting`.
+
+**How it showed.** A job sent a file on its own FUSE file system, and never answered the flush. The node cache outlived SIGTERM and SIGKILL.
+
+**Cause.** Closing a FUSE file waits for its server, and no signal ends that wait. The node cache learns what a descriptor is only once it has received it, and must then close it.
+
+**Fix.** When a call on the shared socket carries descriptors, a child process with a table of its own looks at them first (`server/descriptors.rs`). It passes on folders, and files on block devices.
+It leaves the rest to its own exit, by when it holds neither the node cache's memory nor its lock or sockets. Two things remain. A PID namespace cannot end before that child has, which is
+[an open bug](bug-job-fuse-file-keeps-a-node-caches-container-from-ending.md). And if the administrator has set `user_allow_other`, the node cache may look into a job's FUSE folder and wait there. That was read, and not run.
+
+**Test.** `a_fuse_file_that_is_never_flushed_keeps_no_daemon_from_exiting` in `crates/cli/tests/e2e/containers/hostile.rs`. It failed with the descriptors received directly, as before.
+
+**Attempt to break it.** None yet.
+
+**Cost.** Each call that mounts, probes or unmounts an overlay starts a child process and copies the table of descriptors. A command at a0f6f1e asks the node cache to sync its state files in the background.
+On a file system without one block device, such as Btrfs, those files now wait for the kernel's writeback.
