@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use tokio::time::{Instant, timeout_at};
 use trunkline_admission::CallerName;
 use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, UnpackedObject};
 use trunkline_protocol::{Error, ErrorCode, PackedObject, Result, Stream};
@@ -12,7 +14,7 @@ use trunkline_protocol::{Error, ErrorCode, PackedObject, Result, Stream};
 use crate::bundle_index::BundleReader;
 use crate::fetch::{self, Sources, wrong_size};
 use crate::in_flight::Caller;
-use crate::limits::{ATTEMPTS_MAX, SEGMENT_BYTES};
+use crate::limits::{ATTEMPTS_MAX, JOIN_BYTES_PER_SECOND, JOIN_WAIT, SEGMENT_BYTES};
 use crate::segment::{Segment, damaged, stored_bytes};
 use crate::segment_index::{Key, Lookup, SlotAddress, Wanted};
 use crate::{NodeCache, PinnedFiles};
@@ -222,7 +224,7 @@ impl CachedContents {
                     let mut segments = self.cache.0.segments.lock();
                     match quota.map(|quota| (quota, segments.count(self.trunk, wanted, is_early))) {
                         Some((quota, count)) if count > granted_count => (quota, count),
-                        _ => break segments.pin(self.trunk, wanted, is_early),
+                        _ => break segments.pin(self.trunk, &self.caller, wanted, is_early),
                     }
                 };
                 drop(charge.take());
@@ -243,8 +245,10 @@ impl CachedContents {
                 other => pinned.fetched_bytes += other?,
             }
             let mut is_usable = true;
+            let transfer = Duration::from_secs(pinned.awaited_bytes() / JOIN_BYTES_PER_SECOND);
+            let deadline = Instant::now() + JOIN_WAIT + transfer;
             for segment in pinned.pinned_segments() {
-                is_usable &= self.wait_until_usable(segment).await;
+                is_usable &= self.wait_until_usable(segment, deadline).await;
             }
             if is_usable {
                 pinned.charge = charge;
@@ -255,8 +259,15 @@ impl CachedContents {
         Err(self.keeps_failing())
     }
 
-    /// Waits for a segment to be written. If this returns `false`, the index has forgotten it.
-    async fn wait_until_usable(&self, segment: &Segment) -> bool {
+    /// Waits for a segment to be written, but for another caller's only until the deadline. If this
+    /// returns `false`, the index no longer leads to the segment.
+    async fn wait_until_usable(&self, segment: &Segment, deadline: Instant) -> bool {
+        let is_joined = !segment.outcome.initialized() && segment.fetcher != self.caller;
+        if is_joined && timeout_at(deadline, segment.outcome.wait()).await.is_err() {
+            // The first caller to give up plans the objects again, and the others join that fetch.
+            self.cache.0.segments.lock().unlist(segment.number);
+            return false;
+        }
         let Some(body) = segment.outcome.wait().await else { return false };
         if let Some(bundle) = body.bundle.as_ref().filter(|bundle| bundle.is_tampered_with()) {
             self.cache.discard_bundle(bundle);

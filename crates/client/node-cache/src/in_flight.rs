@@ -15,7 +15,7 @@ pub(crate) struct InFlightBytes {
 }
 
 /// Whose fetch it is.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Caller {
     pub user: CallerName,
     pub container: CallerName,

@@ -54,5 +54,11 @@ pub(crate) const LARGE_FILES_AT_ONCE: usize = 32;
 /// An attempt fails through no fault of its caller if a file turns out to be damaged, or if it has
 /// joined another caller's fetch and that fetch fails.
 pub(crate) const ATTEMPTS_MAX: usize = 4;
+/// A caller waits this long for another caller's fetch, and then fetches the rest itself. The other
+/// caller can make its own fetches as slow as it likes.
+pub(crate) const JOIN_WAIT: Duration = Duration::from_secs(10);
+/// The wait is longer by the time that the awaited bytes take at this rate. A link that is this slow
+/// must not have to carry the same bytes for each caller.
+pub(crate) const JOIN_BYTES_PER_SECOND: u64 = 1 << 20;
 /// For dividing objects of unknown size among segments.
 pub(crate) const SIZE_GUESS_BYTES: u64 = 8 << 10;

@@ -118,6 +118,12 @@ impl PinnedFiles {
         self.pins.iter().map(|pin| &pin.segment)
     }
 
+    /// How much of what the caller wants is not written yet.
+    pub(crate) fn awaited_bytes(&self) -> u64 {
+        let awaited = self.pins.iter().filter(|pin| !pin.segment.outcome.initialized());
+        awaited.map(|pin| pin.used_bytes).sum()
+    }
+
     pub(crate) fn address(&self, index: usize) -> SlotAddress<Arc<Segment>> {
         let SlotAddress { segment, slot } = self.addresses[index];
         SlotAddress { segment: self.pins[segment as usize].segment.clone(), slot }

@@ -14,12 +14,15 @@ use trunkline_model::{ObjectId, ObjectKind};
 
 use crate::MemoryFile;
 use crate::bundle::Bundle;
+use crate::in_flight::Caller;
 use crate::limits::{BLOCK_BYTES, PAGE_BYTES, SMALL_OBJECT_BYTES_MAX};
 
 /// A segment that exists, or that a fetch is about to write.
 #[derive(Debug)]
 pub(crate) struct Segment {
     pub number: u64,
+    /// Who fetches it, with that caller's share and token.
+    pub fetcher: Caller,
     /// Set once the segment is written, or to `None` once its fetch has failed.
     pub outcome: SetOnce<Option<SegmentBody>>,
 }

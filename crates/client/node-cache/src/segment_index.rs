@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use tokio::sync::SetOnce;
 use trunkline_model::{ContentId, ObjectId, TrunkId};
 
+use crate::in_flight::Caller;
 use crate::limits::{HALF_LIFE_CAPACITIES, PAGE_BYTES, SEGMENT_BYTES, SIZE_GUESS_BYTES};
 use crate::segment::{Segment, stored_bytes};
 
@@ -138,7 +139,13 @@ impl SegmentIndex {
     /// laid out in the order given, so that neighbouring files are evicted together.
     ///
     /// Unless the caller `may_join` other callers' fetches, what those have yet to write is missing too.
-    pub fn pin(&mut self, trunk: TrunkId, wanted: &[Wanted], may_join: bool) -> Lookup {
+    pub fn pin(
+        &mut self,
+        trunk: TrunkId,
+        caller: &Caller,
+        wanted: &[Wanted],
+        may_join: bool,
+    ) -> Lookup {
         let first_planned = self.next_number;
         let mut lookup = Lookup::default();
         let (mut pin_of, mut open_plan) = (HashMap::default(), None);
@@ -151,7 +158,7 @@ impl SegmentIndex {
             };
             let address = match self.addresses.get(&(trunk, one.key)).filter(is_usable) {
                 Some(address) => *address,
-                None => self.plan(trunk, one, bytes, &mut lookup.plans, &mut open_plan),
+                None => self.plan(trunk, caller, one, bytes, &mut lookup.plans, &mut open_plan),
             };
             let pin = *pin_of.entry(address.segment).or_insert_with(|| {
                 let segment = self.segments[&address.segment].segment.clone();
@@ -181,6 +188,7 @@ impl SegmentIndex {
     fn plan(
         &mut self,
         trunk: TrunkId,
+        caller: &Caller,
         wanted: Wanted,
         bytes: u64,
         plans: &mut Vec<SegmentPlan>,
@@ -189,7 +197,11 @@ impl SegmentIndex {
         let is_shared = !matches!(wanted.key, Key::LargeFile(_));
         let has_room = |index: &usize| is_shared && plans[*index].bytes < SEGMENT_BYTES;
         let index = open_plan.filter(has_room).unwrap_or_else(|| {
-            plans.push(SegmentPlan { segment: self.add(trunk), wanted: Vec::new(), bytes: 0 });
+            plans.push(SegmentPlan {
+                segment: self.add(trunk, caller.clone()),
+                wanted: Vec::new(),
+                bytes: 0,
+            });
             plans.len() - 1
         });
         if is_shared {
@@ -251,10 +263,17 @@ impl SegmentIndex {
 
     /// Forgets a segment, pinned or not. Its files last until their last user has gone.
     pub fn remove(&mut self, number: u64) -> Option<Arc<Segment>> {
+        self.unlist(number);
         let usage = self.segments.remove(&number)?;
         self.coldest_first.remove(&usage.eviction_rank());
         self.charged_bytes -= usage.charged_bytes();
-        for key in usage.keys {
+        Some(usage.segment)
+    }
+
+    /// Lets no further caller find a segment. Those who have pinned it keep it.
+    pub fn unlist(&mut self, number: u64) {
+        let Some(usage) = self.segments.get_mut(&number) else { return };
+        for key in usage.keys.drain(..) {
             // A caller that did not join this segment's fetch has planned the key again.
             if let Entry::Occupied(address) = self.addresses.entry((usage.trunk, key))
                 && address.get().segment == number
@@ -262,7 +281,6 @@ impl SegmentIndex {
                 address.remove();
             }
         }
-        Some(usage.segment)
     }
 
     /// Removes the coldest segments until the rest fit into `limit_bytes`. Dropping the result frees
@@ -284,8 +302,9 @@ impl SegmentIndex {
         chosen.into_iter().filter_map(|number| self.remove(number)).collect()
     }
 
-    fn add(&mut self, trunk: TrunkId) -> Arc<Segment> {
-        let segment = Arc::new(Segment { number: self.next_number, outcome: SetOnce::new() });
+    fn add(&mut self, trunk: TrunkId, fetcher: Caller) -> Arc<Segment> {
+        let segment =
+            Arc::new(Segment { number: self.next_number, fetcher, outcome: SetOnce::new() });
         self.next_number += 1;
         let (keys, bytes, pins, used_bytes, heat) = Default::default();
         let usage =

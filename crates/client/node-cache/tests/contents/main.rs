@@ -201,6 +201,27 @@ async fn a_large_fetch_starts_beside_the_stalled_fetches_of_many_containers() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn callers_who_joined_a_stalled_fetch_make_one_of_their_own() {
+    let (folder, gate) = (TempDir::new().unwrap(), Arc::new(Semaphore::new(0)));
+    let cache = NodeCache::open(folder.path(), 1 << 30, 0).unwrap();
+    let region = || Arc::new(Region { gate: Some(gate.clone()), ..Region::default() });
+    let (stalled, working) = (region(), region());
+    let files = working.add_many(0..10, 100);
+    let pin = async |region: &Arc<Region>, user: &str| {
+        let contents = cache.contents(TRUNK, region.clone());
+        contents.for_caller(user.into(), "container".into()).pin(&files).await
+    };
+    let all = async {
+        tokio::join!(biased; pin(&stalled, "slow"), pin(&working, "a"), pin(&working, "b"))
+    };
+    let mut all = std::pin::pin!(all);
+    assert!(timeout(Duration::from_secs(9), &mut all).await.is_err());
+    assert_eq!((stalled.take_asked(), working.take_asked()), (10, 0));
+    assert!(timeout(Duration::from_secs(2), &mut all).await.is_err());
+    assert_eq!(working.take_asked(), 10);
+}
+
 #[tokio::test]
 async fn another_callers_failed_fetch_is_made_again() {
     let (folder, region) = (TempDir::new().unwrap(), Arc::<Region>::default());
