@@ -2,6 +2,7 @@
 
 use std::fs::{DirBuilder, File};
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use crate::limits::{
 use crate::memory::MemoryStore;
 use crate::segment::{Segment, SegmentBody};
 use crate::segment_index::SegmentIndex;
-use crate::{CachedContents, MemoryFile, Upstream};
+use crate::{CachedContents, MemoryFile, Upstream, janitor};
 
 /// One machine's cache. Cloning is cheap.
 #[derive(Clone)]
@@ -78,6 +79,12 @@ impl NodeCache {
     pub fn contents(&self, trunk: TrunkId, upstream: Arc<dyn Upstream>) -> CachedContents {
         let (caller, has_memory_share, pin_quota) = Default::default();
         CachedContents { cache: self.clone(), trunk, upstream, caller, has_memory_share, pin_quota }
+    }
+
+    /// Starts a process that frees the cache's memory once this one has ended, even by SIGKILL. It
+    /// spares the files that [`PinnedFiles::keep_after_exit`](crate::PinnedFiles) has named.
+    pub fn start_janitor(&self) -> io::Result<()> {
+        self.0.memory.as_ref().map_or(Ok(()), |memory| janitor::start(memory.root.as_fd()))
     }
 
     /// Takes effect with the next eviction.

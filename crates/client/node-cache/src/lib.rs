@@ -22,6 +22,7 @@ mod cache;
 mod contents;
 mod fetch;
 mod in_flight;
+mod janitor;
 mod large;
 mod limits;
 mod memory;

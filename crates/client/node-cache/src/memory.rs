@@ -19,6 +19,7 @@ use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 use trunkline_admission::CallerName;
 
 use crate::in_flight::Caller;
+use crate::janitor::KEEP_LIST_MODE;
 use crate::limits::{CONTAINER_MEMORY_PERCENT, MEMORY_DIVISOR, PAGE_BYTES, USER_MEMORY_PERCENT};
 
 /// The tmpfs. The kernel frees it once this process and all overlays that use it have ended.
@@ -91,6 +92,14 @@ impl MemoryStore {
     ) -> Option<(File, Arc<MemoryFile>)> {
         let (mut file, handle) = self.create(bytes.len() as u64, payer)?;
         file.write_all(bytes).ok().map(|()| (file, handle))
+    }
+
+    /// A file that keeps these files from the [janitor](crate::janitor). It must exist even if the
+    /// store is full, and is small beside the files that it names, so it is not counted.
+    pub fn keep_list(self: &Arc<Self>, names: &[MemoryFileName]) -> io::Result<Arc<MemoryFile>> {
+        let (mut file, handle) = self.create(0, None).ok_or(io::ErrorKind::OutOfMemory)?;
+        fs::fchmod(&file, KEEP_LIST_MODE)?;
+        file.write_all(&Vec::from_iter(names.iter().flat_map(|name| name.0))).map(|()| handle)
     }
 
     /// By how much `bytes` more would exceed the share of the payer's user, and of its container.

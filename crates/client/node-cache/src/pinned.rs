@@ -97,6 +97,12 @@ impl PinnedFiles {
         }
     }
 
+    /// Lets these files outlast this process, unless the result has been dropped by then.
+    pub fn keep_after_exit(&self, names: &[MemoryFileName]) -> io::Result<Option<Arc<MemoryFile>>> {
+        let memory = self.cache.0.memory.as_ref().filter(|_| !names.is_empty());
+        memory.map(|memory| memory.keep_list(names)).transpose()
+    }
+
     /// For reading files out, on one thread.
     pub fn copier(&self) -> FileCopier<'_> {
         FileCopier { files: self, buffer: Vec::new() }

@@ -74,7 +74,9 @@ impl Machine {
 
     pub fn kill_daemon(&mut self) {
         self.daemon = None;
-        wait_until("the daemon has gone", || UnixStream::connect(self.socket()).is_err());
+        for socket in [self.socket(), self.cluster.path("cache/node/socket")] {
+            wait_until("the daemon has gone", || UnixStream::connect(&socket).is_err());
+        }
     }
 
     /// The daemon's process, as this process sees it.

@@ -3,10 +3,12 @@
 mod hostile;
 mod machine;
 
+use std::os::unix::net::UnixStream;
+
 use insta::assert_snapshot;
 
 use self::machine::{FILES, Machine, User};
-use crate::harness::{numbered, wait_until};
+use crate::harness::{Running, numbered, wait_until};
 
 #[test]
 fn a_job_without_privileges_or_network_gets_an_overlay_and_works_in_it() {
@@ -196,14 +198,44 @@ fn small_files_that_other_jobs_have_cached_in_large_segments_are_written_plain()
     drop(jobs);
 }
 
+/// The daemon's memory is a tmpfs that is mounted nowhere. This descriptor keeps it, as an overlay would.
+fn open_memory(machine: &Machine) -> std::fs::File {
+    let open = std::fs::read_dir(format!("/proc/{}/fd", machine.daemon_pid())).unwrap().flatten();
+    let mut roots = open.filter(|it| it.path().read_link().is_ok_and(|to| to.as_os_str() == "/"));
+    std::fs::File::open(roots.next().unwrap().path()).unwrap()
+}
+
+#[test]
+fn the_memory_of_a_killed_daemon_is_freed_but_for_the_files_of_overlays() {
+    let Some(mut machine) = Machine::start() else { return };
+    let script = "trunkline checkout parts --method plain --cache-dir private used idle; cd parts
+        mkdir used idle; for n in $(seq 20); do
+            printf '%-20000s' used$n > used/$n; printf '%-20000s' idle$n > idle/$n
+        done; trunkline land -m Parts";
+    machine.cluster.shell(script).ok();
+    machine.kill_daemon();
+    // This one has no PID namespace, whose end would take all its processes along.
+    let mut command = machine.cluster.command("trunkline");
+    let _daemon = Running::start(command.args(["daemon", "run", "--shared", "run/socket"]));
+    wait_until("the daemon listens", || UnixStream::connect(machine.socket()).is_ok());
+    let memory = open_memory(&machine);
+    let script = "trunkline checkout src used --method overlay > /dev/null
+        trunkline checkout other idle --method plain > /dev/null
+        touch ready; until [ -e freed ]; do sleep 0.01; done; cat src/used/* | wc -c";
+    let mut job = machine.start_job(User::ALICE, script);
+    job.wait_for_file("ready");
+    machine.signal_daemon("KILL");
+    let file_count = || rustix::fs::Dir::read_from(&memory).unwrap().count() - 2;
+    wait_until("the idle files are freed", || file_count() == 20);
+    job.create_file("freed");
+    assert_eq!(job.finish(), "400000\n");
+}
+
 #[test]
 fn a_daemon_that_is_stopped_beside_an_idle_connection_frees_its_idle_memory() {
     let Some(machine) = Machine::start() else { return };
     machine.start_job(User::ALICE, "trunkline checkout src --method plain").finish();
-    // The memory is a tmpfs that is mounted nowhere. This descriptor keeps it, as an overlay would.
-    let open = std::fs::read_dir(format!("/proc/{}/fd", machine.daemon_pid())).unwrap().flatten();
-    let mut roots = open.filter(|it| it.path().read_link().is_ok_and(|to| to.as_os_str() == "/"));
-    let memory = std::fs::File::open(roots.next().unwrap().path()).unwrap();
+    let memory = open_memory(&machine);
     let file_count = || rustix::fs::Dir::read_from(&memory).unwrap().count() - 2;
     let address = trunkline_daemon::Address::Shared(machine.socket());
     let mut idle = trunkline_daemon::Connection::existing(&address).unwrap().unwrap();

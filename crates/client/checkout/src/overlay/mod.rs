@@ -96,10 +96,14 @@ impl LowerLayers {
         // The image opens only the segments that its small files lie in, and numbers them anew.
         let (mut device_of, mut devices) = (vec![None; segments.len()], Vec::new());
         let (mut items, mut memory_files) = (Vec::with_capacity(files.len()), Vec::new());
+        let mut names = Vec::new();
         for (index, (path, file)) in files.iter().enumerate() {
             let (mut location, memory_file) = pinned.locate(index);
             match &mut location {
-                FileLocation::Memory(_) => memory_files.extend(memory_file.cloned()),
+                FileLocation::Memory(name) => {
+                    names.push(*name);
+                    memory_files.extend(memory_file.cloned());
+                }
                 FileLocation::Segment { segment, .. } => {
                     *segment = *device_of[*segment].get_or_insert_with(|| {
                         // The kernel keeps a device open, but its memory must stay accounted for.
@@ -112,6 +116,7 @@ impl LowerLayers {
             let (mode, size) = (file.mode, file.size);
             items.push(ImageFile { path: path.as_bytes(), mode, size, location });
         }
+        memory_files.extend(pinned.keep_after_exit(&names)?);
         let attributes = Attributes {
             uid: geteuid().as_raw(),
             gid: getegid().as_raw(),

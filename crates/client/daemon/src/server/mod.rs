@@ -135,8 +135,12 @@ impl Daemon {
         let capacity_bytes = limits.capacity_bytes.unwrap_or(CACHE_BYTES_DEFAULT);
         let memory_bytes = limits.memory_bytes.unwrap_or_else(default_memory_bytes);
         let segments = home.join("segments");
+        let cache = NodeCache::open(&segments, capacity_bytes, memory_bytes)?;
+        if let Err(cause) = cache.start_janitor() {
+            tracing::warn!(%cause, "cannot arrange for the memory to be freed after a crash");
+        }
         Ok(Daemon {
-            cache: NodeCache::open(&segments, capacity_bytes, memory_bytes)?,
+            cache,
             inherited: shared.is_none().then(Resources::own),
             clusters: Clusters::new(cache_folder.join("heads"), shared)?,
             overlays: Arc::default(),
