@@ -151,6 +151,10 @@ async fn fetch_segments(
     sources: Sources,
 ) -> Result<u64> {
     segments.retain(|segment| !segment.pending.is_abandoned());
+    if contents.payer().is_some() {
+        let (shared, bytes) = (contents.clone(), segments.iter().map(|it| it.bytes).sum());
+        compute(move || shared.cache.make_room_in_share(shared.payer(), bytes)).await;
+    }
     if sources == Sources::BundlesAndUpstream {
         segments.iter_mut().for_each(|segment| find_in_bundles(contents, segment));
     }
@@ -202,8 +206,7 @@ fn find_in_bundles(contents: &CachedContents, segment: &mut IncomingSegment) {
 
 /// If a bundle turns out to be damaged, the segment is left unwritten, and its users try again.
 fn write(contents: &CachedContents, segment: IncomingSegment) -> Result<()> {
-    let (cache, IncomingSegment { pending, objects, bytes, .. }) = (&contents.cache, segment);
-    cache.make_room_in_share(contents.payer(), bytes);
+    let (cache, IncomingSegment { pending, objects, .. }) = (&contents.cache, segment);
     BUFFERS.with_borrow_mut(|[plain, scratch]| {
         plain.clear();
         let (count, mut reader, mut source) = (objects.len(), BundleReader::default(), None);

@@ -105,5 +105,5 @@ async fn a_caller_fills_only_its_share_of_the_memory_and_its_idle_files_make_way
     assert_eq!(jobs.each_ref().map(|(count, _)| *count), [16, 9, 9]);
     drop(jobs);
     drop(pin("a", "1", 4).await);
-    assert!(pin("a", "1", 5).await.0 > 8);
+    assert_eq!(pin("a", "1", 5).await.0, 16);
 }
