@@ -11,6 +11,8 @@ const PAUSE: Duration = Duration::from_micros(100);
 
 /// Runs async work on a runtime of its own, and waits for all threads that it has started.
 pub fn run_to_the_end<T>(work: impl Future<Output = T>) -> T {
+    // The node cache verifies on rayon's threads, which belong to the process and never end.
+    rayon::broadcast(|_| ());
     let before = running();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let outcome = runtime.block_on(work);
