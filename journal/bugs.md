@@ -650,9 +650,8 @@ but its report shows that both metrics count.
 hooks, and a missing hook fails no test. CI now checks that the fuzzers compile. That check took 42 s after `clippy`, on
 a busy machine.
 
-**Left as it is.** The suite's clients that hold checkouts never run a command after the cluster has healed. So a run in
-which each of their commands said "try again" would pass. The counts in a report show whether that happened. The suite
-does not search node caches' logs for panics.
+**Closed later.** The suite's clients that hold checkouts ran no command after the cluster had healed, and nothing searched node caches' logs for
+panics. [Both are now checked](bug-fault-suite-could-not-see-three-failures.md).
 
 ## Found by the first review
 

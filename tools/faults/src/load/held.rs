@@ -3,7 +3,7 @@
 //! moved to the head, and read again.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -15,7 +15,7 @@ use super::machine::{Machine, failure, failure_inside, number, read};
 use super::{developer, files, paths};
 use crate::change::{Content, Mode};
 use crate::record::{Answer, Call, Phase, SeenFile};
-use crate::rig::disk;
+use crate::rig::{RECOVERY_TIMEOUT, disk};
 
 pub async fn run(machine: Machine, mut random: StdRng, stop: CancellationToken) {
     let methods = [&machine.methods[..], &["auto", "volatile"]].concat();
@@ -25,7 +25,22 @@ pub async fn run(machine: Machine, mut random: StdRng, stop: CancellationToken) 
         Pair { machine: &machine, method, folders: [folder.to_owned()] }.run(&mut random).await;
         tokio::time::sleep(Duration::from_millis(random.random_range(0..300))).await;
     }
+    expect_recovery(&machine, &mut random).await;
     machine.stop().await;
+}
+
+/// The cluster is whole again, so a held checkout can no longer say "try again" for ever.
+async fn expect_recovery(machine: &Machine, random: &mut StdRng) {
+    for &method in &machine.methods {
+        let (pair, began) = (Pair { machine, method, folders: ["p0".to_owned()] }, Instant::now());
+        let sent_us = pair.now_us();
+        while !pair.run(random).await {
+            if began.elapsed() > RECOVERY_TIMEOUT {
+                let why = format!("no {method} working copy could be made, pulled and read");
+                return machine.note_stuck("held checkouts", sent_us, why);
+            }
+        }
+    }
 }
 
 struct Pair<'a> {
@@ -35,7 +50,8 @@ struct Pair<'a> {
 }
 
 impl Pair<'_> {
-    async fn run(&self, random: &mut StdRng) {
+    /// Tells whether the held working copy was moved to the head and read.
+    async fn run(&self, random: &mut StdRng) -> bool {
         let (machine, newest) = (self.machine, self.machine.client.newest());
         let at = paths::number(random, newest);
         let other_at = if random.random() { at } else { paths::number(random, newest) };
@@ -67,14 +83,18 @@ impl Pair<'_> {
             let _ = machine.command(&["mount", &root.to_string_lossy()]).await;
         }
         self.record("held", sent_us, Some(at), self.read(&root, made.map_err(failure)).await);
+        let mut was_moved = false;
         if was_made {
             let sent_us = self.now_us();
             let moved = machine.command_in(&root, &["pull"]).await.and_then(number);
             let moved = moved.map_err(|error| failure_inside(error, self.method == "mount"));
-            self.record("moved", sent_us, None, self.read(&root, moved).await);
+            let seen = self.read(&root, moved).await;
+            was_moved = seen.is_ok();
+            self.record("moved", sent_us, None, seen);
         }
         machine.release(&other_root, other_was_made).await;
         machine.release(&root, was_made).await;
+        was_moved
     }
 
     async fn strike(&self, random: &mut StdRng) -> Option<&'static str> {

@@ -75,6 +75,24 @@ impl Machine {
 
     pub async fn stop(&self) {
         let _ = self.command(&["daemon", "stop"]).await;
+        self.expect_no_panic();
+    }
+
+    /// Records that this machine did not do what it must, which fails the run.
+    pub fn note_stuck(&self, name: &str, sent_us: u64, why: String) {
+        let call = Call::Fault { name: name.into(), stuck: Some(why) };
+        self.client.shared.recorder.add("node cache", sent_us, Phase::Faulty, call);
+    }
+
+    /// A build for tests goes on after a panic in one of its tasks. Faults erase the log, so this
+    /// is called after every job.
+    fn expect_no_panic(&self) {
+        let log = fs::read(self.cache().join("node/log")).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        if let Some(start) = log.find("panicked at") {
+            let now_us = self.client.shared.recorder.now_us();
+            self.note_stuck("node cache", now_us, log[start..].chars().take(500).collect());
+        }
     }
 
     /// Makes a working copy, reads all of it, and releases it.
@@ -128,12 +146,11 @@ impl Machine {
     }
 
     pub async fn release(&self, root: &Path, was_made: bool) {
-        let recorder = &self.client.shared.recorder;
-        let sent_us = recorder.now_us();
+        let sent_us = self.client.shared.recorder.now_us();
         if let Err(error) = self.remove(&root.to_string_lossy(), was_made).await {
-            let call = Call::Fault { name: "release".into(), stuck: Some(format!("{error:#}")) };
-            recorder.add("node cache", sent_us, Phase::Faulty, call);
+            self.note_stuck("release", sent_us, format!("{error:#}"));
         }
+        self.expect_no_panic();
     }
 
     /// A job meets at most one fault of its node cache, so a second attempt must remove what is left.

@@ -24,7 +24,7 @@ use network::{Host, Network};
 pub use node::{Node, Role};
 
 /// How long anything may take to recover, on a busy machine.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+pub(crate) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Which cluster to make.
 #[derive(Clone, Debug, clap::Args)]
