@@ -49,6 +49,8 @@ pub struct Fetch {
     pub is_done: bool,
     /// Whether the server must not send a pack until the client is done.
     pub waits_for_done: bool,
+    /// Whether the client is Git itself, and not a library. It is set only in protocol version 2.
+    pub is_from_git: bool,
     /// Set in protocol version 0.
     pub version_0: Option<Version0>,
 }
@@ -121,15 +123,15 @@ impl UploadRequest {
         if body.get(4..9) == Some(b"want ") {
             return parse_version_0(&mut packets).map(UploadRequest::Fetch);
         }
-        let mut command = None;
+        let (mut command, mut fetch) = (None, Fetch::default());
         while let Some(line) = packets.line()? {
+            fetch.is_from_git |= is_agent_of_git(line);
             command = line.strip_prefix(b"command=").or(command);
             if line.starts_with(b"object-format=") && line != b"object-format=sha1" {
                 return Err("this server has only SHA-1 ids".into());
             }
         }
-        let (mut list, mut fetch) = (ListRefs::default(), Fetch::default());
-        let mut is_relative = false;
+        let (mut list, mut is_relative) = (ListRefs::default(), false);
         while !packets.rest.is_empty()
             && let Some(line) = packets.line()?
         {
@@ -174,7 +176,19 @@ fn parse_version_0(packets: &mut PacketReader<'_>) -> Result<Fetch, Malformed> {
     Ok(Fetch { version_0: Some(client), ..fetch.relative_if(is_relative) })
 }
 
+/// Some libraries also start their names with `git/`, but no version number follows.
+fn is_agent_of_git(capability: &[u8]) -> bool {
+    let version = capability.strip_prefix(b"agent=git/").and_then(<[u8]>::first);
+    version.is_some_and(u8::is_ascii_digit)
+}
+
 impl Fetch {
+    /// Whether the request may come from `git fetch` rather than from a plain `git clone`. Such
+    /// a clone names the newest commit twice, once for `HEAD` and once for the branch.
+    pub fn looks_like_git_fetch(&self) -> bool {
+        self.is_from_git && self.wants.len() == 1
+    }
+
     fn add(&mut self, word: &str, value: &str) -> Result<(), Malformed> {
         let not_a_number = |_| Malformed(format!("`{word}` needs a number"));
         match word {

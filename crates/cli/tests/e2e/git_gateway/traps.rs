@@ -109,8 +109,8 @@ fn a_boundary_that_nobody_asked_for_is_explained_and_folders_have_none() {
                 format!("rm -rf new; git init -q new; cd new; git remote add origin $GIT/{name}");
             cluster.shell(&format!("{init}; {fetch}; git rev-list --count --remotes")).ok()
         };
-        assert!(fetch("trunk.git", "").contains("fetch with --update-shallow"));
-        assert!(fetch("trunk.git", "--update-shallow").ends_with("\n1\n"));
+        assert!(fetch("trunk.git", "").contains("--depth"));
+        assert!(fetch("trunk.git", "--depth 1000").ends_with("\n1\n"));
         assert!(fetch("trunk.git:/.git", "").ends_with("\n2\n"));
         assert!(fetch("trunk.git:/src.git", "").ends_with("\n2\n"));
         let clone =
@@ -157,5 +157,29 @@ fn a_fetch_that_git_would_ignore_for_want_of_an_imported_merge_fails() {
         expect_refusal(fetch("true", ""), "lacks the imported merge");
         assert_eq!(fetch("true", "--depth 1").ok(), "Later\n");
         assert_eq!(fetch("git fetch -q", "").ok(), "Later\n");
+    }
+}
+
+#[test]
+fn a_fetch_of_an_imported_merge_into_an_empty_or_unrelated_repository_fails_and_a_clone_works() {
+    let cluster = small_cluster();
+    let merge = "git init -q -b main app; cd app; git commit -q --allow-empty -m One
+        git checkout -qb side; touch b; git add -A; git commit -qm Two; git checkout -q main
+        git merge -q --no-ff --no-edit side; trunkline import git .";
+    cluster.shell(merge).ok();
+    cluster.land("Later", &[("c", "new")]);
+    for before in ["true", "git commit -q --allow-empty -m Unrelated"] {
+        for command in ["fetch", "fetch --no-tags origin main", "pull origin main"] {
+            let run = cluster.shell(&format!(
+                "rm -rf new; git init -q new; cd new; git remote add origin $GIT/trunk.git
+                 {before}; git {command}"
+            ));
+            expect_refusal(run, "lacks the imported merge");
+        }
+    }
+    let all_flags = ["--bare", "--mirror", "--single-branch", "--filter=tree:0", "-b main"];
+    for flags in all_flags.into_iter().chain(["--single-branch -b main --depth 1000"]) {
+        let clone = format!("rm -rf new; git clone -q {flags} $GIT/trunk.git new");
+        assert_eq!(cluster.shell(&format!("{clone}; git -C new show main:c")).ok(), "new");
     }
 }

@@ -29,7 +29,7 @@ const VERSION_0_CAPABILITIES: &str = "multi_ack_detailed side-band-64k ofs-delta
     allow-reachable-sha1-in-want object-format=sha1 symref=HEAD:refs/heads/main";
 
 const BOUNDARY_NOTE: &str = "The history ends at an imported merge, so this clone becomes shallow.\n\
-    If Git rejects that, fetch with --update-shallow. For a history without merges,\n\
+    If Git rejects that, fetch with --depth. For a history without merges,\n\
     use the URL that ends in /trunk.git:/.git, where commits have other ids.\n";
 
 /// What the gateway offers in protocol version 2.
@@ -143,8 +143,9 @@ fn answer(
         CommitSelection::new(repository, &wants.commits, &haves, shallows, request.deepen)?;
 
     // Unless it clones, Git ignores a ref behind a boundary that it did not ask for, and exits 0.
+    let may_be_a_fetch = !common.is_empty() || request.looks_like_git_fetch();
     let would_be_ignored =
-        request.deepen.is_none() && !selection.new_shallows.is_empty() && !common.is_empty();
+        request.deepen.is_none() && !selection.new_shallows.is_empty() && may_be_a_fetch;
     // A later round may still name a commit after that boundary.
     let is_ready = !common.is_empty() && !would_be_ignored;
     let (mut opening, round) = (Vec::new(), Round { common: &common, is_ready });
@@ -158,7 +159,8 @@ fn answer(
     if would_be_ignored {
         return Err(Error::invalid(format!(
             "this repository lacks the imported merge {}, and the trunk has only that merge's first \
-             parent; fetch that commit from the repository that was imported, or fetch with --depth",
+             parent; fetch that commit from the repository that was imported, or pass --depth, \
+             or use the URL that ends in /trunk.git:/.git, where commits have other ids",
             selection.new_shallows.last().expect("the list is not empty")
         )));
     }

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""The trunk's history has an imported merge. `git fetch` into an empty repository must bring the trunk's head, or fail."""
+"""The trunk's history has an imported merge. A fetch into an empty repository that names both `HEAD` and `main` sends the
+same request as a clone. It must bring the trunk's head, or fail."""
 from git_lib import *
 
 
@@ -15,8 +16,7 @@ def main(tmp):
     cluster.land({"c": "1\n"})
 
     git_ok(tmp, "init", "-q", empty)
-    git_ok(empty, "remote", "add", "origin", git_url(cluster))
-    code, said = try_git(empty, "fetch")
+    code, said = try_git(empty, "fetch", git_url(cluster), "HEAD", "main:refs/remotes/origin/main")
     has_head = try_git(empty, "cat-file", "-e", "origin/main:c")[0] == 0
     expect(code != 0 or has_head, f"`git fetch` exited 0 without origin/main: {said.splitlines()[-1]}")
     return "the fetch brought the head, or failed"
