@@ -39,7 +39,7 @@ mod telemetry;
 pub use admission::AuthLayer;
 pub use api::parse_json_land;
 pub use api_error::{ApiError, ApiResult};
-pub use listener::{Server, StartError};
+pub use listener::{OpenPort, Server, StartError};
 pub use previous_process::wait_for_previous_process;
 pub use route_policy::RoutePolicy;
 pub use telemetry::metrics_text;

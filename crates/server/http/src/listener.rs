@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,18 +61,33 @@ pub struct Server {
     extra_routes: Vec<MakeRoutes>,
 }
 
+/// Keeps a port open after its server has stopped. New connections wait for the next server.
+pub struct OpenPort(std::net::TcpListener);
+
 type MakeRoutes = Box<dyn FnOnce(&AuthLayer) -> Router + Send + Sync>;
 
 impl Server {
     /// Binds the port, within a Tokio runtime. It also raises the process's limit on open files and
     /// starts to record metrics, so it is best called before anything else.
     pub fn bind(config: &ListenConfig) -> Result<Self, StartError> {
+        Self::bind_or_take_over(config, None)
+    }
+
+    /// Like [`Self::bind`], but takes over the port that an earlier server has left open, if any.
+    pub fn bind_or_take_over(
+        config: &ListenConfig,
+        port: Option<OpenPort>,
+    ) -> Result<Self, StartError> {
         let wanted = config.listen;
         if config.tls.is_none() && !wanted.ip().to_canonical().is_loopback() {
             return Err(StartError::NeedsTls(wanted));
         }
         let tls = config.tls.as_ref().map(TlsFiles::listener).transpose()?.map(TlsAcceptor::from);
-        let listening = crate::wait_for_previous_process("the port", || listen(wanted));
+        let listening = match port {
+            Some(OpenPort(socket)) => TcpListener::from_std(socket)
+                .and_then(|listener| Ok((listener.local_addr()?, listener))),
+            None => crate::wait_for_previous_process("the port", || listen(wanted)),
+        };
         let (address, listener) = listening.map_err(|cause| match cause.kind() {
             io::ErrorKind::AddrInUse => StartError::PortTaken(wanted),
             _ => StartError::Listen(wanted, cause),
@@ -96,6 +112,12 @@ impl Server {
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// The port stays open for as long as the result lives.
+    pub fn keep_port_open(&self) -> Result<OpenPort, StartError> {
+        let socket = self.listener.as_fd().try_clone_to_owned();
+        Ok(OpenPort(socket.map_err(|cause| StartError::Listen(self.address, cause))?.into()))
     }
 
     /// Replaces the default limits on callers.

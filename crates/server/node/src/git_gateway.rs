@@ -1,5 +1,6 @@
 //! The process of a Git gateway.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -13,12 +14,13 @@ const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
 /// Runs a Git gateway until `shutdown`.
 pub async fn run_git_gateway(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
-    let mut has_run = false;
+    let (mut has_run, mut port) = (false, None);
     // A gateway that has discarded its database asks to be started afresh.
     while !shutdown.is_cancelled() {
         let stop_or_restart = shutdown.child_token();
         let key = PublicKey::load(&config.public_key_file)?;
-        let server = Server::bind(&config.server)?.with_limits(config.admission_limits());
+        let server = Server::bind_or_take_over(&config.server, port.take())?
+            .with_limits(config.admission_limits());
         let started = GitGateway::start(&config, key.trunk(), &stop_or_restart, has_run);
         let (gateway, mut tasks) = match started {
             // Settings that have worked once are not wrong.
@@ -33,7 +35,14 @@ pub async fn run_git_gateway(config: Config, shutdown: CancellationToken) -> any
         };
         has_run = true;
         let served = gateway.clone();
-        server.merge(move |auth| served.routes(auth)).serve(gateway, key, stop_or_restart).await;
+        port = Some(server.keep_port_open()?);
+        let server = server.merge(move |auth| served.routes(auth));
+        let mut serving = pin!(server.serve(gateway, key, stop_or_restart));
+        if shutdown.run_until_cancelled(&mut serving).await.is_none() {
+            // No server will follow, so new connections must not wait for the last requests.
+            port = None;
+            serving.await;
+        }
         tasks.shutdown().await;
     }
     Ok(())

@@ -356,3 +356,26 @@ fn a_diff_of_many_files_is_the_same_as_on_a_cache() {
     wait_until("the cache knows land 2", || diff("cache-1").status == 200);
     assert_eq!(diff("git-1").body, diff("cache-1").body);
 }
+
+#[test]
+fn a_gateway_keeps_its_port_open_while_it_starts_afresh() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let address = cluster.node("git-1").url.replace("http://", "");
+    // The gateway lets this unfinished request go on for a while before it starts again.
+    let mut unfinished = TcpStream::connect(&address).unwrap();
+    let request = format!(
+        "POST /trunk.git/git-receive-pack HTTP/1.1\r\nHost: git\r\nContent-Length: 9\r\n\
+         Authorization: Bearer {}\r\n\r\n",
+        cluster.manifest().token
+    );
+    unfinished.write_all(request.as_bytes()).unwrap();
+    let starts = || cluster.read("cluster/git-1/node.log").matches("\"listening\"").count();
+    let starts_before = starts();
+    std::fs::rename(cluster.path("cluster/git-1/data/git"), cluster.path("taken-away")).unwrap();
+    wait_until("the gateway has started afresh", || {
+        TcpStream::connect(&address).expect("the port is open");
+        starts() > starts_before
+    });
+    wait_until("the gateway serves again", || cluster.in_app("git pull -q").code() == 0);
+}
