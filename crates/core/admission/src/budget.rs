@@ -128,6 +128,13 @@ impl Budget {
         Ok(permit)
     }
 
+    /// Like [`Self::reserve`], for memory that grows. The total must fit in the caller's share.
+    pub async fn reserve_more(&self, held: &mut Permit, bytes: usize) -> Result<(), Refusal> {
+        let (total_bytes, _) = self.chargeable(held.amount() + bytes)?;
+        held.merge(self.reserve(total_bytes.saturating_sub(held.amount())).await?);
+        Ok(())
+    }
+
     /// Like [`Self::reserve`] without the wait, for memory that is already in use.
     pub fn try_reserve(&self, bytes: usize) -> Result<Permit, Refusal> {
         let (bytes, size) = self.chargeable(bytes)?;

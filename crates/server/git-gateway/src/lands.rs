@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
+use trunkline_admission::Permit;
 use trunkline_client::Client;
 use trunkline_model::{Change, Page, RepoPath, Seq};
 use trunkline_protocol::{Error, FeedEvent, Landed, LogRequest, Result, Stream, Summary};
@@ -16,13 +17,14 @@ use crate::trunk::TrunkFollower;
 pub(crate) struct Land {
     pub(crate) summary: Summary,
     pub(crate) changes: Vec<Change>,
+    /// Charges the land's memory to its reader.
+    memory: Permit,
 }
 
 impl Land {
     /// About how much memory the land takes while it is derived.
     pub(crate) fn memory_bytes(&self) -> usize {
-        let paths: usize = self.changes.iter().map(|change| change.path.as_bytes().len()).sum();
-        1024 + self.summary.header.variable_bytes() + 384 * self.changes.len() + paths
+        self.memory.amount()
     }
 }
 
@@ -63,8 +65,9 @@ pub(crate) async fn lands_between(
     };
     let keeps_empty_lands = *name == RepositoryName::Trunk;
     let lands = candidates.map_ok(with_first_page).try_buffered(FILE_LISTS_AT_ONCE);
+    let payer = payer.clone();
     let lands = lands
-        .and_then(move |(summary, page)| complete(client.clone(), folder.clone(), summary, page));
+        .and_then(move |(summary, page)| complete(payer.clone(), folder.clone(), summary, page));
     let belongs = move |land: &Land| {
         let _held_until_the_stream_is_dropped = &permit;
         future::ready(keeps_empty_lands || !land.changes.is_empty())
@@ -72,20 +75,25 @@ pub(crate) async fn lands_between(
     lands.try_filter(belongs).boxed()
 }
 
+/// Reads the rest of a file list. Each page is charged before the next one is fetched.
 async fn complete(
-    client: Client,
+    Payer { client, budget, .. }: Payer,
     folder: RepoPath,
     summary: Summary,
     mut page: Page<Change, RepoPath>,
 ) -> Result<Land> {
     let mut changes = Vec::new();
+    let mut memory = budget.reserve(1024 + summary.header.variable_bytes()).await?;
     loop {
         // A file with the folder's own name is not inside the folder.
         let is_inside = |change: &Change| change.path != folder && folder.covers(&change.path);
-        changes.extend(page.items.into_iter().filter(is_inside));
+        page.items.retain(is_inside);
+        let bytes = page.items.iter().map(|change| 384 + change.path.as_bytes().len()).sum();
+        budget.reserve_more(&mut memory, bytes).await?;
+        changes.extend(page.items);
         match page.next.filter(|next| folder.covers(next)) {
             Some(next) => page = client.changes_page(summary.seq, next).await?,
-            None => return Ok(Land { summary, changes }),
+            None => return Ok(Land { summary, changes, memory }),
         }
     }
 }

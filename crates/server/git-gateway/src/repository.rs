@@ -163,7 +163,6 @@ impl GitGateway {
                 repository.progress.send_modify(|it| it.through = it.through.max(head));
                 return Ok(());
             }
-            let _memory = payer.budget.reserve(bytes).await?;
             let changes = batch.iter().flat_map(|land| &land.changes);
             let files: HashSet<_> = changes.filter_map(|change| change.file).collect();
             hash_contents(&self.store, payer, files).await?;
@@ -247,7 +246,7 @@ impl Repository {
     }
 
     /// Applies the next land, whose contents have been hashed.
-    fn apply(&self, Land { summary, changes }: &Land) -> Result<()> {
+    fn apply(&self, Land { summary, changes, .. }: &Land) -> Result<()> {
         let _applying = self.applying.lock();
         let Progress { through, tree, mut tip } = self.progress.borrow().clone();
         if summary.seq <= through {

@@ -379,3 +379,23 @@ fn a_gateway_keeps_its_port_open_while_it_starts_afresh() {
     });
     wait_until("the gateway serves again", || cluster.in_app("git pull -q").code() == 0);
 }
+
+#[test]
+fn a_file_list_that_outgrows_the_callers_memory_is_not_read_to_its_end() {
+    const CALLS: &str = "trunkline_http_requests_total";
+    let cluster = small_cluster();
+    let write = |number| serde_json::json!({"path": format!("big/{number:0250}"), "text": ""});
+    cluster.land_changes("Many files", (0..40_000).map(write).collect());
+    cluster.stop("git-1", Signal::TERM);
+    let settings = cluster.read("cluster/git-1/node.toml");
+    let limit = "\n[admission]\nread_memory_bytes = 1000000\n";
+    cluster.write("cluster/git-1/node.toml", settings + limit);
+    cluster.restart();
+    let url = cluster.git_url("git-1", &cluster.new_token("--name reader --role read"));
+    expect_refusal(cluster.shell(&format!("git ls-remote {url}/trunk.git:/big.git")), "memory");
+    let metrics = cluster.shell(&format!("curl -s {}/metrics", cluster.node("cache-1").url)).ok();
+    let is_page_count = |line: &&str| line.starts_with(CALLS) && line.contains("changes");
+    let counts = metrics.lines().filter(is_page_count).filter_map(|line| line.rsplit_once(' '));
+    let pages: u64 = counts.map(|(_, count)| count.parse::<u64>().unwrap()).sum();
+    assert!((1..=3).contains(&pages), "the gateway read {pages} pages");
+}
