@@ -13,7 +13,7 @@ use trunkline_protocol::Result;
 
 use crate::Payer;
 use crate::limits::CONTENT_BATCHES_AT_ONCE;
-use crate::store::{Batch, Store};
+use crate::store::{Batch, LeftOut, Store};
 
 /// Gives each of these files a Git id in the store. Contents that have one are not fetched again.
 pub(crate) async fn hash_contents(
@@ -79,13 +79,14 @@ struct OpenFolder<'a> {
 /// Applies sorted changes inside `folder` to its tree, and stores the new trees. Returns the id of
 /// the folder's new tree and the number of trees written. The contents must have been hashed.
 ///
-/// A file that Git cannot hold is left out. That is a file from before the trunk checked names, or
-/// a file that was crafted for a SHA-1 collision.
+/// A file that Git cannot hold is left out, and is added to `left_out`. That is a file from before
+/// the trunk checked names, or a file that was crafted for a SHA-1 collision.
 pub(crate) fn patch_tree(
     store: &Store,
     root: Option<GitId>,
     folder: &RepoPath,
     changes: &[Change],
+    left_out: &mut Option<LeftOut>,
 ) -> Result<(GitId, u64)> {
     let mut open = vec![OpenFolder { name: b"", old: store.tree(root)?, edits: Vec::new() }];
     let (folder_depth, mut tree_count) = (folder.elements().count(), 1);
@@ -102,6 +103,11 @@ pub(crate) fn patch_tree(
         }
         let file = change.file.filter(|file| change.path.check_for_git(file.mode).is_ok());
         let id = file.map(|file| store.required(store.find_content(file)?)).transpose()?.flatten();
+        if change.file.is_some() && id.is_none() {
+            left_out
+                .get_or_insert_with(|| LeftOut { first: change.path.clone(), count: 0 })
+                .count += 1;
+        }
         let kind = EntryKind::File(file.map_or(Mode::File, |file| file.mode));
         open.last_mut().expect("the root stays open").edits.push(Edit { name, kind, id });
     }
@@ -155,7 +161,7 @@ mod tests {
         ];
         let changes = files.map(|(path, mode)| Change::write(path.parse().unwrap(), file(mode)));
         let changes = Changes::new(changes.into()).unwrap();
-        let (tree, _) = patch_tree(&store, None, &RepoPath::root(), &changes).unwrap();
+        let (tree, _) = patch_tree(&store, None, &RepoPath::root(), &changes, &mut None).unwrap();
         assert_eq!(tree.to_string(), "990fcb58921bdbc7c2df8bef170ea33f9cf424c7");
     }
 }

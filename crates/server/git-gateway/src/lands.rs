@@ -18,7 +18,7 @@ pub(crate) struct Land {
     pub(crate) summary: Summary,
     pub(crate) changes: Vec<Change>,
     /// Charges the land's memory to its reader.
-    memory: Permit,
+    pub(crate) memory: Permit,
 }
 
 impl Land {

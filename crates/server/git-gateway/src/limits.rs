@@ -58,6 +58,8 @@ pub(crate) const UNSHARED_COMMIT_BYTES_MAX: usize = 512;
 pub(crate) const FETCH_REQUEST_BYTES_MAX: usize = 16 << 20;
 /// The memory of one object in the list and the set from which a pack is written.
 pub(crate) const LISTED_OBJECT_BYTES: usize = 192;
+/// A fetch names at most this many of the commits that leave out a file.
+pub(crate) const INCOMPLETE_COMMITS_SHOWN_MAX: usize = 20;
 
 /// A pushed pack is held in memory, as are its objects and their copies for the land.
 pub(crate) const PUSH_BYTES_MAX: usize = 128 << 20;

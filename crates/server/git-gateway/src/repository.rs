@@ -17,13 +17,16 @@ use crate::derive::{hash_contents, patch_tree};
 use crate::lands::{Land, lands_between};
 use crate::limits::{
     BACKGROUND_CHECK_INTERVAL, BACKGROUND_INTERVAL, DERIVE_BATCH_BYTES, DERIVE_BATCH_LANDS,
-    DERIVE_WAIT, TURN_WAIT,
+    DERIVE_WAIT, INCOMPLETE_COMMITS_SHOWN_MAX, TURN_WAIT,
 };
-use crate::store::{CommitRecord, RepositoryKey, Store};
+use crate::store::{CommitRecord, LeftOut, RepositoryKey, Store};
 use crate::{GitGateway, Payer};
 
 /// The only branch of every repository.
 pub(crate) const MAIN_BRANCH: &str = "refs/heads/main";
+
+const LEFT_OUT_ADVICE: &str = "Git refuses such a file's name, or a content that was crafted for a \
+    SHA-1 collision.\nRead the file with `trunkline cat`.\n";
 
 /// Which repository a URL names.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -59,6 +62,8 @@ struct Progress {
     /// The tree at that number. It differs from the tip's tree only inside an unfinished import.
     tree: Option<GitId>,
     tip: Option<CommitRecord>,
+    /// The files that the parts of an unfinished import have left out.
+    left_out: Option<LeftOut>,
 }
 
 /// An open repository.
@@ -94,7 +99,8 @@ impl GitGateway {
         let mut progress = Progress::default();
         if let Some(tip) = payer.compute(move || store.tip(key)).await? {
             self.trunk.check_landed(&payer.client, &tip).await?;
-            progress = Progress { through: tip.seq, tree: Some(tip.tree), tip: Some(tip) };
+            progress =
+                Progress { through: tip.seq, tree: Some(tip.tree), tip: Some(tip), left_out: None };
         }
         let repository = Repository {
             name: name.clone(),
@@ -228,7 +234,7 @@ impl Repository {
 
     /// If this is a folder that holds no files, its newest commit and a number up to which that holds.
     pub(crate) fn empty_through(&self) -> Option<(Option<GitId>, Seq)> {
-        let Progress { through, tree, tip } = &*self.progress.borrow();
+        let Progress { through, tree, tip, .. } = &*self.progress.borrow();
         let is_empty =
             tree.is_none_or(|tree| GitId::of(GitKind::Tree, &[]).is_ok_and(|it| it == tree));
         (is_empty && self.name != RepositoryName::Trunk)
@@ -245,18 +251,45 @@ impl Repository {
         self.store.position(self.key, id)
     }
 
+    /// Tells the user which files the commits after `after` and up to `through` leave out.
+    pub(crate) fn describe_left_out(&self, after: u64, mut through: u64) -> Result<String> {
+        let mut lines = Vec::new();
+        while through > after {
+            let position = self.commit(through)?.newest_incomplete;
+            if position <= after {
+                break;
+            }
+            if lines.len() == INCOMPLETE_COMMITS_SHOWN_MAX {
+                lines.push("Older commits leave out files too.\n".into());
+                break;
+            }
+            let CommitRecord { seq, left_out, .. } = self.commit(position)?;
+            let LeftOut { first, count } = self.store.required(left_out)?;
+            let others = if count > 1 { format!(" and {} more", count - 1) } else { String::new() };
+            lines
+                .push(format!("Warning: the commit of land {seq} leaves out {first:?}{others}.\n"));
+            through = position - 1;
+        }
+        if !lines.is_empty() {
+            lines.push(LEFT_OUT_ADVICE.into());
+        }
+        Ok(lines.concat())
+    }
+
     /// Applies the next land, whose contents have been hashed.
     fn apply(&self, Land { summary, changes, .. }: &Land) -> Result<()> {
         let _applying = self.applying.lock();
-        let Progress { through, tree, mut tip } = self.progress.borrow().clone();
+        let Progress { through, tree, mut tip, mut left_out } = self.progress.borrow().clone();
         if summary.seq <= through {
             return Ok(());
         }
-        let (tree, tree_count) = patch_tree(&self.store, tree, &self.name.folder(), changes)?;
+        let (tree, tree_count) =
+            patch_tree(&self.store, tree, &self.name.folder(), changes, &mut left_out)?;
         let is_trunk = self.name == RepositoryName::Trunk;
         if !(is_trunk && is_unfinished_import(&summary.header)) {
             let missing = if is_trunk { MissingParents::Allowed } else { MissingParents::Refused };
             let new = commit::derive(&summary.header, tree, tip.as_ref().map(|it| it.id), missing);
+            let older_incomplete = tip.as_ref().map_or(0, |parent| parent.newest_incomplete);
             let (position, boundary, trees, files) = tip.map_or((1, 0, 0, 0), |parent| {
                 (parent.position + 1, parent.boundary, parent.trees_written, parent.files_written)
             });
@@ -271,12 +304,71 @@ impl Repository {
                 trees_written: trees + tree_count,
                 files_written: files + changes.iter().filter(|it| it.file.is_some()).count() as u64,
                 bytes: new.bytes.into(),
+                newest_incomplete: if left_out.is_some() { position } else { older_incomplete },
+                left_out: left_out.take(),
             };
             self.store.put_commit(self.key, &record, new.original_id)?;
             counter!("trunkline_git_commits_derived_total").increment(1);
             tip = Some(record);
         }
-        self.progress.send_replace(Progress { through: summary.seq, tree: Some(tree), tip });
+        self.progress.send_replace(Progress {
+            through: summary.seq,
+            tree: Some(tree),
+            tip,
+            left_out,
+        });
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio_util::sync::CancellationToken;
+    use trunkline_model::{
+        Change, ChangeId, ChangesetId, Header, Mode, Timestamp, TrunkId, pack_content,
+    };
+    use trunkline_protocol::Summary;
+
+    use super::*;
+    use crate::store::Batch;
+
+    /// No collision is known that has Git's header, so the test records the hasher's verdict itself.
+    #[test]
+    fn a_file_that_was_crafted_for_a_collision_is_named_to_clients_that_lack_its_commit() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::new(folder.path(), TrunkId([1; 16]), 1 << 20, CancellationToken::new());
+        store.open_database().unwrap();
+        let [plain, crafted] = [b"1", b"2"].map(|text| pack_content(text, Mode::File).0);
+        let mut batch = Batch::default();
+        batch.put_content(plain, GitId::of(GitKind::Blob, b"1").ok());
+        batch.put_content(crafted, None);
+        store.write(batch).unwrap();
+        let repository = Repository {
+            name: RepositoryName::Trunk,
+            key: RepositoryName::Trunk.key(),
+            store: Arc::new(store),
+            progress: Default::default(),
+            turn: Default::default(),
+            applying: Default::default(),
+        };
+        for (seq, path, file) in [(1, "a", plain), (2, "b.pdf", crafted), (3, "c", plain)] {
+            let header = Header {
+                change_id: ChangeId::new(path).unwrap(),
+                author: "ada".into(),
+                landed_by: "ada".into(),
+                time: Timestamp(0),
+                message: String::new(),
+                extensions: Default::default(),
+            };
+            let land = Land {
+                summary: Summary { seq: Seq(seq), id: ChangesetId::ROOT, header, change_count: 1 },
+                changes: vec![Change::write(path.parse().unwrap(), file)],
+                memory: Budget::unlimited().try_reserve(0).unwrap(),
+            };
+            repository.apply(&land).unwrap();
+        }
+        let describe = |after, through| repository.describe_left_out(after, through).unwrap();
+        assert!(describe(0, 3).contains(r#"land 2 leaves out "b.pdf"."#), "{}", describe(0, 3));
+        assert_eq!((describe(0, 1), describe(2, 3)), Default::default());
     }
 }

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use trunkline_database::{Database, DiskFolder, Durability, TableOptions};
 use trunkline_git_format::GitId;
 use trunkline_git_format::tree::GitTree;
-use trunkline_model::{ChangesetId, FileEntry, Mode, Seq, Timestamp, TrunkId, codec};
+use trunkline_model::{ChangesetId, FileEntry, Mode, RepoPath, Seq, Timestamp, TrunkId, codec};
 use trunkline_protocol::{Error, Result};
 
 use crate::limits::{
@@ -31,7 +31,7 @@ use crate::limits::{
 };
 
 /// Part of the database folder's name. Raise it to discard databases with another layout.
-const LAYOUT_VERSION: u32 = 2;
+const LAYOUT_VERSION: u32 = 3;
 const TABLE: usize = 0;
 
 /// The first byte of a key, which says what follows and what the row holds.
@@ -94,6 +94,21 @@ pub(crate) struct CommitRecord {
     pub(crate) files_written: u64,
     #[cbor(n(9), with = "codec::foreign")]
     pub(crate) bytes: Bytes,
+    /// The position of the newest commit up to this one that leaves out a file, or 0.
+    #[n(10)]
+    pub(crate) newest_incomplete: u64,
+    /// The files that this commit's land wrote, and that Git cannot hold.
+    #[n(11)]
+    pub(crate) left_out: Option<LeftOut>,
+}
+
+/// Files that a tree leaves out.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct LeftOut {
+    #[n(0)]
+    pub(crate) first: RepoPath,
+    #[n(1)]
+    pub(crate) count: u64,
 }
 
 /// A land has a commit in the repository of every folder above its files. Those commits differ only

@@ -180,6 +180,15 @@ fn answer(
     if has_side_band && request.deepen.is_none() && !selection.new_shallows.is_empty() {
         put_band(&mut opening, Band::Message, BOUNDARY_NOTE.as_bytes());
     }
+    // A shallow clone also lacks the files that were left out before its oldest commit.
+    if let Some(newest) = wants.commits.last().filter(|_| has_side_band) {
+        let known = haves.iter().copied().max().unwrap_or(0);
+        put_band(
+            &mut opening,
+            Band::Message,
+            repository.describe_left_out(known, *newest)?.as_bytes(),
+        );
+    }
     Ok(Answer { opening, pack: Some(pack) })
 }
 
