@@ -55,7 +55,8 @@ enum System {
         ///
         /// Trunkline refuses the name `.trunkline`, names that some file system takes for `.git`,
         /// a `.gitmodules` or `.gitattributes` that `git fsck` refuses, names over 255 bytes,
-        /// symlinks that cannot be created, and SHA-256 submodule links.
+        /// symlinks that cannot be created, SHA-256 submodule links, and files over the cluster's
+        /// size limit.
         #[arg(long)]
         skip_invalid_files: bool,
     },

@@ -299,3 +299,33 @@ fn invalid_symlinks_and_git_files_are_skipped_for_as_long_as_they_are_invalid() 
         cluster.shell("trunkline checkout all >&2; ls -A all | grep -v trunkline; cat all/long");
     assert_eq!(files.ok(), "long\nrepaired");
 }
+
+fn set_file_limit(cluster: &Cluster, bytes: u64) {
+    cluster.stop("replica-1", rustix::process::Signal::TERM);
+    let edit = format!("s/^file_bytes_max = .*/file_bytes_max = {bytes}/");
+    cluster.shell(&format!("sed -i '{edit}' cluster/replica-1/node.toml")).ok();
+    cluster.restart();
+}
+
+#[test]
+fn a_file_over_the_size_limit_is_skipped_although_the_limit_changes_between_runs() {
+    let cluster = Cluster::small();
+    in_source(
+        &cluster,
+        "seq 1000 > large; seq 1001 > brief; echo 1 > grows; save one
+         rm brief; seq 1002 > grows; save two
+         rm large grows; seq 1003 > landed; save three
+         rm landed; echo 1 > last; save four",
+    );
+    let import = |reference: &str| {
+        let command = format!("import git source --skip-invalid-files --json --ref {reference}");
+        let skipped = cluster.run(&command).json()["left_out"]["files"].clone();
+        (skipped, cluster.run("ls").ok())
+    };
+    set_file_limit(&cluster, 1000);
+    assert_eq!(import("HEAD~2"), (json!(["brief", "grows", "large"]), String::new()));
+    set_file_limit(&cluster, 10_000);
+    assert_eq!(import("HEAD~1"), (json!([]), "landed\n".into()));
+    set_file_limit(&cluster, 1000);
+    assert_eq!(import("HEAD"), (json!([]), "last\n".into()));
+}

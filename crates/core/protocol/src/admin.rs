@@ -202,6 +202,9 @@ pub enum AdminRequest {
         #[n(0)]
         after: Option<TokenCursor>,
     },
+    /// Asks for the size of the largest file that the answering replica lets land.
+    #[n(20)]
+    GetFileLimit,
 }
 
 /// A token's expiry and serial, by which the list of tokens is sorted.
@@ -262,4 +265,7 @@ pub enum AdminReply {
     /// A page of tokens.
     #[n(10)]
     Tokens(#[n(0)] Page<TokenInfo, TokenCursor>),
+    /// The size of the largest file that may land, in bytes.
+    #[n(20)]
+    FileLimit(#[n(0)] u64),
 }

@@ -4,7 +4,10 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use trunkline_client::Client;
 use trunkline_git_format::commit::COMMIT_BYTES_MAX;
-use trunkline_model::{Change, Changes, FileEntry, LandCost, Mode, ObjectId, Seq, pack_content};
+use trunkline_model::{
+    Change, Changes, FileEntry, LandCost, MissingNodes, Mode, ObjectId, RepoPath, Seq, TreeSource,
+    View, pack_content, resolve,
+};
 use trunkline_protocol::{Error, LandRequest, NewChangeset, PackedObject};
 
 use super::commit::{ChangedFile, Commit, CommitReader};
@@ -41,6 +44,8 @@ pub(super) struct Batcher<'a> {
     split_commits: u64,
     /// The trunk number at which this run began.
     start: Seq,
+    /// The tree at that number, once it has been needed.
+    start_view: Option<View>,
     warnings: Vec<ImportWarning>,
     garbled_commits: u64,
     progress: TransferProgress,
@@ -72,6 +77,7 @@ impl<'a> Batcher<'a> {
             packers,
             split_commits: 0,
             start: start.seq,
+            start_view: None,
             warnings: Vec::new(),
             garbled_commits: 0,
             on_warning,
@@ -109,17 +115,34 @@ impl<'a> Batcher<'a> {
         (self.on_progress)(self.progress);
         for mut commit in commits {
             self.warn_about(&commit);
-            for path in std::mem::take(&mut commit.possible_deletions) {
-                let Ok(placed) = self.ids.place(path.clone()) else { continue };
-                if self.client.find_file(self.start, &placed).await?.is_some() {
-                    commit.files.push(ChangedFile::deleted(path));
-                }
-            }
+            let deletions = self.landed_before(&commit.possible_deletions).await?;
+            commit.files.extend(deletions.into_iter().map(ChangedFile::deleted));
             let changesets = changesets_of(commit, &entries, self.ids)?;
             self.split_commits += u64::from(changesets.len() > 1);
             self.pending.extend(changesets);
         }
         Ok(())
+    }
+
+    /// Those of the paths at which the trunk had a file when this run began.
+    async fn landed_before(&mut self, paths: &[RepoPath]) -> Result<Vec<RepoPath>, GitError> {
+        let view = match &self.start_view {
+            _ if paths.is_empty() => return Ok(Vec::new()),
+            Some(view) => view,
+            None => self.start_view.insert(self.client.view(self.start).await?),
+        };
+        let find_all = |trees: &dyn TreeSource| {
+            let (mut found, mut missing) = (Vec::new(), BTreeSet::new());
+            for path in paths {
+                let Ok(placed) = self.ids.place(path.clone()) else { continue };
+                match view.file(trees, &placed) {
+                    Ok(file) => found.extend(file.map(|_| path.clone())),
+                    Err(MissingNodes(nodes)) => missing.extend(nodes),
+                }
+            }
+            if missing.is_empty() { Ok(found) } else { Err(MissingNodes(Vec::from_iter(missing))) }
+        };
+        Ok(resolve(self.client, find_all).await?)
     }
 
     /// Warns before the commit lands, because a later run no longer reads that commit.

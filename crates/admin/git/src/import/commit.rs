@@ -1,6 +1,6 @@
 //! One Git commit: who wrote it, and which files it changed against its first parent.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io::{self, Read};
 
 use trunkline_git_format::commit::GitCommit;
@@ -10,7 +10,7 @@ use trunkline_model::{Mode, RepoPath, SYMLINK_BYTES_MAX, Timestamp, is_git_commi
 use trunkline_protocol::Authorship;
 
 use super::fidelity::{self, is_folder_record};
-use super::repository::{GitId, ObjectReader, Repository, TreeDiffer};
+use super::repository::{GitId, ObjectReader, Repository, SizeReader, TreeDiffer};
 use crate::GitError;
 
 pub(super) struct Commit {
@@ -21,8 +21,8 @@ pub(super) struct Commit {
     /// The commit's bytes, or `None` if `git fsck --strict` would refuse them.
     pub(super) raw: Option<Vec<u8>>,
     pub(super) files: Vec<ChangedFile>,
-    /// Files that the commit deletes, whose old versions are invalid and came before this run. An
-    /// older version of Trunkline may have landed them.
+    /// Files that the commit deletes, whose old versions came before this run. An earlier run may
+    /// have had other rules or limits, so only the trunk knows whether those versions landed.
     pub(super) possible_deletions: Vec<RepoPath>,
     /// Why a Git gateway will give this commit a new id. Only the first such commit has a reason.
     pub(super) new_id_reason: Option<&'static str>,
@@ -56,15 +56,31 @@ pub(super) struct CommitReader {
     skipped: Option<BTreeSet<String>>,
     /// Whether all commits so far keep their Git ids.
     keeps_ids: bool,
+    /// The size of the largest valid file, if that is known, and the process that tells sizes.
+    size_limit: Option<(u64, SizeReader)>,
+    /// The hashes of the paths that this run has changed, if an earlier run has landed commits.
+    changed_paths: Option<HashSet<blake3::Hash>>,
+}
+
+/// How a run of an import judges files.
+#[derive(Default)]
+pub(super) struct FileRules {
+    pub(super) skips_invalid_files: bool,
+    pub(super) file_bytes_max: Option<u64>,
+    /// Whether an earlier run has landed some of the commits.
+    pub(super) is_resumed: bool,
 }
 
 impl CommitReader {
-    pub(super) fn new(repository: &Repository, skip_invalid_files: bool) -> io::Result<Self> {
+    pub(super) fn new(repository: &Repository, rules: FileRules) -> io::Result<Self> {
+        let with_reader = |bytes_max| SizeReader::new(repository).map(|sizes| (bytes_max, sizes));
         Ok(CommitReader {
             objects: ObjectReader::new(repository)?,
             differ: TreeDiffer::new(repository, &["--no-renames", "-t"])?,
             keeps_ids: true,
-            skipped: skip_invalid_files.then(BTreeSet::new),
+            skipped: rules.skips_invalid_files.then(BTreeSet::new),
+            size_limit: rules.file_bytes_max.map(with_reader).transpose()?,
+            changed_paths: rules.is_resumed.then(HashSet::new),
         })
     }
 
@@ -83,8 +99,11 @@ impl CommitReader {
         for record in records {
             let [old, new] = parse_versions(&record.summary)?;
             let shown_path = || String::from_utf8_lossy(&record.path).into_owned();
-            let was_skipped = self.skipped.as_ref().is_some_and(|all| all.contains(&shown_path()));
-            let mut check = |version| check_file(&mut self.objects, &record.path, version);
+            let is_from_earlier_run = self
+                .changed_paths
+                .as_mut()
+                .is_some_and(|all| all.insert(blake3::hash(&record.path)));
+            let mut check = |version| self.check(&record.path, version);
             let old_verdict = old.as_ref().map(&mut check).transpose()?;
             let new_verdict = new.as_ref().map(&mut check).transpose()?;
             let new_path = match (new_verdict.transpose(), &mut self.skipped) {
@@ -101,10 +120,10 @@ impl CommitReader {
             let is_added = !matches!(old_verdict, Some(Ok(_)));
             match (old_verdict, new_path) {
                 (_, Some(path)) => files.push(ChangedFile { path, new, is_added, source: None }),
-                (Some(Ok(path)), None) => files.push(ChangedFile::deleted(path)),
-                (Some(Err(_)), None) if !was_skipped => {
+                (Some(_), None) if is_from_earlier_run => {
                     possible_deletions.extend(RepoPath::new(&record.path[..]).ok());
                 }
+                (Some(Ok(path)), None) => files.push(ChangedFile::deleted(path)),
                 // A version that was skipped never landed, so there is nothing to delete.
                 (_, None) => {}
             }
@@ -128,9 +147,21 @@ impl CommitReader {
             is_garbled,
         })
     }
+
+    /// Gives the path if the trunk accepts this version of a file there, and otherwise the reason.
+    fn check(&mut self, path: &[u8], version: &Version) -> io::Result<Result<RepoPath, String>> {
+        if let Some((bytes_max, sizes)) = &mut self.size_limit
+            && version.0 != Mode::Gitlink
+            && sizes.size_bytes(&version.1)? > *bytes_max
+        {
+            let path = String::from_utf8_lossy(path);
+            return Ok(Err(format!("{path:?} has over {bytes_max} bytes")));
+        }
+        check_file(&mut self.objects, path, version)
+    }
 }
 
-/// Gives the path if the trunk accepts this version of a file there, and otherwise the reason.
+/// Checks a file's name, and its content if its name or its mode has rules for that.
 fn check_file(
     objects: &mut ObjectReader,
     path: &[u8],

@@ -18,7 +18,7 @@ use std::path::PathBuf;
 use tokio::task::block_in_place;
 use trunkline_client::Client;
 use trunkline_model::{RepoPath, Seq};
-use trunkline_protocol::{Freshness, LandRequest};
+use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, Freshness, LandRequest};
 
 use self::batch::Batcher;
 use self::repository::Repository;
@@ -141,7 +141,13 @@ pub async fn import(
         return Ok(report);
     }
 
-    let reader = commit::CommitReader::new(&repository, options.skip_invalid_files)?;
+    let rules = commit::FileRules {
+        skips_invalid_files: options.skip_invalid_files,
+        // Otherwise the replicas refuse a large file, and tell the user how to raise the limit.
+        file_bytes_max: if options.skip_invalid_files { file_limit(client).await? } else { None },
+        is_resumed: start.commits > 0,
+    };
+    let reader = commit::CommitReader::new(&repository, rules)?;
     let finders = sources::SourceFinders::new(&repository, copy_search)?;
     let packers = packers::Packers::new(&repository)?;
     let (mut base, start) = (start.seq, (&ids, start));
@@ -158,6 +164,15 @@ pub async fn import(
     }
     batcher.finish(&mut report);
     Ok(report)
+}
+
+/// The size of the largest file that may land, unless the cluster is too old to tell.
+async fn file_limit(client: &Client) -> Result<Option<u64>, GitError> {
+    match client.admin(AdminRequest::GetFileLimit).await {
+        Ok(AdminReply::FileLimit(bytes_max)) => Ok(Some(bytes_max)),
+        Err(error) if error.code != ErrorCode::Unsupported => Err(error.into()),
+        _ => Ok(None),
+    }
 }
 
 /// Fails if another writer has landed in the import's folder since the previous batch.

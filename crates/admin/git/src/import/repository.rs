@@ -131,6 +131,13 @@ impl Plumbing {
         self.input.write_all(lines.as_bytes())
     }
 
+    /// Names an object to `git cat-file`, whose answer starts with the object's size.
+    fn ask_size(&mut self, id: &GitId) -> io::Result<u64> {
+        self.ask(&format!("{id}\n"))?;
+        let size = String::from_utf8_lossy(&self.field(b'\n')?).parse();
+        size.map_err(|_| io::Error::other(format!("object {id} is missing")))
+    }
+
     /// The next byte, left unread.
     fn peek(&mut self) -> io::Result<u8> {
         self.output.fill_buf()?.first().copied().ok_or_else(stopped)
@@ -171,13 +178,24 @@ impl ObjectReader {
         id: &GitId,
         consume: impl FnOnce(&mut dyn Read) -> io::Result<T>,
     ) -> io::Result<T> {
-        self.0.ask(&format!("{id}\n"))?;
-        let size = String::from_utf8_lossy(&self.0.field(b'\n')?).parse();
-        let size = size.map_err(|_| io::Error::other(format!("object {id} is missing")))?;
+        let size = self.0.ask_size(id)?;
         let consumed = consume(&mut (&mut self.0.output).take(size))?;
         // A truncated object looks complete to `consume`, but lacks the newline that follows it.
         self.0.field(b'\n')?;
         Ok(consumed)
+    }
+}
+
+/// Looks up the sizes of objects, one at a time.
+pub(super) struct SizeReader(Plumbing);
+
+impl SizeReader {
+    pub(super) fn new(repository: &Repository) -> io::Result<Self> {
+        repository.serve(["cat-file", "--batch-check=%(objectsize)"]).map(SizeReader)
+    }
+
+    pub(super) fn size_bytes(&mut self, id: &GitId) -> io::Result<u64> {
+        self.0.ask_size(id)
     }
 }
 

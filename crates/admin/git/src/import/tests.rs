@@ -6,7 +6,7 @@ use std::process::Command;
 use tempfile::TempDir;
 use trunkline_model::{Change, Changes, LandCost, Mode, RepoPath, pack_content};
 
-use super::commit::CommitReader;
+use super::commit::{CommitReader, FileRules};
 use super::repository::Repository;
 use super::sources::SourceFinders;
 use super::split::{is_within, split};
@@ -37,7 +37,8 @@ fn describe(
     skip_invalid_files: bool,
 ) -> Result<(Vec<String>, BTreeSet<String>), GitError> {
     let history = repository.first_parents("HEAD")?;
-    let mut reader = CommitReader::new(repository, skip_invalid_files)?;
+    let rules = FileRules { skips_invalid_files: skip_invalid_files, ..FileRules::default() };
+    let mut reader = CommitReader::new(repository, rules)?;
     let mut commits = Vec::new();
     for (index, id) in history.iter().enumerate() {
         commits.push(reader.read(id, history[..index].last())?);

@@ -97,11 +97,13 @@ pub fn samples() -> Vec<Sample> {
     let drafts = draft_samples(&land);
     let mut samples = vec![
         message("AdminReply::Done", AdminReply::Done),
+        message("AdminReply::FileLimit", AdminReply::FileLimit(7)),
         message("AdminReply::Token", AdminReply::Token("token".into())),
         message("AdminReply::Tokens", AdminReply::Tokens(Page { items: vec![token], next: after })),
         message("AdminRequest::AcceptDataLoss", AdminRequest::AcceptDataLoss),
         message("AdminRequest::AddReplica", AdminRequest::AddReplica { name: name(), address }),
         message("AdminRequest::CreateToken", AdminRequest::CreateToken { grant, lifetime_s: 7 }),
+        message("AdminRequest::GetFileLimit", AdminRequest::GetFileLimit),
         message("AdminRequest::ListTokens", AdminRequest::ListTokens { after }),
         message("AdminRequest::RemoveReplica", AdminRequest::RemoveReplica { name: name() }),
         message("AdminRequest::RevokeToken", AdminRequest::RevokeToken { name: name() }),

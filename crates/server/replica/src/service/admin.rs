@@ -52,6 +52,7 @@ pub(super) async fn admin(
             stored_revocations::store(replica, name, through).await?;
             Ok(AdminReply::Done)
         }
+        AdminRequest::GetFileLimit => Ok(AdminReply::FileLimit(replica.limits.file_bytes_max)),
         AdminRequest::ListMembers => {
             Ok(AdminReply::Members(replica.log.members().into_iter().map(member_info).collect()))
         }
