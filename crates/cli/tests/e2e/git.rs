@@ -329,3 +329,30 @@ fn a_file_over_the_size_limit_is_skipped_although_the_limit_changes_between_runs
     set_file_limit(&cluster, 1000);
     assert_eq!(import("HEAD"), (json!([]), "last\n".into()));
 }
+
+#[test]
+fn an_import_that_stopped_between_the_parts_of_a_commit_goes_on_from_there() {
+    let cluster = Cluster::small();
+    // The small files fill the first part, as in the test of a commit that is too large. The large
+    // file sorts last, so the replica refuses the second part until its limit is raised.
+    in_source(
+        &cluster,
+        r#"echo 1 > a; save one; deep=$(printf 'd/%.0s' $(seq 29))
+        { echo -e 'commit refs/heads/main\ncommitter A <a@b> 1 +0000\ndata 0\nfrom main^0\nD a'
+          for n in $(seq 10000); do echo -e "M 644 inline $n/${deep}f\ndata 0"; done
+          echo -e "M 644 inline large\ndata <<E\n$(seq 1000)\nE"
+        } | git fast-import --quiet
+        git update-ref HEAD $(git commit-tree -p HEAD -m next HEAD^{tree})"#,
+    );
+    set_file_limit(&cluster, 1000);
+    assert!(cluster.run("import git source").to_string().contains("file_bytes_max"));
+    let newest = cluster.run("show --json head").json();
+    assert!(newest["seq"] == 2 && newest["change_id"].as_str().unwrap().ends_with(":1"));
+
+    set_file_limit(&cluster, 10_000);
+    let imported = cluster.run("import git source --json").json();
+    assert_eq!((&imported["head"], &imported["commits"]), (&5.into(), &2.into()));
+    cluster.shell("git init -q copy; trunkline export git | git -C copy fast-import --quiet").ok();
+    let tree = |name| cluster.shell(&format!("git -C {name} rev-parse main^{{tree}}")).ok();
+    assert_eq!(tree("copy"), tree("source"));
+}
