@@ -356,3 +356,19 @@ fn an_import_that_stopped_between_the_parts_of_a_commit_goes_on_from_there() {
     let tree = |name| cluster.shell(&format!("git -C {name} rev-parse main^{{tree}}")).ok();
     assert_eq!(tree("copy"), tree("source"));
 }
+
+#[test]
+fn files_that_move_together_with_equal_or_similar_ones_are_followed_as_git_follows_them() {
+    let cluster = Cluster::small();
+    in_source(
+        &cluster,
+        "mkdir old new; for name in a b same; do seq 100 > old/$name; save $name; done
+         seq 200 300 > near; save near; seq 210 300 > far; save far
+         mv old/a new/c; mv old/b new/d; mv old/same new/same
+         seq 200 301 > nearest; seq 201 302 > '[second]'; rm near far; save move",
+    );
+    cluster.run("import git source").ok();
+    let script = crate::harness::repository().join("scripts/compare-git-log");
+    let comparison = cluster.shell(&format!("{} --imported source", script.display())).ok();
+    assert!(comparison.contains("5 of 5 files"), "{comparison}");
+}

@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 
@@ -84,6 +85,20 @@ impl Repository {
         })
     }
 
+    /// Compares some paths of two commits, with one further option of `git diff-tree`.
+    pub(super) fn diff_of_paths(
+        &self,
+        parent: &GitId,
+        commit: &GitId,
+        option: &str,
+        paths: &[&[u8]],
+    ) -> io::Result<Vec<DiffRecord>> {
+        let options = [option, "--"].map(OsStr::new);
+        let paths = paths.iter().map(|path| OsStr::from_bytes(path));
+        TreeDiffer::new(self, &Vec::from_iter(options.into_iter().chain(paths)))?
+            .diff(commit, Some(parent))
+    }
+
     /// Runs a command to its end, and gives what it printed.
     fn output(&self, arguments: &[&str]) -> io::Result<String> {
         let output = self.command(arguments).output()?;
@@ -94,7 +109,10 @@ impl Repository {
     }
 
     /// Starts a command that answers the lines written to it.
-    fn serve<'a>(&self, arguments: impl IntoIterator<Item = &'a str>) -> io::Result<Plumbing> {
+    fn serve(
+        &self,
+        arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
+    ) -> io::Result<Plumbing> {
         let mut child =
             self.command(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let input = child.stdin.take().expect("it was piped");
@@ -213,10 +231,11 @@ pub(super) struct TreeDiffer(Plumbing);
 
 impl TreeDiffer {
     /// `options` are further options of `git diff-tree`.
-    pub(super) fn new(repository: &Repository, options: &[&str]) -> io::Result<Self> {
-        let command =
-            "diff-tree --stdin -r -z --raw --root --no-commit-id --ignore-submodules=none";
-        repository.serve(command.split(' ').chain(options.iter().copied())).map(TreeDiffer)
+    pub(super) fn new(repository: &Repository, options: &[impl AsRef<OsStr>]) -> io::Result<Self> {
+        let command = "--literal-pathspecs diff-tree --stdin -r -z --raw --root --no-commit-id \
+                       --ignore-submodules=none";
+        let command = command.split(' ').map(OsStr::new);
+        repository.serve(command.chain(options.iter().map(AsRef::as_ref))).map(TreeDiffer)
     }
 
     pub(super) fn diff(

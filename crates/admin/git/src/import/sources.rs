@@ -1,13 +1,13 @@
 //! Asks Git which added files are renames or copies, so that history can follow them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Mutex;
 use std::{io, thread};
 
 use trunkline_model::RepoPath;
 
 use super::commit::Commit;
-use super::repository::{Repository, TreeDiffer, process_count};
+use super::repository::{DiffRecord, Repository, TreeDiffer, process_count};
 
 /// Searching all files takes Git about 10 µs per file in the tree, for every commit that adds a
 /// file. Beyond this many files the search would take longer than the rest of an import by far.
@@ -15,6 +15,8 @@ const FULL_SEARCH_FILES_MAX: u64 = 25_000;
 /// Git compares at most the square of this number of pairs of files in one commit. If there are
 /// more pairs, it first drops the unchanged files, and then finds only files with equal contents.
 const RENAME_LIMIT: &str = "-l5000";
+/// How many paths one command line names. A path can have 4 KiB.
+const PATHS_AT_ONCE: usize = 256;
 
 /// Which files Git considers as the source of a copy. Renames are always detected.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,14 +35,20 @@ impl CopySearch {
 }
 
 /// A pool of Git processes that detect renames and copies.
-pub(super) struct SourceFinders(Vec<TreeDiffer>);
+pub(super) struct SourceFinders {
+    repository: Repository,
+    differs: Vec<TreeDiffer>,
+}
 
 impl SourceFinders {
     pub(super) fn new(repository: &Repository, search: CopySearch) -> io::Result<Self> {
         let mut options = vec!["--find-copies", RENAME_LIMIT, "--diff-filter=RC"];
         options.extend((search == CopySearch::AllFiles).then_some("--find-copies-harder"));
         let differs = (0..process_count()).map(|_| TreeDiffer::new(repository, &options));
-        differs.collect::<io::Result<_>>().map(SourceFinders)
+        Ok(SourceFinders {
+            repository: repository.clone(),
+            differs: differs.collect::<io::Result<_>>()?,
+        })
     }
 
     /// Sets the source of each added file that Git takes for a rename or a copy.
@@ -51,22 +59,107 @@ impl SourceFinders {
         let queue = Mutex::new(commits.iter_mut().filter(may_have_sources));
         let next = || queue.lock().expect("taking a commit does not panic").next();
         let work = |differ: &mut TreeDiffer| {
-            std::iter::from_fn(next).try_for_each(|commit| note_sources_of(commit, differ))
+            std::iter::from_fn(next)
+                .try_for_each(|commit| note_sources_of(commit, &self.repository, differ))
         };
         thread::scope(|scope| {
-            let workers = Vec::from_iter(self.0.iter_mut().map(|it| scope.spawn(|| work(it))));
+            let workers =
+                Vec::from_iter(self.differs.iter_mut().map(|it| scope.spawn(|| work(it))));
             workers.into_iter().try_for_each(|worker| worker.join().expect("a worker panicked"))
         })
     }
 }
 
-fn note_sources_of(commit: &mut Commit, differ: &mut TreeDiffer) -> io::Result<()> {
-    let records = differ.diff(&commit.id, commit.first_parent.as_ref())?;
-    let sources: HashMap<_, _> =
-        records.into_iter().filter_map(|record| Some((record.path, record.source?))).collect();
+/// Git pairs all of a commit's files at once, and avoids giving two files one deleted source.
+/// `git log --follow` seeks the source of one file by itself. So each file chooses again, among the
+/// sources that Git has given to any file.
+fn note_sources_of(
+    commit: &mut Commit,
+    repository: &Repository,
+    differ: &mut TreeDiffer,
+) -> io::Result<()> {
+    let Some(parent) = &commit.first_parent else { return Ok(()) };
+    let records = differ.diff(&commit.id, Some(parent))?;
+    let pairs = Vec::from_iter(records.iter().filter_map(Pair::new));
+    // For each content, its sources in Git's order, and whether the commit deletes each.
+    let mut by_content = HashMap::<_, BTreeMap<&[u8], bool>>::new();
+    for pair in &pairs {
+        *by_content.entry(pair.old).or_default().entry(pair.source).or_default() |= pair.is_rename;
+    }
+    let mut sources = HashMap::new();
+    for pair in &pairs {
+        let source = if pair.old == pair.new {
+            let rank = |(path, is_deleted): &(&&[u8], &bool)| {
+                u8::from(**is_deleted) + u8::from(file_name(path) == file_name(pair.path))
+            };
+            let best = by_content[&pair.old].iter().rev().max_by_key(rank);
+            best.expect("the pair's own source is listed").0.to_vec()
+        } else {
+            source_of_edited(pair, &pairs, |option, paths| {
+                let records = repository.diff_of_paths(parent, &commit.id, option, paths)?;
+                Ok(records.into_iter().find(|record| record.path == pair.path))
+            })?
+        };
+        sources.insert(pair.path, source);
+    }
     for file in commit.files.iter_mut().filter(|file| file.is_added) {
         // A source with an invalid name was skipped, so it has no history to follow.
         file.source = sources.get(file.path.as_bytes()).and_then(|path| RepoPath::new(path).ok());
     }
     Ok(())
+}
+
+/// `find` gives the file's record if Git compares some paths with an option.
+fn source_of_edited(
+    pair: &Pair<'_>,
+    pairs: &[Pair<'_>],
+    find: impl Fn(&str, &[&[u8]]) -> io::Result<Option<DiffRecord>>,
+) -> io::Result<Vec<u8>> {
+    // Git prefers a deleted source to any other.
+    let percent_min = if pair.is_rename { pair.percent } else { 0 };
+    let is_taken = |other: &&Pair<'_>| other.is_rename && other.source != pair.source;
+    let taken = Vec::from_iter(pairs.iter().filter(is_taken).map(|other| other.source));
+    let mut followed = None;
+    for taken in taken.chunks(PATHS_AT_ONCE) {
+        // `--follow` searches the whole tree, so it runs only if a taken source may be as good.
+        let best = find("--find-renames", &[taken, &[pair.path]].concat())?;
+        if best.as_ref().and_then(Pair::new).is_some_and(|best| best.percent >= percent_min) {
+            followed = find("--follow", &[pair.path])?.and_then(|record| record.source);
+            break;
+        }
+    }
+    Ok(followed.unwrap_or_else(|| pair.source.to_vec()))
+}
+
+/// A file, and the source that Git has given it.
+struct Pair<'a> {
+    path: &'a [u8],
+    source: &'a [u8],
+    /// The source's id, and the digits of its mode that tell a file from a link.
+    old: (&'a str, &'a str),
+    /// The same for the file.
+    new: (&'a str, &'a str),
+    /// Set for one of the files that come from a deleted source.
+    is_rename: bool,
+    /// How similar the two are.
+    percent: u8,
+}
+
+impl<'a> Pair<'a> {
+    fn new(record: &'a DiffRecord) -> Option<Self> {
+        let fields = Vec::from_iter(record.summary.trim_start_matches(':').split(' '));
+        let [old_mode, new_mode, old_id, new_id, status] = fields[..] else { return None };
+        Some(Pair {
+            path: &record.path,
+            source: record.source.as_ref()?,
+            old: (old_id, old_mode.get(..2)?),
+            new: (new_id, new_mode.get(..2)?),
+            is_rename: status.starts_with('R'),
+            percent: status.get(1..)?.parse().ok()?,
+        })
+    }
+}
+
+fn file_name(path: &[u8]) -> Option<&[u8]> {
+    path.rsplit(|byte| *byte == b'/').next()
 }
