@@ -1,9 +1,8 @@
 //! Finds which added files are deleted files under new names, so that history can follow them.
 
 use std::collections::{HashMap, HashSet};
-use std::hash::{DefaultHasher, Hasher};
 
-use trunkline_model::{BLOB_BYTES_MAX, Change, FileEntry, RepoPath};
+use trunkline_model::{BLOB_BYTES_MAX, Change, FileEntry, FileLines, RepoPath, pair_similar_files};
 
 use crate::contents::ContentStore;
 use crate::error::Result;
@@ -112,7 +111,7 @@ fn match_by<Key: Eq + std::hash::Hash>(
     deleted.retain(|(path, _)| !used.contains(path));
 }
 
-/// Pairs files that share at least half their distinct lines, the most alike first.
+/// Pairs files that were renamed and edited.
 fn match_similar(
     deleted: &Side<'_>,
     added: &Side<'_>,
@@ -121,34 +120,8 @@ fn match_similar(
 ) -> Result<HashMap<RepoPath, RepoPath>> {
     contents.prefetch(deleted.iter().map(|(_, file)| *file))?;
     let lines_of = |side: &Side<'_>, read: &ReadNew<'_>| -> Result<Vec<_>> {
-        side.iter().map(|(path, file)| Ok(line_hashes(&read(path, file)?))).collect()
+        side.iter().map(|(path, file)| Ok(FileLines::new(path, &read(path, file)?))).collect()
     };
     let old_lines = lines_of(deleted, &|_, file| contents.read(file))?;
-    let new_lines = lines_of(added, read_new)?;
-    let mut pairs = Vec::new();
-    for (old, (from, _)) in old_lines.iter().zip(deleted) {
-        for (new, (to, _)) in new_lines.iter().zip(added) {
-            let shared_percent = 100 * old.intersection(new).count() / old.len().max(new.len());
-            if shared_percent >= 50 {
-                pairs.push((shared_percent, *from, *to));
-            }
-        }
-    }
-    pairs.sort_unstable();
-    let (mut sources, mut used) = (HashMap::new(), HashSet::new());
-    for (_, from, to) in pairs.into_iter().rev() {
-        if !sources.contains_key(to) && used.insert(from) {
-            sources.insert(to.clone(), from.clone());
-        }
-    }
-    Ok(sources)
-}
-
-fn line_hashes(text: &[u8]) -> HashSet<u64> {
-    let hash = |line| {
-        let mut hasher = DefaultHasher::new();
-        hasher.write(line);
-        hasher.finish()
-    };
-    text.split_inclusive(|byte| *byte == b'\n').map(hash).collect()
+    Ok(pair_similar_files(&old_lines, &lines_of(added, read_new)?))
 }

@@ -288,3 +288,16 @@ fn a_push_ends_at_the_first_commit_whose_message_exceeds_the_limit_of_a_land() {
     let report = post_push(&cluster, commits[139], &objects.pack());
     assert!(report.contains(&format!("commit {}: the land's paths", commits[129])), "{report}");
 }
+
+#[test]
+fn log_follows_a_file_through_pushed_commits_that_move_and_edit_it() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = "seq 100 > first; git add -A; git commit -qm Add; git push -q
+        move() { git mv $1 $2; echo $2 >> $2; git add -A; git commit -qm $2; }
+        move first second; git rm -q a; seq 500 600 > unrelated; move second third
+        git push -q; git push -q";
+    cluster.in_app(script).ok();
+    assert_eq!(cluster.run("log --oneline app/third").ok(), "4 third\n3 second\n2 Add\n");
+    assert_eq!(cluster.run("log --oneline app/unrelated").ok(), "4 third\n");
+}

@@ -1,6 +1,7 @@
 //! Turns a pushed pack into a chain of changesets. Everything in the pack may be hostile.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use metrics::counter;
@@ -16,6 +17,7 @@ use trunkline_model::{
 };
 use trunkline_protocol::{Error, NewChangeset, Result};
 
+use super::renames::{self, Unpaired};
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
 };
@@ -30,6 +32,8 @@ pub(super) struct Chain {
     pub(super) commits: Vec<PushedCommit>,
     /// The objects of each content that came in the pack.
     pub(super) contents: HashMap<ContentId, Vec<Object>>,
+    /// The files that the commits write, as in [`ChangeReader::files`].
+    pub(super) files: Arc<HashMap<(GitId, bool), FileEntry>>,
 }
 
 pub(super) struct PushedCommit {
@@ -39,6 +43,8 @@ pub(super) struct PushedCommit {
     /// Whether the identity is a change id. Any other identity can be equal by chance.
     pub(super) has_change_id: bool,
     pub(super) changes: Changes,
+    /// The files that the commit may have moved and edited.
+    pub(super) unpaired: Unpaired,
     raw: Bytes,
     pub(super) message: String,
 }
@@ -117,7 +123,7 @@ pub(super) fn read(
     for (id, raw, commit) in new_commits.into_iter().rev() {
         let changes = reader.changes(parent_tree.replace(commit.tree), commit.tree);
         let in_commit = |error: Error| Error { message: format!("commit {id}: {error}"), ..error };
-        let changes = changes.map_err(in_commit)?;
+        let (changes, unpaired) = changes.map_err(in_commit)?;
         // A rebase keeps an empty commit that it does not find upstream, so it would land again.
         if changes.is_empty() {
             return Err(Error::invalid(format!(
@@ -136,9 +142,10 @@ pub(super) fn read(
             raw: raw.clone(),
             message,
             changes,
+            unpaired,
         });
     }
-    Ok(Chain { base, commits, contents: reader.contents })
+    Ok(Chain { base, commits, contents: reader.contents, files: Arc::new(reader.files) })
 }
 
 type NewCommit<'a> = (GitId, &'a Bytes, GitCommit<'a>);
@@ -228,9 +235,9 @@ struct ChangeReader<'a> {
 }
 
 impl ChangeReader<'_> {
-    fn changes(&mut self, old: Option<GitId>, new: GitId) -> Result<Changes> {
+    fn changes(&mut self, old: Option<GitId>, new: GitId) -> Result<(Changes, Unpaired)> {
         let (mut changes, mut added) = (Vec::new(), Vec::new());
-        let mut deleted = HashMap::<GitId, Vec<RepoPath>>::new();
+        let mut deleted = Vec::new();
         let mut folders = vec![(self.repository.name.folder(), old, Some(new))];
         while let Some((folder, old, new)) = folders.pop() {
             let (old, new) = (self.tree(old)?, self.tree(new)?);
@@ -243,7 +250,7 @@ impl ChangeReader<'_> {
                         folders.push((path, old.map(|it| it.id), new.map(|it| it.id)))
                     }
                     (_, None) => {
-                        deleted.entry(entry.id).or_default().push(path.clone());
+                        deleted.push((path.clone(), entry.id));
                         changes.push(Change::delete(path));
                     }
                     (_, Some(new)) => {
@@ -253,13 +260,8 @@ impl ChangeReader<'_> {
                 }
             }
         }
-        // Git records no renames. A file that moves unchanged keeps its history on the trunk.
-        for (index, id) in added.into_iter().rev() {
-            let is_empty = changes[index].file.is_some_and(|file| file.size == 0);
-            changes[index].copied_from =
-                deleted.get_mut(&id).filter(|_| !is_empty).and_then(Vec::pop);
-        }
-        Ok(Changes::new(changes)?)
+        let unpaired = renames::pair_equal_files(&mut changes, added, deleted);
+        Ok((Changes::new(changes)?, unpaired))
     }
 
     fn count(&mut self, path: &RepoPath) -> Result<()> {

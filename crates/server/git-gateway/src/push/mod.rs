@@ -7,6 +7,7 @@
 mod commits;
 mod drafts;
 mod land;
+mod renames;
 
 use std::collections::BTreeSet;
 use std::fmt::Write;
@@ -86,7 +87,8 @@ impl GitGateway {
             let (budget, pack, pushed_to) =
                 (payer.budget.clone(), push.pack.clone(), repository.clone());
             let read = move || commits::read(&pushed_to, &budget, &pack, &update);
-            let chain = payer.compute(read).await?;
+            let mut chain = payer.compute(read).await?;
+            renames::pair_edited_files(&self.store, payer, &mut chain).await?;
             let push = PushInProgress {
                 trunk: &self.trunk,
                 payer,

@@ -1,0 +1,112 @@
+//! Finds the files that a pushed commit moves, so that they keep their history on the trunk. Git
+//! records no renames.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use trunkline_git_format::GitId;
+use trunkline_model::{
+    Change, Changes, ContentId, FileEntry, FileLines, Mode, RepoPath, pair_similar_files,
+};
+use trunkline_protocol::Result;
+
+use super::commits::Chain;
+use crate::Payer;
+use crate::limits::{SIMILAR_BYTES_MAX, SIMILAR_FILES_MAX};
+use crate::store::Store;
+
+/// A text, and the hashes of its lines, take at most about this many times its size.
+const MEMORY_PER_BYTE: usize = 8;
+
+/// The added and the deleted files of a commit that have no equal file on the other side.
+#[derive(Default)]
+pub(super) struct Unpaired {
+    added: Vec<(RepoPath, FileEntry)>,
+    deleted: Vec<(RepoPath, GitId)>,
+}
+
+/// Marks the files that move unchanged. `added` holds places in `changes`.
+pub(super) fn pair_equal_files(
+    changes: &mut [Change],
+    added: Vec<(usize, GitId)>,
+    deleted: Vec<(RepoPath, GitId)>,
+) -> Unpaired {
+    let mut by_id = HashMap::<GitId, Vec<RepoPath>>::new();
+    deleted.into_iter().for_each(|(path, id)| by_id.entry(id).or_default().push(path));
+    let mut unpaired = Unpaired::default();
+    for (place, id) in added.into_iter().rev() {
+        let change = &mut changes[place];
+        let Some(file) = change.file.filter(|file| file.size > 0) else { continue };
+        change.copied_from = by_id.get_mut(&id).and_then(Vec::pop);
+        if change.copied_from.is_none() && is_comparable(&file) {
+            unpaired.added.push((change.path.clone(), file));
+        }
+    }
+    for (id, paths) in by_id {
+        unpaired.deleted.extend(paths.into_iter().map(|path| (path, id)));
+    }
+    let counts = [unpaired.added.len(), unpaired.deleted.len()];
+    let is_worth_comparing = counts.iter().all(|count| (1..=SIMILAR_FILES_MAX).contains(count));
+    if is_worth_comparing { unpaired } else { Unpaired::default() }
+}
+
+fn is_comparable(file: &FileEntry) -> bool {
+    file.size > 0 && !file.is_chunked() && file.mode != Mode::Gitlink
+}
+
+/// Marks the files that move with an edit, by the rule that a working copy uses.
+pub(super) async fn pair_edited_files(
+    store: &Arc<Store>,
+    payer: &Payer,
+    chain: &mut Chain,
+) -> Result<()> {
+    for commit in &mut chain.commits {
+        let Unpaired { added, deleted } = std::mem::take(&mut commit.unpaired);
+        if added.is_empty() {
+            continue;
+        }
+        let (store, pushed) = (store.clone(), chain.files.clone());
+        let find_deleted = move || {
+            let mut files = Vec::new();
+            for (path, id) in deleted {
+                let file = pushed.get(&(id, false)).copied().or(store.find_blob(id)?);
+                files.extend(file.filter(is_comparable).map(|file| (path, file)));
+            }
+            Ok(files)
+        };
+        let deleted = payer.compute(find_deleted).await?;
+        let files = Vec::from_iter(added.iter().chain(&deleted).map(|(_, file)| *file));
+        let bytes = files.iter().map(|file| file.size as usize).sum::<usize>();
+        if deleted.is_empty() || bytes > SIMILAR_BYTES_MAX {
+            continue;
+        }
+        let _memory = payer.budget.reserve(MEMORY_PER_BYTE * bytes).await?;
+        let (pushed, landed): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|file| chain.contents.contains_key(&file.content));
+        let pushed = pushed.iter().map(|it| (it.content, chain.contents[&it.content][0].clone()));
+        let pushed = Vec::from_iter(pushed);
+        let landed: Vec<_> = payer.small_files(&landed).try_collect().await?;
+        let mut changes = commit.changes.to_vec();
+        let compare = move || {
+            let mut texts: HashMap<ContentId, Bytes> =
+                pushed.iter().map(|(id, object)| (*id, object.unpack().plain)).collect();
+            for unpacked in landed.iter().flat_map(|batch| batch.unpack()) {
+                let (file, text) = unpacked?;
+                texts.insert(file.content, text);
+            }
+            let [deleted, added] = [deleted, added].map(|side| {
+                let lines = side.iter().map(|(path, it)| FileLines::new(path, &texts[&it.content]));
+                Vec::from_iter(lines)
+            });
+            let mut sources = pair_similar_files(&deleted, &added);
+            for change in changes.iter_mut().filter(|change| change.copied_from.is_none()) {
+                change.copied_from = sources.remove(&change.path);
+            }
+            Ok(Changes::new(changes)?)
+        };
+        commit.changes = payer.compute(compare).await?;
+    }
+    Ok(())
+}
