@@ -372,3 +372,16 @@ fn files_that_move_together_with_equal_or_similar_ones_are_followed_as_git_follo
     let comparison = cluster.shell(&format!("{} --imported source", script.display())).ok();
     assert!(comparison.contains("5 of 5 files"), "{comparison}");
 }
+
+#[test]
+fn an_import_into_a_folder_warns_of_a_tree_that_an_export_spells_otherwise() {
+    let cluster = Cluster::small();
+    let script = r#"touch a; save first; id=$(git rev-parse :a | sed 's/../\\x&/g')
+        tree=$(printf "100664 a\0$id" | git hash-object -w -t tree --literally --stdin)
+        git update-ref HEAD $(git commit-tree -p HEAD -m shared $tree)"#;
+    in_source(&cluster, script);
+    let id = cluster.shell("git -C source rev-parse HEAD").ok();
+    let warnings = &cluster.run("import git source --prefix sub --json").json()["warnings"];
+    let expected = format!("{} under another tree id", id.trim());
+    assert!(warnings.to_string().contains(&expected), "{warnings}");
+}

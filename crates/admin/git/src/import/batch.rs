@@ -154,7 +154,9 @@ impl<'a> Batcher<'a> {
         let is_first_garbled = commit.is_garbled && self.garbled_commits == 0;
         self.garbled_commits += u64::from(commit.is_garbled);
         let garbled = is_first_garbled.then(|| ImportWarning::Garbled { commit: id() });
-        for warning in new_ids.into_iter().chain(garbled) {
+        let new_trees =
+            commit.new_tree_reason.map(|reason| ImportWarning::NewTreeIds { commit: id(), reason });
+        for warning in new_ids.into_iter().chain(new_trees).chain(garbled) {
             (self.on_warning)(&warning);
             self.warnings.push(warning);
         }

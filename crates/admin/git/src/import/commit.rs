@@ -26,6 +26,8 @@ pub(super) struct Commit {
     pub(super) possible_deletions: Vec<RepoPath>,
     /// Why a Git gateway will give this commit a new id. Only the first such commit has a reason.
     pub(super) new_id_reason: Option<&'static str>,
+    /// Why an export will give this commit another tree id. Only the first such commit has a reason.
+    pub(super) new_tree_reason: Option<&'static str>,
     /// Whether the author or the message is not UTF-8, and so lands with other characters.
     pub(super) is_garbled: bool,
 }
@@ -56,6 +58,8 @@ pub(super) struct CommitReader {
     skipped: Option<BTreeSet<String>>,
     /// Whether all commits so far keep their Git ids.
     keeps_ids: bool,
+    /// Whether all trees so far are spelt as Git writes them today.
+    keeps_trees: bool,
     /// The size of the largest valid file, if that is known, and the process that tells sizes.
     size_limit: Option<(u64, SizeReader)>,
     /// The hashes of the paths that this run has changed, if an earlier run has landed commits.
@@ -78,6 +82,7 @@ impl CommitReader {
             objects: ObjectReader::new(repository)?,
             differ: TreeDiffer::new(repository, &["--no-renames", "-t"])?,
             keeps_ids: true,
+            keeps_trees: true,
             skipped: rules.skips_invalid_files.then(BTreeSet::new),
             size_limit: rules.file_bytes_max.map(with_reader).transpose()?,
             changed_paths: rules.is_resumed.then(HashSet::new),
@@ -128,11 +133,19 @@ impl CommitReader {
                 (_, None) => {}
             }
         }
+        let new_tree_reason = match self.keeps_trees {
+            true => fidelity::why_tree_changes(&mut self.objects, id, &folders)?,
+            false => None,
+        };
+        self.keeps_trees &= new_tree_reason.is_none();
         let new_id_reason = match &raw {
             _ if !self.keeps_ids => None,
             None => Some("Git finds it malformed"),
             Some(_) if skips_a_file => Some("one of its files is left out"),
-            Some(raw) => fidelity::why_id_changes(&mut self.objects, (id, raw), parent, &folders)?,
+            Some(raw) if fidelity::is_replaced(id, raw, parent)? => {
+                Some("a replace ref or a graft stands in for it")
+            }
+            Some(_) => new_tree_reason,
         };
         self.keeps_ids &= new_id_reason.is_none();
         Ok(Commit {
@@ -144,6 +157,7 @@ impl CommitReader {
             files,
             possible_deletions,
             new_id_reason,
+            new_tree_reason,
             is_garbled,
         })
     }

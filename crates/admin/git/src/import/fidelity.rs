@@ -16,30 +16,30 @@ pub(super) fn is_folder_record(record: &DiffRecord) -> bool {
     record.summary.trim_start_matches(':').split(' ').take(2).any(|mode| mode == FOLDER_MODE)
 }
 
-/// A Git gateway derives each tree from its files, in the spelling that Git writes today. A commit
-/// keeps its id only if that gives the commit's own tree. `folders` are the changed folders.
-pub(super) fn why_id_changes(
-    objects: &mut ObjectReader,
-    (id, raw): (&GitId, &[u8]),
-    parent: Option<&GitId>,
-    folders: &[DiffRecord],
-) -> io::Result<Option<&'static str>> {
+/// Whether Git shows another commit, or another parent, than the one that has this id.
+pub(super) fn is_replaced(id: &GitId, raw: &[u8], parent: Option<&GitId>) -> io::Result<bool> {
     let commit = GitCommit::parse(raw).map_err(io::Error::other)?;
     let is = |own: Option<trunkline_git_format::GitId>, id: &GitId| {
         own.is_some_and(|own| own.to_string() == *id.0)
     };
-    if !is(trunkline_git_format::GitId::of(GitKind::Commit, raw).ok(), id)
-        || parent.is_some_and(|parent| !is(commit.parents.first().copied(), parent))
-    {
-        return Ok(Some("a replace ref or a graft stands in for it"));
-    }
+    Ok(!is(trunkline_git_format::GitId::of(GitKind::Commit, raw).ok(), id)
+        || parent.is_some_and(|parent| !is(commit.parents.first().copied(), parent)))
+}
+
+/// A Git gateway and an export make each tree from its files, in the spelling that Git writes today.
+/// This tells why that does not give the commit's own tree. `folders` are the changed folders.
+pub(super) fn why_tree_changes(
+    objects: &mut ObjectReader,
+    commit: &GitId,
+    folders: &[DiffRecord],
+) -> io::Result<Option<&'static str>> {
     let subfolders = folders.iter().filter_map(|record| {
         let [_, FOLDER_MODE, _, id, _] = Vec::from_iter(record.summary.split(' '))[..] else {
             return None;
         };
         Some((GitId(id.into()), false))
     });
-    let root = (GitId(commit.tree.to_string().into()), true);
+    let root = (GitId(format!("{commit}^{{tree}}").into()), true);
     for (id, is_root) in subfolders.chain([root]) {
         let mut bytes = Vec::new();
         objects.read(&id, |object| object.read_to_end(&mut bytes))?;

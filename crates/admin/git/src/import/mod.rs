@@ -71,6 +71,17 @@ pub enum ImportWarning {
         /// What is special about the commit.
         reason: &'static str,
     },
+    /// The trunk keeps a tree's files, and not its spelling.
+    #[error(
+        "Warning: `export git` will give the files of commit {commit} under another tree id, because \
+         {reason}. Later commits may be affected too."
+    )]
+    NewTreeIds {
+        /// The id in the repository.
+        commit: String,
+        /// What is special about the commit.
+        reason: &'static str,
+    },
     /// The trunk holds only UTF-8. Converting a commit would change its Git id.
     #[error(
         "Commit {commit} is not in UTF-8, so Trunkline shows its author and message with wrong \
