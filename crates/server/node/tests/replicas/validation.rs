@@ -401,3 +401,40 @@ async fn an_import_does_not_take_a_squatted_change_id_for_its_commit() {
     let outcome = trunkline_git::import(&cluster.client, &options, &|_| {}, &|_| {}).await;
     assert!(matches!(outcome, Err(GitError::Diverged { agreed: Seq(0), .. })), "{outcome:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_follows() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].git_gateways = vec!["https://gateway".into()];
+    let cluster = cluster.started().await;
+    let (admin, (file, objects)) = (cluster.only(0), pack_content(b"", Mode::File));
+    let write = |name: String| Change::write(path(&name), file);
+    // Git's tree of this folder has 2 MiB.
+    let fill = |folder| Vec::from_iter((0..7600).map(|n| write(format!("{folder}/{n:0248}"))));
+    admin.land(land_of("fill", 0, fill("team/big"), objects)).await.unwrap();
+    // A view keeps the checkpoint with which it was built, so each look needs a new land.
+    let mut head = Seq(1);
+    until(async || {
+        head = admin.land(land_of(&format!("after-{head}"), 1, vec![], vec![])).await.unwrap();
+        admin.view(head).await.ok().filter(|view| view.checkpoint().seq > Seq::ZERO)
+    })
+    .await;
+    let edits = |id: &str, folder: &str, count: usize| {
+        let edit = |n| draft(&format!("{id}-{n}"), vec![write(format!("{folder}/{id}"))]);
+        LandRequest { base: Seq(1), stack: (0..count).map(edit).collect(), ..Default::default() }
+    };
+    let token = async |name| delegate(&admin, grant(name, Role::Land, &[]), 600).await.unwrap();
+    let (ada, bo) = (token("ada").await, token("bo").await);
+
+    assert_eq!(verdict(&ada, edits("long", "team/big", 1200)).await, Err(TooLarge));
+    assert!(ada.land(edits("allowed", "team/big", 1000)).await.is_ok());
+    assert_eq!(verdict(&ada, edits("next", "team/big", 1)).await, Err(ErrorCode::Overloaded));
+    assert!(ada.land(edits("allowed", "team/big", 1000)).await.is_ok());
+    assert!(ada.land(edits("elsewhere", "team/small", 1200)).await.is_ok());
+    assert!(bo.land(edits("other", "team/big", 1)).await.is_ok());
+
+    // A folder that the stack itself fills counts too.
+    let mut filling = edits("own", "new", 1200);
+    filling.stack.insert(0, draft("own", fill("new")));
+    assert_eq!(verdict(&bo, filling).await, Err(TooLarge));
+}

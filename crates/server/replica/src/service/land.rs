@@ -23,7 +23,7 @@ use super::policy_gate::{Judgement, PolicyGate, ReviewedVersion};
 use super::quota::QuotaCharge;
 use super::staging::{self, CopyProgress};
 use super::validate::validate_stack;
-use super::{Replica, disk_error, unexpected, uploads};
+use super::{Replica, disk_error, large_folders, unexpected, uploads};
 use crate::Limits;
 use crate::state::{LiveState, PreloadingTables, proposal_error, refusal_error, token_id};
 
@@ -127,9 +127,12 @@ async fn decide(
     let is_batched = may_share_batch(budget, &request, cost);
     let (own_context, own_gate, base) = (context.clone(), gate.clone(), request.base);
     let first_step = move |replica: &Replica, live: &LiveState| {
-        next_step(replica, live, validate(&own_context, request, &own_gate, &replica.limits)?)
+        let for_gateways =
+            large_folders::estimate(replica, own_context.caller(), &request.stack, cost);
+        let candidate = validate(&own_context, request, &own_gate, &replica.limits)?;
+        Ok((next_step(replica, live, candidate)?, for_gateways))
     };
-    let mut step = match is_batched {
+    let (mut step, for_gateways) = match is_batched {
         true => compute_in_batch(replica, context, first_step).await?,
         false => replica.compute(budget, first_step).await?,
     };
@@ -138,6 +141,7 @@ async fn decide(
     }
     // The policy comes before the contents, so that a land which it forbids stores nothing.
     let judgement = gate.judge(replica, budget).await?;
+    replica.folder_pacer.charge(context.caller(), for_gateways)?;
 
     let (mut progress, mut is_confirmed) = (CopyProgress::start(), false);
     loop {

@@ -9,6 +9,7 @@ mod feed;
 mod git_files;
 mod history;
 mod land;
+mod large_folders;
 mod lost_contents;
 mod objects;
 mod pacing;
@@ -117,6 +118,7 @@ pub struct ReplicaInner {
     /// Limits how many upload entries this replica can have proposed and not yet applied.
     upload_entries: Semaphore,
     check_queues: check_batches::CheckQueues,
+    folder_pacer: large_folders::FolderPacer,
     views: views::ViewCache,
     /// A view far from its checkpoint takes much memory, so only one is built at a time.
     far_view_lock: Mutex<()>,
@@ -186,6 +188,7 @@ impl Replica {
             staging_writes: staging_writes::StagingWrites::default(),
             upload_entries: Semaphore::new(uploads::ENTRIES_AT_ONCE),
             check_queues: check_batches::CheckQueues::default(),
+            folder_pacer: large_folders::FolderPacer::default(),
             views: views::cache(),
             far_view_lock: Mutex::default(),
             last_seen_era: AtomicU64::new(0),
