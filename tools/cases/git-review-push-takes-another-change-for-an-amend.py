@@ -3,6 +3,8 @@
 It pushes each for review. Both changes must then be in open drafts, or the second push must fail."""
 from git_lib import *
 
+DATES = {"GIT_AUTHOR_DATE": "1700000000 +0000", "GIT_COMMITTER_DATE": "1700000000 +0000"}
+
 
 def main(tmp):
     cluster = Cluster(tmp, replicas=1, caches=1)
@@ -10,10 +12,13 @@ def main(tmp):
     repo, ids = clone(cluster, tmp / "repo", "app"), []
     for branch, text in [("a", "a 2\nb 1\n"), ("b", "a 1\nb 2\n")]:
         git_ok(repo, "checkout", "-q", "-b", branch, "origin/main")
-        commit(repo, {"versions": text}, "Update a dependency", GIT_AUTHOR_DATE="1700000000 +0000")
+        commit(repo, {"versions": text}, "Update a dependency", **DATES)
         code, said = try_git(repo, "push", "origin", "HEAD:refs/for/main")
         need(code == 0 or ids, f"the first push failed: {said[-200:]}")
         ids += [said.split("Saved the draft ")[1].split()[0]] if code == 0 else []
+    git_ok(repo, "checkout", "-q", "a")
+    commit(repo, {"versions": text}, "Update a dependency", "--amend", **DATES)
+    need(git_ok(repo, "rev-parse", "a") == git_ok(repo, "rev-parse", "b"), "an amend of the first commit differs from the second")
     expect(len(set(ids)) == len(ids), f"the second change replaced the first in the draft {ids[0]}")
     return "no change replaced another"
 

@@ -1,0 +1,13 @@
+# A push for review took a second change for an amend of the first (open)
+
+Tier 2. Cases: `git-review-push-takes-another-change-for-an-amend`.
+
+**How it showed.** A script made two branches in one second. Their commits had the same author, date and subject, edited the same file, and had no `Change-Id:` line. The second push saved a new version of the first one's draft.
+
+**Cause.** Such a commit has nothing that names its change, so the gateway goes by its author, date, subject and paths.
+
+**Why no fix is possible.** A user can check out the first commit, replace its edit with the second one, and run `git commit --amend`. That gives the second commit byte for byte, with the same id, and so the same push. [P89](../reports/promises.md) promises that this push saves a new version of the same draft. The case demands that it does not. Git tells a server neither the local branch nor that a commit was amended, so no rule can meet both demands. Comparing the edited lines would only move the error to an amend that fixes a fault in another place. Demanding a `Change-Id:` line, as Gerrit does, would break P89 for every plain amend.
+
+**What limits the harm.** The push names the version that it replaces, and that version stays readable. A `Change-Id:` line always keeps two changes apart.
+
+**Test.** The case shows the bug, and is expected to fail. It also checks that the amend gives the same commit.
