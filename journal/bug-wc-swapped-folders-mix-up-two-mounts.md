@@ -12,6 +12,6 @@ Tier 2. Cases: `wc-swapped-folders-mix-up-two-mounts`.
 **Test.** `a_mount_is_not_taken_for_the_one_whose_path_it_has_come_to` in `crates/cli/tests/e2e/working_copy/mount.rs`. It failed without the fix.
 
 **Attempt to break it.** An independent review read the fix and ran the case again, and found no way to mix up two mounts. A renamed folder above a
-mount still needs `daemon stop` (`wc-renamed-folder-above-a-mount-stops-its-commands`).
+mount still needed `daemon stop`, which [is fixed too](bug-wc-renamed-folder-above-a-mount-stops-its-commands.md).
 
 **Cost.** Each call about a mount reads the mount table.

@@ -74,7 +74,7 @@ impl Bypasses<'_> {
             | OpenTreeFlags::AT_EMPTY_PATH;
         let bound = open_tree(source, "", clone)?;
         self.forget_folder(folder);
-        let place = self.server.root.join(disk_path(folder));
+        let place = self.server.root().join(disk_path(folder));
         move_mount(bound, "", CWD, place, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
         let mut tree = self.server.tree.lock();
         let number = tree.inodes.at(disk_path(folder)).ok_or(Errno::NOENT)?;
@@ -83,7 +83,7 @@ impl Bypasses<'_> {
     }
 
     fn unbind(&self, folder: &RepoPath) -> io::Result<()> {
-        let place = self.server.root.join(disk_path(folder));
+        let place = self.server.root().join(disk_path(folder));
         unmount(place, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW)?;
         self.escape_symlinks(folder);
         self.forget_folder(folder);

@@ -384,7 +384,7 @@ impl Filesystem for FuseAdapter {
         offset: u64,
         reply: ReplyDirectoryPlus,
     ) {
-        let root = self.server.root.clone();
+        let root = self.server.root();
         self.server.serve(
             reply,
             move |tree, fetched, reply| {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::fd::AsFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -15,14 +15,14 @@ use trunkline_model::{
     TreeSource, TrunkId, VersionNumber, View, codec, resolve,
 };
 use trunkline_protocol::ErrorCode;
-use trunkline_working_copy::{Origin, WorkingCopyLock};
+use trunkline_working_copy::{Mounted, Origin, WorkingCopyLock};
 
 use crate::busy_poll::BusyPoll;
 use crate::bypass::Bypasses;
 use crate::error::{Error, Result};
 use crate::fuse::FuseAdapter;
 use crate::limits::WATCH_EVENTS_WAIT;
-use crate::mount_point::{NAME, device_at, is_mounted};
+use crate::mount_point::{NAME, detach, device_at, is_mounted};
 use crate::server::{MountServer, check_expiry_periodically, check_token_periodically};
 use crate::source::TrunkSource;
 use crate::tree::{BaseMove, MergedTree, MountBase, disk_path};
@@ -46,6 +46,8 @@ pub struct Mount {
     replay: Arc<Replay>,
     notifier: Notifier,
     unmounter: Mutex<SessionUnmounter>,
+    /// The only path at which `unmounter` can unmount.
+    started_at: PathBuf,
     draft: Option<VersionNumber>,
     /// Tells this mount from another that comes to its path when a folder above is renamed.
     device: Option<Vec<u8>>,
@@ -98,7 +100,9 @@ impl Mount {
             tokio::spawn(check_expiry_periodically(Arc::downgrade(&server), draft));
         }
         let (device, moving) = (device_at(root)?, Default::default());
-        let mount = Mount { server, replay, notifier, unmounter, draft, device, moving };
+        let started_at = root.to_owned();
+        let mount =
+            Mount { server, replay, notifier, unmounter, started_at, draft, device, moving };
         block_in_place(|| mount.bypasses().restore())?;
         Ok(mount)
     }
@@ -108,10 +112,22 @@ impl Mount {
         self.server.tree.lock().is_stopped
     }
 
-    /// Fails if the path at which this mount was started now leads to another mount.
+    /// Finds the mount in the mount `table`, in case a folder above it has been renamed. Gives its
+    /// new path if it has one.
+    pub fn follow_rename(&self, table: &[Mounted]) -> Option<PathBuf> {
+        let is_this = |it: &&Mounted| it.is_whole && Some(&it.device) == self.device.as_ref();
+        let (mut places, root) = (table.iter().filter(is_this), self.server.root());
+        if self.is_stopped() || places.clone().any(|it| it.place == root) {
+            return None;
+        }
+        // Any later entry is a bind mount of the first.
+        places.next().map(|it| it.place.clone()).inspect(|it| self.server.set_root(it.clone()))
+    }
+
+    /// Fails if this mount's path now leads to another mount.
     pub fn check_not_replaced(&self) -> Result<()> {
-        let is_replaced = device_at(&self.server.root)?.is_some_and(|it| Some(it) != self.device);
-        if is_replaced { Err(Error::MountedElsewhere(self.server.root.clone())) } else { Ok(()) }
+        let is_replaced = device_at(&self.server.root())?.is_some_and(|it| Some(it) != self.device);
+        if is_replaced { Err(Error::MountedElsewhere(self.server.root())) } else { Ok(()) }
     }
 
     /// Makes the kernel forget what it knows of the files that a program has changed from beneath
@@ -133,8 +149,15 @@ impl Mount {
 
     /// Unmounts. Programs that are still inside get errors, and the folder keeps all local work.
     pub fn stop(&self) -> io::Result<()> {
-        let unmounted = self.unmounter.lock().unmount();
-        if unmounted.is_err() && is_mounted(&self.server.root)? {
+        let root = self.server.root();
+        // Unmounting goes by the path, and must not hit a mount that has taken this one's place.
+        let unmounted = match self.check_not_replaced() {
+            Err(Error::MountedElsewhere(_)) => Ok(()),
+            _ if root == self.started_at => self.unmounter.lock().unmount(),
+            _ if self.is_stopped() => Ok(()),
+            _ => detach(&root),
+        };
+        if unmounted.is_err() && is_mounted(&root)? {
             return unmounted;
         }
         self.server.tree.lock().is_stopped = true;
@@ -210,7 +233,7 @@ impl Mount {
         let (dropped, prefetcher) = (std::mem::take(&mut moved.dropped_copies), source.clone());
         self.server.spawn_prefetch(async move { prefetcher.prefetch(&dropped).await });
 
-        let (replay, root) = (self.replay.clone(), self.server.root.clone());
+        let (replay, root) = (self.replay.clone(), self.server.root());
         let announcing = tokio::spawn(async move {
             if let Err(cause) = replay.announce(root, source, [old_view, base.view], moved).await {
                 tracing::warn!(%cause, "cannot tell file watchers what a pull has changed");

@@ -28,6 +28,11 @@ pub fn detach_if_dead(root: &Path) -> io::Result<()> {
     if dead_mount_above(root) != Some(root) || !is_mounted(root)? {
         return Ok(());
     }
+    detach(root)
+}
+
+/// Uncovers `root`, even while programs are still inside its mount.
+pub(crate) fn detach(root: &Path) -> io::Result<()> {
     match unmount(root, UnmountFlags::DETACH) {
         Err(Errno::PERM) => {}
         other => return Ok(other?),

@@ -38,8 +38,8 @@ use crate::upper::{TemporaryFile, UpperLayer};
 pub(crate) struct MountServer {
     pub tree: Mutex<MergedTree>,
     pub upper: UpperLayer,
-    /// The mount point's real path.
-    pub root: PathBuf,
+    /// The mount point's real path, which changes when a folder above it is renamed.
+    root: RwLock<PathBuf>,
     pub runtime: Handle,
     source: RwLock<Arc<TrunkSource>>,
     /// Whether the cluster refused the source's token when last asked.
@@ -59,7 +59,7 @@ pub(crate) struct MountServer {
 impl MountServer {
     pub fn new(root: PathBuf, tree: MergedTree, source: TrunkSource) -> Self {
         MountServer {
-            root,
+            root: RwLock::new(root),
             upper: tree.upper.clone(),
             tree: Mutex::new(tree),
             runtime: Handle::current(),
@@ -71,6 +71,14 @@ impl MountServer {
             prefetch_permits: Arc::new(Semaphore::new(PREFETCHES_MAX)),
             copying: KeyedMutex::default(),
         }
+    }
+
+    pub fn root(&self) -> PathBuf {
+        self.root.read().clone()
+    }
+
+    pub fn set_root(&self, root: PathBuf) {
+        *self.root.write() = root;
     }
 
     pub fn source(&self) -> Arc<TrunkSource> {
@@ -274,7 +282,7 @@ impl MountServer {
         reply.data(&bytes);
         let is_at_end = bytes.len() < length;
         if is_at_end && let Ok(path) = self.tree.lock().inodes.path(number) {
-            loopback::refresh_attributes(self.root.join(path));
+            loopback::refresh_attributes(self.root().join(path));
         }
     }
 

@@ -22,6 +22,8 @@ pub struct Mounted {
     pub source: Vec<u8>,
     /// The file system's device number, which no other has while it exists.
     pub device: Vec<u8>,
+    /// Whether the mount shows the whole file system, and not only one of its folders.
+    pub is_whole: bool,
 }
 
 /// The mounts at or beneath the real path `root`, including dead ones. No mount is accessed.
@@ -37,11 +39,11 @@ pub fn parse_mount_table(table: &[u8]) -> Vec<Mounted> {
     let parse = |line: &[u8]| {
         let mut fields = line.split(|byte| *byte == b' ');
         let (id, parent_id) = (number(fields.next()?)?, number(fields.next()?)?);
-        let (device, place) = (fields.next()?.into(), fields.nth(1)?);
-        let place = PathBuf::from(OsString::from_vec(unescape(place)?));
+        let (device, is_whole) = (fields.next()?.into(), fields.next()? == b"/");
+        let place = PathBuf::from(OsString::from_vec(unescape(fields.next()?)?));
         fields.find(|field| *field == b"-")?;
         let (kind, source) = (fields.next()?.into(), fields.next()?.into());
-        Some(Mounted { id, parent_id, place, kind, source, device })
+        Some(Mounted { id, parent_id, place, kind, source, device, is_whole })
     };
     table.split(|byte| *byte == b'\n').filter_map(parse).collect()
 }

@@ -476,10 +476,25 @@ fn a_mount_is_not_taken_for_the_one_whose_path_it_has_come_to() {
     let swap = "mkdir a b; trunkline mount a/work; trunkline mount b/work; echo edit > b/work/file
         mv a c; mv b a";
     cluster.shell(swap).ok();
-    for refusal in [cluster.run_in("a/work", "status"), cluster.run("release a/work")] {
-        assert!(refusal.code() == 1 && refusal.to_string().contains("daemon stop"), "{refusal}");
-    }
+    assert_eq!(cluster.run_in("a/work", "status --json").json()["changes"][0]["path"], "file");
+    let refusal = cluster.run("release a/work");
+    assert!(refusal.code() == 1 && refusal.to_string().contains("has not landed"), "{refusal}");
     cluster.run("daemon stop").ok();
     assert!(cluster.run("release a/work").to_string().contains("has not landed"));
     assert_eq!(cluster.read("a/work/file"), "edit\n");
+}
+
+#[test]
+fn a_mount_goes_on_working_after_a_folder_above_it_is_renamed() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("file", "old\n")]);
+    let script = "set -e; mkdir a; trunkline mount a/work; echo edit > a/work/file; mv a b
+        mkdir a; trunkline mount a/work; (cd b/work; trunkline land -m Edit)
+        trunkline release b/work; test ! -e b/work
+        mv a c; (cd c/work; trunkline pull); grep edit c/work/file
+        mv c d; trunkline daemon stop; test -d d/work/.trunkline/mount";
+    cluster.shell(script).ok();
 }

@@ -9,14 +9,14 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::task::block_in_place;
 use trunkline_checkout::Target;
 use trunkline_model::{Revision, Selection, Seq, VersionNumber, View};
 use trunkline_mount::{Error, KeyedMutex, Mount, TreeCache, TrunkSource};
 use trunkline_protocol::Freshness;
 use trunkline_working_copy::Error::{Released, UnlandedWork};
-use trunkline_working_copy::{Layout, Origin, WorkingCopyLock};
+use trunkline_working_copy::{Layout, Origin, WorkingCopyLock, mounts_within};
 
 use super::cluster::Remote;
 use super::session::Request;
@@ -138,11 +138,28 @@ impl Mounts {
 
     /// Local work stays in the folders, and the next command in one mounts it again.
     pub fn unmount_all(&self) {
-        for (root, mount) in std::mem::take(&mut *self.serving.lock()) {
+        for (root, mount) in std::mem::take(&mut *self.by_present_path()) {
             if let Err(cause) = mount.stop() {
                 tracing::warn!(root = %root.display(), %cause, "cannot unmount");
             }
         }
+    }
+
+    /// The mounts, of which some may have moved because a folder above them has been renamed.
+    fn by_present_path(&self) -> MutexGuard<'_, HashMap<PathBuf, Arc<Mount>>> {
+        let mut serving = self.serving.lock();
+        if serving.is_empty() {
+            return serving;
+        }
+        // If the table cannot be read, the check of the mount's device fails too.
+        let table = mounts_within(Path::new("/")).unwrap_or_default();
+        let mut moved = Vec::new();
+        serving.retain(|_, mount| {
+            let new_root = mount.follow_rename(&table);
+            new_root.map(|root| moved.push((root, mount.clone()))).is_none()
+        });
+        serving.extend(moved);
+        serving
     }
 
     /// Orders all that this daemon does to the folder at `root` and that could mount, move or unmount
@@ -153,7 +170,7 @@ impl Mounts {
 
     /// Compares paths only, and so looks into no folder.
     fn refuse_nesting(&self, root: &Path) -> Result<()> {
-        let serving = self.serving.lock();
+        let serving = self.by_present_path();
         let others = serving.iter().filter(|(other, mount)| *other != root && !mount.is_stopped());
         let mut others = others.map(|(other, _)| other).chain([&self.cache_folder]);
         let Some(other) = others.find(|other| other.starts_with(root) || root.starts_with(other))
@@ -256,7 +273,7 @@ impl Mounts {
     }
 
     fn get(&self, root: &Path) -> Result<Arc<Mount>> {
-        let mut serving = self.serving.lock();
+        let mut serving = self.by_present_path();
         if serving.get(root).is_some_and(|mount| mount.is_stopped()) {
             serving.remove(root);
         }
@@ -271,7 +288,7 @@ impl Mounts {
 
     /// Uncovers `root` if it is a mount of this daemon or of a dead one. This blocks.
     fn unmount(&self, root: &Path) -> Result<()> {
-        let mount = self.serving.lock().get(root).cloned();
+        let mount = self.by_present_path().get(root).cloned();
         // Unmounting goes by the path, and would hit the mount that has taken this one's place.
         mount.filter(|it| !it.is_stopped()).map(|it| it.check_not_replaced()).transpose()?;
         let mount = self.serving.lock().remove(root);
