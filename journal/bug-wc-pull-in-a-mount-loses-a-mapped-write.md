@@ -10,6 +10,6 @@ Tier 2. Cases: `wc-pull-in-a-mount-loses-a-mapped-write`.
 
 **Test.** `a_pull_merges_a_write_to_a_file_that_is_still_mapped` in `crates/cli/tests/e2e/working_copy/mapped.rs`. It failed without the fix.
 
-**Attempt to break it.** An independent review read the fix, and found nothing new. `status` still misses such a write (`wc-status-in-a-mount-misses-an-open-memory-map`).
+**Attempt to break it.** An independent review read the fix, and found nothing new. `status` still missed such a write, which [is fixed too](bug-wc-status-in-a-mount-misses-an-open-memory-map.md).
 
 **Cost.** A pull makes one more call to the kernel for each changed file that has been looked up.

@@ -1,4 +1,4 @@
-//! The one thread of this process that may make system calls on its own mounts.
+//! The threads of this process that may make system calls on its own mounts.
 //!
 //! A thread that waits for an answer from a FUSE mount cannot be killed until the mount's device is
 //! closed. The device closes only when the last thread that shares its descriptor has ended. So a
@@ -30,6 +30,15 @@ static THREAD_ID: AtomicU32 = AtomicU32::new(u32::MAX);
 /// another thread has opened, and must not log.
 pub(crate) fn submit(job: impl FnOnce() + Send + 'static) {
     let _ = JOBS.try_send(Box::new(job));
+}
+
+/// Runs a job that must not be dropped on a thread of its own, and waits for it. The rules of
+/// [`submit`] apply to the job.
+pub(crate) fn run_now(job: impl FnOnce() + Send) -> std::io::Result<()> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().name("loopback".to_owned());
+        thread.spawn_scoped(scope, || give_up_descriptors().then(job)).map(drop)
+    })
 }
 
 /// Whether the loopback thread has caused this request of the kernel.

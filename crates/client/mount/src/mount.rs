@@ -9,6 +9,7 @@ use std::time::SystemTime;
 use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionUnmounter};
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 use tokio::task::block_in_place;
 use trunkline_model::{
     ChangesetId, FileChange, FileEntry, RepoPath, Revision, Selection, Seq, TreeFetcher,
@@ -22,6 +23,7 @@ use crate::bypass::Bypasses;
 use crate::error::{Error, Result};
 use crate::fuse::FuseAdapter;
 use crate::limits::WATCH_EVENTS_WAIT;
+use crate::loopback;
 use crate::mount_point::{NAME, detach, device_at, is_mounted};
 use crate::server::{MountServer, check_expiry_periodically, check_token_periodically};
 use crate::source::TrunkSource;
@@ -140,6 +142,26 @@ impl Mount {
             let changed = self.server.tree.lock().find_changes_from_beneath();
             self.invalidate(&changed);
         });
+    }
+
+    /// Makes the kernel send all that programs have written through memory maps, and waits for it.
+    ///
+    /// The kernel does so whenever a file is closed, and keeps the pages. `syncfs` would not wait,
+    /// and invalidating the files would empty the cache.
+    pub fn write_back_maps(&self) -> io::Result<()> {
+        let (root, paths) = (self.server.root(), self.server.tree.lock().inodes.files_with_pages());
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let open_and_close = || {
+            let Ok(root) = rustix::fs::open(root, OFlags::PATH, Mode::empty()) else { return };
+            let rules = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+            for path in paths {
+                // A file that has gone or cannot be read is no file that a command could take.
+                let _ = openat2(&root, path, OFlags::NONBLOCK, Mode::empty(), rules);
+            }
+        };
+        block_in_place(|| loopback::run_now(open_and_close))
     }
 
     /// Whether a command has marked the working copy as released. This does not enter the mount.

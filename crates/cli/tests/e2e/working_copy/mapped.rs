@@ -88,3 +88,23 @@ fn a_pull_merges_a_write_to_a_file_that_is_still_mapped() {
         assert_eq!(printed(&cluster, &script), "X 2 3 4 5 6 7 8 nine\n", "{kind:?}");
     }
 }
+
+#[test]
+fn a_land_takes_a_write_to_a_file_that_is_still_mapped() {
+    if !needs::programs(&["python3"]) {
+        return;
+    }
+    // Starting a program would write the page back, so the shell starts the commands.
+    let write = while_mapped("for byte in b'XY': m[0] = byte; print(flush=True); input()");
+    let script = format!(
+        "coproc {{ {write}; }}
+        for round in 1 2; do
+            read <&${{COPROC[0]}}; code land -m Mapped; trunkline cat data | sed -n 1p
+            echo >&${{COPROC[1]}}
+        done; wait"
+    );
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster(LARGE_FILE);
+        assert_eq!(printed(&cluster, &script), "0\nX\n0\nY\n", "{kind:?}");
+    }
+}

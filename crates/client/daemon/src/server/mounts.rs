@@ -204,6 +204,7 @@ impl Mounts {
             }
             Ok(mount) => {
                 mount.set_source(source).await?;
+                mount.write_back_maps()?;
                 mount.show_changes_from_beneath().await;
                 mount
             }

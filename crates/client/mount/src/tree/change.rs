@@ -41,6 +41,7 @@ impl MergedTree {
         offset: u64,
         data: &[u8],
     ) -> Attempt<u32> {
+        self.inodes.get_mut(number)?.has_pages = true;
         self.change_inode(number, |tree| {
             tree.writable(fetched, number)?.write_all_at(data, offset)?;
             Ok(data.len() as u32)

@@ -42,6 +42,8 @@ pub(crate) struct Inode {
     pub miss_count: u32,
     /// Of a file of the base: how much has been read.
     pub read_bytes: u64,
+    /// Whether the kernel may hold pages of this file, because it has read or written some.
+    pub has_pages: bool,
     /// Of an inode of the upper layer, once the mount has looked at it.
     pub stamp: Option<UpperStamp>,
     children: HashMap<OsString, INodeNo>,
@@ -106,6 +108,12 @@ impl Inodes {
         Ok(names.into_iter().rev().collect())
     }
 
+    /// The files that a program may have written to through a memory map.
+    pub fn files_with_pages(&self) -> Vec<PathBuf> {
+        let files = self.table.iter().filter(|(_, inode)| inode.has_pages);
+        files.filter_map(|(number, _)| self.path(*number).ok()).collect()
+    }
+
     pub fn add(&mut self, backing: Backing, time: SystemTime) -> INodeNo {
         self.last += 1;
         let inode = Inode {
@@ -117,6 +125,7 @@ impl Inodes {
             listing: None,
             miss_count: 0,
             read_bytes: 0,
+            has_pages: false,
             stamp: None,
             children: HashMap::new(),
             lookups: 0,

@@ -250,6 +250,7 @@ impl MergedTree {
     /// Finds the bytes for a read of `length` bytes from a file or a symlink.
     pub fn start_read(&mut self, number: INodeNo, length: usize) -> io::Result<ReadSource> {
         let inode = self.inodes.get_mut(number)?;
+        inode.has_pages = true;
         Ok(match inode.backing {
             Backing::BaseFile(file) => {
                 let intervals_before = inode.read_bytes / READ_AHEAD_INTERVAL_BYTES;
