@@ -15,7 +15,7 @@ command ever runs beneath the mount.
 the fix.
 
 **Attempt to break it.** An independent review lost [three further kinds of edit](bug-wc-release-misses-an-edit-from-beneath-a-mount.md), which is
-fixed. Until a command runs, the mount can still show a file's old bytes (`wc-mount-shows-old-bytes-after-an-edit-from-beneath`).
+fixed. Until a command ran, the mount could still show a file's old bytes, which [is fixed too](bug-wc-mount-shows-old-bytes-after-an-edit-from-beneath.md).
 
 **Cost.** Each command in a mount makes one `stat` for each name that the kernel knows in a changed folder, including build output. Each write to a
 mount makes two more.

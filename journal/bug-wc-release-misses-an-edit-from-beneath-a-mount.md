@@ -10,7 +10,7 @@ an append at the size that the kernel had cached.
 
 **Fix.** The mount looks again whenever a command scans for changes. It compares ctimes too, and so keeps track of the renames and links that it makes
 itself. An append to a file that was changed from beneath goes to the file's true end. Until a command runs, a read through the mount can still give
-the old bytes, as the case `wc-mount-shows-old-bytes-after-an-edit-from-beneath` shows.
+the old bytes, which [is fixed too](bug-wc-mount-shows-old-bytes-after-an-edit-from-beneath.md).
 
 **Test.** `a_release_sees_an_edit_from_beneath_its_mount_that_comes_just_before_its_check` in `crates/cli/tests/e2e/working_copy/releasing.rs`. Also
 `an_edit_from_beneath_a_mount_that_keeps_the_size_and_the_time_is_seen` and `an_append_through_a_mount_follows_one_from_beneath` in

@@ -21,10 +21,10 @@ use fuser::{
 use rustix::fs::{FileType, OFlags};
 
 use crate::limits::{BACKGROUND_REQUESTS_MAX, NAME_BYTES_MAX, WRITE_BYTES_MAX};
-use crate::loopback;
 use crate::server::MountServer;
 use crate::tree::{MergedTree, NewEntry, fuse_kind};
 use crate::watch_events::{NameChange, Replay};
+use crate::{loopback, occupants};
 
 /// Nothing expires, because a move of the base invalidates what it changes.
 const CACHE_FOREVER: &Duration = &Duration::from_secs(1 << 30);
@@ -47,21 +47,28 @@ fn reply_done(reply: ReplyEmpty, outcome: Result<(), Errno>) {
     }
 }
 
-fn reply_entry(reply: ReplyEntry, outcome: Result<FileAttr, Errno>) {
-    match outcome {
-        Ok(attributes) => reply.entry(CACHE_FOREVER, &attributes, GENERATION),
-        Err(errno) => reply.error(errno),
-    }
-}
-
-fn reply_attributes(reply: ReplyAttr, outcome: Result<FileAttr, Errno>) {
-    match outcome {
-        Ok(attributes) => reply.attr(CACHE_FOREVER, &attributes),
-        Err(errno) => reply.error(errno),
-    }
-}
-
 impl FuseAdapter {
+    /// How long the kernel may trust a name or an inode's attributes.
+    fn cache_time(&self) -> &'static Duration {
+        if self.server.tree.lock().is_occupied_beneath { &Duration::ZERO } else { CACHE_FOREVER }
+    }
+
+    fn entry_sender(&self) -> impl FnOnce(ReplyEntry, Result<FileAttr, Errno>) + use<> {
+        let cache_time = self.cache_time();
+        move |reply, outcome| match outcome {
+            Ok(attributes) => reply.entry(cache_time, &attributes, GENERATION),
+            Err(errno) => reply.error(errno),
+        }
+    }
+
+    fn attribute_sender(&self) -> impl FnOnce(ReplyAttr, Result<FileAttr, Errno>) + use<> {
+        let cache_time = self.cache_time();
+        move |reply, outcome| match outcome {
+            Ok(attributes) => reply.attr(cache_time, &attributes),
+            Err(errno) => reply.error(errno),
+        }
+    }
+
     fn make(
         &self,
         request: &Request,
@@ -86,7 +93,7 @@ impl FuseAdapter {
                     tree.look_up_kind(fetched, folder, &name, kind)
                 }
             },
-            reply_entry,
+            self.entry_sender(),
         );
     }
 
@@ -116,7 +123,12 @@ impl Filesystem for FuseAdapter {
         config
             .add_capabilities(needed)
             .map_err(|_| io::Error::other("Linux 5.1 or later is needed"))?;
-        let wanted = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS;
+        let mut wanted = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS;
+        // The mount is in place by now, so no further program can get beneath it.
+        if occupants::is_any_beneath(&self.server.root(), &self.server.upper) {
+            self.server.tree.lock().is_occupied_beneath = true;
+            wanted |= InitFlags::FUSE_AUTO_INVAL_DATA;
+        }
         let _ = config.add_capabilities(wanted & config.capabilities());
         let _ = config.set_max_write(WRITE_BYTES_MAX);
         let _ = config.set_max_background(BACKGROUND_REQUESTS_MAX);
@@ -140,7 +152,7 @@ impl Filesystem for FuseAdapter {
                 Some(attributes) => Ok(attributes),
                 None => Ok(FileAttr { ino: NO_INODE, ..tree.attributes(folder)? }),
             },
-            reply_entry,
+            self.entry_sender(),
         );
     }
 
@@ -149,7 +161,14 @@ impl Filesystem for FuseAdapter {
     }
 
     fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.server.serve(reply, move |tree, _, _| Ok(tree.attributes(number)?), reply_attributes);
+        self.server.serve(
+            reply,
+            move |tree, _, _| {
+                tree.recheck_folder(number);
+                Ok(tree.attributes(number)?)
+            },
+            self.attribute_sender(),
+        );
     }
 
     fn setattr(
@@ -167,7 +186,7 @@ impl Filesystem for FuseAdapter {
             move |tree, fetched, _| {
                 tree.change_inode(number, |tree| tree.set_attributes(fetched, number, &to))
             },
-            reply_attributes,
+            self.attribute_sender(),
         );
     }
 
@@ -384,12 +403,12 @@ impl Filesystem for FuseAdapter {
         offset: u64,
         reply: ReplyDirectoryPlus,
     ) {
-        let root = self.server.root();
+        let (root, cache_time) = (self.server.root(), self.cache_time());
         self.server.serve(
             reply,
             move |tree, fetched, reply| {
                 let add = |at, name: &OsStr, entry: &FileAttr| {
-                    reply.add(at, name, CACHE_FOREVER, entry, GENERATION)
+                    reply.add(at, name, cache_time, entry, GENERATION)
                 };
                 let is_at_end = tree.read_folder(fetched, folder, offset, add)?;
                 if is_at_end {

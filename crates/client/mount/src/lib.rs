@@ -21,6 +21,7 @@
 //! | `bypass` | Build folders that go around FUSE |
 //! | `fuse` | The kernel's requests |
 //! | `watch_events`, `loopback` | System calls that this process makes on its own mounts |
+//! | `occupants` | Whether a program is beneath the mount, so that the kernel may not trust its cache |
 //! | `server` | Running an operation, and fetching what it lacks |
 //! | `tree` | The two layers as one tree, without the kernel or the network |
 //! | `upper`, `source` | The two layers' storage |
@@ -34,6 +35,7 @@ mod limits;
 mod loopback;
 mod mount;
 mod mount_point;
+mod occupants;
 mod server;
 mod source;
 mod tree;

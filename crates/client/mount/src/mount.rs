@@ -23,13 +23,13 @@ use crate::bypass::Bypasses;
 use crate::error::{Error, Result};
 use crate::fuse::FuseAdapter;
 use crate::limits::WATCH_EVENTS_WAIT;
-use crate::loopback;
 use crate::mount_point::{NAME, detach, device_at, is_mounted};
 use crate::server::{MountServer, check_expiry_periodically, check_token_periodically};
 use crate::source::TrunkSource;
 use crate::tree::{BaseMove, MergedTree, MountBase, disk_path};
 use crate::upper::UpperLayer;
 use crate::watch_events::Replay;
+use crate::{loopback, occupants};
 
 /// Holds the base, so that the mount can come back while the cluster cannot be reached.
 const BASE_FILE: &str = "base";
@@ -142,6 +142,16 @@ impl Mount {
             let changed = self.server.tree.lock().find_changes_from_beneath();
             self.invalidate(&changed);
         });
+    }
+
+    /// Lets the kernel cache for ever once the last program has left the folder beneath the mount.
+    /// Call [`Self::show_changes_from_beneath`] next.
+    pub fn recheck_occupants(&self) {
+        let (root, upper) = (self.server.root(), &self.server.upper);
+        let was_occupied = self.server.tree.lock().is_occupied_beneath;
+        if was_occupied && !block_in_place(|| occupants::is_any_beneath(&root, upper)) {
+            self.server.tree.lock().is_occupied_beneath = false;
+        }
     }
 
     /// Makes the kernel send all that programs have written through memory maps, and waits for it.

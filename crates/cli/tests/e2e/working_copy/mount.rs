@@ -498,3 +498,21 @@ fn a_mount_goes_on_working_after_a_folder_above_it_is_renamed() {
         mv c d; trunkline daemon stop; test -d d/work/.trunkline/mount";
     cluster.shell(script).ok();
 }
+
+#[test]
+fn a_mount_shows_edits_from_beneath_before_any_command_has_run() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = super::Kind::Mount.in_new_cluster("mkdir d; echo old | tee covered d/file");
+    let script = r#"echo old | tee work/{edited,replaced,removed} >&2; trunkline daemon stop >&2
+        touch -d '1 hour ago' work work/edited; cd work; trunkline status >&2
+        show() (cd "$PWD"; grep -r . * | sort | xargs; test -e new || echo none)
+        show; echo new > edited; echo new > next; mv next replaced; rm removed
+        mkdir d; echo new | tee covered new d/new >&2; show"#;
+    assert_eq!(
+        cluster.shell(script).ok(),
+        "covered:old d/file:old edited:old removed:old replaced:old\nnone\n\
+         covered:new d/file:old d/new:new edited:new new:new replaced:new\n"
+    );
+}

@@ -2,6 +2,9 @@
 //!
 //! The kernel caches everything for ever, so it must be told of them. It is told of nothing else,
 //! because a notification waits for the operations that are under way in its file or folder.
+//!
+//! A notification would come too late for a reader. So while a program is known to be beneath the
+//! mount, the kernel asks again at each use of a name, and the answer comes from the upper layer.
 
 use std::ffi::OsStr;
 use std::io;
@@ -81,6 +84,42 @@ impl MergedTree {
     fn current_stamp(&self, number: INodeNo) -> Option<UpperStamp> {
         let Backing::Upper(_) = self.inodes.get(number).ok()?.backing else { return None };
         Some((&self.upper_stat(number).ok()??).into())
+    }
+
+    /// Notices if a folder of the base has been made in the upper layer from beneath.
+    pub fn recheck_folder(&mut self, mut folder: INodeNo) {
+        let is_base_only = |tree: &Self, number| {
+            tree.inodes.get(number).is_ok_and(|it| it.backing == Backing::BaseFolder)
+        };
+        if !self.is_occupied_beneath || !is_base_only(self, folder) {
+            return;
+        }
+        let found = self.upper_stat(folder).ok().flatten();
+        while found.is_some_and(|it| kind_of(&it) == FileType::Directory)
+            && is_base_only(self, folder)
+            && let Ok(inode) = self.inodes.get_mut(folder)
+        {
+            (inode.backing, folder) = (Backing::Upper(FileType::Directory), inode.links[0].0);
+        }
+    }
+
+    /// Drops the inode of a name that has been removed or replaced from beneath.
+    pub(super) fn recheck_name(&mut self, folder: INodeNo, name: &OsStr) {
+        self.recheck_folder(folder);
+        let known = self.inodes.child(folder, name).filter(|_| self.is_occupied_beneath);
+        let Some((number, Ok(path))) = known.map(|it| (it, self.inodes.path(folder))) else {
+            return;
+        };
+        let (mut changed, mut folders) = (BaseMove::default(), Vec::new());
+        let stamp = self.inodes.get(number).ok().and_then(|inode| inode.stamp);
+        if let Ok(false) = self.compare_inode(number, path.join(name), &mut changed, &mut folders) {
+            self.inodes.unlink(folder, name);
+        }
+        // The kernel overlooks an edit that keeps the size and the mtime, so the next command must
+        // still find it.
+        if !changed.stale_files.is_empty() {
+            self.inodes.get_mut(number).into_iter().for_each(|inode| inode.stamp = stamp);
+        }
     }
 
     /// Compares the inodes that the kernel knows with the upper layer, and drops those that are wrong.

@@ -89,6 +89,8 @@ pub(crate) struct MergedTree {
     pub bypassed: HashSet<INodeNo>,
     /// Set once the upper layer may belong to another mount, or be removed. Every operation then fails.
     pub is_stopped: bool,
+    /// Whether a program may change the upper layer directly, so that each lookup must look there.
+    pub is_occupied_beneath: bool,
     /// When the upper layer was last searched for changes from beneath the mount.
     compared_at: SystemTime,
     /// The kernel reports no `open`, so files are opened on demand and kept open for a while.
@@ -122,6 +124,7 @@ impl MergedTree {
             unsynced: UnsyncedFolders::default(),
             bypassed: HashSet::new(),
             is_stopped: false,
+            is_occupied_beneath: false,
             compared_at: SystemTime::now(),
             open_files: HashMap::new(),
         })
@@ -143,6 +146,7 @@ impl MergedTree {
         folder: INodeNo,
         name: &OsStr,
     ) -> Attempt<Option<FileAttr>> {
+        self.recheck_name(folder, name);
         let Some(number) = self.child(fetched, folder, name)? else { return Ok(None) };
         let attributes = self.attributes(number)?;
         self.inodes.count_lookup(number);
