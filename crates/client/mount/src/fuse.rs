@@ -54,8 +54,11 @@ impl FuseAdapter {
     }
 
     fn entry_sender(&self) -> impl FnOnce(ReplyEntry, Result<FileAttr, Errno>) + use<> {
-        let cache_time = self.cache_time();
+        let (cache_time, replay) = (self.cache_time(), self.replay.clone());
         move |reply, outcome| match outcome {
+            Ok(missing) if missing.ino == NO_INODE && replay.has_pending_events() => {
+                reply.entry(&Duration::ZERO, &missing, GENERATION);
+            }
             Ok(attributes) => reply.entry(cache_time, &attributes, GENERATION),
             Err(errno) => reply.error(errno),
         }

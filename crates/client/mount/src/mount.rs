@@ -257,6 +257,7 @@ impl Mount {
         let (source, old_view) = (self.server.source(), self.view());
         let base =
             save_base(&self.server.upper, &source, source.client.view(seq).await?, id).await?;
+        let pending = self.replay.expect_events();
         let mut moved =
             self.server.run(|tree, fetched| tree.move_base(fetched, &base, changes)).await?;
         block_in_place(|| self.invalidate(&moved));
@@ -267,7 +268,9 @@ impl Mount {
 
         let (replay, root) = (self.replay.clone(), self.server.root());
         let announcing = tokio::spawn(async move {
-            if let Err(cause) = replay.announce(root, source, [old_view, base.view], moved).await {
+            if let Err(cause) =
+                replay.announce(root, source, [old_view, base.view], moved, pending).await
+            {
                 tracing::warn!(%cause, "cannot tell file watchers what a pull has changed");
             }
         });

@@ -91,3 +91,23 @@ fn a_pull_in_a_mount_raises_inotify_events_and_changes_nothing_more() {
     // The events have copied nothing into the folder beneath the mount.
     assert_eq!(cluster.shell("trunkline daemon stop > /dev/null; ls -A work").ok(), ".trunkline\n");
 }
+
+#[test]
+fn a_pull_in_a_mount_raises_an_event_for_a_deleted_file_that_a_program_keeps_looking_for() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("touch kept {1..300}");
+    let names = Vec::from_iter((1..=300).map(|number| format!("work/{number}")));
+    let mut watcher = Watcher::of(&cluster, &["work"]);
+    elsewhere(&cluster, "rm {1..300}");
+    let mut pull = cluster.trunkline("pull").current_dir(cluster.path("work")).spawn().unwrap();
+    while pull.try_wait().unwrap().is_none() {
+        names.iter().for_each(|name| drop(cluster.path(name).metadata()));
+    }
+    for name in names {
+        wait_until(&format!("{name} has been deleted"), || {
+            watcher.has_heard(&name, ReadFlags::DELETE)
+        });
+    }
+}
