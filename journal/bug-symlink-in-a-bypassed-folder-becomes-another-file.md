@@ -10,6 +10,6 @@ Tier 2. Cases: none.
 
 **Test.** `a_symlink_that_looks_like_a_stub_outlasts_the_bypass_of_its_folder` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed without the fix.
 
-**Attempt to break it.** An independent review read the fix. `bypass --undo` escapes the symlinks after the unmount, so a landed file that is moved into the folder during that walk could be taken for a symlink. The review did not try to show that race.
+**Attempt to break it.** An independent review read the fix. `bypass --undo` escapes the symlinks after the unmount, so a landed file that is moved into the folder during that walk could be taken for a symlink. [That is fixed too](bug-file-moved-in-as-a-bypass-ends-becomes-a-symlink.md).
 
 **Cost.** `bypass --undo` walks through the folder once.

@@ -17,14 +17,25 @@ use trunkline_model::{FileChange, RepoPath, codec};
 
 use crate::error::{Error, Result};
 use crate::server::MountServer;
-use crate::tree::disk_path;
+use crate::tree::{MergedTree, disk_path};
+use crate::upper::UpperLayer;
 
 const LIST_FILE: &str = "bypassed";
 
-#[derive(Default, Encode, Decode)]
+#[derive(Encode, Decode)]
 struct SavedBypasses {
     #[n(0)]
     folders: Vec<RepoPath>,
+}
+
+fn saved_folders(upper: &UpperLayer) -> Vec<RepoPath> {
+    let bytes = std::fs::read(upper.private(LIST_FILE)).unwrap_or_default();
+    codec::decode(&bytes).map(|SavedBypasses { folders }| folders).unwrap_or_default()
+}
+
+/// Fences the saved folders of a mount that is about to start, until [`Bypasses::restore`] has run.
+pub(crate) fn fence_saved_folders(tree: &mut MergedTree) {
+    tree.fenced = saved_folders(&tree.upper).iter().map(|it| disk_path(it).to_owned()).collect();
 }
 
 /// The bypassed folders of one mount. Every method blocks, and may wait for the mount itself.
@@ -45,16 +56,19 @@ impl Bypasses<'_> {
             (true, false) => self.unbind(folder).and_then(|()| self.save_list()),
             _ => Ok(()),
         };
-        set().map_err(Error::CannotBypass)
+        self.server.tree.lock().fenced.insert(disk_path(folder).to_owned());
+        let outcome = set().map_err(Error::CannotBypass);
+        self.server.tree.lock().fenced.remove(disk_path(folder));
+        outcome
     }
 
     /// Binds the saved folders again after a restart. A folder that has gone leaves the list.
     pub fn restore(&self) -> io::Result<()> {
-        let bytes = std::fs::read(self.server.upper.private(LIST_FILE)).unwrap_or_default();
-        let SavedBypasses { folders } = codec::decode(&bytes).unwrap_or_default();
+        let folders = saved_folders(&self.server.upper);
         for folder in folders.iter().filter(|folder| self.bind(folder).is_err()) {
             self.escape_symlinks(folder);
         }
+        self.server.tree.lock().fenced.clear();
         if folders.is_empty() { Ok(()) } else { self.save_list() }
     }
 
@@ -92,7 +106,9 @@ impl Bypasses<'_> {
 
     /// A symlink that was made around FUSE may look like a stub, and would be read as another file.
     fn escape_symlinks(&self, folder: &RepoPath) {
-        if let Err(cause) = self.server.upper.escape_symlinks(disk_path(folder)) {
+        // A rename within the folder could take a symlink past the search.
+        let tree = self.server.tree.lock();
+        if let Err(cause) = tree.upper.escape_symlinks(disk_path(folder)) {
             tracing::warn!(%cause, "cannot examine the symlinks of a folder that was bypassed");
         }
     }

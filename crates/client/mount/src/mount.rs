@@ -19,7 +19,7 @@ use trunkline_protocol::ErrorCode;
 use trunkline_working_copy::{Mounted, Origin, WorkingCopyLock};
 
 use crate::busy_poll::BusyPoll;
-use crate::bypass::Bypasses;
+use crate::bypass::{Bypasses, fence_saved_folders};
 use crate::error::{Error, Result};
 use crate::fuse::FuseAdapter;
 use crate::limits::WATCH_EVENTS_WAIT;
@@ -82,6 +82,8 @@ impl Mount {
         };
         let server =
             Arc::new(MountServer::new(root.to_owned(), MergedTree::new(upper, base)?, source));
+
+        fence_saved_folders(&mut server.tree.lock());
 
         let mut config = Config::default();
         config.mount_options = vec![

@@ -361,6 +361,19 @@ fn a_symlink_that_looks_like_a_stub_outlasts_the_bypass_of_its_folder() {
     assert_eq!(printed(&cluster, script), expected);
 }
 
+/// The end of a bypass searches the large folder first, and the file arrives beneath it meanwhile.
+#[test]
+fn a_landed_file_that_is_moved_into_a_folder_as_its_bypass_ends_stays_a_file() {
+    if !needs::root() || !needs::fuse() || !needs::programs(&["perl"]) {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("echo build/ > .gitignore; echo landed > file");
+    let script = r#"quietly bypass build; mkdir build/inner; (cd build; seq 20000 | xargs touch)
+        perl -e '1 until rename "file", "build/inner/file"' &
+        quietly bypass --undo build; wait $!; cat build/inner/file"#;
+    assert_eq!(printed(&cluster, script), "landed\n");
+}
+
 #[test]
 fn a_mount_can_hold_a_symlink_that_looks_like_a_stub() {
     if !needs::fuse() {

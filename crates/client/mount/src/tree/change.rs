@@ -133,6 +133,7 @@ impl MergedTree {
         let number = self.child(fetched, from.0, from.1)?.ok_or(Errno::NOENT)?;
         let (old, new) =
             (self.inodes.path(from.0)?.join(from.1), self.inodes.path(to.0)?.join(to.1));
+        self.refuse_across_fence(&old, &new)?;
         let covered = self.covered_path(fetched, &old)?;
         if let Some(replaced) = self.child(fetched, to.0, to.1)? {
             self.prepare_for_removal(fetched, replaced)?;
@@ -162,15 +163,25 @@ impl MergedTree {
         if self.is_folder(first)? || self.is_folder(second)? {
             return Err(Errno::INVAL.into());
         }
-        self.copy_up_as_stubs(fetched, first)?;
-        self.copy_up_as_stubs(fetched, second)?;
         let (from, to) =
             (self.inodes.path(one.0)?.join(one.1), self.inodes.path(other.0)?.join(other.1));
+        self.refuse_across_fence(&from, &to)?;
+        self.copy_up_as_stubs(fetched, first)?;
+        self.copy_up_as_stubs(fetched, second)?;
         fs::renameat_with(&self.upper, from, &self.upper, to, fs::RenameFlags::EXCHANGE)?;
         self.inodes.unlink(one.0, one.1);
         self.inodes.unlink(other.0, other.1);
         self.inodes.link(first, other.0, other.1)?;
         Ok(self.inodes.link(second, one.0, one.1)?)
+    }
+
+    /// Fails as the kernel would if the fenced folders were mount points.
+    fn refuse_across_fence(&self, from: &Path, to: &Path) -> Result<(), Errno> {
+        self.fenced.iter().try_for_each(|folder| match [from, to] {
+            both if both.iter().any(|it| folder.starts_with(it)) => Err(Errno::BUSY),
+            _ if from.starts_with(folder) != to.starts_with(folder) => Err(Errno::XDEV),
+            _ => Ok(()),
+        })
     }
 
     /// `path`, if the base would show there once the upper layer has nothing.

@@ -18,7 +18,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -87,6 +87,9 @@ pub(crate) struct MergedTree {
     pub unsynced: UnsyncedFolders,
     /// The folders that go around FUSE. The base is hidden beneath each.
     pub bypassed: HashSet<INodeNo>,
+    /// The folders whose bypass is beginning or ending. A stub must not enter one, because it would
+    /// be taken for a symlink, and a symlink that has yet to be escaped must not leave one.
+    pub fenced: HashSet<PathBuf>,
     /// Set once the upper layer may belong to another mount, or be removed. Every operation then fails.
     pub is_stopped: bool,
     /// Whether a program may change the upper layer directly, so that each lookup must look there.
@@ -123,6 +126,7 @@ impl MergedTree {
             inodes: Inodes::new(),
             unsynced: UnsyncedFolders::default(),
             bypassed: HashSet::new(),
+            fenced: HashSet::new(),
             is_stopped: false,
             is_occupied_beneath: false,
             compared_at: SystemTime::now(),
