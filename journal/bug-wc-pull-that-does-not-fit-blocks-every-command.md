@@ -10,6 +10,6 @@ Tier 3. Cases: `wc-pull-that-does-not-fit-blocks-every-command`, `wc-backout-ont
 
 **Test.** `a_pull_that_does_not_fit_changes_nothing` and `a_plan_that_meets_a_mount_point_is_refused_before_it_begins` and `a_plan_that_meets_a_read_only_folder_is_refused_before_it_begins` in `crates/cli/tests/e2e/working_copy/plans.rs`. They failed without the fix.
 
-**Attempt to break it.** An independent review made a folder read-only after a killed pull. Every command fails until the folder can be written again, and nothing is lost (the open case `wc-obstacle-after-a-killed-pull-blocks-every-command`).
+**Attempt to break it.** An independent review made a folder read-only after a killed pull. Every command failed until the folder could be written again, and nothing was lost. [That is fixed too](bug-wc-obstacle-after-a-killed-pull-blocks-every-command.md).
 
 **Cost.** A plan needs room for all its new files before it deletes any file.

@@ -77,7 +77,7 @@ fn blame_working_file(
     current: &CurrentWorkingCopy<'_>,
     path: &RepoPath,
 ) -> Result<BlamedFile> {
-    let working_copy = current.open()?;
+    let working_copy = current.open_to_read()?;
     let (history, base) = (working_copy.local_history(path)?, working_copy.origin().base);
     let has_landed =
         history.revisions.is_empty() || current.host.is_file(base, &history.base_path)?;

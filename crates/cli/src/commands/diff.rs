@@ -59,7 +59,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         print_stored(context, &edits, &renames, &contents, args.detail.get())?
     } else {
         let current = CurrentWorkingCopy::here(context)?;
-        let working_copy = current.open()?;
+        let working_copy = current.open_to_read()?;
         let selection = current.select_known(&working_copy, &args.paths)?;
         let edits = if args.stack {
             working_copy.edits_since_base(&selection)?

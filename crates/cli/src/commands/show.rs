@@ -43,7 +43,7 @@ pub fn run(context: &Context, Args { which, patch }: Args) -> Result {
         (Some(Ok(current)), _) => current,
         _ => return Err(CommandError::usage("outside a working copy, give a land's number")),
     };
-    let working_copy = current.open()?;
+    let working_copy = current.open_to_read()?;
     let stack = working_copy.stack();
     let index = match &which {
         Some(start) => find_commit(&stack, start)?,

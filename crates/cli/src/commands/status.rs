@@ -30,7 +30,7 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let (ui, current) = (&context.ui, CurrentWorkingCopy::here(context)?);
-    let working_copy = current.open()?;
+    let working_copy = current.open_to_read()?;
     let WorkingCopyStatus { edits, unresolved, resolutions, filled_links, nested, lacks_rules } =
         working_copy.status(&current.select_known(&working_copy, &args.paths)?)?;
     let (base, revision) = (working_copy.origin().base, working_copy.origin().revision());

@@ -110,7 +110,27 @@ impl<'a> CurrentWorkingCopy<'a> {
 
     /// Holds it against other commands.
     pub fn open(&self) -> Result<WorkingCopy<'_>> {
-        let working_copy = WorkingCopy::open(&self.root, &self.host)?;
+        WorkingCopy::open(&self.root, &self.host)
+            .map_err(Into::into)
+            .inspect(|it| self.note_recovery(it))
+    }
+
+    /// Like [`Self::open`], for a command that changes nothing, and so can work beside a plan of file
+    /// changes that cannot be finished.
+    pub fn open_to_read(&self) -> Result<WorkingCopy<'_>> {
+        let (working_copy, obstacle) = WorkingCopy::open_to_read(&self.root, &self.host)?;
+        if let Some(obstacle) = obstacle {
+            self.context.ui.note(format_args!(
+                "warning: {}. Until that is put right, some files are older than the base, and no \
+                 command can change the working copy.",
+                harmless(&obstacle.to_string())
+            ));
+        }
+        self.note_recovery(&working_copy);
+        Ok(working_copy)
+    }
+
+    fn note_recovery(&self, working_copy: &WorkingCopy<'_>) {
         let PowerCutRecovery { repaired, uncertain } = working_copy.recovered();
         if !repaired.is_empty() {
             let files = count(repaired.len(), "file");
@@ -131,7 +151,6 @@ impl<'a> CurrentWorkingCopy<'a> {
                 count(missing, "file")
             ));
         }
-        Ok(working_copy)
     }
 
     /// Opens it, and finds out what became of a land that was cut short.

@@ -343,6 +343,27 @@ fn a_plan_that_meets_a_read_only_folder_is_refused_before_it_begins() {
     assert_eq!(shown.ok(), "1\nold\nBased on trunk 1.\nNothing to commit.\n");
 }
 
+#[test]
+fn the_local_work_can_be_read_while_an_obstacle_keeps_a_killed_pull_from_finishing() {
+    if !needs::root() || !needs::programs(&["unshare", "strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("mkdir locked; echo old | tee a > locked/b");
+    elsewhere(&cluster, "echo new > locked/b");
+    let script = format!(
+        "cd work; echo mine > a; ({} trunkline pull) 2> /dev/null; mount --bind -o ro locked locked
+        trunkline status 2> ../said; grep -c 'warning: cannot finish' ../said
+        trunkline diff --name-only; trunkline land -m Mine || echo refused
+        umount locked; trunkline land -m Mine; trunkline cat locked/b",
+        killer("renameat2", 1)
+    );
+    let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-c", &script]));
+    assert_eq!(
+        shown.ok(),
+        "Based on trunk 2.\nNot committed:\n  modified a\n1\na\nrefused\nLanded as 3.\nnew\n"
+    );
+}
+
 /// The target by which a mount would record a file that has been moved.
 const LIKE_A_STUB: &str = "\x01tl1:IAcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHrAIB";
 

@@ -53,6 +53,8 @@ pub struct WorkingCopy<'a> {
     recovered: PowerCutRecovery,
     /// The missing files that became conflicts when the working copy was opened.
     maybe_not_copied: Vec<RepoPath>,
+    /// Whether the working copy was opened although its saved plan could not be finished.
+    is_plan_blocked: bool,
     /// The folder to which this command has copied versions that left a commit.
     just_displaced: Option<PathBuf>,
     /// The new files that this command has committed.
@@ -151,6 +153,17 @@ fn lock_and_load(root: &Path) -> Result<(WorkingCopyLock, Disk, State)> {
 impl<'a> WorkingCopy<'a> {
     /// Opens the working copy at `root`, and finishes what a killed command was doing to its files.
     pub fn open(root: &Path, host: &'a dyn WorkingCopyHost) -> Result<Self> {
+        let (working_copy, obstacle) = WorkingCopy::open_to_read(root, host)?;
+        obstacle.map_or(Ok(working_copy), Err)
+    }
+
+    /// Like [`Self::open`], for a command that changes nothing. If something keeps a killed command's
+    /// changes to the files from being finished, this gives that error too. The files that have yet
+    /// to be changed then do not count as edits.
+    pub fn open_to_read(
+        root: &Path,
+        host: &'a dyn WorkingCopyHost,
+    ) -> Result<(Self, Option<Error>)> {
         let (lock, disk, state) = lock_and_load(root)?;
         if state.origin.layout == Layout::Mount && !disk.is_live_fuse_mount() {
             return Err(Error::MountLost);
@@ -169,16 +182,36 @@ impl<'a> WorkingCopy<'a> {
             lock,
             recovered,
             maybe_not_copied: Vec::new(),
+            is_plan_blocked: false,
             just_displaced: None,
             just_added: Vec::new(),
             just_followed: BTreeMap::new(),
         };
-        working_copy.resume_plan()?;
+        if let Err(error) = working_copy.resume_plan() {
+            return working_copy.leave_plan_unfinished(error);
+        }
         working_copy.recovered = working_copy.recover_from_power_cut()?;
         if may_be_upper_folder {
             working_copy.maybe_not_copied = working_copy.question_missing_files()?;
         }
-        Ok(working_copy)
+        Ok((working_copy, None))
+    }
+
+    fn leave_plan_unfinished(mut self, error: Error) -> Result<(Self, Option<Error>)> {
+        match (&error, State::load(&self.disk.state_folder())) {
+            // A mount that has not moved yet would answer from the wrong base.
+            (Error::PlanBlocked(_), Ok(saved))
+                if saved.plan.iter().all(|it| it.mount_move.is_none()) =>
+            {
+                (self.state, self.is_plan_blocked) = (saved, true);
+                // A pull without conflicts waits only for its files, and not for the user.
+                if self.state.conflicts.is_empty() && self.state.rebase.is_none() {
+                    self.state.before_pull = None;
+                }
+                Ok((self, Some(error)))
+            }
+            _ => Err(error),
+        }
     }
 
     /// The missing files that have just become conflicts, because this folder may be a copy of only
@@ -268,7 +301,11 @@ impl<'a> WorkingCopy<'a> {
         let base = listed.map_or_else(|| self.base(&near.cloned().collect()), Ok)?;
         let roots = intersect(&roots, selection);
         let found = compare(&self.state, &self.disk, base, &roots, ignores, Some(&self.contents));
-        self.lock.check_not_released().and(found)
+        let mut found = self.lock.check_not_released().and(found)?;
+        if let Some(plan) = self.state.plan.as_ref().filter(|_| self.is_plan_blocked) {
+            found.edits = edits_beside_plan(found.edits, &plan.steps);
+        }
+        Ok(found)
     }
 
     /// How the selected files differ from the base: the stack and the edits together.
@@ -471,6 +508,15 @@ impl<'a> WorkingCopy<'a> {
         }
         Ok(())
     }
+}
+
+/// Leaves out the files that differ from the tip only because their steps have not been made.
+fn edits_beside_plan(edits: Vec<FileEdit>, steps: &[FileEdit]) -> Vec<FileEdit> {
+    let is_waiting = |edit: &FileEdit| {
+        let step = steps.binary_search_by(|step| step.path.cmp(&edit.path)).map(|at| &steps[at]);
+        step.is_ok_and(|step| (step.old, step.new) == (edit.new, edit.old))
+    };
+    edits.into_iter().filter(|edit| !is_waiting(edit)).collect()
 }
 
 /// The paths that both selections cover.
