@@ -100,7 +100,11 @@ pub fn run(context: &Context, args: Args) -> Result {
     };
     section(ui, "Local commits, oldest first:", working_copy.stack().into_iter().map(describe))?;
     section(ui, "Resolved, and to go back into their commits:", resolutions.iter().map(&shown))?;
-    section(ui, "Not committed:", edit_lines(&edits, &working_copy.renames(&edits), &shown))?;
+    section(
+        ui,
+        "Not committed:",
+        edit_lines(&edits, &working_copy.renames_without_waiting(&edits), &shown),
+    )?;
     section(ui, "Conflicts to resolve:", unresolved.iter().map(trouble_line))?;
     let set_aside = pull.iter().flat_map(|pull| &pull.set_aside).map(&shown);
     section(ui, "Not committed, and set aside until the pull is finished:", set_aside)?;

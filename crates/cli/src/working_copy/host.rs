@@ -3,7 +3,8 @@
 
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, OnceLock, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError, mpsc};
+use std::time::Duration;
 
 use bytes::Bytes;
 use indicatif::ProgressBar;
@@ -31,6 +32,8 @@ use crate::error::CommandError;
 const PROGRESS_ITEMS_MIN: usize = 50;
 /// Keeps a call well within the size that a shared node cache takes.
 const PREFETCH_FILES_MAX: usize = 50_000;
+/// A cluster that can be reached sends a few small files well within this time, even from afar.
+const OPTIONAL_FETCH_WAIT: Duration = Duration::from_secs(5);
 
 /// Connects to nothing until it is asked for something, so local work needs no settings.
 pub struct NodeHost<'a> {
@@ -214,6 +217,20 @@ impl WorkingCopyHost for NodeHost<'_> {
         files
             .chunks(PREFETCH_FILES_MAX)
             .try_for_each(|files| self.call(calls::Prefetch { files: files.to_vec() }).map(drop))
+    }
+
+    fn prefetch_soon(&self, files: Vec<FileEntry>) -> bool {
+        // The call cannot be cancelled, so it gets a connection and a thread of its own.
+        let Ok(mut daemon) = self.context.settings().and_then(daemon::client) else { return false };
+        let (sender, outcome) = mpsc::channel();
+        let fetch = move || sender.send(daemon.call(&calls::Prefetch { files }).is_ok());
+        let _ = std::thread::Builder::new().spawn(fetch);
+        outcome.recv_timeout(OPTIONAL_FETCH_WAIT).unwrap_or_else(|_| {
+            let warning = "warning: the cluster does not answer, so a file that was renamed and \
+                           edited may show as deleted and added";
+            self.context.ui.note(warning);
+            false
+        })
     }
 
     fn read(&self, file: &FileEntry, offset: u64, length: usize) -> Result<Bytes> {

@@ -62,6 +62,12 @@ pub trait WorkingCopyHost: Sync {
     /// Fetches these contents to this machine in one request, because they are about to be read.
     fn prefetch(&self, files: &[FileEntry]) -> Result<()>;
 
+    /// Like [`Self::prefetch`], for a user who would rather do without the contents than wait long.
+    /// Gives whether they have come.
+    fn prefetch_soon(&self, files: Vec<FileEntry>) -> bool {
+        self.prefetch(&files).is_ok()
+    }
+
     /// Up to `length` verified bytes of a landed file.
     fn read(&self, file: &FileEntry, offset: u64, length: usize) -> Result<Bytes>;
 

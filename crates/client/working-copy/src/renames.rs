@@ -20,11 +20,24 @@ pub(crate) fn find(
     contents: &ContentStore<'_>,
     read_new: &ReadNew<'_>,
 ) -> HashMap<RepoPath, RepoPath> {
+    find_if_readable(edits, contents, read_new, |_| true)
+}
+
+/// Like [`find`], but finds only unchanged files unless `can_read` accepts the deleted files that
+/// would have to be read.
+pub(crate) fn find_if_readable(
+    edits: &[FileEdit],
+    contents: &ContentStore<'_>,
+    read_new: &ReadNew<'_>,
+    can_read: impl FnOnce(Vec<FileEntry>) -> bool,
+) -> HashMap<RepoPath, RepoPath> {
     let (mut sources, mut deleted, mut added) = match_equal(edits);
     for side in [&mut deleted, &mut added] {
         side.retain(|(_, file)| (1..=BLOB_BYTES_MAX as u64).contains(&file.size));
     }
-    if [&deleted, &added].iter().all(|side| (1..=COMPARED_FILES_MAX).contains(&side.len())) {
+    if [&deleted, &added].iter().all(|side| (1..=COMPARED_FILES_MAX).contains(&side.len()))
+        && can_read(deleted.iter().map(|(_, file)| *file).collect())
+    {
         // A rename is only a hint for history, so a commit does not fail if the old contents cannot
         // be read.
         sources.extend(match_similar(&deleted, &added, contents, read_new).unwrap_or_default());

@@ -516,3 +516,22 @@ fn a_mount_shows_edits_from_beneath_before_any_command_has_run() {
          covered:new d/file:old d/new:new edited:new new:new replaced:new\n"
     );
 }
+
+#[test]
+fn status_answers_without_the_cluster_although_a_deleted_file_is_not_cached() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("unread", "never fetched\n")]);
+    cluster.shell("trunkline mount work; rm work/unread; echo other > work/added").ok();
+    let nodes = [cluster.names("replica"), cluster.names("cache")].concat();
+    nodes.iter().for_each(|node| cluster.signal(node, rustix::process::Signal::STOP));
+    let status = cluster.run_in("work", "status");
+    nodes.iter().for_each(|node| cluster.signal(node, rustix::process::Signal::CONT));
+    assert_eq!(
+        status.ok(),
+        "Based on trunk 1.\nNot committed:\n  added    added\n  deleted  unread\n"
+    );
+    assert!(status.to_string().contains("the cluster does not answer"), "{status}");
+}

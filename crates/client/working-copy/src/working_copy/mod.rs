@@ -405,6 +405,16 @@ impl<'a> WorkingCopy<'a> {
         renames::as_pairs(renames::find(edits, &self.contents, &read))
     }
 
+    /// Like [`Self::renames`], but leaves out the edited files if the trunk does not answer soon.
+    pub fn renames_without_waiting(&self, edits: &[FileEdit]) -> Vec<Rename> {
+        let read = |path: &RepoPath, file: &FileEntry| self.disk.read(path, file.mode);
+        let can_read = |mut files: Vec<FileEntry>| {
+            files.retain(|file| !self.contents.is_local(file));
+            files.is_empty() || self.host.prefetch_soon(files)
+        };
+        renames::as_pairs(renames::find_if_readable(edits, &self.contents, &read, can_read))
+    }
+
     fn save(&self) -> Result<()> {
         self.state.save(&self.disk.state_folder())
     }
