@@ -6,10 +6,10 @@ Tier 2. Cases: none.
 
 **Cause.** The node cache synced the state only after `checkout` had returned.
 
-**Fix.** `checkout` syncs the state and its folders before it returns. `--method volatile` still syncs nothing, as its user has asked.
+**Fix.** `checkout` syncs the state and its folders before it returns.
 
 **Test.** `a_checkout_has_its_state_on_the_disk_when_it_returns` in `crates/cli/tests/e2e/working_copy/power.rs`. It failed without the fix.
 
-**Attempt to break it.** An independent review cut the power after `checkout --method volatile`, whose state was then empty (the open case `wc-power-cut-empties-a-volatile-checkout`).
+**Attempt to break it.** An independent review cut the power after `checkout --method volatile`, whose state was then empty ([fixed too](bug-wc-power-cut-empties-a-volatile-checkout.md)).
 
 **Cost.** `checkout` waits for four syncs, or eight for an overlay. The time was not measured.

@@ -46,9 +46,7 @@ impl Target {
             }
         };
         // Without its state, the edits that a user has synced could not be told from the other files.
-        if !is_volatile {
-            unsynced.sync().at(root)?;
-        }
+        unsynced.sync().at(root)?;
         self.keep()?;
         Ok(used)
     }

@@ -170,11 +170,12 @@ fn a_pull_that_a_volatile_overlay_has_lost_without_a_trace_is_made_again() {
     ");
 }
 
-/// `volatile` holds the moment open in which another checkout's state is not synced yet.
+/// The state is emptied by hand, as a power cut does before `checkout` has returned.
 #[test]
 fn a_checkout_whose_state_never_reached_the_disk_says_that_its_files_did_not_either() {
     let script = "cd $top; trunkline checkout disk/job --method volatile > /dev/null
         echo synced > disk/other; sync disk/other; reboot; test ! -s disk/job/a
+        : > disk/job/.trunkline/state
         (cd disk/job; trunkline land -m After 2>&1 || echo exit $?) | sed s,$top/,,
         trunkline release --force disk/job";
     let Some(shown) = with_power_cuts(Kind::Plain, script) else { return };
@@ -200,6 +201,19 @@ fn a_checkout_has_its_state_on_the_disk_when_it_returns() {
         assert_eq!(
             shown,
             "1\nLanded as 2.\na:old b:old c:old d/1:old d/2:old e/1:old new:mine p:old\n"
+        );
+    }
+}
+
+#[test]
+fn a_volatile_checkout_keeps_its_state_through_a_power_cut() {
+    let script = "cd $top; trunkline checkout disk/job --method volatile > /dev/null
+        echo mine > disk/job/new; sync disk/job/new disk/job
+        reboot; cd disk/job; trunkline status > /dev/null 2>&1; trunkline land -m After";
+    if let Some(shown) = with_power_cuts(Kind::Plain, script) {
+        assert_eq!(
+            shown,
+            "Landed as 2.\na:old b:old c:old d/1:old d/2:old e/1:old new:mine p:old\n"
         );
     }
 }
