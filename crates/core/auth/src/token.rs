@@ -199,17 +199,29 @@ impl TokenVerifier {
     pub fn verify(&self, token: &str) -> Result<Arc<VerifiedToken>> {
         let verified =
             self.remembered.get(token).map_or_else(|| self.check_signature(token), Ok)?;
-        verified.check_expiry(now())?;
-        Ok(verified)
+        verified.check_expiry(now()).map(|()| verified)
     }
 
-    fn check_signature(&self, token: &str) -> Result<Arc<VerifiedToken>> {
+    /// Like [`Self::verify`], but gives `None` for a token whose signature would have to be checked.
+    pub fn verify_cheaply(&self, token: &str) -> Option<Result<Arc<VerifiedToken>>> {
+        match self.remembered.get(token) {
+            Some(verified) => Some(verified.check_expiry(now()).map(|()| verified)),
+            None => self.parts_of(token).err().map(Err),
+        }
+    }
+
+    fn parts_of<'a>(&self, token: &'a str) -> Result<Parts<'a>> {
         let parts = Parts::of(token)?;
         if parts.trunk != self.key.trunk() {
             return Err(Error::unauthenticated(
                 "the token is for another trunk, or from before a restore; get one for this cluster",
             ));
         }
+        Ok(parts)
+    }
+
+    fn check_signature(&self, token: &str) -> Result<Arc<VerifiedToken>> {
+        let parts = self.parts_of(token)?;
         if !self.key.has_signed(parts.signed.as_bytes(), &parts.signature) {
             return Err(Error::unauthenticated("the token was not signed by this cluster"));
         }

@@ -155,9 +155,11 @@ async fn receive(
     let context = match head.extensions.remove::<RequestContext>() {
         Some(context) => context,
         None => {
-            let token = app.authorize(&head.headers, app.authenticate(&head.headers), policy)?;
+            let connection = head.extensions.get::<Arc<ConnectionState>>();
+            let token = app.authenticate(&head.headers, connection).await;
+            let token = app.authorize(&head.headers, token, policy)?;
             // A browser's token comes out of a cookie, which the connection could not read.
-            if let Some(connection) = head.extensions.get::<Arc<ConnectionState>>() {
+            if let Some(connection) = connection {
                 app.connections.attribute(connection, &token);
             }
             app.open_context(token, policy, body)?

@@ -9,6 +9,7 @@ use trunkline_protocol::wire::{TRUNK_HEADER, VERSION_HEADER};
 use trunkline_protocol::{Error, ErrorCode, Result, VersionRange};
 
 use crate::app::App;
+use crate::connection_state::ConnectionState;
 use crate::route_policy::RoutePolicy;
 
 static VERSION: HeaderName = HeaderName::from_static(VERSION_HEADER);
@@ -23,16 +24,44 @@ fn text<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Option<&'a str> {
     headers.get(name).map(|value| value.to_str().unwrap_or("?"))
 }
 
+fn bearer_token(headers: &HeaderMap) -> Result<&str> {
+    text(headers, &AUTHORIZATION)
+        .and_then(|value| value.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .map(|(_, token)| token.trim())
+        .ok_or_else(|| Error::unauthenticated("send a token: `Authorization: Bearer TOKEN`"))
+}
+
 impl App {
     /// The request's token, if it is genuine, has not expired and is not known to be revoked.
-    pub(crate) fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<VerifiedToken>> {
-        let (_, token) = text(headers, &AUTHORIZATION)
-            .and_then(|value| value.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .ok_or_else(|| Error::unauthenticated("send a token: `Authorization: Bearer TOKEN`"))?;
-        let token = self.verifier.verify(token.trim())?;
-        self.check_not_revoked(&token)?;
-        Ok(token)
+    ///
+    /// A request has no `connection` if [`Self::authenticate_at_once`] has accepted its token.
+    pub(crate) async fn authenticate(
+        &self,
+        headers: &HeaderMap,
+        connection: Option<&Arc<ConnectionState>>,
+    ) -> Result<Arc<VerifiedToken>> {
+        let text = bearer_token(headers)?;
+        let check = || self.verifier.verify(text);
+        let token = match (self.verifier.verify_cheaply(text), connection) {
+            (Some(outcome), _) => outcome,
+            // Boxed, so that the future of an ordinary request needs no space for the wait.
+            (None, Some(connection)) => Box::pin(connection.signatures.check(text, check)).await,
+            (None, None) => check(),
+        }?;
+        self.check_not_revoked(&token).map(|()| token)
+    }
+
+    /// Like [`Self::authenticate`], but also gives `None` if the token's check would have to wait.
+    pub(crate) fn authenticate_at_once(
+        &self,
+        headers: &HeaderMap,
+        connection: &ConnectionState,
+    ) -> Option<Arc<VerifiedToken>> {
+        let text = bearer_token(headers).ok()?;
+        let check = || connection.signatures.try_check(text, || self.verifier.verify(text));
+        let token = self.verifier.verify_cheaply(text).or_else(check)?.ok()?;
+        self.check_not_revoked(&token).is_ok().then_some(token)
     }
 
     pub(crate) fn check_not_revoked(&self, token: &VerifiedToken) -> Result<()> {

@@ -152,7 +152,7 @@ impl ConnectionHandler {
         descriptor: RawFd,
         state: &Arc<ConnectionState>,
     ) -> impl Future<Output = io::Result<Response>> + use<> {
-        let token = self.app.authenticate(request.headers()).ok();
+        let token = self.app.authenticate_at_once(request.headers(), state);
         if let Some(token) = &token {
             self.app.connections.attribute(state, token);
             // Other connections keep a small buffer, so that a flood on them waits at its sender.

@@ -18,6 +18,7 @@ use trunkline_protocol::{Caller, Issuer, Revocations};
 
 use crate::input_buffers::{InputBuffers, READ_BUFFER_BYTES};
 use crate::read_pacer::{ReadPacer, TimeUnread};
+use crate::signature_throttle::SignatureThrottle;
 
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
@@ -30,6 +31,7 @@ pub(crate) struct ConnectionState {
     pub(crate) owner: Mutex<Owner>,
     /// Cancelled when the connection should take no more requests.
     pub(crate) closing: CancellationToken,
+    pub(crate) signatures: SignatureThrottle,
     has_sent_bytes: AtomicBool,
     progress: Mutex<Progress>,
     /// Wakes the connection's task once the handlers have taken the bodies that were parsed.
@@ -98,7 +100,11 @@ struct Progress {
 }
 
 impl ConnectionState {
-    pub(crate) fn new(id: u64, closing: CancellationToken) -> Arc<Self> {
+    pub(crate) fn new(
+        id: u64,
+        closing: CancellationToken,
+        signatures: SignatureThrottle,
+    ) -> Arc<Self> {
         let progress = Mutex::new(Progress {
             input: InputBuffers::default(),
             memory_wait_began: None,
@@ -115,6 +121,7 @@ impl ConnectionState {
             id,
             owner: Mutex::new(Owner::Anonymous),
             closing,
+            signatures,
             has_sent_bytes: false.into(),
             progress,
             reader: AtomicWaker::new(),
@@ -347,7 +354,7 @@ mod tests {
 
     #[test]
     fn a_connection_without_a_token_has_only_a_few_frames_parsed_in_a_turn() {
-        let state = ConnectionState::new(1, CancellationToken::new());
+        let state = ConnectionState::new(1, CancellationToken::new(), <_>::default());
         // A preface that comes in pieces must not pass for HTTP/1, which has no frames to count.
         for piece in b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".chunks(5) {
             assert_eq!(state.admit_input(piece, 0), piece.len());
@@ -382,7 +389,7 @@ mod tests {
 
     #[test]
     fn little_of_a_body_is_parsed_while_its_handler_waits() {
-        let state = ConnectionState::new(1, CancellationToken::new());
+        let state = ConnectionState::new(1, CancellationToken::new(), <_>::default());
         state.admit_input(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", 0);
         let mut frames = &b"\0\0\x01\0\0\0\0\0\x01x".repeat(10_000)[..];
         let mut admit_for_100_turns = || {

@@ -12,6 +12,7 @@
 //! connections, with a few requests on each. An old one is closed to make room for a new one.
 
 use std::collections::{BTreeMap, HashSet};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use trunkline_protocol::Revocations;
 
 use crate::connection_state::{ConnectionState, OpenRequest, Owner, ShownToken};
 use crate::poll_throttle::{POLLS_PER_CORE, PollThrottle};
+use crate::signature_throttle::SignatureThrottles;
 
 /// Enough for a browser to load a page.
 const ANONYMOUS_REQUESTS_PER_CONNECTION: usize = 32;
@@ -42,6 +44,7 @@ pub(crate) struct ConnectionTable {
     input_memory: Arc<FairPool>,
     open_requests: Arc<FairPool>,
     polls: Arc<FairPool>,
+    signature_throttles: SignatureThrottles,
     entries: Mutex<Entries>,
 }
 
@@ -79,12 +82,17 @@ impl ConnectionTable {
             caller_connections_max: limits.connections,
             open_requests: FairPool::new(limits.requests() + UNREAD_REFUSALS_MAX),
             polls: FairPool::new(POLLS_PER_CORE * cores),
+            signature_throttles: SignatureThrottles::default(),
             entries: Mutex::default(),
         }
     }
 
     /// Registers a new connection. Waits if all anonymous connections are too young to be displaced.
-    pub(crate) async fn register(&self, shutdown: &CancellationToken) -> Arc<ConnectionState> {
+    pub(crate) async fn register(
+        &self,
+        peer: IpAddr,
+        shutdown: &CancellationToken,
+    ) -> Arc<ConnectionState> {
         loop {
             let retry_at = {
                 let mut entries = self.entries.lock();
@@ -99,7 +107,12 @@ impl ConnectionTable {
                             close(&displaced, Duration::ZERO, "displaced");
                         }
                         entries.next_id += 1;
-                        let state = ConnectionState::new(entries.next_id, shutdown.child_token());
+                        let signatures = self.signature_throttles.for_connection(peer);
+                        let state = ConnectionState::new(
+                            entries.next_id,
+                            shutdown.child_token(),
+                            signatures,
+                        );
                         let protected_until = Instant::now() + ANONYMOUS_CONNECTION_AGE_MIN;
                         entries.anonymous.insert(state.id, (protected_until, state.clone()));
                         return state;

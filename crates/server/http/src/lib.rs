@@ -8,6 +8,7 @@
 //! 2. `connection` reads the request. If the request is a land and its caller has too many open,
 //!    `load_shedder` refuses it there, and `read_pacer` slows down a client that asks again at once.
 //! 3. The router picks a route. For a route that needs a token, `auth` checks the token and the role.
+//!    `signature_throttle` slows down an address that sends forged tokens.
 //! 4. `admission` opens a budget for the request, reads the body and waits for the request's turn.
 //! 5. The handler runs. It finds a [`Repo`](trunkline_repo::Repo) among the request's extensions.
 //!    The handler is dropped if its client goes away, its time runs out or its token is revoked.
@@ -33,6 +34,7 @@ mod response_body;
 mod route_policy;
 mod router;
 mod rpc;
+mod signature_throttle;
 mod socket;
 mod telemetry;
 

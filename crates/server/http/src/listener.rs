@@ -167,8 +167,8 @@ impl Server {
         let accept_for_ever = async {
             while let Ok(slot) = slots.clone().acquire_owned().await {
                 match self.listener.accept().await {
-                    Ok((socket, _)) => {
-                        let state = app.connections.register(&shutdown).await;
+                    Ok((socket, peer)) => {
+                        let state = app.connections.register(peer.ip(), &shutdown).await;
                         let handler = handler.clone();
                         tasks.spawn(async move {
                             handler.serve(socket, state).await;

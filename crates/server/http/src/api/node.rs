@@ -6,8 +6,8 @@ use axum::Extension;
 use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
-use http::HeaderMap;
 use http::header::CONTENT_TYPE;
+use http::request::Parts;
 use serde::Serialize;
 use trunkline_admission::Workload;
 use trunkline_protocol::{Error, NodeRole};
@@ -52,9 +52,9 @@ pub(super) async fn healthz(State(app): State<Arc<App>>) -> ApiResult<&'static s
 /// Get metrics
 #[utoipa::path(get, path = "/metrics", security(()),
     responses((status = 200, description = "Prometheus text", body = String, content_type = "text/plain")))]
-pub(super) async fn metrics(State(app): State<Arc<App>>, headers: HeaderMap) -> ApiResult {
+pub(super) async fn metrics(State(app): State<Arc<App>>, head: Parts) -> ApiResult {
     // A scraper that sends a token has its own share, which anonymous callers cannot use up.
-    let token = app.authenticate(&headers).ok();
+    let token = app.authenticate(&head.headers, head.extensions.get()).await.ok();
     let caller = token.as_ref().map_or("", |token| token.caller.account());
     let budget = app.admission.admit(&caller.into(), Workload::Anonymous, false)?;
     app.admission.record_usage();

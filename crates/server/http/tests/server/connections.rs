@@ -6,7 +6,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use trunkline_admission::Limits;
 
-use crate::rig::{Node, start, start_with, token};
+use crate::rig::{Node, eventually, start, start_with, token};
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
@@ -106,4 +106,27 @@ async fn idle_connections_with_large_buffers_are_closed_when_their_token_needs_t
     let head = request(END_HEADERS | END_STREAM, 5, "GET", "/v1/head", Some("modest"));
     of_another.write_all(&head).await.unwrap();
     assert!(is_answered(&mut of_another, 5).await);
+}
+
+/// Sends a request over HTTP/1.1, and reads the status. The connection stays open.
+async fn http1(node: &Node, path: &str, token: &str) -> (u16, TcpStream) {
+    let mut socket = TcpStream::connect(&node.server_address).await.unwrap();
+    let head =
+        format!("GET {path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\r\n");
+    socket.write_all(head.as_bytes()).await.unwrap();
+    let mut start = [0; 12];
+    socket.read_exact(&mut start).await.unwrap();
+    (str::from_utf8(&start[9..]).unwrap().parse().unwrap(), socket)
+}
+
+#[tokio::test]
+async fn a_flood_of_forged_tokens_is_refused_unchecked_and_a_new_good_token_still_gets_in() {
+    let [node] = start().await;
+    let (ada, bob) = (token("ada"), token("bob"));
+    let forged = format!("{}.{}", ada.rsplit_once('.').unwrap().0, bob.rsplit_once('.').unwrap().1);
+    let status = async |token| http1(&node, "/v1/head", token).await.0;
+    assert_eq!(status(&forged).await, 401);
+    let flood = async || futures::future::join_all([&forged; 100].map(|it| status(it))).await;
+    eventually("the flood is slowed", async || flood().await.contains(&429)).await;
+    assert_eq!(tokio::join!(flood(), status(&ada)).1, 200);
 }
