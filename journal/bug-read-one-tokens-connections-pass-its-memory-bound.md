@@ -10,6 +10,6 @@ Tier 2. Cases: `read-one-tokens-connections-pass-its-memory-bound`.
 
 **Test.** `idle_connections_with_large_buffers_are_closed_when_their_token_needs_the_memory` and `headers_that_never_end_close_an_http2_connection` in `crates/server/http/tests/server/connections.rs`. Both failed without the fix.
 
-**Attempt to break it.** An independent review read the charging of buffers, and found no stall. The fixed cost of a connection is still outside the bound: 8,000 idle connections took 177 MiB where `total_memory_bytes` was 64 MiB. The case `read-idle-connections-pass-a-tokens-memory-bound` shows that, and is open.
+**Attempt to break it.** An independent review read the charging of buffers, and found no stall. The fixed cost of a connection is still outside the bound: 8,000 idle connections took 177 MiB where `total_memory_bytes` was 64 MiB. That [was fixed later](bug-read-idle-connections-pass-a-tokens-memory-bound.md).
 
 **Cost.** A token can have about 3,000 connections at work with frames of 64 KiB on one node. Beyond that, its clients wait and reconnect.

@@ -30,6 +30,10 @@ impl CallerMemories {
         CallerMemories { total_bytes, callers: Mutex::default() }
     }
 
+    pub(crate) fn held_by(&self, caller: &str) -> usize {
+        lock(&self.callers).get(caller).map_or(0, |memory| lock(&memory.held).bytes.iter().sum())
+    }
+
     /// `None` for requests without a token, which have only one small pool.
     pub(crate) fn account(&self, caller: &CallerName, workload: Workload) -> Option<MemoryAccount> {
         if workload == Workload::Anonymous {

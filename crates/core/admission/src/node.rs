@@ -101,6 +101,11 @@ impl Admission {
         self.pool(workload, resource).used()
     }
 
+    /// The memory that one caller holds in all pools together.
+    pub fn memory_held_by(&self, caller: &str) -> usize {
+        self.caller_memories.held_by(caller)
+    }
+
     /// Brings the metrics of the pools up to date.
     pub fn record_usage(&self) {
         for workload in Workload::ALL {

@@ -88,6 +88,7 @@ struct Progress {
     /// Since when the connection has waited for memory for its input.
     memory_wait_began: Option<Instant>,
     open_requests: usize,
+    has_had_request: bool,
     last_progress: Instant,
     /// When the first byte arrived of a request whose head is not complete yet.
     head_began: Option<Instant>,
@@ -109,6 +110,7 @@ impl ConnectionState {
             input: InputBuffers::default(),
             memory_wait_began: None,
             open_requests: 0,
+            has_had_request: false,
             last_progress: Instant::now(),
             head_began: None,
             head_bytes: 0,
@@ -240,6 +242,12 @@ impl ConnectionState {
         self.progress.lock().memory_wait_began.is_some()
     }
 
+    /// Whether the connection has had a request, and has none now.
+    pub(crate) fn is_idle(&self) -> bool {
+        let progress = self.progress.lock();
+        progress.has_had_request && progress.open_requests == 0 && progress.head_began.is_none()
+    }
+
     pub(crate) fn open_requests(&self) -> usize {
         self.progress.lock().open_requests
     }
@@ -247,6 +255,7 @@ impl ConnectionState {
     pub(crate) fn open_request(self: &Arc<Self>, permit: Option<Permit>) -> OpenRequest {
         let progress = &mut *self.progress.lock();
         progress.open_requests += 1;
+        progress.has_had_request = true;
         progress.input.record_open_requests(progress.open_requests);
         (progress.last_progress, progress.head_bytes) = (Instant::now(), 0);
         // On HTTP/2, the head of a later request may have begun already.

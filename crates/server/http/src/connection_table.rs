@@ -8,10 +8,13 @@
 //! A caller also pays for the buffers that its connections have grown. A connection whose caller has no
 //! such memory left is not read, and the caller's idle connections are closed to make room.
 //!
+//! The connections themselves get what the caller's requests and buffers leave of its total memory.
+//! Idle connections beyond that are closed.
+//!
 //! Connections that have not shown a valid token share one small budget: a fixed number of
 //! connections, with a few requests on each. An old one is closed to make room for a new one.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,10 +23,11 @@ use metrics::counter;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
-use trunkline_admission::{Acquire, CallerName, FairPool, Limits};
+use trunkline_admission::{Acquire, Admission, CallerName, FairPool, Limits};
 use trunkline_auth::VerifiedToken;
 use trunkline_protocol::Revocations;
 
+use crate::caller_connections::{CONNECTION_BYTES, CallerConnections};
 use crate::connection_state::{ConnectionState, OpenRequest, Owner, ShownToken};
 use crate::poll_throttle::{POLLS_PER_CORE, PollThrottle};
 use crate::signature_throttle::SignatureThrottles;
@@ -36,8 +40,13 @@ const ANONYMOUS_CONNECTION_AGE_MIN: Duration = Duration::from_millis(500);
 const UNREAD_REFUSALS_MAX: usize = 16_384;
 /// The time for a client to read the responses that it is still owed.
 const CLOSE_GRACE: Duration = Duration::from_secs(2);
+/// How many connections a new one looks at to find an idle one. The sweep looks at all of them.
+const IDLE_SEARCH_STEPS: usize = 64;
+const UNSWEPT_BYTES_MAX: usize = 8 * CONNECTION_BYTES;
 
 pub(crate) struct ConnectionTable {
+    admission: Arc<Admission>,
+    total_memory_bytes: usize,
     anonymous_max: usize,
     connections: Arc<FairPool>,
     caller_connections_max: usize,
@@ -48,12 +57,15 @@ pub(crate) struct ConnectionTable {
     entries: Mutex<Entries>,
 }
 
-/// Both maps are keyed by a connection's id, which rises with each connection.
+/// The numbers are the ids of connections, which rise with each connection.
 #[derive(Default)]
 struct Entries {
     next_id: u64,
     anonymous: BTreeMap<u64, (Instant, Arc<ConnectionState>)>,
     attributed: BTreeMap<u64, Arc<ConnectionState>>,
+    /// The caller who pays for each connection. Administrators and regional caches do not pay.
+    payers: HashMap<u64, CallerName>,
+    by_payer: HashMap<CallerName, CallerConnections>,
 }
 
 impl Entries {
@@ -71,10 +83,12 @@ impl Entries {
 }
 
 impl ConnectionTable {
-    pub(crate) fn new(limits: &Limits, connections_max: usize) -> Self {
+    pub(crate) fn new(limits: &Limits, admission: Arc<Admission>, connections_max: usize) -> Self {
         let anonymous_max = limits.anonymous_connections.min(connections_max / 8).max(1);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         ConnectionTable {
+            admission,
+            total_memory_bytes: limits.total_memory_bytes,
             anonymous_max,
             // The pool holds twice this share. The listener's other places stay free for newcomers.
             connections: FairPool::new(connections_max.saturating_sub(anonymous_max) / 2),
@@ -128,6 +142,11 @@ impl ConnectionTable {
         let mut entries = self.entries.lock();
         entries.anonymous.remove(&connection.id);
         entries.attributed.remove(&connection.id);
+        if let Some(payer) = entries.payers.remove(&connection.id)
+            && let Some(connections) = entries.by_payer.get_mut(&payer)
+        {
+            connections.remove(connection);
+        }
     }
 
     /// Notes that a connection has shown a valid token.
@@ -159,12 +178,50 @@ impl ConnectionTable {
             }
         }
         drop(owner);
+        let grant = &token.caller.grant;
+        let payer = (!grant.is_full_admin() && !grant.is_regional_cache())
+            .then(|| CallerName::from(token.caller.account()))
+            .map(|payer| (self.free_bytes(&payer), payer));
         let mut entries = self.entries.lock();
         if entries.anonymous.contains_key(&connection.id) {
             entries.attributed.insert(connection.id, connection.clone());
+            if let Some((free_bytes, payer)) = payer {
+                entries.payers.insert(connection.id, payer.clone());
+                let connections = entries.by_payer.entry(payer).or_default();
+                connections.insert(connection.clone());
+                close_idle(connections.take_excess(free_bytes, IDLE_SEARCH_STEPS));
+                // A caller whose requests hold all its memory must still be able to connect and land.
+                if connections.memory_bytes() > self.total_memory_bytes {
+                    connections.remove(connection);
+                    close(connection, CLOSE_GRACE, "too many connections");
+                }
+            }
         }
         if is_paid {
             entries.anonymous.remove(&connection.id);
+        }
+    }
+
+    /// What a caller's requests and buffers leave of its total memory.
+    fn free_bytes(&self, caller: &CallerName) -> usize {
+        let held_bytes = self.admission.memory_held_by(caller) + self.input_memory.held_by(caller);
+        self.total_memory_bytes.saturating_sub(held_bytes)
+    }
+
+    /// Closes the idle connections of each caller whose requests have come to need their memory.
+    pub(crate) fn close_excess_idle(&self) {
+        let payers = {
+            let by_payer = &mut self.entries.lock().by_payer;
+            by_payer.retain(|_, connections| connections.memory_bytes() > 0);
+            // A handful of connections is not worth the look at each of thousands of callers.
+            let many = by_payer.iter().filter(|(_, it)| it.memory_bytes() > UNSWEPT_BYTES_MAX);
+            Vec::from_iter(many.map(|(payer, _)| payer.clone()))
+        };
+        for payer in payers {
+            let free_bytes = self.free_bytes(&payer).max(UNSWEPT_BYTES_MAX);
+            if let Some(connections) = self.entries.lock().by_payer.get_mut(&payer) {
+                close_idle(connections.take_excess(free_bytes, usize::MAX));
+            }
         }
     }
 
@@ -236,6 +293,10 @@ impl ConnectionTable {
     }
 }
 
+fn close_idle(connections: Vec<Arc<ConnectionState>>) {
+    connections.iter().for_each(|connection| close(connection, CLOSE_GRACE, "too much memory"));
+}
+
 fn close(connection: &ConnectionState, grace: Duration, reason: &'static str) {
     if connection.close_within(grace) {
         counter!("trunkline_http_connections_closed_total", "reason" => reason).increment(1);
@@ -248,7 +309,8 @@ mod tests {
 
     #[test]
     fn however_many_callers_take_their_shares_the_listener_has_places_left() {
-        let table = ConnectionTable::new(&Limits::default(), 1500);
+        let limits = Limits::default();
+        let table = ConnectionTable::new(&limits, Admission::new(&limits), 1500);
         let take_all = |caller: u32| {
             let (pool, caller) = (&table.connections, caller.to_string().into());
             std::iter::from_fn(move || pool.try_acquire(&caller, 1))

@@ -19,6 +19,7 @@ mod api;
 mod api_error;
 mod app;
 mod auth;
+mod caller_connections;
 mod connection;
 mod connection_state;
 mod connection_table;

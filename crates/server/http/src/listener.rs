@@ -154,7 +154,8 @@ impl Server {
         key: PublicKey,
         shutdown: CancellationToken,
     ) {
-        let connections = ConnectionTable::new(&self.limits, self.connections_max);
+        let connections =
+            ConnectionTable::new(&self.limits, self.admission.clone(), self.connections_max);
         let app = App::new(service, key, self.admission, connections, shutdown.clone());
         let extra_routes = self.extra_routes.into_iter().map(|make| make(&AuthLayer(app.clone())));
         let handler = Arc::new(ConnectionHandler {
@@ -199,6 +200,7 @@ async fn sweep_connections(app: &App) {
     loop {
         sleep(SWEEP_INTERVAL).await;
         app.connections.free_input_memory();
+        app.connections.close_excess_idle();
         if let Some(revocations) = app.service.revocations()
             && known.replace(revocations.clone()).is_none_or(|old| !Arc::ptr_eq(&old, &revocations))
         {

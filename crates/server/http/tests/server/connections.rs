@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use trunkline_admission::Limits;
@@ -129,4 +131,27 @@ async fn a_flood_of_forged_tokens_is_refused_unchecked_and_a_new_good_token_stil
     let flood = async || futures::future::join_all([&forged; 100].map(|it| status(it))).await;
     eventually("the flood is slowed", async || flood().await.contains(&429)).await;
     assert_eq!(tokio::join!(flood(), status(&ada)).1, 200);
+}
+
+#[tokio::test]
+async fn idle_connections_are_closed_once_they_outgrow_their_tokens_memory() {
+    // The total has room for 28 connections.
+    let node = start_with(Limits { total_memory_bytes: 1 << 20, ..Limits::default() }).await;
+    let head =
+        |stream, caller| request(END_HEADERS | END_STREAM, stream, "GET", "/v1/head", caller);
+    let connect = async |caller| {
+        let mut socket = http2(&node, &head(1, Some(caller))).await;
+        assert!(is_answered(&mut socket, 1).await);
+        socket
+    };
+    let (mut of_another, mut idle) = (connect("modest").await, Vec::new());
+    for _ in 0..60 {
+        idle.push(connect("greedy").await);
+    }
+    let mut closings = FuturesUnordered::from_iter(idle.into_iter().map(expect_closed));
+    for _ in 28..60 {
+        closings.next().await;
+    }
+    of_another.write_all(&head(3, Some("modest"))).await.unwrap();
+    assert!(is_answered(&mut of_another, 3).await);
 }
