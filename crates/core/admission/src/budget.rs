@@ -26,7 +26,7 @@ const ABANDONED_WRITE_CHARGE: Duration = Duration::from_secs(5);
 const FETCH_PARTS_MAX: usize = 64;
 /// What any open request takes: its task, its stream and its handler's state. It counts only towards
 /// the caller's total, because each pool limits its requests by their number.
-const OPEN_REQUEST_BYTES: usize = 8 << 10;
+pub(crate) const OPEN_REQUEST_BYTES: usize = 8 << 10;
 
 /// Charges one request's work to its caller. Clones are cheap, and the request counts as open until
 /// the last clone is dropped.
@@ -120,9 +120,9 @@ impl Budget {
     pub async fn reserve(&self, bytes: usize) -> Result<Permit, Refusal> {
         let (began, (bytes, size)) = (Instant::now(), self.chargeable(bytes)?);
         let mut permit = self.acquire_briefly(Resource::Memory, bytes).await?;
-        if let Some(Request { node, workload, account: Some(account), .. }) = self.0.as_deref() {
+        if let Some(Request { node, account: Some(account), .. }) = self.0.as_deref() {
             let taken = timeout_at(began + node.queue_wait, account.take(bytes, size)).await;
-            taken.map_err(|_| node.refuse_for_total_memory(*workload))?;
+            taken.map_err(|_| self.refuse_for_total_memory(account, bytes))?;
             permit.account = Some(account.clone());
         }
         Ok(permit)
@@ -141,9 +141,9 @@ impl Budget {
         let (pool, caller) = self.pool(Resource::Memory);
         let permit = pool.try_acquire(caller, bytes);
         let mut permit = permit.ok_or_else(|| self.refuse(Resource::Memory))?;
-        if let Some(Request { node, workload, account: Some(account), .. }) = self.0.as_deref() {
+        if let Some(Request { account: Some(account), .. }) = self.0.as_deref() {
             if !account.try_take(bytes, size) {
-                return Err(node.refuse_for_total_memory(*workload));
+                return Err(self.refuse_for_total_memory(account, bytes));
             }
             permit.account = Some(account.clone());
         }
@@ -311,6 +311,13 @@ impl Budget {
     fn refuse(&self, resource: Resource) -> Refusal {
         let request = self.0.as_ref().expect("an unlimited budget refuses nothing");
         request.node.refuse(request.workload, resource)
+    }
+
+    fn refuse_for_total_memory(&self, account: &MemoryAccount, bytes: usize) -> Refusal {
+        let request = self.0.as_ref().expect("an unlimited budget refuses nothing");
+        let kept_bytes = request.memory.lock().as_ref().map_or(0, Permit::amount);
+        account.claim_for(kept_bytes + bytes);
+        request.node.refuse_for_total_memory(request.workload)
     }
 
     /// How much to charge for `bytes` more. A request that outgrows the share can never succeed, so

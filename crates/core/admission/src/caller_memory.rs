@@ -4,12 +4,19 @@
 //! than a node can spare. So a caller's memory is also counted here. Each workload has a guaranteed
 //! part that no other workload can take, and the workloads share the rest in the order of arrival.
 //! Unread responses therefore cannot take the memory that the same caller's lands need.
+//!
+//! A large land needs more than its guaranteed part. If it is refused because of what the caller's
+//! readers hold, it *claims* that memory. The server then ends their responses, and for a few seconds
+//! they get only their guaranteed parts.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
+use crate::budget::OPEN_REQUEST_BYTES;
 use crate::pool::lock;
 use crate::{CallerName, Workload};
 
@@ -18,6 +25,11 @@ const WORKLOADS: usize = Workload::Anonymous as usize;
 const _: () = assert!(WORKLOADS + 1 == Workload::ALL.len());
 /// Each workload is guaranteed one such part of the total.
 const GUARANTEED_PARTS: usize = 20;
+/// The workloads whose memory a large land may claim.
+const READERS: [usize; 3] =
+    [Workload::Read as usize, Workload::History as usize, Workload::Watch as usize];
+/// Long enough for the refused land's next attempt to arrive.
+const CLAIM_DURATION: Duration = Duration::from_secs(5);
 
 /// Finds each caller's [`CallerMemory`].
 pub(crate) struct CallerMemories {
@@ -32,6 +44,20 @@ impl CallerMemories {
 
     pub(crate) fn held_by(&self, caller: &str) -> usize {
         lock(&self.callers).get(caller).map_or(0, |memory| lock(&memory.held).bytes.iter().sum())
+    }
+
+    /// Puts the new claims into force, and returns their callers.
+    pub(crate) fn grant_claims(&self) -> Vec<CallerName> {
+        let callers = lock(&self.callers);
+        let claimants = callers.iter().filter(|(_, memory)| {
+            let mut held = lock(&memory.held);
+            let has_claim = std::mem::take(&mut held.has_new_claim);
+            if has_claim {
+                held.claimed_until = Some(Instant::now() + CLAIM_DURATION);
+            }
+            has_claim
+        });
+        claimants.map(|(caller, _)| caller.clone()).collect()
     }
 
     /// `None` for requests without a token, which have only one small pool.
@@ -62,6 +88,8 @@ struct Held {
     bytes: [usize; WORKLOADS],
     /// Whether a waiter may need to be woken, which spares most releases that work.
     has_waiter: [bool; WORKLOADS],
+    has_new_claim: bool,
+    claimed_until: Option<Instant>,
 }
 
 /// Only the first waiter is woken by a release, however many wait.
@@ -102,6 +130,16 @@ impl MemoryAccount {
         self.take_from(&mut lock(&self.memory.held), bytes, size)
     }
 
+    /// Notes that a request which needs this much in all was refused, and lets a large write claim the
+    /// memory of the readers. A smaller write only has to wait for the caller's other writes.
+    pub(crate) fn claim_for(&self, needed_bytes: usize) {
+        let guaranteed = self.guaranteed_bytes();
+        if needed_bytes + OPEN_REQUEST_BYTES > guaranteed && !READERS.contains(&self.workload) {
+            let mut held = lock(&self.memory.held);
+            held.has_new_claim |= READERS.iter().any(|reader| held.bytes[*reader] > guaranteed);
+        }
+    }
+
     /// Waits until `bytes` fit, and counts them. Nothing is counted if the wait is cancelled.
     pub(crate) async fn take(&self, bytes: usize, size: RequestSize) {
         if self.try_take(bytes, size) {
@@ -126,9 +164,11 @@ impl MemoryAccount {
         let others = held.bytes.iter().enumerate().filter(|(at, _)| *at != self.workload);
         let borrowed_by_others: usize =
             others.map(|(_, bytes)| bytes.saturating_sub(guaranteed)).sum();
-        let fits = own <= guaranteed
-            || own + borrowed_by_others <= self.ceiling_bytes()
+        let is_claimed = READERS.contains(&self.workload)
+            && held.claimed_until.is_some_and(|until| until > Instant::now());
+        let can_borrow = own + borrowed_by_others <= self.ceiling_bytes()
             || (size == RequestSize::AboveCeiling && borrowed_by_others == 0);
+        let fits = own <= guaranteed || (can_borrow && !is_claimed);
         if fits {
             held.bytes[self.workload] = own;
         }

@@ -106,6 +106,12 @@ impl Admission {
         self.caller_memories.held_by(caller)
     }
 
+    /// The callers that have just had a large write refused because of the memory that their readers
+    /// hold. Those readers get little more for a few seconds. The server must end their responses.
+    pub fn grant_memory_claims(&self) -> Vec<CallerName> {
+        self.caller_memories.grant_claims()
+    }
+
     /// Brings the metrics of the pools up to date.
     pub fn record_usage(&self) {
         for workload in Workload::ALL {

@@ -57,6 +57,8 @@ const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 /// A new socket's receive buffer would slow down a larger body.
 const LARGE_BODY_BYTES: u64 = 256 << 10;
+/// A shorter response holds no memory that is worth closing its connection for.
+const SHORT_BYTES_MAX: u64 = 1024;
 /// A frame is buffered whole before anyone can be charged for it.
 const FRAME_BYTES_MAX: u32 = 64 << 10;
 /// A regional cache forwards the lands of all its writers on one connection.
@@ -162,7 +164,7 @@ impl ConnectionHandler {
                 return Either::Left(ready(Err(cause)));
             }
         }
-        let Some(open) = self.app.connections.open_request(state) else {
+        let Some(mut open) = self.app.connections.open_request(state) else {
             state.record_early_refusal();
             return Either::Left(ready(Err(io::Error::other("too many requests are open"))));
         };
@@ -208,6 +210,10 @@ impl ConnectionHandler {
         Either::Right(response.map(move |(response, throttle)| {
             if is_paced && response.status() == StatusCode::TOO_MANY_REQUESTS {
                 open.record_overload_refusal();
+            }
+            if !is_land && response.body().size_hint().upper().is_none_or(|it| it > SHORT_BYTES_MAX)
+            {
+                open.record_long_response();
             }
             Ok(guard_body(response, throttle, move || open.record_progress()))
         }))

@@ -89,6 +89,8 @@ struct Progress {
     memory_wait_began: Option<Instant>,
     open_requests: usize,
     has_had_request: bool,
+    /// The open requests that have no long response under way.
+    unanswered_requests: usize,
     last_progress: Instant,
     /// When the first byte arrived of a request whose head is not complete yet.
     head_began: Option<Instant>,
@@ -111,6 +113,7 @@ impl ConnectionState {
             memory_wait_began: None,
             open_requests: 0,
             has_had_request: false,
+            unanswered_requests: 0,
             last_progress: Instant::now(),
             head_began: None,
             head_bytes: 0,
@@ -248,6 +251,12 @@ impl ConnectionState {
         progress.has_had_request && progress.open_requests == 0 && progress.head_began.is_none()
     }
 
+    /// Whether the connection has open requests, and only has to send the rest of their responses.
+    pub(crate) fn is_only_sending(&self) -> bool {
+        let progress = self.progress.lock();
+        progress.open_requests > 0 && progress.unanswered_requests == 0
+    }
+
     pub(crate) fn open_requests(&self) -> usize {
         self.progress.lock().open_requests
     }
@@ -255,13 +264,14 @@ impl ConnectionState {
     pub(crate) fn open_request(self: &Arc<Self>, permit: Option<Permit>) -> OpenRequest {
         let progress = &mut *self.progress.lock();
         progress.open_requests += 1;
+        progress.unanswered_requests += 1;
         progress.has_had_request = true;
         progress.input.record_open_requests(progress.open_requests);
         (progress.last_progress, progress.head_bytes) = (Instant::now(), 0);
         // On HTTP/2, the head of a later request may have begun already.
         progress.head_began.take_if(|_| !progress.input.meter.is_in_header_block());
         progress.newest_request = StreamPlacement::OwnTask;
-        OpenRequest { connection: self.clone(), _permit: permit }
+        OpenRequest { connection: self.clone(), is_answered: false, _permit: permit }
     }
 
     /// Stops taking requests, and ends the connection after `grace`. Tells whether that is news.
@@ -338,10 +348,17 @@ impl Drop for WaitingHandler {
 /// Lives from the arrival of a request's head until its response has been sent.
 pub(crate) struct OpenRequest {
     connection: Arc<ConnectionState>,
+    is_answered: bool,
     _permit: Option<Permit>,
 }
 
 impl OpenRequest {
+    /// Notes that the response is a stream, or is too long to leave in one write.
+    pub(crate) fn record_long_response(&mut self) {
+        self.is_answered = true;
+        self.connection.progress.lock().unanswered_requests -= 1;
+    }
+
     pub(crate) fn record_progress(&self) {
         self.connection.progress.lock().last_progress = Instant::now();
     }
@@ -353,7 +370,9 @@ impl OpenRequest {
 
 impl Drop for OpenRequest {
     fn drop(&mut self) {
-        self.connection.progress.lock().open_requests -= 1;
+        let mut progress = self.connection.progress.lock();
+        progress.open_requests -= 1;
+        progress.unanswered_requests -= usize::from(!self.is_answered);
     }
 }
 

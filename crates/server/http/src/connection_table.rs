@@ -255,6 +255,21 @@ impl ConnectionTable {
         }
     }
 
+    /// Ends the watches and unread responses of each caller whose large land needs their memory.
+    pub(crate) fn close_for_claims(&self) {
+        let callers = HashSet::<CallerName>::from_iter(self.admission.grant_memory_claims());
+        if callers.is_empty() {
+            return;
+        }
+        for connection in self.attributed() {
+            if connection.is_only_sending()
+                && connection.account().is_some_and(|caller| callers.contains(&caller))
+            {
+                close(&connection, Duration::ZERO, "too much memory");
+            }
+        }
+    }
+
     fn attributed(&self) -> Vec<Arc<ConnectionState>> {
         self.entries.lock().attributed.values().cloned().collect()
     }

@@ -201,6 +201,7 @@ async fn sweep_connections(app: &App) {
         sleep(SWEEP_INTERVAL).await;
         app.connections.free_input_memory();
         app.connections.close_excess_idle();
+        app.connections.close_for_claims();
         if let Some(revocations) = app.service.revocations()
             && known.replace(revocations.clone()).is_none_or(|old| !Arc::ptr_eq(&old, &revocations))
         {

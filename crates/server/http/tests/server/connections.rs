@@ -112,10 +112,14 @@ async fn idle_connections_with_large_buffers_are_closed_when_their_token_needs_t
 
 /// Sends a request over HTTP/1.1, and reads the status. The connection stays open.
 async fn http1(node: &Node, path: &str, token: &str) -> (u16, TcpStream) {
-    let mut socket = TcpStream::connect(&node.server_address).await.unwrap();
     let head =
         format!("GET {path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\r\n");
-    socket.write_all(head.as_bytes()).await.unwrap();
+    exchange(node, &head).await
+}
+
+async fn exchange(node: &Node, request: &str) -> (u16, TcpStream) {
+    let mut socket = TcpStream::connect(&node.server_address).await.unwrap();
+    socket.write_all(request.as_bytes()).await.unwrap();
     let mut start = [0; 12];
     socket.read_exact(&mut start).await.unwrap();
     (str::from_utf8(&start[9..]).unwrap().parse().unwrap(), socket)
@@ -154,4 +158,24 @@ async fn idle_connections_are_closed_once_they_outgrow_their_tokens_memory() {
     }
     of_another.write_all(&head(3, Some("modest"))).await.unwrap();
     assert!(is_answered(&mut of_another, 3).await);
+}
+
+#[tokio::test]
+async fn a_large_land_gets_the_memory_that_its_tokens_watches_hold() {
+    // The watches take 1.2 MiB, and one pool may have 6 MiB.
+    let limits = Limits { total_memory_bytes: 8 << 20, queue_wait_ms: 100, ..Limits::default() };
+    let (node, ada) = (start_with(limits).await, token("ada"));
+    let mut watches = Vec::new();
+    for _ in 0..150 {
+        let (status, watch) = http1(&node, "/v1/watch?from=51", &ada).await;
+        assert_eq!(status, 200);
+        watches.push(watch);
+    }
+    let change = format!(r#"{{"path": "a", "text": "{}"}}"#, "x".repeat(2_800_000));
+    let body = format!(r#"{{"change_id": "id", "base": 50, "changes": [{change}]}}"#);
+    let head = format!("POST /v1/land HTTP/1.1\r\nHost: node\r\nContent-Length: {}", body.len());
+    let land = format!("{head}\r\nAuthorization: Bearer {ada}\r\n\r\n{body}");
+    let status = async || exchange(&node, &land).await.0;
+    assert_eq!(status().await, 429);
+    eventually("the land is accepted", async || status().await == 200).await;
 }
