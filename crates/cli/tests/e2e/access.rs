@@ -1,5 +1,8 @@
 //! Nobody gets in who does not belong, on any node.
 
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
 use futures::TryStreamExt;
 use rustix::process::Signal;
 use serde_json::json;
@@ -106,7 +109,7 @@ fn under_load_revoking_ends_reads_and_watches_on_every_node() {
             let (token, (seq, files)) =
                 (&create_token(cluster, "--name ada --role read"), load.files());
             let (path, text) = files.first_key_value().unwrap();
-            let may_read = |node: &str| {
+            let read = |node: &str| {
                 let answer = cluster.curl(
                     node,
                     &format!("/v1/file/{seq}/{path}"),
@@ -116,14 +119,19 @@ fn under_load_revoking_ends_reads_and_watches_on_every_node() {
                     [401, 503].contains(&answer.status) || answer.body == text.as_bytes(),
                     "{answer:?}"
                 );
-                answer.status != 401
+                answer.status
             };
+            let may_read = |node: &str| read(node) != 401;
             assert!(nodes.iter().all(|node| may_read(node)));
             let watches: Vec<_> =
                 nodes.iter().map(|node| watch(cluster, node, token, seq.0)).collect();
             watches.iter().for_each(|watch| assert!(watch.next_line().starts_with("data")));
-            let began = std::time::Instant::now();
+            let began = Instant::now();
+            // Each check judges a request or a land that began after the promised time. So a slow
+            // client or a slow answer cannot make it fail.
+            let (deadline, last_in_time) = (OnceLock::new(), OnceLock::new());
             std::thread::scope(|scope| {
+                let (deadline, last_in_time) = (&deadline, &last_in_time);
                 for (node, watch) in nodes.iter().zip(watches) {
                     let say = move |what| {
                         note(format!(
@@ -132,22 +140,35 @@ fn under_load_revoking_ends_reads_and_watches_on_every_node() {
                         ))
                     };
                     scope.spawn(move || {
-                        wait_until("reads are refused", || !may_read(node));
+                        wait_until("reads are refused", || {
+                            let is_late = deadline.get().is_some_and(|it| Instant::now() > *it);
+                            let status = read(node);
+                            assert!(!is_late || status != 200, "{node} serves a late read");
+                            status == 401
+                        });
                         say("read");
                     });
                     scope.spawn(move || {
-                        let (mut next, limit) = (seq.0 + 1, std::time::Duration::from_secs(60));
+                        let mut next = seq.0 + 1;
                         for line in std::iter::repeat_with(|| watch.next_line())
                             .take_while(|line| line != "ended")
                         {
                             assert_eq!(line, format!("data: {{\"seq\":{next}"));
-                            assert!(began.elapsed() < limit, "the watch goes on");
+                            if deadline.get().is_some_and(|it| Instant::now() > *it) {
+                                let head =
+                                    || cluster.run("head --json").json()["seq"].as_u64().unwrap();
+                                assert!(
+                                    next <= *last_in_time.get_or_init(head),
+                                    "the watch at {node} shows a late land"
+                                );
+                            }
                             next += 1;
                         }
                         say("watch");
                     });
                 }
                 cluster.run("token revoke ada").ok();
+                deadline.get_or_init(|| Instant::now() + Duration::from_secs(5));
             });
             load.wait_for_progress();
             assert!(!nodes.iter().any(|node| may_read(node)));

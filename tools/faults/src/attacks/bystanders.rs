@@ -21,8 +21,12 @@ const LOGS_PER_S: u32 = 2;
 /// Each job and each read takes files that no cache has yet, until all have been taken.
 const PROJECTS: u32 = 100;
 const FILES_PER_PROJECT: u32 = 40;
-/// A request that takes longer has failed, even if it succeeds in the end.
-const REQUEST_TIME_MAX: Duration = Duration::from_secs(15);
+/// A request that takes longer has failed, even if it succeeds in the end. A node gives up a land after
+/// about this time, so a machine that stalls for longer fails the bystanders' lands in any case.
+const REQUEST_TIME_MAX: Duration = Duration::from_secs(5);
+/// A checkout is two commands, and a large land is several requests that are each allowed more time.
+const CHECKOUT_TIME_MAX: Duration = Duration::from_secs(10);
+const LARGE_LAND_TIME_MAX: Duration = Duration::from_secs(15);
 const SEED_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How the requests of one kind went.
@@ -49,7 +53,12 @@ impl Tally {
         outcomes.count += 1;
         let took = began.elapsed();
         outcomes.slowest = outcomes.slowest.max(took);
-        let too_slow = (took > REQUEST_TIME_MAX).then(|| format!("it took {took:.1?}"));
+        let time_max = match kind {
+            "checkouts" => CHECKOUT_TIME_MAX,
+            "large lands" => LARGE_LAND_TIME_MAX,
+            _ => REQUEST_TIME_MAX,
+        };
+        let too_slow = (took > time_max).then(|| format!("it took {took:.1?}"));
         outcomes.failures.extend(outcome.err().map(|why| format!("{why:?}")).or(too_slow));
     }
 }
