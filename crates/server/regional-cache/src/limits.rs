@@ -93,6 +93,8 @@ pub(crate) const DERIVE_ROUNDS_MAX: usize = 32;
 /// A tree with more changes is fetched instead.
 pub(crate) const DERIVE_ROWS_MAX: u64 = 100_000;
 pub(crate) const TREE_BATCH_NODES: usize = 4096;
+/// A decoded tree node takes about this many times its encoded size.
+pub(crate) const DECODED_NODE_FACTOR: usize = 3;
 pub(crate) const USUAL_NODE_BYTES: u64 = 2 << 10;
 pub(crate) const VISITED_NODES_MAX: usize = 1 << 20;
 

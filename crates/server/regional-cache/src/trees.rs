@@ -16,7 +16,8 @@ use trunkline_model::{
 use trunkline_protocol::{Error, Result};
 
 use crate::limits::{
-    DERIVE_ROUNDS_MAX, DERIVE_ROWS_MAX, TREE_BATCH_NODES, USUAL_NODE_BYTES, VISITED_NODES_MAX,
+    DECODED_NODE_FACTOR, DERIVE_ROUNDS_MAX, DERIVE_ROWS_MAX, TREE_BATCH_NODES, USUAL_NODE_BYTES,
+    VISITED_NODES_MAX,
 };
 use crate::objects::{ObjectCache, Purpose};
 
@@ -98,12 +99,18 @@ impl TreeCache {
         purpose: Purpose,
         budget: &Budget,
     ) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
-        let mut nodes = Vec::with_capacity(ids.len());
+        let (mut nodes, mut memory) = (Vec::with_capacity(ids.len()), Vec::new());
         let ids = ids.into_iter().map(Into::into).collect();
         let mut batches = self.objects.get(ids, purpose, budget.clone());
         // The tree exists, so a replica that lacks a part of it has yet to derive that.
         let not_yet = |error: Error| Error::unavailable(error.message);
         while let Some(batch) = batches.try_next().await.map_err(not_yet)? {
+            // The cache may drop a node at once, so whoever decodes it pays until the fetch ends.
+            let new = batch.iter().filter(|object| self.node(TreeId(object.id().0)).is_none());
+            let bytes: usize = new.map(|object| DECODED_NODE_FACTOR * object.plain_len()).sum();
+            if bytes > 0 {
+                memory.push(budget.reserve(bytes).await?);
+            }
             for object in batch {
                 let id = TreeId(object.id().0);
                 let node = match self.node(id) {
@@ -150,5 +157,52 @@ impl TreeCache {
         }
         visited.0.extend(seen);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trunkline_admission::{Admission, Limits, Workload};
+    use trunkline_auth::SigningKey;
+    use trunkline_client::{Client, Config};
+    use trunkline_model::{FileChange, Mode, TrunkId, pack_content};
+    use trunkline_protocol::{Grant, Role};
+    use trunkline_store::DiskCache;
+
+    use super::*;
+    use crate::objects::{LocalObjects, Origin, Peers};
+    use crate::replicas::Replicas;
+
+    /// A cache that no other node answers.
+    async fn lone_cache(folder: &std::path::Path) -> TreeCache {
+        let grant = Grant { name: "c".into(), role: Role::Read, paths: Vec::new(), acts_for: None };
+        let token = SigningKey::generate(TrunkId([1; 16])).sign(&grant, 1, 60);
+        let urls = ["http://127.0.0.1:1".to_owned()];
+        let client = Client::new(Config::new(&urls[0], &token)).unwrap();
+        let disk = DiskCache::open(folder, DiskCache::CAPACITY_BYTES_MIN).await.unwrap();
+        let replicas = Replicas::start(&client, &urls, &mut tokio::task::JoinSet::new()).unwrap();
+        let (local, peers) = (LocalObjects::new(16 << 20, disk), Peers::new(&client, &urls, 0));
+        let objects = ObjectCache::new(local, peers.unwrap(), Origin::new(None, None, replicas));
+        TreeCache::new(Arc::new(objects), 16 << 20)
+    }
+
+    #[tokio::test]
+    async fn a_caller_pays_for_the_nodes_that_it_decodes_and_not_for_those_that_are_cached() {
+        let folder = tempfile::tempdir().unwrap();
+        let trees = lone_cache(folder.path()).await;
+        let file = Some(pack_content(b"", Mode::File).0);
+        let change = |number| FileChange { path: format!("{number:04}").parse().unwrap(), file };
+        let nodes = derive(&trees, None, &Vec::from_iter((0..2000).map(change))).unwrap().nodes;
+        nodes.iter().for_each(|(object, _)| trees.objects.local.insert_in_memory(object));
+        let ids = Vec::from_iter(nodes.iter().map(|(object, _)| TreeId(object.id().0)));
+
+        let node = Admission::new(&Limits { read_memory_bytes: 16 << 10, ..Limits::default() });
+        let small = node.admit(&"ada".into(), Workload::Read, false).unwrap();
+        let fetch =
+            async |budget| trees.fetch(ids.clone(), Purpose::Client, budget).await.map(drop);
+        assert!(fetch(&small).await.unwrap_err().message.contains("memory"));
+        let unlimited = Budget::unlimited();
+        assert_eq!(fetch(&unlimited).await, Ok(()));
+        assert_eq!(fetch(&small).await, Ok(()));
     }
 }

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::{Budget, Permit};
 use trunkline_model::{
     Content, FileChange, FileEntry, Listing, Name, ObjectId, Page, PathEntry, RepoPath, Revision,
-    Selection, UnpackedObject, View, resolve,
+    Selection, UnpackedObject, View,
 };
 use trunkline_protocol::wire::Wire;
 use trunkline_protocol::{Error, Manifest, ManifestRequest, ObjectRequester, Result, Stream};
@@ -77,9 +77,7 @@ impl Repo {
         path: &RepoPath,
     ) -> Result<Option<PathEntry>> {
         let view = self.view(at).await?;
-        if let Some(file) =
-            resolve(&RequestTrees::new(self), |trees| view.file(trees, path)).await?
-        {
+        if let Some(file) = self.resolve_in_task(|trees| view.file(trees, path)).await? {
             return Ok(Some(PathEntry::File(file)));
         }
         // A folder exists only if some file beneath it has not been deleted since the checkpoint.

@@ -83,19 +83,20 @@ impl RequestTrees {
         self.fetched.extend(nodes);
         // Charging looks at every held node, which a narrow walk cannot afford for its few new ones.
         if !is_narrow || self.fetched.len() > self.charged_count + self.charged_count / 16 {
-            self.charge().await?;
+            self.charge()?;
         }
         Ok(())
     }
 
     /// The request pays only for the nodes that the service's cache has dropped, because the others
-    /// exist once, however many requests hold them.
-    async fn charge(&mut self) -> Result<()> {
+    /// exist once, however many requests hold them. It does not wait, because it holds them already.
+    fn charge(&mut self) -> Result<()> {
         let dropped =
             self.fetched.iter().filter(|(id, _)| self.repo.service().node(**id).is_none());
         let bytes = dropped.map(|(_, node)| node.memory_bytes()).sum();
         (self.memory, self.charged_count) = (None, self.fetched.len());
-        self.memory = Some(self.repo.context().budget.reserve(bytes).await?);
+        self.memory =
+            (bytes > 0).then(|| self.repo.context().budget.try_reserve(bytes)).transpose()?;
         Ok(())
     }
 }
@@ -122,6 +123,20 @@ impl TreeFetcher for RequestTrees {
 }
 
 impl Repo {
+    /// Like `model::resolve`, for a walk along one path. The caller pays for the nodes that it holds.
+    pub(crate) async fn resolve_in_task<T>(
+        &self,
+        walk: impl Fn(&RequestTrees) -> Result<T, MissingNodes>,
+    ) -> Result<T> {
+        let mut trees = RequestTrees::new(self);
+        loop {
+            match walk(&trees) {
+                Ok(found) => return Ok(found),
+                Err(MissingNodes(ids)) => trees.retry_with(ids).await?,
+            }
+        }
+    }
+
     /// Like `model::resolve`, with each attempt on one of the caller's threads, for a walk that may
     /// visit a great many files.
     pub(crate) async fn resolve_on_thread<T: Send + 'static>(

@@ -3,10 +3,11 @@
 use std::slice;
 use std::time::Duration;
 
+use trunkline_admission::Limits;
 use trunkline_model::{DraftOverlay, FileChange, Mode, Seq, VersionNumber, derive, pack_content};
 
 use crate::limits::{head, hear, send};
-use crate::rig::{client, eventually, start, token};
+use crate::rig::{client, eventually, start, start_with, token};
 
 const VERSION: VersionNumber = VersionNumber(1);
 
@@ -66,4 +67,15 @@ async fn a_listing_of_very_deep_files_comes_in_narrow_pages_and_is_complete() {
         next = page["next"].as_str().map(str::to_owned);
     }
     assert_eq!(page_sizes, [8, 8, 4]);
+}
+
+#[tokio::test]
+async fn the_lookup_of_one_deep_file_pays_for_the_tree_nodes_that_it_holds() {
+    let node = start_with(Limits { read_memory_bytes: 16 << 10, ..Limits::default() }).await;
+    let path = format!("top{}", "/d".repeat(300));
+    let file = Some(pack_content(b"text", Mode::File).0);
+    let tree = derive(&*node, None, &[FileChange { path: path.parse().unwrap(), file }]).unwrap();
+    node.script.lock().tree = Some(tree);
+    let answer = hear(send(&node, &head(&format!("GET /v1/file/1/{path}"), "ada", "")).await).await;
+    assert!(answer.contains("read_memory_bytes"), "{answer}");
 }
