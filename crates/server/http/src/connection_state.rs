@@ -397,7 +397,7 @@ mod tests {
 
     #[test]
     fn a_refused_connection_is_paused_only_after_its_backlog_has_been_read() {
-        let state = ConnectionState::new(1, CancellationToken::new());
+        let state = ConnectionState::new(1, CancellationToken::new(), <_>::default());
         state.admit_input(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", 0);
         let now = Instant::now();
         let refuse = || state.progress.lock().pacer.record_refusal(now);
