@@ -149,9 +149,8 @@ fn under_load_revoking_ends_reads_and_watches_on_every_node() {
                         say("read");
                     });
                     scope.spawn(move || {
-                        let mut next = seq.0 + 1;
-                        for line in std::iter::repeat_with(|| watch.next_line())
-                            .take_while(|line| line != "ended")
+                        let lines = std::iter::repeat_with(|| watch.next_line());
+                        for (next, line) in (seq.0 + 1..).zip(lines.take_while(|it| it != "ended"))
                         {
                             assert_eq!(line, format!("data: {{\"seq\":{next}"));
                             if deadline.get().is_some_and(|it| Instant::now() > *it) {
@@ -162,7 +161,6 @@ fn under_load_revoking_ends_reads_and_watches_on_every_node() {
                                     "the watch at {node} shows a late land"
                                 );
                             }
-                            next += 1;
                         }
                         say("watch");
                     });
