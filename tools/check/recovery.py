@@ -111,6 +111,9 @@ def accept_data_loss(rig):
     # Until a cache has reached the survivors, it may answer from the lost lands. Only the survivors are asked meanwhile.
     others, rig.nodes = rig.nodes, survivors
     operator.compare("P1 P60", operator.land_text("new"), kept + 1, "the number of the first land after the loss")
+    edit = operator.body("written on the lost land") | {"change_id": "stale"}
+    operator.compare("P7", operator.call("/v1/land", edit)[0], "wrong_trunk", "the answer to an old token's land on a number that was used twice")
+    operator.env["TRUNKLINE_TOKEN"] = operator.cli("token", "create", "--name", "after-the-loss", "--role", "admin", "--url", survivors[0]["url"])[1]["token"]
     new_ids = ["reused", "new-1", "new-2", "new-3"]
     versions = [operator.save_text(id, "other") for id in new_ids]
     operator.compare("P60 P64", lost_version in versions, False, f"whether the lost {lost_version} was given to other files")

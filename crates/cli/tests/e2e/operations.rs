@@ -240,8 +240,9 @@ fn caches_forget_the_lands_that_the_operator_gave_up() {
     });
     for seq in 2..=4 {
         let changes = json!([{"path": "a", "text": format!("new {seq}")}]);
+        let base = cluster.get("replica-1", &format!("/v1/changeset/{}", seq - 1)).json();
         let land = json!({"change_id": format!("new-{seq}"), "base": seq - 1, "message": "New",
-                          "changes": changes});
+                          "base_id": base["id"], "changes": changes});
         wait_until("it lands", || cluster.post("replica-1", "/v1/land", &land).status == 200);
     }
     cluster.signal("cache-2", Signal::CONT);

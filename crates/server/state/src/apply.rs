@@ -7,8 +7,8 @@ use bytes::Bytes;
 use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
-    StateInfo, Tables, UploadEvent, Writes, backlog, check_feature_level, drafts, policies, quotas,
-    rule, staging, tokens, uploads, weeks,
+    StateInfo, Tables, UploadEvent, Writes, backlog, check_feature_level, drafts, kept_numbers,
+    policies, quotas, rule, staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -132,7 +132,10 @@ fn execute(
             state.info.was_restored = Some(true);
             drafts::skip_at_next_save(&mut state.info)
         }
-        Command::FollowLoss(loss) => drafts::follow_loss(state, loss)?,
+        Command::FollowLoss(loss) => {
+            kept_numbers::record(&mut state.info, loss);
+            drafts::follow_loss(state, loss)?
+        }
         Command::Tick(number) => weeks::tick(&mut state.info, number),
         Command::BlobsStored(blobs) => uploads::add_lasting_receipts(state, &blobs)?,
         Command::RecordToken(record) => tokens::record(state, &record)?,

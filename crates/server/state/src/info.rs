@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use trunkline_model::{ChangesetId, EventNumber, Seq, VersionNumber};
 
 use crate::tables::read;
-use crate::{Table, Tables};
+use crate::{KeptNumbers, Table, Tables};
 
 /// The head, the running totals and the feature level of a state. The default is trunk 0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
@@ -53,6 +53,9 @@ pub struct StateInfo {
     /// Counts the changes to the [used quotas](crate::quota_uses), once there has been one.
     #[n(19)]
     pub quotas_version: Option<u64>,
+    /// Set once a loss of data has been accepted, from feature level 4 on.
+    #[n(17)]
+    pub kept_numbers: Option<KeptNumbers>,
     /// The last [tick](crate::Command::Tick), from which the [week](Self::week) follows.
     #[n(20)]
     pub ticks: Option<u64>,
@@ -118,6 +121,7 @@ impl Default for StateInfo {
             policy_version: None,
             was_restored: None,
             quotas_version: None,
+            kept_numbers: None,
             ticks: None,
         }
     }

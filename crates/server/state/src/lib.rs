@@ -38,6 +38,7 @@ mod drafts;
 mod history;
 mod index;
 mod info;
+mod kept_numbers;
 mod limits;
 mod memory;
 mod path_key;
@@ -70,6 +71,7 @@ pub use drafts::{
 pub use history::{LandRecord, find_change};
 pub use index::touched_since;
 pub use info::{Backlog, BatchNumber, DraftTotals, StateInfo, UploadNumber, UploadTotals};
+pub use kept_numbers::KeptNumbers;
 pub use limits::{ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
 pub use memory::MemoryTables;
 pub use path_key::{PathKey, PathWalk};

@@ -17,8 +17,10 @@ use std::path::PathBuf;
 
 use tokio::task::block_in_place;
 use trunkline_client::Client;
-use trunkline_model::{RepoPath, Seq};
-use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, Freshness, LandRequest};
+use trunkline_model::{ChangeId, ChangesetId, RepoPath, Seq};
+use trunkline_protocol::{
+    AdminReply, AdminRequest, Error, ErrorCode, Freshness, LandRequest, LogRequest,
+};
 
 use self::batch::Batcher;
 use self::repository::Repository;
@@ -165,9 +167,12 @@ pub async fn import(
     let listeners = (on_progress, on_warning);
     let mut batcher = Batcher::new(client, &history, start, reader, finders, packers, listeners);
     let mut next = batcher.next().await?;
+    let mut previous = None;
     while let Some(request) = next {
+        let base_id = id_of_base(client, base, previous).await?;
+        previous = request.stack.last().map(|last| last.change_id.clone());
         // `try_join` would cancel this land if a later commit turned out to be invalid.
-        let landing = land(client, &ids, LandRequest { base, ..request });
+        let landing = land(client, &ids, LandRequest { base, base_id, ..request });
         let (landed, prepared) = futures::join!(landing, batcher.next());
         base = landed?;
         report.head = base;
@@ -184,6 +189,22 @@ async fn file_limit(client: &Client) -> Result<Option<u64>, GitError> {
         Err(error) if error.code != ErrorCode::Unsupported => Err(error.into()),
         _ => Ok(None),
     }
+}
+
+/// The id of the land `base`, which must be the import's `previous` change if there is one. An accepted
+/// loss of data may have given the number to another land.
+async fn id_of_base(
+    client: &Client,
+    base: Seq,
+    previous: Option<ChangeId>,
+) -> Result<Option<ChangesetId>, GitError> {
+    let request = LogRequest { from: base, path: RepoPath::root(), limit: 1 };
+    let Some(land) = client.log(request).await?.pop() else { return Ok(None) };
+    if previous.is_some_and(|id| id != land.header.change_id) {
+        let message = "the trunk has lost commits of this import; run the import again";
+        return Err(Error::unavailable(message).into());
+    }
+    Ok(Some(land.id))
 }
 
 /// Fails if another writer has landed in the import's folder since the previous batch.

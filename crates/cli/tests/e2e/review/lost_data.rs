@@ -60,6 +60,31 @@ fn the_number_of_a_lost_version_is_not_given_to_other_files() {
 }
 
 #[test]
+fn a_change_that_was_written_on_a_lost_land_does_not_overwrite_its_successor() {
+    let cluster = Cluster::with("--caches 1 --git-gateways 0");
+    let ada = Person::named(&cluster, "ada");
+    stop_the_survivor(&cluster);
+    let base = cluster.land("Lost", &[("a", "lost")]);
+    let id_of_base = || ada.get(&format!("/v1/changeset/{base}")).ok()["id"].clone();
+    let _survivor = accept_the_loss(&cluster);
+    let colleague = Person::named(&cluster, "colleague");
+    assert_eq!(colleague.land("new", &[("a", "new")]).ok()["seq"], base);
+
+    let (edit, bare) = ([("a", "lost and edited")], json!({"base": base}));
+    ada.land_with("edit", &edit, bare.clone()).refused(409, "wrong_trunk");
+    ada.save_with("edit", &edit, bare.clone()).refused(409, "wrong_trunk");
+    ada.land_with("edit", &[], json!({"base": base, "unchanged": ["a"]}))
+        .refused(409, "wrong_trunk");
+    let with_id = |id| json!({"base": base, "base_id": id});
+    ada.land_with("edit", &edit, with_id(json!("1".repeat(64)))).refused(409, "wrong_trunk");
+
+    ada.land_with("other-file", &[("b", "1")], bare).ok();
+    ada.save_with("draft", &edit, with_id(id_of_base())).ok();
+    ada.land_with("edit", &edit, with_id(id_of_base())).ok();
+    colleague.land("again", &[("a", "a new token needs no id")]).ok();
+}
+
+#[test]
 fn a_second_loss_counts_as_later_although_its_survivor_has_not_heard_of_the_first() {
     let cluster = Cluster::with("--caches 1");
     stop_the_survivor(&cluster);

@@ -23,7 +23,9 @@ use trunkline_protocol::{
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
 
-use super::land::{BODY_BYTES_MAX, CheckedChange, FileChange, pack_changeset, parse_body};
+use super::land::{
+    BODY_BYTES_MAX, CheckedChange, FileChange, pack_changeset, parse_base_id, parse_body,
+};
 use super::strict_json::{Name, Object};
 use super::{to_json, url, watch};
 use crate::api_error::ApiResult;
@@ -87,6 +89,10 @@ struct Save {
     /// The number that the change, and its whole stack, was written against.
     #[schema(example = 0)]
     base: u64,
+    /// The `id` of the changeset `base`. The answer is `wrong_trunk` if the trunk has another. After an
+    /// accepted loss of data, a token from before the loss may need this.
+    #[schema(pattern = "^[0-9a-f]{64}$")]
+    base_id: Option<String>,
     /// Why the change was made.
     #[serde(default)]
     message: String,
@@ -126,7 +132,7 @@ pub(super) async fn save(
         Ok(SaveRequest {
             retry_id: retry_id(save.retry_id),
             base: Seq(save.base),
-            base_id: None,
+            base_id: parse_base_id(save.base_id)?,
             parent: version(save.parent)?,
             stack: vec![changeset],
             replaces: Vec::from_iter(version(save.replaces)?),

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use http::Uri;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use trunkline_model::{Change, ChangeId, Changes, Mode, RepoPath, Seq, pack_content};
+use trunkline_model::{Change, ChangeId, Changes, ChangesetId, Mode, RepoPath, Seq, pack_content};
 use trunkline_protocol::{Error, LandRequest, NewChangeset, PackedObject, Result};
 use trunkline_repo::Repo;
 use utoipa::ToSchema;
@@ -35,6 +35,10 @@ struct Land {
     /// The number that the change was written against.
     #[schema(example = 0)]
     base: u64,
+    /// The `id` of the changeset `base`. The answer is `wrong_trunk` if the trunk has another. After an
+    /// accepted loss of data, a token from before the loss may need this.
+    #[schema(pattern = "^[0-9a-f]{64}$")]
+    base_id: Option<String>,
     /// Why the change was made.
     #[serde(default)]
     message: String,
@@ -151,10 +155,16 @@ pub fn parse_json_land(body: &[u8]) -> Result<LandRequest> {
     let Object::<Land>(land) = serde_json::from_slice(body).map_err(|cause| {
         Error::invalid(format!("the land is malformed: {:.1000}", cause.to_string()))
     })?;
-    let Land { change_id, base, message, changes, unchanged, override_reason } = land;
+    let Land { change_id, base, base_id, message, changes, unchanged, override_reason } = land;
     let (changeset, objects) = pack_changeset(ChangeId::new(change_id)?, message, changes)?;
     let (base, stack) = (Seq(base), vec![changeset]);
-    Ok(LandRequest { base, base_id: None, stack, objects, unchanged, override_reason })
+    let base_id = parse_base_id(base_id)?;
+    Ok(LandRequest { base, base_id, stack, objects, unchanged, override_reason })
+}
+
+pub(super) fn parse_base_id(text: Option<String>) -> Result<Option<ChangesetId>> {
+    let malformed = |_| Error::invalid("`base_id` must be the `id` that /v1/changeset gives");
+    text.map(|text| text.parse().map_err(malformed)).transpose()
 }
 
 pub(super) fn pack_changeset(

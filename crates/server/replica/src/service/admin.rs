@@ -86,6 +86,11 @@ async fn take_serial(replica: &Replica, caller: &Caller) -> Result<u64> {
     }
 }
 
+/// The era in which the token with this serial was created.
+pub(super) fn era_of_serial(serial: u64) -> u64 {
+    serial >> COUNT_BITS
+}
+
 fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
     if caller.role < Role::Admin {
         return Err(Error::forbidden("this needs a token with the role admin"));

@@ -148,7 +148,7 @@ pub struct WaitingSubmit {
     pub retry_id: RetryId,
 }
 
-/// What the drafts must know about an accepted loss of data.
+/// What the state must know about an accepted loss of data.
 #[derive(Debug, Clone, Copy, Encode, Decode)]
 pub struct DataLoss {
     /// The log's era from now on.
@@ -160,6 +160,9 @@ pub struct DataLoss {
     /// At most this many of the newest versions come from entries that had not committed.
     #[n(2)]
     pub(crate) unconfirmed_saves: u64,
+    /// The same for the newest lands. `None` if their count is unknown.
+    #[n(3)]
+    pub(crate) unconfirmed_lands: Option<u64>,
 }
 
 impl DataLoss {
@@ -170,7 +173,13 @@ impl DataLoss {
             Ok(Command::FinishDraft(_)) => true,
             _ => false,
         };
+        let land_count = |entry: &Bytes| match Command::decode(entry).ok()? {
+            Command::Land { land, .. } => Some(land.stack.len() as u64),
+            Command::FinishLand { .. } => None,
+            _ => Some(0),
+        };
         DataLoss {
+            unconfirmed_lands: unconfirmed.iter().map(land_count).sum(),
             era,
             time,
             unconfirmed_saves: unconfirmed.iter().filter(may_save).count() as u64,

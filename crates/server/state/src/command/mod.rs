@@ -48,6 +48,9 @@ pub const TOKEN_LIST_FEATURE_LEVEL: u32 = 2;
 /// no number is used again after a loss of data. Entries from before this level replay as they did.
 pub const STRICT_RULES_FEATURE_LEVEL: u32 = 3;
 
+/// From this level on, the state records which trunk numbers the accepted losses of data have kept.
+pub(crate) const KEPT_NUMBERS_FEATURE_LEVEL: u32 = 4;
+
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
     if cluster_level <= FEATURE_LEVEL {

@@ -24,6 +24,7 @@ use super::{
     ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, expired, keeps_changing,
     read_existing_version, record,
 };
+use crate::service::bare_base::DoubtfulBase;
 use crate::service::policy_gate::{read_edits, touched_file};
 use crate::service::validate::validate_stack;
 use crate::service::{Replica, disk_error, git_files, staging, views};
@@ -72,6 +73,11 @@ pub(super) async fn save(
             }
             _ if base > head => return Err(refusal_error(Refusal::UnknownBase { base, head })),
             _ => {}
+        }
+        // A version's number is never used twice, so a parent vouches for the base.
+        if base_id.is_none() && parent.is_none() {
+            let doubtful = DoubtfulBase::of(replica, own_context.caller(), base, &stack, &[]);
+            doubtful.map_or(Ok(()), |base| base.check(live))?;
         }
         let beneath = Beneath::load(replica, live, &own_context.budget, base, parent, &stack)?;
         let replaced = replaced_versions(live, &stack, &replaces)?;
