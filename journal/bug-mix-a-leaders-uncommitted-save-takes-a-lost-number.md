@@ -12,6 +12,6 @@ Three other designs were rejected. Dropping or voiding those saves would lose ac
 
 **Test.** `a_save_that_only_a_cut_off_leader_held_does_not_take_a_lost_number` in `tools/simulation/tests/simulation/overrides.rs`. `a_loss_renumbers_the_versions_that_nothing_shows_to_have_committed` and `a_save_that_was_proposed_before_a_loss_and_is_applied_after_it_skips_ahead` in `crates/server/state/tests/rule/drafts.rs`. All three failed without the fix. The case held in three runs, and was removed.
 
-**Attempt to break it.** An independent review renumbered versions on real processes. Fresh backups, and backups that ended before those versions, restored and verified, but [one that held such a version did not](bug-a-backup-continued-after-a-renumbering-cannot-be-restored.md), which is fixed. A working copy kept its files through `draft save`, `submit` and `pull`, but it takes its own renumbered version for another working copy's (`wc-renumbered-save-is-taken-for-anothers`, open).
+**Attempt to break it.** An independent review renumbered versions on real processes. Fresh backups, and backups that ended before those versions, restored and verified, but [one that held such a version did not](bug-a-backup-continued-after-a-renumbering-cannot-be-restored.md), which is fixed. A working copy kept its files through `draft save`, `submit` and `pull`, but it [took its own renumbered version for another working copy's](bug-wc-renumbered-save-is-taken-for-anothers.md), which is fixed.
 
 **Cost.** A version that was acknowledged just before the survivor lost touch may get a new number too, and its old number is then not found. The command needs feature level 3, so a loss below that level renumbers nothing.

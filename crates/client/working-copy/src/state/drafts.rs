@@ -85,9 +85,24 @@ impl SavedDraft {
         if self.held.is_none() {
             self.upgrade(versions, base);
         }
+        self.follow_renumbering(versions);
         let held = self.held.get_or_insert_default();
         held.retain(|it| it.find_in(versions).is_some());
         self.saved.take_if(|saved| held.iter().all(|it| it.number != saved.number));
+    }
+
+    /// An accepted loss of data can give the last save a higher number. If somebody else has saved the
+    /// same files and message instead, replacing that version loses nothing either.
+    fn follow_renumbering(&mut self, versions: &[DraftVersion]) {
+        let Some(saved) = &mut self.saved else { return };
+        let held = self.held.iter_mut().flatten().find(|it| it.number == saved.number);
+        let Some(held) = held.filter(|it| it.find_in(versions).is_none()) else { return };
+        let is_it =
+            |it: &&DraftVersion| it.digest == held.digest && it.message == saved.commit.message;
+        // A renumbered version has taken the place of the old one, so no other save lies between.
+        if let Some(moved) = versions.iter().find(|it| it.number > held.number).filter(is_it) {
+            (held.number, saved.number) = (moved.number, moved.number);
+        }
     }
 
     /// Completes a record that has no digest.
@@ -190,6 +205,24 @@ mod tests {
         let (replayed, draft) = (deleting("renamed"), draft_of(2, &deleting("a")));
         let record = upgraded(&replayed, Some(&draft), Seq(5));
         assert!(!record.has_files_of(&replayed) && record.owns_newest(&draft));
+    }
+
+    #[test]
+    fn a_save_that_a_loss_has_renumbered_stays_the_working_copys_own() {
+        let commit = deleting("a");
+        let owns = |draft: &Draft| {
+            let mut record = SavedDraft::default();
+            record.record(VersionNumber(2), commit.clone(), Seq(1));
+            record.forget_lost_versions(Some(draft), Seq(1));
+            record.owns_newest(draft)
+        };
+        let mut draft = draft_of(1000, &commit);
+        assert!(owns(&draft));
+        draft.versions.extend(draft_of(1001, &deleting("b")).versions);
+        assert!(!owns(&draft), "a colleague has saved since");
+        assert!(!owns(&draft_of(1000, &deleting("b"))));
+        let reworded = NewChangeset { message: "Other".to_owned(), ..commit.clone() };
+        assert!(!owns(&draft_of(1000, &reworded)));
     }
 
     #[test]
