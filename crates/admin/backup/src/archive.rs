@@ -1,8 +1,10 @@
 //! Creates, extends and restores a backup.
 
 use std::io::Write;
+use std::pin::pin;
 
 use futures::TryStreamExt;
+use futures::future::{Either, select};
 use trunkline_client::Client;
 use trunkline_model::{
     Changeset, Content, DraftEvent, EventNumber, FileEntry, Mode, Seq, codec, pack_content,
@@ -17,6 +19,7 @@ use crate::draft_copier::DraftCopier;
 use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::history_file::HistoryWriter;
 use crate::index::{FORMAT_WITHOUT_DRAFTS, Index, Segment};
+use crate::starting_era::StartingEra;
 use crate::{BackupError, OnProgress, ProgressCounter, format_1};
 
 /// Everything that landed up to one number, and the drafts as they were then.
@@ -82,6 +85,21 @@ impl Backup {
         client: &Client,
         on_progress: OnProgress<'_>,
     ) -> Result<u64, BackupError> {
+        let era = StartingEra::read(client).await?;
+        // After a loss, the copying could wait for ever for lands or events that no longer exist.
+        match select(pin!(self.extend(client, era, on_progress)), pin!(era.end())).await {
+            Either::Left((Ok(objects), _)) => Ok(objects),
+            Either::Left((Err(error), _)) => Err(era.explain(error).await),
+            Either::Right((error, _)) => Err(error),
+        }
+    }
+
+    async fn extend(
+        &mut self,
+        client: &Client,
+        era: StartingEra<'_>,
+        on_progress: OnProgress<'_>,
+    ) -> Result<u64, BackupError> {
         // Another run that gets further than this one reads its week after this run has read the
         // head. So no index that can win needs the contents that had expired by this earlier week.
         let week_before_head = DraftsEnd::of_cluster(client).await?.week;
@@ -99,7 +117,7 @@ impl Backup {
         let drafts = DraftCopier { client, store: &self.store, on_object: &on_object };
         drafts.retry_lost(&mut self.index.drafts).await?;
         while drafts.add_batch(&mut self.index.drafts, drafts_end, tip.seq).await? {
-            self.index.save(&self.store).await?;
+            self.save_index(era).await?;
         }
         while tip.seq < head {
             let run = next_batch(client, &mut tip, head).await?;
@@ -111,16 +129,22 @@ impl Backup {
             let segment = Segment { through: tip, changesets, format: FORMAT_WITHOUT_DRAFTS };
             self.index.segments.push(segment);
             if tip.seq < head {
-                self.index.save(&self.store).await?;
+                self.save_index(era).await?;
             }
             progress.add_lands(run.len());
         }
         // The index must say that a week has expired before that week's contents are deleted.
-        self.index.save(&self.store).await?;
+        self.save_index(era).await?;
         if self.draft_event_count() > 0 {
             self.store.delete_staged_before(oldest_live_week(week_before_head)).await?;
         }
         Ok(progress.objects_done())
+    }
+
+    /// What was read before a loss of data need not fit what was read after it.
+    async fn save_index(&self, era: StartingEra<'_>) -> Result<(), BackupError> {
+        era.check().await?;
+        self.index.save(&self.store).await
     }
 
     async fn check_same_drafts(&self, client: &Client, end: DraftsEnd) -> Result<(), BackupError> {

@@ -19,6 +19,7 @@ mod format_1;
 mod history_file;
 mod index;
 mod progress;
+mod starting_era;
 mod verify;
 
 use std::io;

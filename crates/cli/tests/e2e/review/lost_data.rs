@@ -4,6 +4,8 @@ use std::time::UNIX_EPOCH;
 
 use rustix::process::Signal;
 use serde_json::json;
+use trunkline_model::{Mode, pack_content};
+use trunkline_store::BlobStore;
 
 use super::Person;
 use crate::backups::destroy_and_restore;
@@ -155,6 +157,32 @@ fn a_backup_is_not_continued_if_its_newest_version_differs_although_its_last_eve
     clusters[0].run(&backup).ok();
     let refusal = clusters[1].run(&backup);
     assert!(refusal.code() == 1 && refusal.to_string().contains("a version d2"), "{refusal}");
+}
+
+#[test]
+fn a_backup_that_runs_while_a_loss_is_accepted_fails_and_keeps_nothing_that_was_lost() {
+    let cluster = Cluster::with("--caches 1 --git-gateways 0");
+    stop_the_survivor(&cluster);
+    Person::admin(&cluster).save("lost", &[("a", "lost")]);
+    cluster.run("backup other").ok();
+    cluster.shell("mkdir safe; cp -r other/[0-9a-f][0-9a-f] safe").ok();
+    // The backup reads the events, and then waits at this pipe to see whether it has their content.
+    let (file, objects) = pack_content(b"lost", Mode::File);
+    let pipe = format!("safe/{}", BlobStore::key(file.content.into()));
+    cluster.shell(&format!("mkdir -p $(dirname {pipe}); mkfifo {pipe}")).ok();
+
+    let (backup, _survivor) = std::thread::scope(|scope| {
+        let backup = scope.spawn(|| cluster.run("backup safe"));
+        let writer = std::fs::File::create(cluster.path(&pipe)).unwrap();
+        let survivor = accept_the_loss(&cluster);
+        Person::admin(&cluster).save("new", &[("a", "new")]);
+        std::fs::remove_file(cluster.path(&pipe)).unwrap();
+        std::fs::write(cluster.path(&pipe), objects[0].packed()).unwrap();
+        drop(writer);
+        (backup.join().unwrap(), survivor)
+    });
+    assert_eq!(backup.code(), 75, "{backup}");
+    cluster.run("backup safe").ok();
 }
 
 #[test]
