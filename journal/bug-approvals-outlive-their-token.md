@@ -6,7 +6,7 @@ Tier 2. It has no case.
 
 **Cause.** A draft's record kept only the name of a reviewer or reporter, and nothing compared it with the revocations.
 
-**Fix.** From feature level 3 on, the record also keeps the token behind each approval and each passed check. Reading the record of a draft that has not landed drops those whose token is revoked, and raises the record's revision. The log therefore refuses a submit that was judged before the revocation. Blocks and failed checks stay. A submit asks CI to run a voided check again. Two gaps remain. A vote from before feature level 3 has no recorded token. A restore revives a voided vote, because a backup holds no tokens, which the case `draft-restore-revives-a-revoked-approval` shows.
+**Fix.** From feature level 3 on, the record also keeps the token behind each approval and each passed check. Reading the record of a draft that has not landed drops those whose token is revoked, and raises the record's revision. The log therefore refuses a submit that was judged before the revocation. Blocks and failed checks stay. A submit asks CI to run a voided check again. Two gaps remain. A vote from before feature level 3 has no recorded token. A restore [revived a voided vote](bug-draft-restore-revives-a-revoked-approval.md), which is fixed.
 
 **Test.** `a_revocation_voids_the_tokens_approvals_and_passed_checks_but_not_its_blocks` in `crates/cli/tests/e2e/review/evidence.rs`. It failed without the fix.
 

@@ -20,7 +20,7 @@ use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::history_file::HistoryWriter;
 use crate::index::{FORMAT_WITHOUT_DRAFTS, Index, Segment};
 use crate::starting_era::StartingEra;
-use crate::{BackupError, OnProgress, ProgressCounter, format_1};
+use crate::{BackupError, OnProgress, ProgressCounter, format_1, voided};
 
 /// Everything that landed up to one number, and the drafts as they were then.
 pub struct Backup {
@@ -100,6 +100,7 @@ impl Backup {
         era: StartingEra<'_>,
         on_progress: OnProgress<'_>,
     ) -> Result<u64, BackupError> {
+        voided::update(&self.store, client, era.number).await?;
         // Another run that gets further than this one reads its week after this run has read the
         // head. So no index that can win needs the contents that had expired by this earlier week.
         let week_before_head = DraftsEnd::of_cluster(client).await?.week;
@@ -207,7 +208,7 @@ impl Backup {
             tip = segment.through;
             progress.add_lands(run.len());
         }
-        let mut after = 0;
+        let (mut after, voided) = (0, voided::read(&self.store).await?);
         for segment in &self.index.drafts.segments {
             let entries = self.read_draft_segment(after, segment).await?;
             for (week, files) in self.index.drafts.held_files(&entries) {
@@ -216,7 +217,10 @@ impl Backup {
                 copy(&files, ObjectSource::Store(source), target, &|| progress.add_object())
                     .await?;
             }
-            entries.iter().try_for_each(|entry| history.append_draft(entry))?;
+            for mut entry in entries {
+                entry.is_void = voided.contains(&drafts::event_hash(&entry.event)).then_some(true);
+                history.append_draft(&entry)?;
+            }
             after = segment.through;
         }
         Ok(())

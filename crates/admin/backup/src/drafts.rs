@@ -166,13 +166,18 @@ pub(crate) async fn next_batch(
 ) -> Result<Vec<DraftHistoryEntry>, BackupError> {
     let complete = |event: DraftEvent| async move {
         if !matches!(event.kind, DraftEventKind::Saved | DraftEventKind::Rebased) {
-            return Ok(DraftHistoryEntry { event, version: None, changes: Vec::new() });
+            return Ok(DraftHistoryEntry {
+                event,
+                version: None,
+                changes: Vec::new(),
+                is_void: None,
+            });
         }
         let (version, changes) = futures::try_join!(
             client.draft_version(event.version),
             client.draft_changes(event.version)
         )?;
-        Ok(DraftHistoryEntry { event, version: Some(version), changes })
+        Ok(DraftHistoryEntry { event, version: Some(version), changes, is_void: None })
     };
     let events = match end.saturating_sub(after) {
         0 => stream::empty().boxed(),

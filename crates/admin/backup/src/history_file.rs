@@ -173,6 +173,7 @@ mod tests {
             },
             version: None,
             changes: Vec::new(),
+            is_void: None,
         };
         for drafts in [None, Some(DraftsEnd { last_event: 2, week: 9 })] {
             let mut writer = HistoryWriter::begin(Vec::new(), tip, drafts).unwrap();

@@ -21,6 +21,7 @@ mod index;
 mod progress;
 mod starting_era;
 mod verify;
+mod voided;
 
 use std::io;
 

@@ -17,13 +17,13 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy)]
 pub(crate) struct StartingEra<'a> {
     client: &'a Client,
-    era: u64,
+    pub(crate) number: u64,
 }
 
 impl<'a> StartingEra<'a> {
     pub(crate) async fn read(client: &'a Client) -> Result<Self, BackupError> {
-        let era = client.rewound_history().await?.map_or(0, |history| history.era);
-        Ok(StartingEra { client, era })
+        let number = client.rewound_history().await?.map_or(0, |history| history.era);
+        Ok(StartingEra { client, number })
     }
 
     /// Fails unless a quorum confirms that no loss was accepted since.
@@ -51,7 +51,7 @@ impl<'a> StartingEra<'a> {
     }
 
     async fn has_ended(self) -> Result<bool, BackupError> {
-        Ok(Self::read(self.client).await?.era > self.era)
+        Ok(Self::read(self.client).await?.number > self.number)
     }
 }
 

@@ -76,6 +76,7 @@ impl Backup {
             }
             after = segment.through;
         }
+        check.damage.extend(crate::voided::read(&self.store).await.err().map(|it| it.to_string()));
         check.finish(self.seq())
     }
 }

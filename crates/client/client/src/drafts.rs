@@ -6,12 +6,13 @@ use trunkline_model::{
     Seq, VersionNumber,
 };
 use trunkline_protocol::wire::{
-    DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftOverlayCall, DraftVersionCall,
+    DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftOverlayCall,
+    DraftVersionCall, VoidedEventsCall,
 };
 use trunkline_protocol::{
     Draft, DraftAction, DraftEvents, DraftFeedMark, DraftPage, DraftQuery, DraftUpdate, Error,
     ErrorCode, Freshness, HistoryName, Result, SaveRequest, Stream, SubmitRequest, Submitted,
-    new_retry_id,
+    VoidedEvents, new_retry_id,
 };
 
 use crate::Client;
@@ -91,6 +92,11 @@ impl Client {
     /// comes at once and only tells the number of the next event.
     pub async fn draft_events(&self, from: Option<EventNumber>) -> Result<DraftEvents> {
         self.with_quorum().call_on(ConnectionKind::LongPoll, DraftEventsCall(from)).await
+    }
+
+    /// One page of the votes and check results that a revocation has voided.
+    pub async fn voided_events(&self, after: Option<ChangeId>) -> Result<VoidedEvents> {
+        self.with_quorum().call(VoidedEventsCall(after)).await
     }
 
     /// The name of the present history as a quorum confirms it, if a restore or an accepted loss of

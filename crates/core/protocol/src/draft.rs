@@ -395,6 +395,20 @@ pub struct DraftEvents {
     pub was_restored: Option<bool>,
 }
 
+/// One page of the votes and check results that no longer count, because their token was revoked.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
+pub struct VoidedEvents {
+    /// Rises with each revocation. No further event becomes void while this and the era stay the same.
+    #[n(0)]
+    pub revocations_version: u64,
+    /// There may be none although more follow.
+    #[n(1)]
+    pub events: Vec<DraftEvent>,
+    /// The cursor for the next page, or `None` on the last page.
+    #[n(2)]
+    pub next: Option<ChangeId>,
+}
+
 /// What a reader remembers of the feed of drafts, to tell whether the next answer continues it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct DraftFeedMark {

@@ -14,6 +14,7 @@ use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, FeedEvent,
     Freshness, LandRequest, LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision,
     Result, Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary,
+    VoidedEvents,
 };
 use trunkline_repo::{
     AdminService, DraftService, HeldView, ReadService, RequestContext, WriteService,
@@ -173,6 +174,7 @@ relay_all! { DraftService:
     draft_version(number: VersionNumber) -> DraftVersion => draft_version;
     draft_changes(number: VersionNumber, after: RepoPath) -> Page<DraftChange, RepoPath> => draft_changes_page;
     draft_events(from: Option<EventNumber>) -> DraftEvents => draft_events;
+    voided_events(after: Option<ChangeId>) -> VoidedEvents => voided_events;
 }
 
 relay_all! { AdminService:

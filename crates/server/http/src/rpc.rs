@@ -15,7 +15,7 @@ use trunkline_protocol::wire::{
     Call, ChangesCall, DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall,
     DraftOverlayCall, DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall, Frame, HeadCall,
     MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall, StatusCall, UploadCall,
-    ViewCall, Wire, encode_objects,
+    ViewCall, VoidedEventsCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
     AdminRequest, BlameRequest, DraftQuery, DraftUpdate, LandRequest, LogRequest, ManifestRequest,
@@ -112,6 +112,9 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         })
         .write(RoutePolicy::WATCH, |node, context, DraftEventsCall(from)| async move {
             node.draft_events(&context, from).await
+        })
+        .write(RoutePolicy::HISTORY, |node, context, VoidedEventsCall(after)| async move {
+            node.voided_events(&context, after).await
         })
         .write(RoutePolicy::ADMIN, |node, context, request: AdminRequest| async move {
             node.admin(&context, request).await

@@ -6,7 +6,7 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Freshness, Result, SaveRequest,
-    SubmitRequest, Submitted,
+    SubmitRequest, Submitted, VoidedEvents,
 };
 use trunkline_repo::{DraftService, RequestContext};
 
@@ -73,5 +73,13 @@ impl DraftService for RegionalCache {
     ) -> Result<DraftEvents> {
         let _poll = self.draft_polls.acquire(context.budget.caller(), 1).await;
         self.replicas.client_for(context.caller())?.draft_events(from).await
+    }
+
+    async fn voided_events(
+        &self,
+        context: &RequestContext,
+        after: Option<ChangeId>,
+    ) -> Result<VoidedEvents> {
+        self.replicas.client_for(context.caller())?.voided_events(after).await
     }
 }

@@ -15,6 +15,7 @@ use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
     FeedEvent, Freshness, LandRequest, LogRequest, ObjectRequester, PackedObject, PathRevision,
     Result, Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary,
+    VoidedEvents,
 };
 
 use crate::RequestContext;
@@ -210,6 +211,13 @@ pub trait DraftService: Send + Sync + 'static {
         context: &RequestContext,
         from: Option<EventNumber>,
     ) -> Result<DraftEvents>;
+
+    /// One page of the votes and results that a revocation has voided, for a backup.
+    async fn voided_events(
+        &self,
+        context: &RequestContext,
+        after: Option<ChangeId>,
+    ) -> Result<VoidedEvents>;
 }
 
 /// Tokens and cluster membership. A regional cache forwards these calls to a replica.

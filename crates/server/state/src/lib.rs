@@ -65,7 +65,7 @@ pub use command::{
     check_feature_level,
 };
 pub use drafts::{
-    DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version,
+    DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version, records_after,
     version_changes, version_landed_as, waiting_drafts,
 };
 pub use history::{LandRecord, find_change};

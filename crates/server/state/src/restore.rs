@@ -33,4 +33,7 @@ pub struct DraftHistoryEntry {
     /// The file list of that version.
     #[n(2)]
     pub changes: Vec<DraftChange>,
+    /// Set for a vote or a check result that a revocation has voided since.
+    #[n(3)]
+    pub is_void: Option<bool>,
 }

@@ -173,6 +173,36 @@ fn a_backup_is_restored_although_a_voided_check_was_requested_again() {
     assert_eq!(cluster.run(&format!("cat lib/a --at {version}")).ok(), "fixed");
 }
 
+#[test]
+fn what_a_revocation_has_voided_stays_void_through_two_restores() {
+    let mut cluster = Cluster::small();
+    let policy = "owners = ['olga', 'pat']\n[check.test]\nby = 'ci'\n";
+    cluster.land("Policy", &[("lib/POLICY", policy)]);
+    wait_for_strict_rules(&cluster);
+    let [ada, olga, pat, ci] =
+        ["ada", "olga", "pat", "ci"].map(|name| Person::named(&cluster, name));
+    let [void, valid] = ["void", "valid"].map(|id| ada.save(id, &[("lib/a", id)]));
+    olga.vote("void", &void, "approve");
+    pat.vote("valid", &valid, "approve");
+    ci.check("void", "test", &void, true).ok();
+    ci.check("valid", "test", &valid, true).ok();
+    cluster.run("backup first").ok();
+    cluster.shell("trunkline token revoke olga && trunkline token revoke ci").ok();
+    Person::named(&cluster, "ci").check("valid", "test", &valid, true).ok();
+    let needs = ada.own_needs("void");
+    assert_eq!(needs.len(), 2);
+
+    for place in ["first", "second"] {
+        cluster.run(&format!("backup {place}")).ok();
+        cluster = destroy_and_restore(cluster, place);
+        let ada = Person::named(&cluster, "ada");
+        assert_eq!(ada.own_needs("void"), needs, "{place}");
+        assert_eq!(ada.own_needs("valid"), NONE, "{place}");
+    }
+    cluster.shell("for list in second/voided/*; do echo >> $list; done").ok();
+    assert_eq!(cluster.run("verify --backup second").code(), 1);
+}
+
 fn wait_for_strict_rules(cluster: &Cluster) {
     crate::harness::wait_until("the cluster has the newest feature level", || {
         let replica = &cluster.run("cluster status --dir cluster --json").json()["nodes"][0];

@@ -14,7 +14,7 @@ use crate::{
     AdminReply, AdminRequest, Blame, BlameRequest, Draft, DraftEvents, DraftPage, DraftQuery,
     DraftUpdate, Freshness, LandRequest, LogRequest, Manifest, ManifestRequest, NewChangeset,
     ObjectRequester, PackedObject, PathRevision, Result, SaveRequest, Status, SubmitRequest,
-    Submitted, Summary, VersionRange,
+    Submitted, Summary, VersionRange, VoidedEvents,
 };
 
 /// The most objects that one call may ask for.
@@ -83,6 +83,10 @@ pub struct DraftBaseCall(#[n(0)] pub VersionNumber);
 /// Asks for the next events of drafts from this number on, or else for the next event's number.
 #[derive(Debug, Encode, Decode)]
 pub struct DraftEventsCall(#[n(0)] pub Option<EventNumber>);
+
+/// Asks for the voided votes and results of the unlanded drafts whose ids sort after this one.
+#[derive(Debug, Encode, Decode)]
+pub struct VoidedEventsCall(#[n(0)] pub Option<ChangeId>);
 
 /// Stores objects for a later land to name.
 #[derive(Debug)]
@@ -172,6 +176,7 @@ calls! {
     "upload": UploadCall => (), up to 64 << 20;
     "upload-for-draft": DraftUploadCall => (), up to 64 << 20;
     "view": ViewCall => View;
+    "voided-events": VoidedEventsCall => VoidedEvents;
 }
 
 fn admin_version(request: &AdminRequest) -> u32 {
@@ -215,7 +220,7 @@ as_message! {
     SubmitRequest, Draft, DraftEvents, DraftPage, DraftVersion, Page<DraftChange, RepoPath>, Submitted,
     AdminRequest, BlameRequest, ChangesCall, FeedCall, FindChangeCall, FindGitCommitCall,
     HeadCall, LogRequest, MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall,
-    StatusCall, ViewCall,
+    StatusCall, ViewCall, VoidedEventsCall, VoidedEvents,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
 }
 

@@ -18,7 +18,7 @@ pub use calls::{
     ChangesCall, DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftOverlayCall,
     DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall, FindGitCommitCall, HeadCall,
     MissingBlobsCall, MissingDraftBlobsCall, OBJECT_IDS_MAX, ObjectsCall, RevisionsCall,
-    StatusCall, UploadCall, ViewCall,
+    StatusCall, UploadCall, ViewCall, VoidedEventsCall,
 };
 pub use frame::{Frame, FrameReader, encode_objects};
 

@@ -329,6 +329,15 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
                 was_restored: None,
             },
         ),
+        message("VoidedEventsCall", VoidedEventsCall(Some(ChangeId::new("a").unwrap()))),
+        message(
+            "VoidedEvents",
+            VoidedEvents {
+                revocations_version: 2,
+                events: Vec::new(),
+                next: Some(ChangeId::new("a").unwrap()),
+            },
+        ),
         message("DraftEventsCall", DraftEventsCall(Some(1))),
         message("DraftPage", DraftPage { drafts: vec![summary], next: Some(number) }),
         message("DraftQuery", query),

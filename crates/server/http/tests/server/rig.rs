@@ -413,4 +413,12 @@ impl DraftService for Node {
     ) -> Result<DraftEvents> {
         unscripted()
     }
+
+    async fn voided_events(
+        &self,
+        _: &RequestContext,
+        _: Option<ChangeId>,
+    ) -> Result<trunkline_protocol::VoidedEvents> {
+        unscripted()
+    }
 }

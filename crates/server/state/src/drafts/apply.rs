@@ -60,7 +60,7 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
 ///
 /// A waiting submit is not restored, because a restored cluster accepts none of the old tokens.
 pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> io::Result<()> {
-    let DraftHistoryEntry { event, version: new_version, changes } = entry;
+    let DraftHistoryEntry { event, version: new_version, changes, is_void } = entry;
     let wrong = || {
         io::Error::other(format!(
             "the event {} of the drafts does not fit those before it",
@@ -117,6 +117,13 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
                 | DraftEventKind::SubmitCancelled { .. }),
                 _,
             ) => edit.emit(version, kind),
+        }
+        match (&event.kind, is_void) {
+            (DraftEventKind::Voted { .. }, Some(true)) => edit.record.void(&event.actor.name, None),
+            (DraftEventKind::Checked(result), Some(true)) => {
+                edit.record.void(&event.actor.name, Some(&result.name));
+            }
+            _ => {}
         }
         edit.finish();
     }

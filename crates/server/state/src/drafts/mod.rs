@@ -18,6 +18,6 @@ pub(crate) use apply::{apply, blocks_were_judged, drafts_of_land, mark_landed, r
 pub(crate) use numbering::skip_at_next_save;
 pub(crate) use renumbering::follow_loss;
 pub use rows::{
-    DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version,
+    DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version, records_after,
     version_changes, version_landed_as, waiting_drafts,
 };

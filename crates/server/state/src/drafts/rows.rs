@@ -5,10 +5,12 @@ use std::io;
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Actor, ChangeId, ChangesDigest, CheckReport, DraftChange, DraftEvent, DraftState, DraftVersion,
-    EventNumber, Page, RepoPath, RetryId, Review, Seq, VersionNumber, Vote,
+    Actor, ChangeId, ChangesDigest, CheckReport, DraftChange, DraftEvent, DraftEventKind,
+    DraftState, DraftVersion, EventNumber, Page, RepoPath, RetryId, Review, Seq, VersionNumber,
+    Vote,
 };
 
+use super::apply::is_same_check;
 use crate::limits::{DRAFT_BYTES_MAX, DRAFT_NAMES_MAX};
 use crate::tables::{damaged, decode, read};
 use crate::{DraftReceipt, KeyRange, Table, Tables, TokenId, WaitingSubmit, tokens};
@@ -156,22 +158,45 @@ impl DraftRecord {
     /// A revocation would take too long if it had to visit every draft, so each read does this part.
     /// The revision rises, so a submit that was judged before the revocation is refused after it.
     fn drop_revoked_endorsements(&mut self, tables: &dyn Tables) -> io::Result<()> {
-        let Some(endorsements) = &mut self.endorsements else { return Ok(()) };
-        for (key, token) in std::mem::take(endorsements) {
+        let Some(endorsements) = self.endorsements.as_mut().map(std::mem::take) else {
+            return Ok(());
+        };
+        for (key, token) in endorsements {
             if !tokens::is_revoked(tables, &token)? {
-                endorsements.insert(key, token);
+                self.endorsements.get_or_insert_default().insert(key, token);
                 continue;
             }
-            match key {
-                (name, None) => self.reviews.retain(|review| review.actor.name != name),
-                (name, Some(check)) => {
-                    self.checks.retain(|it| it.actor.name != name || it.result.name != check);
-                    self.requested_checks.retain(|requested| *requested != check);
-                }
-            }
-            self.revision += 1;
+            self.void(&key.0, key.1.as_deref());
         }
         Ok(())
+    }
+
+    /// Drops the result of `check` that this name has reported, or without a check the name's vote.
+    pub(super) fn void(&mut self, name: &str, check: Option<&str>) {
+        match check {
+            None => self.reviews.retain(|review| review.actor.name != name),
+            Some(check) => {
+                self.checks.retain(|it| it.actor.name != name || it.result.name != check);
+                self.requested_checks.retain(|requested| requested != check);
+            }
+        }
+        self.revision += 1;
+    }
+
+    /// The votes and results that would count if the draft's events were repeated, but that a
+    /// revocation has voided, here or in the cluster that this one was restored from.
+    pub fn voided_events(&self, tables: &dyn Tables) -> io::Result<Vec<DraftEvent>> {
+        let is_void = |event: &DraftEvent| match &event.kind {
+            DraftEventKind::Voted { .. } => {
+                self.reviews.iter().all(|review| review.actor.name != event.actor.name)
+            }
+            DraftEventKind::Checked(result) => !self.checks.iter().any(|it| {
+                is_same_check(it, &event.actor, &result.name) && it.version >= event.version
+            }),
+            _ => false,
+        };
+        let events = self.events.iter().map(|number| read_draft_event(tables, *number));
+        events.filter(|event| event.as_ref().map_or(true, is_void)).collect()
     }
 
     /// Whether an owner's vote or a required check's result may be refused for want of room.
@@ -275,6 +300,24 @@ pub fn drafts_in_state(
         let (key, value) = row?;
         let number = key.last_chunk().ok_or_else(|| damaged("a draft's key is cut short"))?;
         Ok((VersionNumber(!u64::from_be_bytes(*number)), decode::<IndexRow>(&value)?.0))
+    })
+}
+
+/// The records of all drafts whose ids sort after `after`, as [`DraftRecord::read`] gives them.
+pub fn records_after<'a>(
+    tables: &'a dyn Tables,
+    after: Option<&ChangeId>,
+) -> impl Iterator<Item = io::Result<DraftRecord>> + use<'a> {
+    let mut keys = KeyRange::prefix(&key(RECORD, &[]));
+    if let Some(id) = after {
+        keys = keys.after(&record_key(id));
+    }
+    tables.scan(Table::History, &keys).map(move |row| {
+        let mut record: DraftRecord = decode(&row?.1)?;
+        if record.landed_as.is_none() {
+            record.drop_revoked_endorsements(tables)?;
+        }
+        Ok(record)
     })
 }
 

@@ -13,6 +13,7 @@ mod save;
 mod stack;
 mod submit;
 mod text_merge;
+mod voided;
 mod waiting;
 
 use std::time::Duration;
@@ -28,7 +29,7 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     Caller, Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, ErrorCode,
-    Result, Role, SaveRequest, SubmitRequest, Submitted,
+    Result, Role, SaveRequest, SubmitRequest, Submitted, VoidedEvents,
 };
 use trunkline_repo::{DraftService, RequestContext};
 use trunkline_state::{
@@ -149,6 +150,18 @@ impl DraftService for Replica {
         from: Option<EventNumber>,
     ) -> Result<DraftEvents> {
         self.on_one_state(read::events(self, context, from)).await
+    }
+
+    async fn voided_events(
+        &self,
+        context: &RequestContext,
+        after: Option<ChangeId>,
+    ) -> Result<VoidedEvents> {
+        self.on_one_state(async {
+            self.confirm().await?;
+            voided::page(self, context, after).await
+        })
+        .await
     }
 }
 

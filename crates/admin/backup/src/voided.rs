@@ -1,0 +1,64 @@
+//! The votes and check results that revocations have voided, which a restore must not revive.
+//!
+//! A revocation makes no event and no land, so it cannot move the index on. Each list of voided events
+//! is therefore a file of its own, named `voided/TRUNK-ERA-REVOCATIONS-CHECKSUM`, which never changes. An
+//! event stays void for good, so a restore heeds all the lists.
+
+use std::collections::HashSet;
+
+use trunkline_client::Client;
+use trunkline_model::ContentId;
+use trunkline_protocol::ErrorCode;
+use trunkline_store::BlobStore;
+
+use crate::BackupError;
+use crate::drafts::{event_hash, hash_of};
+
+const FOLDER: &str = "voided";
+
+/// Stores the cluster's present list, unless the backup has it.
+///
+/// Call this before asking how far the events go. A later vote hides a voided one from the list, so
+/// the backup must hold that later vote.
+pub(crate) async fn update(
+    store: &BlobStore,
+    client: &Client,
+    era: u64,
+) -> Result<(), BackupError> {
+    let mut page = match client.voided_events(None).await {
+        // The first backup after the upgrade of that node makes up for this.
+        Err(error) if error.code == ErrorCode::Unsupported => return Ok(()),
+        answer => answer?,
+    };
+    let prefix = format!("{}-{era}-{}-", client.trunk(), page.revocations_version);
+    if page.events.is_empty() && page.next.is_none()
+        || store.list_named(FOLDER).await?.iter().any(|name| name.starts_with(&prefix))
+    {
+        return Ok(());
+    }
+    let mut hashes = Vec::new();
+    loop {
+        hashes.extend(page.events.iter().flat_map(|event| event_hash(event).0));
+        let Some(after) = page.next else { break };
+        page = client.voided_events(Some(after)).await?;
+    }
+    Ok(store.put_named(&format!("{FOLDER}/{prefix}{}", hash_of(&hashes)), hashes.into()).await?)
+}
+
+/// The hashes of all voided events.
+pub(crate) async fn read(store: &BlobStore) -> Result<HashSet<ContentId>, BackupError> {
+    let mut all = HashSet::new();
+    for name in store.list_named(FOLDER).await? {
+        // An interrupted write can leave a temporary file.
+        let Some(Ok(checksum)) = name.rsplit('-').next().map(str::parse::<ContentId>) else {
+            continue;
+        };
+        let list = store.get_named(&format!("{FOLDER}/{name}")).await?.unwrap_or_default();
+        if hash_of(&list) != checksum {
+            let why = format!("{FOLDER}/{name} is damaged: it does not match its checksum");
+            return Err(BackupError::Damaged(why));
+        }
+        all.extend(list.as_chunks().0.iter().copied().map(ContentId));
+    }
+    Ok(all)
+}

@@ -1,0 +1,15 @@
+# A restore revived the approvals that a revocation had voided
+
+Tier 2. Cases: `draft-restore-revives-a-revoked-approval`.
+
+**How it showed.** An owner approved a draft, and her token was revoked. After a backup and a restore, the draft landed on that approval.
+
+**Cause.** A restore repeats the events of drafts, and a revocation makes no event.
+
+**Fix.** A backup asks the replicas for the votes and results that are in a draft's events but no longer in its record. It stores their hashes under `voided/`, in a file that never changes, and a restore drops each such vote as it repeats it. A restored cluster finds the same difference, so its own backups keep the list. Drafts that have landed are not searched, because no vote matters for them.
+
+**Test.** `what_a_revocation_has_voided_stays_void_through_two_restores` in `crates/cli/tests/e2e/review/evidence.rs`, which failed against a binary without the fix.
+
+**Attempt to break it.** None yet.
+
+**Cost.** The protocol has a new call. The first backup after a revocation reads the records of all drafts. The list is kept only if the command, the node that it asks and the replicas all have the fix. An older program that restores the backup ignores the list.
