@@ -10,6 +10,6 @@ Tier 2. Cases: none.
 
 **Test.** `a_content_that_a_later_backup_has_copied_is_restored_whichever_index_counts` and `a_lost_content_stays_known_when_an_older_program_extends_the_backup` in `crates/cli/tests/e2e/backups.rs`. Both failed without the fix.
 
-**Attempt to break it.** An independent review read the fix, and found no fault in it. It also compared drafts, files and changesets before and after restores, in six runs of 450 random operations with backups by this program and by that of a0f6f1e, and they were equal. A further test showed that the older program leaves out an author who has edited a draft through its parent (`git-older-backup-program-forgets-an-author`).
+**Attempt to break it.** An independent review read the fix, and found no fault in it. It also compared drafts, files and changesets before and after restores, in six runs of 450 random operations with backups by this program and by that of a0f6f1e, and they were equal. A further test showed that the older program [left out an author](bug-git-older-backup-program-forgets-an-author.md) who had edited a draft through its parent, which is fixed.
 
 **Cost.** Opening a backup looks for each lost file once.

@@ -55,7 +55,7 @@ impl Client {
 
     /// One version of any draft, without its files.
     pub async fn draft_version(&self, number: VersionNumber) -> Result<DraftVersion> {
-        self.call(DraftVersionCall(number)).await
+        self.call(DraftVersionCall { number, keeps_merged_authors: Some(true) }).await
     }
 
     /// The trunk number on which a version was written. Fails if the version has expired.

@@ -18,8 +18,8 @@ use trunkline_protocol::wire::{
     ViewCall, VoidedEventsCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
-    AdminRequest, BlameRequest, DraftQuery, DraftUpdate, LandRequest, LogRequest, ManifestRequest,
-    PackedObject, Result, SaveRequest, Stream, SubmitRequest,
+    AdminRequest, BlameRequest, DraftQuery, DraftUpdate, Error, LandRequest, LogRequest,
+    ManifestRequest, PackedObject, Result, SaveRequest, Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -104,8 +104,16 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         .write(RoutePolicy::HISTORY, |node, context, query: DraftQuery| async move {
             node.list_drafts(&context, query).await
         })
-        .write(RoutePolicy::READ, |node, context, DraftVersionCall(number)| async move {
-            node.draft_version(&context, number).await
+        .write(RoutePolicy::READ, |node, context, call: DraftVersionCall| async move {
+            let version = node.draft_version(&context, call.number).await?;
+            if version.merged_authors.is_some() && call.keeps_merged_authors != Some(true) {
+                return Err(Error::unsupported(format!(
+                    "{} has authors that an older program may drop; upgrade trunkline on this \
+                     machine and on the regional caches",
+                    call.number
+                )));
+            }
+            Ok(version)
         })
         .write(RoutePolicy::READ, |node, context, DraftChangesCall(number, after)| async move {
             node.draft_changes(&context, number, after).await

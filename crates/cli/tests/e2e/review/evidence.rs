@@ -203,6 +203,31 @@ fn what_a_revocation_has_voided_stays_void_through_two_restores() {
     assert_eq!(cluster.run("verify --backup second").code(), 1);
 }
 
+#[test]
+fn a_program_that_would_drop_an_author_from_its_backup_is_refused_that_version() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[OWNED, ("app/a", &text(&[]))]);
+    wait_for_strict_rules(&cluster);
+    ada.save_on(&ada.save("parent", &[]), "work", &[("app/a", &text(&[1, 7]))]);
+    olga.save("parent", &[("app/a", &text(&[1]))]);
+    let draft = olga.act("work", "rebase", Value::Null).ok();
+    assert_eq!(draft["authors"], json!(["ada", "olga"]));
+
+    // This is the call as commit a0f6f1e encodes it.
+    let ask_for = |number: u8| {
+        cluster.write("call", [0x81, number]);
+        let body = format!("@{}", cluster.path("call").display());
+        cluster.curl("cache-1", "/rpc/draft-version", &["--data-binary", &body])
+    };
+    assert_eq!(ask_for(2).status, 200);
+    assert_ne!(ask_for(4).status, 200);
+    assert_eq!(ask_for(4).json()["error"], "unsupported");
+    cluster.run("backup safe").ok();
+    let cluster = destroy_and_restore(cluster, "safe");
+    assert_eq!(Person::admin(&cluster).draft("work")["authors"], draft["authors"]);
+}
+
 fn wait_for_strict_rules(cluster: &Cluster) {
     crate::harness::wait_until("the cluster has the newest feature level", || {
         let replica = &cluster.run("cluster status --dir cluster --json").json()["nodes"][0];

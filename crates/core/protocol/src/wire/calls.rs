@@ -66,7 +66,15 @@ pub struct DraftCall(#[n(0)] pub ChangeId);
 
 /// Asks for one version of a draft, without its files.
 #[derive(Debug, Encode, Decode)]
-pub struct DraftVersionCall(#[n(0)] pub VersionNumber);
+pub struct DraftVersionCall {
+    /// The version.
+    #[n(0)]
+    pub number: VersionNumber,
+    /// Set by a caller that knows [`DraftVersion::merged_authors`]. Any other caller is refused a version
+    /// that has some, because it would drop them from a backup.
+    #[n(1)]
+    pub keeps_merged_authors: Option<bool>,
+}
 
 /// Asks for the changes of one version whose paths sort after this path.
 #[derive(Debug, Encode, Decode)]
