@@ -10,6 +10,6 @@ Tier 3. Cases: `log-checkout-fails-for-good-after-accepted-data-loss`.
 
 **Test.** `a_machine_that_saw_a_lost_land_is_told_how_to_go_on` in `crates/cli/tests/e2e/working_copy/lost_lands.rs`. Without the fix, its checkout exited 75.
 
-**Attempt to break it.** An independent review read the fix. The machine still needs help, which the case `log-checkout-needs-help-after-accepted-data-loss` shows.
+**Attempt to break it.** An independent review read the fix. The machine [still needed help](bug-log-checkout-needs-help-after-accepted-data-loss.md), which is fixed, and that fix has replaced this test.
 
 **Cost.** Somebody must still delete `heads` on each such machine, or wait until the trunk has passed the lost number. Without a majority, a command whose nodes lag behind the machine takes a few seconds longer to fail.

@@ -29,6 +29,15 @@ impl Client {
 
     /// Like [`Self::head`], and not below `min` either.
     pub async fn head_at_least(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
+        let floor = self.floor().get();
+        match self.head_from_floor(min, freshness).await {
+            // The answers have told of an accepted loss of data, which has lowered the floor.
+            Err(_) if self.floor().get() < floor => self.head_from_floor(min, freshness).await,
+            answer => answer,
+        }
+    }
+
+    async fn head_from_floor(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
         let (floor, freshness) = self.floor().demand(freshness);
         let failure =
             match self.asking_for(freshness).call(HeadCall(min.max(floor), freshness)).await {

@@ -23,12 +23,17 @@ static BOOT_ID: LazyLock<Option<BootId>> =
 /// records the boot in which a quorum last confirmed a head. After another boot, a power cut may
 /// have lost the latest numbers. The floor is then *in doubt* until a quorum confirms a head again,
 /// because a confirmed head is at least as high as any number that was seen.
+///
+/// A floor in a file also records the era of its number. It starts again from a confirmed head when the
+/// cluster reports a later era, because an operator has then accepted a loss. A disk that has merely
+/// gone back begins no era, so its lower head is still refused.
 #[derive(Debug, Clone, Default)]
 pub struct HeadFloor(Arc<Mutex<FloorState>>);
 
 #[derive(Debug, Default)]
 struct FloorState {
     highest: Seq,
+    era: u64,
     is_in_doubt: bool,
     file: Option<File>,
 }
@@ -49,8 +54,11 @@ impl HeadFloor {
                 path.display()
             ))
         })?;
-        let state = FloorState { highest: Seq::ZERO, is_in_doubt: true, file: Some(file) };
-        Ok(HeadFloor(Arc::new(Mutex::new(state))))
+        let state = FloorState { is_in_doubt: true, file: Some(file), ..FloorState::default() };
+        let floor = HeadFloor(Arc::new(Mutex::new(state)));
+        // This reads the file's era, so that the first number is not taken for one of an earlier era.
+        floor.get();
+        Ok(floor)
     }
 
     /// A floor in memory that is in doubt until a quorum confirms a head.
@@ -78,6 +86,16 @@ impl HeadFloor {
         state.highest
     }
 
+    /// Notes the era in which a node has answered. Call this before noting a number from that answer.
+    pub(crate) fn enter_era(&self, era: u64) {
+        let mut state = self.0.lock();
+        if state.file.is_some() && era > state.era {
+            state.start_era(era);
+            drop(state);
+            self.get();
+        }
+    }
+
     /// Like [`Self::raise`], for a head that a quorum has confirmed.
     pub(crate) fn confirm(&self, head: Seq) -> Seq {
         let mut state = self.0.lock();
@@ -95,26 +113,43 @@ impl HeadFloor {
 }
 
 impl FloorState {
-    /// Merges this state with the file, which holds the number, its complement and the boot id. The
-    /// complement detects damage, which could otherwise give a floor that no node ever reaches.
+    fn start_era(&mut self, era: u64) {
+        (self.era, self.highest, self.is_in_doubt) = (era, Seq::ZERO, true);
+    }
+
+    /// Merges this state with the file, which holds the number, the boot id and the era. Older programs
+    /// know only the first two.
     fn merge_with_file(&mut self) -> io::Result<()> {
-        let Some(file) = &self.file else { return Ok(()) };
-        file.lock()?;
-        let mut saved = [0; 16 + size_of::<BootId>()];
-        let outcome = file.read_at(&mut saved, 0).and_then(|_| {
-            let [number, check] = [0, 1].map(|at| u64::from_le_bytes(saved.as_chunks().0[at]));
-            if number == !check {
+        const BOOT_END: usize = CHECKED_BYTES + size_of::<BootId>();
+        let Some(file) = self.file.take() else { return Ok(()) };
+        let mut saved = [0; BOOT_END + CHECKED_BYTES];
+        let outcome = file.lock().and_then(|()| file.read_at(&mut saved, 0)).and_then(|_| {
+            let era = read_checked(&saved[BOOT_END..]).unwrap_or(0);
+            if era > self.era {
+                self.start_era(era);
+            }
+            if let Some(number) = read_checked(&saved).filter(|_| era == self.era) {
                 self.highest = self.highest.max(Seq(number));
-                self.is_in_doubt &= BOOT_ID.is_none_or(|boot| !saved.ends_with(&boot));
+                self.is_in_doubt &= BOOT_ID.is_none_or(|boot| !saved[..BOOT_END].ends_with(&boot));
             }
             let boot = BOOT_ID.filter(|_| !self.is_in_doubt).unwrap_or([0; _]);
-            let words = [self.highest.0, !self.highest.0].map(u64::to_le_bytes);
-            let merged = [words.as_flattened(), &boot].concat();
+            let [number, era] =
+                [self.highest.0, self.era].map(|it| [it, !it].map(u64::to_le_bytes));
+            let merged = [number.as_flattened(), &boot, era.as_flattened()].concat();
             if merged == saved { Ok(()) } else { file.write_all_at(&merged, 0) }
         });
-        file.unlock()?;
+        self.file.insert(file).unlock()?;
         outcome
     }
+}
+
+/// Each number in the file is followed by its complement. That detects damage, which could otherwise
+/// give a floor that no node ever reaches.
+const CHECKED_BYTES: usize = 16;
+
+fn read_checked(bytes: &[u8]) -> Option<u64> {
+    let [number, check] = [0, 1].map(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
+    (number == !check).then_some(number)
 }
 
 #[cfg(test)]
@@ -140,6 +175,21 @@ mod tests {
         });
         assert_eq!(open().get(), Seq(2000));
         assert_eq!(HeadFloor::open(folder.path(), TrunkId([2; 16])).unwrap().get(), Seq::ZERO);
+    }
+
+    #[test]
+    fn only_a_later_era_lowers_the_floor_and_it_does_so_for_every_process() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || HeadFloor::open(folder.path(), TRUNK).unwrap();
+        let (daemon, command) = (open(), open());
+        daemon.confirm(Seq(9));
+        command.enter_era(1);
+        assert_eq!(daemon.demand(Freshness::Known), (Seq::ZERO, Freshness::Confirmed));
+        command.confirm(Seq(4));
+        for (floor, era) in [(daemon, 1), (open(), 1), (open(), 0)] {
+            floor.enter_era(era);
+            assert_eq!(floor.get(), Seq(4));
+        }
     }
 
     #[test]

@@ -10,7 +10,8 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 use trunkline_protocol::wire::{
-    Call, Frame, FrameReader, REQUEST_ID_HEADER, TRUNK_HEADER, UploadCall, VERSION_HEADER,
+    Call, ERA_HEADER, Frame, FrameReader, REQUEST_ID_HEADER, TRUNK_HEADER, UploadCall,
+    VERSION_HEADER,
 };
 use trunkline_protocol::{
     Error, ErrorBody, ErrorCode, LandRequest, RequestId, Result, SaveRequest, VersionRange,
@@ -119,6 +120,11 @@ impl Client {
         request: Request<Full<Bytes>>,
     ) -> Result<ResponseBody> {
         let (head, body) = node.send(kind, request).await?.into_parts();
+        if let Some(era) =
+            head.headers.get(ERA_HEADER).and_then(|it| it.to_str().ok()?.parse().ok())
+        {
+            self.floor().enter_era(era);
+        }
         let answer = ResponseBody {
             client: self.clone(),
             node: node.clone(),

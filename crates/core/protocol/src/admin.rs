@@ -128,6 +128,15 @@ impl fmt::Debug for Caller {
 pub struct Revocations(#[n(0)] pub BTreeMap<String, u64>);
 
 impl Revocations {
+    /// No token has this name. After an accepted loss of data, it is revoked through the number of the
+    /// new era once the log holds all the stored revocations. Every version of the program can apply that.
+    pub const ERA_MARK: &str = "";
+
+    /// How many losses of data the cluster has accepted and recovered from.
+    pub fn era(&self) -> u64 {
+        self.0.get(Self::ERA_MARK).copied().unwrap_or(0)
+    }
+
     /// These revocations together with those already known. A node that lags may report fewer, and
     /// must not undo any.
     #[must_use]

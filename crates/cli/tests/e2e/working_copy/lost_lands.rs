@@ -1,6 +1,8 @@
 //! Working copies after `cluster accept-data-loss` has given up lands and their numbers.
 
 use rustix::process::Signal;
+use trunkline_client::HeadFloor;
+use trunkline_model::Seq;
 
 use super::{Kind, elsewhere};
 use crate::harness::{Cluster, Running, wait_until};
@@ -111,16 +113,21 @@ fn a_lost_version_of_a_draft_is_not_taken_for_the_one_that_lands() {
 }
 
 #[test]
-fn a_machine_that_saw_a_lost_land_is_told_how_to_go_on() {
+fn a_machine_follows_an_accepted_loss_but_not_a_disk_that_has_gone_back_since() {
     let cluster = before_a_loss();
     elsewhere(&cluster, "echo lost > a");
     cluster.run("checkout before").ok();
     let _survivor = lose_later_lands(&cluster);
-    let refusal = cluster.run("checkout after --json").error_json(1);
-    assert_eq!(refusal["error"], "wrong_trunk");
-    assert!(refusal["message"].as_str().unwrap().contains("delete `heads`"), "{refusal}");
-
-    cluster.shell("trunkline daemon stop; rm -r $TRUNKLINE_CACHE_DIR/heads").ok();
     cluster.run("checkout after").ok();
     assert_eq!(cluster.shell("cat after/a").ok(), "kept\n");
+
+    // A machine that has seen a higher number in this era is in the place of one whose cluster went back.
+    let heads = cluster.shell("echo $TRUNKLINE_CACHE_DIR/heads").ok();
+    let trunk = cluster.get("replica-1", "/v1/status").json()["trunk"].as_str().unwrap().parse();
+    HeadFloor::open(heads.trim().as_ref(), trunk.unwrap()).unwrap().raise(Seq(2));
+    let refusal = cluster.run("checkout later --json").error_json(1);
+    assert_eq!(refusal["error"], "wrong_trunk");
+    assert!(refusal["message"].as_str().unwrap().contains("delete `heads`"), "{refusal}");
+    cluster.shell("trunkline daemon stop; rm -r $TRUNKLINE_CACHE_DIR/heads").ok();
+    cluster.run("checkout later").ok();
 }

@@ -18,9 +18,6 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a replica waits for a majority before it asks the blob store instead.
 const MAJORITY_WAIT: Duration = Duration::from_secs(1);
 const STORE_WAIT: Duration = Duration::from_secs(10);
-/// No token has this name. It is revoked through the number of an era once the log holds all the
-/// stored revocations, which every version of the program can apply.
-const COMPLETE_MARK: &str = "";
 
 fn copies(replica: &Replica) -> StoredRevocations {
     StoredRevocations::new(replica.store.clone(), replica.key.trunk())
@@ -69,7 +66,7 @@ pub(super) fn if_complete(replica: &Replica) -> Option<Arc<Revocations>> {
     }
     let era = replica.last_seen_era.load(Ordering::Acquire);
     let revocations = replica.state.progress().revocations;
-    (era == 0 || revocations.voids(COMPLETE_MARK, era)).then_some(revocations)
+    (revocations.era() >= era).then_some(revocations)
 }
 
 /// Runs for as long as the replica does. It is idle except just after an accepted loss.
@@ -89,7 +86,7 @@ pub(super) async fn keep_complete(replica: Replica) {
 async fn complete(replica: &Replica) -> Result<()> {
     let era = replica.log.era().await.map_err(log_error)?;
     let missing = read_missing(replica).await?.0;
-    for (name, through) in missing.into_iter().chain([(COMPLETE_MARK.into(), era)]) {
+    for (name, through) in missing.into_iter().chain([(Revocations::ERA_MARK.into(), era)]) {
         replica.propose(Command::Revoke { name, through }.encode()).await?;
     }
     Ok(())
