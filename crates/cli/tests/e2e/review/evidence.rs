@@ -174,6 +174,20 @@ fn a_backup_is_restored_although_a_voided_check_was_requested_again() {
 }
 
 #[test]
+fn a_revocation_after_a_restore_voids_the_restored_approvals_of_that_name() {
+    let cluster = Cluster::small();
+    cluster.land("Policy", &[OWNED]);
+    let version = Person::named(&cluster, "ada").save("fix", &[("app/a", "1")]);
+    Person::named(&cluster, "olga").vote("fix", &version, "approve");
+    cluster.run("backup safe").ok();
+    let cluster = destroy_and_restore(cluster, "safe");
+    let ada = Person::named(&cluster, "ada");
+    assert_eq!(ada.own_needs("fix"), NONE);
+    cluster.run("token revoke olga").ok();
+    assert_eq!(ada.own_needs("fix"), ["approval of app/a from olga,pat"]);
+}
+
+#[test]
 fn what_a_revocation_has_voided_stays_void_through_two_restores() {
     let mut cluster = Cluster::small();
     let policy = "owners = ['olga', 'pat']\n[check.test]\nby = 'ci'\n";

@@ -78,7 +78,10 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
     if let (DraftEventKind::Landed { .. }, None) = (&kind, &new_version) {
         mark_landed(state, record)?;
     } else {
-        let mut edit = Edit::begin(state, record, actor, time);
+        // A backup holds no tokens. Every revocation of a name covers that name's serial 0.
+        let token = Some(TokenId::new(actor.name.clone(), 0));
+        let mut edit =
+            Edit { token, notes_tokens: true, ..Edit::begin(state, record, actor, time) };
         match (kind, new_version) {
             (DraftEventKind::Saved | DraftEventKind::Rebased, Some(new)) => {
                 // The recorded numbers have a gap wherever the old cluster lost data.
@@ -211,8 +214,10 @@ struct Edit<'a, 'b> {
     state: &'a mut Transaction<'b>,
     record: DraftRecord,
     actor: Actor,
-    /// The actor's token, unless the server acts by itself or repeats a backup.
+    /// The actor's token, unless the server acts by itself.
     token: Option<TokenId>,
+    /// Whether the record keeps the tokens behind approvals and passed checks.
+    notes_tokens: bool,
     time: Timestamp,
     old_state_key: Option<Vec<u8>>,
     was_waiting: bool,
@@ -227,7 +232,8 @@ impl<'a, 'b> Edit<'a, 'b> {
     ) -> Self {
         let old_state_key = record.versions.last().map(|newest| state_key(record.state, *newest));
         let was_waiting = record.waiting.is_some();
-        Edit { state, record, actor, token: None, time, old_state_key, was_waiting }
+        let notes_tokens = is_strict(&state.info);
+        Edit { state, record, actor, token: None, notes_tokens, time, old_state_key, was_waiting }
     }
 
     fn perform(&mut self, operation: DraftOperation) {
@@ -288,7 +294,7 @@ impl<'a, 'b> Edit<'a, 'b> {
 
     /// Remembers the token behind the actor's vote or result, if its revocation must void that.
     fn note_token(&mut self, check: Option<String>, is_in_favour: bool) {
-        if !is_strict(&self.state.info) {
+        if !self.notes_tokens {
             return;
         }
         let key = (self.actor.name.clone(), check);
