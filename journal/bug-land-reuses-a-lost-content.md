@@ -1,4 +1,4 @@
-# A rename or a submit named a content that the blob store had lost (open)
+# A rename or a submit named a content that the blob store had lost
 
 Tier 2. Cases: `log-rename-of-a-lost-content-while-the-store-is-down`.
 
@@ -6,10 +6,10 @@ Tier 2. Cases: `log-rename-of-a-lost-content-while-the-store-is-down`.
 
 **Cause.** The replica accepted a content that came without bytes on the word of its own records.
 
-**Fix.** A land now reads each such content from the blob store, with the chunks of a large file. It takes an absent or damaged one from staging, or else is refused with the advice to use `--upload-all`. The search ends after 1 s, or when the blob store fails. So the bug remains while the blob store is down, and for the part of a large change that was not read in time. A refusal there would break the promise that lands go on without the blob store.
+**Fix.** A land now reads each such content from the blob store, with the chunks of a large file. It takes an absent or damaged one from staging, or else is refused with the advice to use `--upload-all`. At first the search ended after 1 s, or when the blob store failed, and the land was then accepted unchecked. Now it reads everything. A long search pauses, and goes on when the request is sent again. If the blob store is down, the land gets a retryable error that asks for its contents, and `land` sends them from the machine's cache.
 
-**Test.** `a_land_cannot_name_a_content_that_the_store_has_lost_or_damaged` and `a_land_takes_a_content_that_the_store_has_lost_from_staging` in `crates/server/node/tests/replicas/contents.rs`. Both failed without the fix, when they still made only one land each. The case shows what remains.
+**Test.** `a_land_cannot_name_a_content_that_the_store_has_lost_or_damaged` and `a_land_takes_a_content_that_the_store_has_lost_from_staging` in `crates/server/node/tests/replicas/contents.rs`. Both failed without the fix, when they still made only one land each. `a_land_cannot_name_a_lost_content_while_the_store_is_down` is beside them. `a_rename_lands_with_its_content_while_the_blob_store_is_down` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs` failed against a binary that gave up the search.
 
-**Attempt to break it.** An independent review renamed 700 stored files while the blob store's folder was missing, while it was an empty mount point, and 25 times while every read of those files hung. Every rename landed, most of the hung ones after about 1.2 s and the slowest after 3.1 s. Lands of new files went on at all three replicas.
+**Attempt to break it.** None yet for the complete search. For the first fix, an independent review renamed 700 stored files while the blob store's folder was missing, while it was an empty mount point, and 25 times while every read of those files hung. Every rename landed, most of the hung ones after about 1.2 s and the slowest after 3.1 s. Lands of new files went on at all three replicas.
 
-**Cost.** A land that reuses stored contents reads them, which takes up to 1 s. A lost file cannot be renamed until it is repaired.
+**Cost.** A land that reuses stored contents reads them all, so renaming a large folder takes as long as reading it from the blob store. While the store is down, such a change waits if its sender has no copy, and so do a submit, a Git push and an older command. Errors have a new field. A lost file cannot be renamed until it is repaired.

@@ -155,6 +155,9 @@ pub struct Error {
     /// Of a used upload quota: how long this node will go on refusing the request.
     #[n(10)]
     pub retry_after_s: Option<u32>,
+    /// Set if a land can go on without the blob store once it sends all the contents that it names.
+    #[n(11)]
+    pub needs_contents: Option<bool>,
 }
 
 /// All that keeps a change from landing.
@@ -172,6 +175,7 @@ impl Error {
             seq: None,
             needs: None,
             made_progress: None,
+            needs_contents: None,
             retry_after_s: None,
         }
     }

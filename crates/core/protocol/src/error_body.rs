@@ -33,6 +33,9 @@ pub struct ErrorBody {
     /// Of `unavailable`: the request did a part of its work, and continues when it is sent again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub made_progress: Option<bool>,
+    /// Of `unavailable`: the blob store is down, and the change names contents without sending them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub needs_contents: Option<bool>,
     /// Of a used upload quota: the seconds until it has refilled enough for the request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_s: Option<u32>,
@@ -56,6 +59,7 @@ impl From<&Error> for ErrorBody {
             seq: error.seq.map(|seq| seq.0),
             needs: error.needs.as_ref().map(|needs| needs.0.clone()),
             made_progress: error.made_progress,
+            needs_contents: error.needs_contents,
             retry_after_s: error.retry_after_s,
         }
     }
@@ -67,6 +71,7 @@ impl From<ErrorBody> for Error {
         let binary = body.paths_base64.iter().filter_map(|path| BASE64_STANDARD.decode(path).ok());
         Error {
             made_progress: body.made_progress,
+            needs_contents: body.needs_contents,
             retry_after_s: body.retry_after_s,
             code: body.error.as_received(body.retryable),
             message: body.message,

@@ -154,14 +154,16 @@ impl WorkingCopy<'_> {
         let stack = self.state.commits_to_land().cloned().collect();
         let LandConditions { unchanged, override_reason } =
             self.state.land_conditions.clone().unwrap_or_default();
-        let verdict = match self.host.land(LandRequest {
-            base,
-            base_id,
-            stack,
-            objects,
-            unchanged,
-            override_reason,
-        }) {
+        let request = LandRequest { base, base_id, stack, objects, unchanged, override_reason };
+        let answer = match self.host.land(request.clone()) {
+            Err(Error::Trunk(refusal)) if refusal.needs_contents == Some(true) => {
+                // If this machine lacks a content too, the land must wait for the blob store.
+                let objects = self.stage_all_contents().map_err(|_| Error::Trunk(refusal))?;
+                self.host.land(LandRequest { objects, ..request })
+            }
+            answer => answer,
+        };
+        let verdict = match answer {
             // The trunk recognises the change ids, but later lands may have undone their changes.
             Ok(seq) if seq <= base => Err(landed_before_base(seq)),
             Ok(seq) => Ok(seq),
@@ -173,6 +175,13 @@ impl WorkingCopy<'_> {
         self.state.land_conditions = None;
         self.save()?;
         Ok(verdict?)
+    }
+
+    /// Like [`Self::stage`], also for the contents that have landed before, such as that of a renamed file.
+    fn stage_all_contents(&self) -> Result<Vec<PackedObject>> {
+        let changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
+        self.contents.copy_from_cluster(&self.disk, changes.filter_map(|change| change.file))?;
+        self.stage(&self.local_objects()?)
     }
 
     /// Finds out whether a refusal is final. A refusal by the log holds for every copy of the

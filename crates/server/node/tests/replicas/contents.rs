@@ -456,6 +456,15 @@ async fn a_land_cannot_name_a_content_that_the_store_has_lost_or_damaged() {
     }
 }
 
+#[tokio::test]
+async fn a_land_cannot_name_a_lost_content_while_the_store_is_down() {
+    let cluster = Cluster::start(1).await;
+    let file = lose_a_chunk(&cluster).await;
+    fs::rename(cluster.store_folder(), cluster.store_folder().with_extension("away")).unwrap();
+    let refusal = land_copy(&cluster, file).await.unwrap_err();
+    assert_eq!((refusal.code, refusal.needs_contents), (ErrorCode::Unavailable, Some(true)));
+}
+
 /// This is how a draft that was saved with the file is submitted.
 #[tokio::test]
 async fn a_land_takes_a_content_that_the_store_has_lost_from_staging() {
@@ -475,7 +484,6 @@ async fn a_land_takes_a_content_that_the_store_has_lost_from_staging() {
     }
 }
 
-/// The replica waits only briefly for the blob store, so a slow machine may need several lands.
 async fn land_copy(cluster: &Cluster, file: FileEntry) -> Result<Seq> {
     let head = cluster.client.quorum_head().await?;
     cluster.client.land(naming(&format!("copy-{head}"), file)).await

@@ -195,12 +195,13 @@ impl Contents {
         !self.reused.is_empty()
     }
 
-    /// Seeks each reused content again that the blob store has lost.
-    pub(super) async fn check_reused(&mut self, replica: &Replica, budget: &Budget) {
-        for file in find_lost(replica, budget, std::mem::take(&mut self.reused)).await {
+    /// Seeks each reused content again that the blob store has lost. Fails if the store is down.
+    pub(super) async fn check_reused(&mut self, replica: &Replica, budget: &Budget) -> Result<()> {
+        for file in find_lost(replica, budget, &mut self.reused).await? {
             self.lost.insert(file.content.into());
             self.sought.push(file);
         }
+        Ok(())
     }
 
     /// Chooses the uploads to rely on, once every content has been found.

@@ -166,7 +166,7 @@ async fn decide(
                 return verdict.inspect_err(|_| charge.refund(bytes));
             }
             Step::Unchecked(mut candidate) => {
-                candidate.contents.check_reused(replica, budget).await;
+                candidate.contents.check_reused(replica, budget).await?;
                 candidate
             }
             Step::Oversized(mut candidate) => {

@@ -116,6 +116,7 @@ pub struct ReplicaInner {
     /// The blobs that this replica has recently staged, or has found in staging.
     staged_blobs: Cache<ObjectId, staged_blobs::StagedBlob>,
     staging_writes: staging_writes::StagingWrites,
+    paused_searches: lost_contents::PausedSearches,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
     upload_entries: Semaphore,
     check_queues: check_batches::CheckQueues,
@@ -187,6 +188,7 @@ impl Replica {
             stored_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             staging_writes: staging_writes::StagingWrites::default(),
+            paused_searches: lost_contents::PausedSearches::default(),
             upload_entries: Semaphore::new(uploads::ENTRIES_AT_ONCE),
             check_queues: check_batches::CheckQueues::default(),
             folder_pacer: large_folders::FolderPacer::default(),
