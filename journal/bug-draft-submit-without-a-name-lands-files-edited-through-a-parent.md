@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `submit_without_a_name_does_not_land_a_commit_that_was_edited_through_its_parent` in `crates/cli/tests/e2e/review/names.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran two variants, and [both landed files that the user had not seen](bug-draft-submit-trusts-amendments-that-the-user-never-saw.md). It read that a stranger's save between the command's two reads of the draft is refused.
 
 **Cost.** A submit of a rebased draft reads the drafts beneath it.

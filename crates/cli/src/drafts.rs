@@ -1,5 +1,7 @@
 //! Finds the draft that a user names, and says how drafts look.
 
+use std::collections::BTreeSet;
+
 use console::style;
 use trunkline_model::{Actor, ChangeId, DraftState, DraftVersion, VersionNumber};
 use trunkline_protocol::{Draft, DraftAction, Error, ErrorCode, Need, NewChangeset};
@@ -112,31 +114,39 @@ impl NamedDraft {
             return Ok(());
         }
         refuse_replaced(&self.draft, self.version().number, trusted)?;
-        self.refuse_merged_amendments(context, trusted)
+        let saved = self.version().saved_as();
+        self.refuse_merged_amendments(context, saved, trusted)
     }
 
     /// A rebase merges the newest versions of the parents into a draft, and so can edit its files.
-    /// Those parents may have landed, or have left the stack, since.
-    pub fn refuse_merged_amendments(&self, context: &Context, trusted: TrustedVersions) -> Result {
-        let top = self.version();
-        let saved = self.draft.versions.iter().find(|it| Some(it.number) == top.rebase_of);
-        let Some(saved) = saved.filter(|_| self.named_version.is_none()) else { return Ok(()) };
+    /// Those parents may have landed, or have left the stack, since. `known` is the version of this
+    /// draft whose files the user means.
+    pub fn refuse_merged_amendments(
+        &self,
+        context: &Context,
+        known: VersionNumber,
+        trusted: TrustedVersions,
+    ) -> Result {
+        let top = self.version().number;
+        let known = self.draft.versions.iter().find(|it| it.number == known && it.number != top);
+        let Some(known) = known.filter(|_| self.named_version.is_none()) else { return Ok(()) };
         let is_untrusted = |version: &DraftVersion| match trusted {
-            TrustedVersions::OfOnePerson => version.actor.person() != saved.actor.person(),
+            TrustedVersions::OfOnePerson => version.actor.person() != known.actor.person(),
             TrustedVersions::FirstOnly => true,
         };
-        let mut parent = saved.parent;
-        while let Some(number) = parent {
+        let mut unread = BTreeSet::from_iter(known.parent);
+        let mut seen = unread.clone();
+        while let Some(number) = unread.pop_last() {
             let lower = Self::of_version(context, number)?;
-            let amendment = lower.draft.versions.iter().rfind(|it| {
-                it.rebase_of.is_none()
-                    && (number < it.number && it.number < top.number)
-                    && is_untrusted(it)
-            });
-            if let Some(amendment) = amendment {
-                return Err(id_is_unclear(amendment, top.number));
+            let amendments = lower.draft.versions.iter();
+            let amendments = amendments
+                .filter(|it| it.rebase_of.is_none() && number < it.number && it.number < top);
+            if let Some(amendment) = amendments.clone().rfind(|it| is_untrusted(it)) {
+                return Err(id_is_unclear(amendment, top));
             }
-            parent = lower.version().parent;
+            // A trusted amendment can put other drafts beneath the stack, which others amend in turn.
+            let parents = amendments.chain([lower.version()]).filter_map(|it| it.parent);
+            unread.extend(parents.filter(|parent| seen.insert(*parent)));
         }
         Ok(())
     }

@@ -53,8 +53,9 @@ pub fn run(context: &Context, args: Args) -> Result {
         named.require_known_stack(context, trusted)?;
     } else if named.draft.seq.is_none() {
         // A later version is a rebase by the server, whose files the working copy has not seen.
-        if require_own_stack(context, &named)? != Some(version) {
-            named.refuse_merged_amendments(context, trusted)?;
+        // Nor has it seen any later save of a parent, whoever made that.
+        if let Some(held) = require_own_stack(context, &named)? {
+            named.refuse_merged_amendments(context, held, TrustedVersions::FirstOnly)?;
         }
     } else if named.named_version.is_none() {
         version = own_landed_version(context)?;

@@ -155,3 +155,42 @@ fn submit_without_a_name_does_not_land_a_commit_that_was_edited_through_its_pare
     cluster.shell(&format!("trunkline checkout v; cd v; trunkline draft take {work}")).ok();
     cluster.run_in("v", "submit --json").json();
 }
+
+/// Seven lines, of which the first and the last can be edited apart.
+fn ends(first: &str, last: &str) -> String {
+    format!("{first}\n2\n3\n4\n5\n6\n{last}\n")
+}
+
+/// Takes the first line's edit out of the draft `work` by two rebases, and lands the emptied `parent`.
+fn edit_work_through_parent(mallory: &Person) {
+    for files in [&[("a", &*ends("check", "7"))][..], &[]] {
+        mallory.save("parent", files);
+        mallory.act("work", "rebase", json!({})).ok();
+    }
+    mallory.submit("parent").ok();
+    mallory.act("work", "rebase", json!({})).ok();
+}
+
+#[test]
+fn submit_without_a_name_does_not_land_a_taken_draft_that_its_author_has_edited_since() {
+    let cluster = Cluster::small();
+    let mallory = Person::named(&cluster, "mallory");
+    cluster.land("Start", &[("a", &ends("1", "7"))]);
+    let parent = mallory.save("parent", &[("b", "1")]);
+    mallory.save_on(&parent, "work", &[("a", &ends("check", "open"))]);
+    cluster.shell("trunkline checkout w; cd w; trunkline draft take work").ok();
+    edit_work_through_parent(&mallory);
+    assert_eq!(cluster.run_in("w", "submit --json").error_json(3)["error"], "stale");
+}
+
+#[test]
+fn a_drafts_id_does_not_stand_for_a_version_that_was_edited_through_a_parent_that_joined_later() {
+    let cluster = Cluster::small();
+    let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[("a", &ends("1", "7"))]);
+    ada.save_on(&ada.save("middle", &[("b", "1")]), "work", &[("a", &ends("check", "open"))]);
+    ada.save_on(&mallory.save("parent", &[]), "middle", &[("b", "1")]);
+    ada.act("work", "rebase", json!({})).ok();
+    edit_work_through_parent(&mallory);
+    assert_eq!(cluster.run("submit work --json").error_json(3)["error"], "stale");
+}
