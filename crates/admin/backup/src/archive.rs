@@ -7,7 +7,8 @@ use futures::TryStreamExt;
 use futures::future::{Either, select};
 use trunkline_client::Client;
 use trunkline_model::{
-    Changeset, Content, DraftEvent, EventNumber, FileEntry, Mode, Seq, codec, pack_content,
+    Changeset, Content, DraftEvent, DraftEventKind, EventNumber, FileEntry, Mode, Seq, codec,
+    pack_content,
 };
 use trunkline_protocol::{Freshness, ObjectRequester};
 use trunkline_state::{DraftHistoryEntry, oldest_live_week};
@@ -159,7 +160,11 @@ impl Backup {
         }
         // A loss of data can renumber the newest versions, and leave later events as they were.
         if let Some(save) = self.newest_save().await?
-            && client.draft_feed(Some(save.number)).try_next().await?.as_ref() != Some(&save)
+            && client
+                .draft_feed(Some(save.number))
+                .try_next()
+                .await?
+                .is_none_or(|it| drafts::event_hash(&it) != drafts::event_hash(&save))
         {
             return Err(BackupError::OtherVersion(save.version));
         }
@@ -178,7 +183,9 @@ impl Backup {
         while let [earlier @ .., segment] = segments {
             let after = earlier.last().map_or(0, |it| it.through);
             let entries = self.read_draft_segment(after, segment).await?;
-            if let Some(entry) = entries.into_iter().rfind(|it| it.version.is_some()) {
+            let is_save =
+                |kind: &_| matches!(kind, DraftEventKind::Saved | DraftEventKind::Rebased);
+            if let Some(entry) = entries.into_iter().rfind(|it| is_save(&it.event.kind)) {
                 return Ok(Some(entry.event));
             }
             segments = earlier;

@@ -150,8 +150,13 @@ pub(crate) fn hash_of(bytes: &[u8]) -> ContentId {
     identify_content(bytes, Mode::File).expect("memory is readable").content
 }
 
+/// An older program takes a renewal for a save, and must arrive at the same hash.
 pub(crate) fn event_hash(event: &DraftEvent) -> ContentId {
-    hash_of(&codec::encode(event))
+    let mut event = event.clone();
+    if let DraftEventKind::Renewed { .. } = event.kind {
+        event.kind = DraftEventKind::Saved;
+    }
+    hash_of(&codec::encode(&event))
 }
 
 /// Reads the next entries after the event `after`, at most up to the event `end`.
@@ -165,18 +170,24 @@ pub(crate) async fn next_batch(
     head: Seq,
 ) -> Result<Vec<DraftHistoryEntry>, BackupError> {
     let complete = |event: DraftEvent| async move {
-        if !matches!(event.kind, DraftEventKind::Saved | DraftEventKind::Rebased) {
-            return Ok(DraftHistoryEntry {
-                event,
-                version: None,
-                changes: Vec::new(),
-                is_void: None,
-            });
-        }
-        let (version, changes) = futures::try_join!(
+        let renewed_in = match event.kind {
+            DraftEventKind::Saved | DraftEventKind::Rebased => None,
+            DraftEventKind::Renewed { week } => Some(week),
+            _ => {
+                return Ok(DraftHistoryEntry {
+                    event,
+                    version: None,
+                    changes: Vec::new(),
+                    is_void: None,
+                });
+            }
+        };
+        let (mut version, changes) = futures::try_join!(
             client.draft_version(event.version),
             client.draft_changes(event.version)
         )?;
+        // The entry has the week of its own event, and not that of a later renewal.
+        version.week = renewed_in.or(version.first_week.take()).unwrap_or(version.week);
         Ok(DraftHistoryEntry { event, version: Some(version), changes, is_void: None })
     };
     let events = match end.saturating_sub(after) {

@@ -94,6 +94,10 @@ pub struct DraftVersion {
     #[n(11)]
     #[serde(skip)]
     pub merged_authors: Option<Vec<String>>,
+    /// If a save of the same files has raised `week` since: the week in which the version was made.
+    #[n(12)]
+    #[serde(skip)]
+    pub first_week: Option<u64>,
 }
 
 impl DraftVersion {
@@ -300,7 +304,7 @@ pub struct DraftEvent {
     #[schema(value_type = i64)]
     pub time: Timestamp,
     /// What happened.
-    #[n(5)]
+    #[cbor(n(5), with = "renewal_as_save")]
     #[serde(flatten)]
     pub kind: DraftEventKind,
 }
@@ -374,6 +378,48 @@ pub enum DraftEventKind {
     /// An author or an administrator gave the draft up.
     #[n(10)]
     Abandoned,
+    /// Somebody saved the same version again in a later week, so it expires later.
+    #[n(11)]
+    Renewed {
+        /// The week with which the version's contents expire from now on.
+        #[n(0)]
+        #[serde(skip)]
+        week: u64,
+    },
+}
+
+/// Older programs fail on a kind of event that they do not know. So a renewal is encoded as a save
+/// with one field, which they skip.
+mod renewal_as_save {
+    use minicbor::encode::Write;
+    use minicbor::{Decoder, Encoder};
+
+    use super::DraftEventKind;
+
+    const SAVED: u32 = 0;
+
+    pub(super) fn encode<C, W: Write>(
+        kind: &DraftEventKind,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), minicbor::encode::Error<W::Error>> {
+        match kind {
+            DraftEventKind::Renewed { week } => encoder.encode((SAVED, [*week]))?.ok(),
+            _ => encoder.encode_with(kind, context)?.ok(),
+        }
+    }
+
+    pub(super) fn decode<C>(
+        decoder: &mut Decoder<'_>,
+        context: &mut C,
+    ) -> Result<DraftEventKind, minicbor::decode::Error> {
+        let start = decoder.position();
+        if let Ok((SAVED, [week])) = decoder.decode::<(u32, [u64; 1])>() {
+            return Ok(DraftEventKind::Renewed { week });
+        }
+        decoder.set_position(start);
+        decoder.decode_with(context)
+    }
 }
 
 /// Makes a request about a draft safe to repeat: one caller's equal requests with the same id take

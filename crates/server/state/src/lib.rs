@@ -60,9 +60,9 @@ pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
     Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand, DraftOperation, EntryHeader,
     FEATURE_LEVEL, Fragment, InlineObject, NewVersion, PolicyEdit, PreparedLand,
-    SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, StagingId,
-    TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord, UploadedObject, WaitingSubmit,
-    check_feature_level,
+    RENEWAL_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL,
+    STRICT_RULES_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord,
+    UploadedObject, WaitingSubmit, check_feature_level,
 };
 pub use drafts::{
     DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version, records_after,

@@ -1,9 +1,12 @@
 //! A submit that waits for a draft's needs.
 
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
+use super::evidence::wait_for_strict_rules;
 use super::{Person, needs};
+use crate::backups::destroy_and_restore;
+use crate::garbage::{set_week, week};
 use crate::harness::{Cluster, wait_until};
 
 #[track_caller]
@@ -126,4 +129,39 @@ fn follow_fails_if_another_version_lands() {
         submitted.ok();
         assert_eq!(follower.join().unwrap(), "failed\n");
     });
+}
+
+#[test]
+fn a_version_that_is_saved_again_each_week_keeps_its_review_and_its_contents_even_in_a_backup() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("POLICY", "owners = ['olga']\ncheck.test.by = 'ci'")]);
+    wait_for_strict_rules(&cluster);
+    let [ada, ci] = ["ada", "ci"].map(|name| Person::named(&cluster, name));
+    let (files, old) = ([("a", "kept")], ada.save("old", &[("b", "forgotten")]));
+    let version = ada.save("work", &files);
+    ci.check("work", "test", &version, true).ok();
+    assert_eq!(ada.act("work", "submit", json!({"wait": true})).0, 202);
+    cluster.run("backup safe").ok();
+
+    // Time stands still between the steps, and each step may overshoot by three weeks.
+    for (step, target) in [2, 4, 6, 7].into_iter().enumerate() {
+        set_week(&cluster, 3);
+        wait_until("the weeks have passed", || week(&cluster) >= target);
+        set_week(&cluster, 3600);
+        match step % 2 {
+            0 => assert_eq!(ada.save("work", &files), version),
+            _ => drop(ada.act("work", "rebase", Value::Null).ok()),
+        }
+    }
+    ada.get(&format!("/v1/file/{old}/b")).refused(410, "expired");
+    let draft = ada.draft("work");
+    assert_eq!(needs(&draft), ["approval of a from olga"]);
+    assert_eq!(draft["waiting"]["by"], "ada");
+
+    cluster.run("backup safe").ok();
+    let cluster = destroy_and_restore(cluster, "safe");
+    assert_eq!(cluster.run(&format!("cat a --at {version}")).ok(), "kept");
+    let events = Person::admin(&cluster).draft("work")["events"].take();
+    assert!(events.as_array().unwrap().iter().any(|it| it["kind"] == "renewed"), "{events}");
+    cluster.run("verify").ok();
 }

@@ -172,6 +172,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         digest: ChangesDigest([2; 32]),
         week: 4,
         merged_authors: None,
+        first_week: None,
     };
     let comment = || Comment {
         text: "how".into(),

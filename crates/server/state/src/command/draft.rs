@@ -104,6 +104,16 @@ pub enum DraftOperation {
     /// Gives the draft up.
     #[n(6)]
     Abandon,
+    /// Lets a version live as long as if it had been saved in a later week.
+    #[n(7)]
+    Renew {
+        /// The command is refused unless this is the newest version, and the draft is open.
+        #[n(0)]
+        version: VersionNumber,
+        /// The week for which the proposer has staged the version's contents.
+        #[n(1)]
+        week: u64,
+    },
 }
 
 /// A version that has no number yet, with its file list in the form in which it is stored.

@@ -14,12 +14,12 @@ use super::rows::{
     IndexRow, VersionRow, event_key, page_key, read_draft_event, read_version, receipt_key,
     record_key, state_key, version_key, waiting_key,
 };
-use crate::tables::damaged;
+use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
 use crate::{
     DraftCommand, DraftHistoryEntry, DraftOperation, DraftReceipt, LandRecord, NewVersion, Outcome,
     PreparedLand, Refusal, Reply, STRICT_RULES_FEATURE_LEVEL, StateInfo, Table, Tables, TokenId,
-    history, tokens,
+    Week, history, tokens,
 };
 
 pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::Result<Reply> {
@@ -41,6 +41,11 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
         if is_strict(&state.info) && is_late_review(state, record, &operation)? {
             return Ok(Err(Refusal::DraftChanged));
         }
+        if let DraftOperation::Renew { version, .. } = operation
+            && read_version(state, version)?.is_none_or(|it| state.info.has_expired(it.week))
+        {
+            return Ok(Err(Refusal::DraftChanged));
+        }
         let first = read_version(state, record.versions[0])?.filter(|_| is_strict(&state.info));
         let creator = first.as_ref().map(|version| version.actor.person());
         if let Err(refusal) = check_room(record, &actor, &operation, creator) {
@@ -50,7 +55,7 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     let receipt_key = receipt_key(&id, &actor.name, retry_id);
     let mut edit = Edit::begin(state, existing.unwrap_or_else(|| new_record(id)), actor, time);
     edit.token = token;
-    edit.perform(operation);
+    edit.perform(operation)?;
     let receipt = edit.finish();
     state.put(Table::History, &receipt_key, &receipt);
     Ok(Ok(Outcome::Drafted(receipt)))
@@ -82,7 +87,16 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
         let token = Some(TokenId::new(actor.name.clone(), 0));
         let mut edit =
             Edit { token, notes_tokens: true, ..Edit::begin(state, record, actor, time) };
+        let is_newest = edit.record.versions.last() == Some(&version);
         match (kind, new_version) {
+            (DraftEventKind::Renewed { week }, _) if is_newest => {
+                edit.perform(DraftOperation::Renew { version, week })?;
+            }
+            // This is how the backup of an older program records a renewal.
+            (DraftEventKind::Saved, Some(renewed)) if is_newest => {
+                edit.raise_week(version, renewed.week)?;
+                edit.emit(version, DraftEventKind::Saved);
+            }
             (DraftEventKind::Saved | DraftEventKind::Rebased, Some(new)) => {
                 // The recorded numbers have a gap wherever the old cluster lost data.
                 if version <= edit.state.info.drafts.unwrap_or_default().last_version {
@@ -91,7 +105,10 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
                 edit.save(NewVersion::new(None, new, &changes, Vec::new()), version);
             }
             (
-                DraftEventKind::Saved | DraftEventKind::Rebased | DraftEventKind::Landed { .. },
+                DraftEventKind::Saved
+                | DraftEventKind::Rebased
+                | DraftEventKind::Renewed { .. }
+                | DraftEventKind::Landed { .. },
                 _,
             )
             | (_, Some(_)) => {
@@ -103,16 +120,16 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
                 comments: Vec::new(),
                 resolutions: Vec::new(),
                 is_owner: true,
-            }),
+            })?,
             (DraftEventKind::Checked(result), _) => {
-                edit.perform(DraftOperation::Check { version, result, is_required: true });
+                edit.perform(DraftOperation::Check { version, result, is_required: true })?;
             }
             (DraftEventKind::Run { run, .. }, _) => {
                 // A check is requested again after a revocation, which a backup does not record.
                 edit.record.requested_checks.retain(|requested| *requested != run);
                 edit.request_checks(vec![run]);
             }
-            (DraftEventKind::Abandoned, _) => edit.perform(DraftOperation::Abandon),
+            (DraftEventKind::Abandoned, _) => edit.perform(DraftOperation::Abandon)?,
             (
                 kind @ (DraftEventKind::Commented(_)
                 | DraftEventKind::Resolved { .. }
@@ -197,9 +214,9 @@ fn check(
         {
             false
         }
-        DraftOperation::Wait { version, .. } | DraftOperation::RequestChecks { version, .. } => {
-            is_open && newest == Some(*version)
-        }
+        DraftOperation::Wait { version, .. }
+        | DraftOperation::RequestChecks { version, .. }
+        | DraftOperation::Renew { version, .. } => is_open && newest == Some(*version),
         _ => record.is_some(),
     };
     if is_current { Ok(()) } else { Err(Refusal::DraftChanged) }
@@ -236,7 +253,7 @@ impl<'a, 'b> Edit<'a, 'b> {
         Edit { state, record, actor, token: None, notes_tokens, time, old_state_key, was_waiting }
     }
 
-    fn perform(&mut self, operation: DraftOperation) {
+    fn perform(&mut self, operation: DraftOperation) -> io::Result<()> {
         match operation {
             DraftOperation::Save(new) => {
                 let number = next_version(&mut self.state.info, new.era, self.time);
@@ -250,7 +267,7 @@ impl<'a, 'b> Edit<'a, 'b> {
                     self.emit(version, DraftEventKind::Resolved { thread, resolved });
                 }
                 // Comments leave the revision alone, so that they cannot make a submit start over.
-                let Some(vote) = vote else { return };
+                let Some(vote) = vote else { return Ok(()) };
                 self.record.reviews.retain(|review| review.actor.name != self.actor.name);
                 self.record.reviews.push(Review { actor: self.actor.clone(), vote, version });
                 self.note_token(None, vote == Vote::Approve);
@@ -272,7 +289,15 @@ impl<'a, 'b> Edit<'a, 'b> {
                 }
                 self.emit(version, DraftEventKind::Checked(result));
             }
-            DraftOperation::RequestChecks { names, .. } => return self.request_checks(names),
+            DraftOperation::RequestChecks { names, .. } => {
+                self.request_checks(names);
+                return Ok(());
+            }
+            DraftOperation::Renew { version, week } => {
+                self.raise_week(version, week)?;
+                self.emit(version, DraftEventKind::Renewed { week });
+                return Ok(());
+            }
             DraftOperation::Wait { version, submit } => {
                 self.record.waiting = Some(submit);
                 self.emit(version, DraftEventKind::SubmitWaiting);
@@ -290,6 +315,18 @@ impl<'a, 'b> Edit<'a, 'b> {
             }
         }
         self.record.revision += 1;
+        Ok(())
+    }
+
+    fn raise_week(&mut self, number: VersionNumber, week: Week) -> io::Result<()> {
+        let row: Option<VersionRow> = read(self.state, Table::History, &version_key(number))?;
+        let mut row = row.ok_or_else(|| damaged(format!("the version {number} is lost")))?;
+        if row.version.week < week {
+            row.version.first_week.get_or_insert(row.version.week);
+            row.version.week = week;
+            self.state.put(Table::History, &version_key(number), &row);
+        }
+        Ok(())
     }
 
     /// Remembers the token behind the actor's vote or result, if its revocation must void that.

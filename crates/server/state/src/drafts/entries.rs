@@ -5,7 +5,7 @@ use trunkline_model::{DraftChange, DraftVersion, VersionNumber, codec};
 use crate::history::paginate;
 use crate::{
     Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, LandEntries, NewVersion,
-    STRICT_RULES_FEATURE_LEVEL, staging,
+    RENEWAL_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, staging,
 };
 
 impl NewVersion {
@@ -34,6 +34,7 @@ impl DraftCommand {
     pub(crate) fn feature_level(&self) -> u32 {
         match &self.operation {
             DraftOperation::Save(new) if new.era.is_some() => STRICT_RULES_FEATURE_LEVEL,
+            DraftOperation::Renew { .. } => RENEWAL_FEATURE_LEVEL,
             _ => DRAFTS_FEATURE_LEVEL,
         }
     }

@@ -70,7 +70,9 @@ pub(super) fn check_room(
                 (names, 1, None)
             }
         }
-        DraftOperation::Wait { .. } => (0, own_share, Some(own_bytes_max)),
+        DraftOperation::Wait { .. } | DraftOperation::Renew { .. } => {
+            (0, own_share, Some(own_bytes_max))
+        }
         DraftOperation::RequestChecks { .. } => (0, 2, Some(own_bytes_max)),
         DraftOperation::CancelWait { .. } | DraftOperation::Abandon => return Ok(()),
     };

@@ -124,6 +124,7 @@ fn save(previous: Option<u64>) -> DraftOperation {
         digest: list.digest(),
         week: 0,
         merged_authors: None,
+        first_week: None,
     };
     let changes = [DraftChange { change: list[0].clone(), before: None, unchanged_since: None }];
     DraftOperation::Save(Box::new(NewVersion::new(

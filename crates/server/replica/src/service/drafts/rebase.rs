@@ -125,7 +125,10 @@ async fn try_rebase(
     let mut parent = None;
     for ((changeset, draft), merged) in stack.iter().zip(&drafts).zip(lists) {
         let (unsaved, old) = (Unsaved { changeset, base, parent, week }, &draft.reviewed.version);
-        parent = if unsaved.equals(draft) {
+        parent = if unsaved.equals(replica, draft) {
+            if !unsaved.renew(replica, context, draft).await? {
+                return Ok(false);
+            }
             Some(old.number)
         } else {
             // Only the top draft's receipt stands for the whole request. A draft beneath it may have

@@ -13,8 +13,8 @@ use trunkline_policy::Exemptions;
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal,
-    STRICT_RULES_FEATURE_LEVEL, Week, find_change, version_landed_as,
+    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, RENEWAL_FEATURE_LEVEL,
+    Refusal, STRICT_RULES_FEATURE_LEVEL, Week, find_change, version_landed_as,
 };
 
 use super::base_tree::{files_replaced, with_changes};
@@ -306,8 +306,12 @@ async fn save_one(
         };
         let (previous, amended) = match replica.compute(&context.budget, find).await? {
             Found::Receipt(version) => return Ok(version),
-            Found::Newest(previous, _) if unsaved.equals(&previous) => {
-                return Ok(previous.reviewed.version.number);
+            Found::Newest(previous, _) if unsaved.equals(replica, &previous) => {
+                if unsaved.renew(replica, context, &previous).await? {
+                    return Ok(previous.reviewed.version.number);
+                }
+                replica.confirm().await?;
+                continue;
             }
             Found::Newest(previous, amended) => (Some(previous), amended),
             Found::Nothing => (None, BTreeSet::new()),
@@ -358,14 +362,37 @@ impl Unsaved<'_> {
             .all(|old| own.binary_search_by(|it| it.path.cmp(&old.change.path)).is_ok())
     }
 
-    /// Whether saving would change nothing, and would not make the draft last longer.
-    pub(super) fn equals(&self, newest: &LoadedVersion) -> bool {
+    /// Whether the newest version can stand for this one, once it has been [renewed](Self::renew).
+    pub(super) fn equals(&self, replica: &Replica, newest: &LoadedVersion) -> bool {
+        let info = replica.state.info();
         let (record, version) = (&newest.reviewed.record, &newest.reviewed.version);
         record.state == DraftState::Open
             && (version.base, version.parent) == (self.base, self.parent)
-            && version.week >= self.week
+            && (version.week >= self.week
+                || info.feature_level >= RENEWAL_FEATURE_LEVEL && !info.has_expired(version.week))
             && version.message == self.changeset.message
             && newest.changes.iter().map(|it| &it.change).eq(self.changeset.changes.iter())
+    }
+
+    /// Makes an equal version last as long as this one would. The result is false if it has been
+    /// replaced, abandoned or has expired meanwhile.
+    pub(super) async fn renew(
+        &self,
+        replica: &Replica,
+        context: &RequestContext,
+        newest: &LoadedVersion,
+    ) -> Result<bool> {
+        let (version, week) = (&newest.reviewed.version, self.week);
+        if version.week >= week {
+            return Ok(true);
+        }
+        let retry_id = RetryId::of(codec::encode(&("renewal", version.number, week)));
+        let operation = DraftOperation::Renew { version: version.number, week };
+        match record(replica, context, &version.draft, retry_id, operation).await? {
+            Ok(_) => Ok(true),
+            Err(Refusal::DraftChanged | Refusal::DraftLanded(_)) => Ok(false),
+            Err(refusal) => Err(refusal_error(refusal)),
+        }
     }
 
     /// Records the version. The result is `None` if `previous` is no longer the newest version.
@@ -396,6 +423,7 @@ impl Unsaved<'_> {
             digest: self.changeset.changes.digest(),
             week: self.week,
             merged_authors,
+            first_week: None,
         };
         let prepare = move |replica: &Replica, live: &LiveState| {
             let (_, policies) = replica.state.policies();

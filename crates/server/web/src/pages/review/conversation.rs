@@ -223,6 +223,7 @@ fn event(event: &DraftEvent) -> Option<Markup> {
         DraftEventKind::Abandoned => html! { "abandoned the draft" },
         DraftEventKind::Commented(_)
         | DraftEventKind::Resolved { .. }
+        | DraftEventKind::Renewed { .. }
         | DraftEventKind::Run { .. } => return None,
     };
     Some(html! { p.event { (actor(&event.actor)) " " (what) " " (time(event.time)) } })
