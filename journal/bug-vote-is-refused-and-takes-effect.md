@@ -6,7 +6,7 @@ Tier 2.
 
 **Cause.** Only the replica that took the request checked that the draft was open, so the log accepted an earlier copy after the draft was abandoned. A retry also looked for the receipt of an earlier copy only before it read the draft.
 
-**Fix.** From feature level 3, the log refuses a vote, a comment or a result for a draft that is abandoned or has expired. A replica looks for the receipt again before it refuses. By the code, a copy that is delayed until the draft has been saved again can still take effect. No run has shown that.
+**Fix.** From feature level 3, the log refuses a vote, a comment or a result for a draft that is abandoned or has expired. A replica looks for the receipt again before it refuses. A copy that was delayed until the draft had been saved again could still take effect, which was [fixed later](bug-draft-refused-vote-takes-effect-after-a-reopening.md).
 
 **Test.** `two_copies_of_a_vote_get_one_verdict_while_the_draft_is_abandoned` in `tools/simulation/tests/simulation/reviews.rs`. It failed without either half of the fix.
 

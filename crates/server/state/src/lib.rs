@@ -59,8 +59,8 @@ pub use apply::{Applied, apply};
 pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
     Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand, DraftOperation, EntryHeader,
-    FEATURE_LEVEL, Fragment, InlineObject, NewVersion, PolicyEdit, PreparedLand,
-    RENEWAL_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL,
+    FEATURE_LEVEL, Fragment, InlineObject, LASTING_REFUSALS_FEATURE_LEVEL, NewVersion, PolicyEdit,
+    PreparedLand, RENEWAL_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL,
     STRICT_RULES_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord,
     UploadedObject, WaitingSubmit, check_feature_level,
 };

@@ -314,3 +314,40 @@ fn an_approval_outlasts_many_rebases_over_other_edits_of_its_file() {
     ada.submit("work").ok();
     assert_eq!(cluster.run("cat app/a").ok(), text(&[2, 4, 7]));
 }
+
+#[test]
+fn a_vote_or_a_result_that_was_refused_does_not_take_effect_once_its_draft_is_reopened() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[OWNED]);
+    wait_for_strict_rules(&cluster);
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    let version = ada.save("work", &[("app/a", "1")]);
+    let copies = [
+        ("review", json!({"retry_id": "once", "version": version, "vote": "approve"})),
+        ("check", json!({"retry_id": "once", "name": "test", "at": version, "passed": true})),
+    ];
+    ada.act("work", "abandon", Value::Null).ok();
+    for (action, body) in copies.clone() {
+        olga.act("work", action, body).refused(400, "invalid");
+    }
+    ada.save("work", &[("app/a", "1")]);
+    for (action, body) in copies {
+        olga.act("work", action, body).refused(409, "stale");
+    }
+    assert_eq!(ada.own_needs("work"), ["approval of app/a from olga,pat"]);
+    assert_eq!(olga.vote("work", &version, "approve"), NONE);
+}
+
+#[test]
+fn a_result_that_was_forbidden_does_not_take_effect_once_the_policy_has_changed() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("POLICY", "check.test.by = 'ci'")]);
+    wait_for_strict_rules(&cluster);
+    let ada = Person::named(&cluster, "ada");
+    let version = ada.save("work", &[("a", "1")]);
+    let copy = json!({"retry_id": "once", "name": "test", "at": version, "passed": true});
+    ada.act("work", "check", copy.clone()).refused(403, "forbidden");
+    cluster.land("Reporter", &[("POLICY", "check.test.by = 'ada'")]);
+    ada.act("work", "check", copy).refused(409, "stale");
+    assert_eq!(ada.own_needs("work"), ["check of a from ada"]);
+}

@@ -114,6 +114,10 @@ pub enum DraftOperation {
         #[n(1)]
         week: u64,
     },
+    /// Refuses every later command with this retry id. If one has taken effect already, this gets
+    /// its receipt.
+    #[n(8)]
+    Refuse,
 }
 
 /// A version that has no number yet, with its file list in the form in which it is stored.

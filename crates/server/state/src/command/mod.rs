@@ -54,6 +54,10 @@ pub(crate) const KEPT_NUMBERS_FEATURE_LEVEL: u32 = 4;
 /// From this level on, saving a version again in a later week renews it, and makes no new version.
 pub const RENEWAL_FEATURE_LEVEL: u32 = 4;
 
+/// From this level on, the state remembers each vote or result that was refused, and refuses
+/// later copies of it too.
+pub const LASTING_REFUSALS_FEATURE_LEVEL: u32 = 4;
+
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
     if cluster_level <= FEATURE_LEVEL {

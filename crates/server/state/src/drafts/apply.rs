@@ -12,7 +12,7 @@ use super::numbering::next_version;
 use super::room::check_room;
 use super::rows::{
     IndexRow, VersionRow, event_key, page_key, read_draft_event, read_version, receipt_key,
-    record_key, state_key, version_key, waiting_key,
+    record_key, refusal_key, state_key, version_key, waiting_key,
 };
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
@@ -32,6 +32,13 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     }
     if let Some(seq) = history::find_change(state, &id)? {
         return Ok(Err(Refusal::DraftLanded(seq)));
+    }
+    let refusal_key = refusal_key(&id, &actor.name, retry_id);
+    if let DraftOperation::Refuse = operation {
+        state.put(Table::History, &refusal_key, &true);
+    }
+    if state.get(Table::History, &refusal_key)?.is_some() {
+        return Ok(Err(Refusal::DraftChanged));
     }
     let existing = DraftRecord::read(state, &id)?;
     if let Err(refusal) = check(&state.info, existing.as_ref(), &actor, &operation) {
@@ -307,6 +314,7 @@ impl<'a, 'b> Edit<'a, 'b> {
                     self.cancel_wait(&reason);
                 }
             }
+            DraftOperation::Refuse => return Ok(()),
             DraftOperation::Abandon if self.record.state == DraftState::Abandoned => {}
             DraftOperation::Abandon => {
                 self.cancel_wait("the draft was abandoned");

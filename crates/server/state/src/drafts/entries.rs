@@ -4,8 +4,8 @@ use trunkline_model::{DraftChange, DraftVersion, VersionNumber, codec};
 
 use crate::history::paginate;
 use crate::{
-    Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, LandEntries, NewVersion,
-    RENEWAL_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, staging,
+    Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, LASTING_REFUSALS_FEATURE_LEVEL,
+    LandEntries, NewVersion, RENEWAL_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, staging,
 };
 
 impl NewVersion {
@@ -35,6 +35,7 @@ impl DraftCommand {
         match &self.operation {
             DraftOperation::Save(new) if new.era.is_some() => STRICT_RULES_FEATURE_LEVEL,
             DraftOperation::Renew { .. } => RENEWAL_FEATURE_LEVEL,
+            DraftOperation::Refuse => LASTING_REFUSALS_FEATURE_LEVEL,
             _ => DRAFTS_FEATURE_LEVEL,
         }
     }

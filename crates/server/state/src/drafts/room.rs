@@ -74,7 +74,9 @@ pub(super) fn check_room(
             (0, own_share, Some(own_bytes_max))
         }
         DraftOperation::RequestChecks { .. } => (0, 2, Some(own_bytes_max)),
-        DraftOperation::CancelWait { .. } | DraftOperation::Abandon => return Ok(()),
+        DraftOperation::CancelWait { .. } | DraftOperation::Abandon | DraftOperation::Refuse => {
+            return Ok(());
+        }
     };
     let added_bytes = record.bytes_by_person.as_ref().and_then(|it| it.get(actor.person()));
     let has_used_own_room =

@@ -27,6 +27,7 @@ const RECEIPT: u8 = b'r';
 const BY_STATE: u8 = b's';
 const WAITING: u8 = b'w';
 const MOVED: u8 = b'm';
+const REFUSED: u8 = b'x';
 
 fn key(kind: u8, parts: &[&[u8]]) -> Vec<u8> {
     [&[DRAFT_KEY_PREFIX, kind][..], &parts.concat()].concat()
@@ -56,6 +57,11 @@ pub(super) fn event_key(number: EventNumber) -> Vec<u8> {
 /// The key covers the caller's name, so that nobody can use up another caller's retry id.
 pub(super) fn receipt_key(id: &ChangeId, caller: &str, retry_id: RetryId) -> Vec<u8> {
     key(RECEIPT, &[&retry_id.step(id.as_str()).step(caller).0])
+}
+
+/// The row exists if the command with the [`receipt_key`] of these arguments was refused for good.
+pub(super) fn refusal_key(id: &ChangeId, caller: &str, retry_id: RetryId) -> Vec<u8> {
+    key(REFUSED, &[&retry_id.step(id.as_str()).step(caller).0])
 }
 
 /// The number is inverted, so that a scan finds the most recently saved draft first.

@@ -33,8 +33,8 @@ use trunkline_protocol::{
 };
 use trunkline_repo::{DraftService, RequestContext};
 use trunkline_state::{
-    DraftCommand, DraftOperation, DraftReceipt, DraftRecord, Outcome, Refusal, StateInfo, Tables,
-    read_version,
+    DraftCommand, DraftOperation, DraftReceipt, DraftRecord, LASTING_REFUSALS_FEATURE_LEVEL,
+    Outcome, Refusal, StateInfo, Tables, read_version,
 };
 pub(crate) use waiting::keep_landing;
 
@@ -73,6 +73,7 @@ impl DraftService for Replica {
             // A caller who reuses a retry id for another request must not be told that it took effect.
             let retry_id = retry_id.step(codec::encode(&action));
             if find_receipt(self, context, &id, retry_id).await?.is_none() {
+                let is_review = matches!(action, DraftAction::Review(_) | DraftAction::Check(_));
                 let outcome = match action {
                     DraftAction::Review(new) => {
                         review::review(self, context, &id, retry_id, new).await
@@ -87,9 +88,16 @@ impl DraftService for Replica {
                     }
                 };
                 if let Err(refusal) = outcome {
+                    if refusal.is_retryable() {
+                        return Err(refusal);
+                    }
                     // Another copy of the request may have taken effect since the receipt was sought.
-                    let find = || find_receipt(self, context, &id, retry_id);
-                    if refusal.is_retryable() || find().await?.is_none() {
+                    let receipt = if is_review && may_not_last(self, &refusal) {
+                        record(self, context, &id, retry_id, DraftOperation::Refuse).await?.ok()
+                    } else {
+                        find_receipt(self, context, &id, retry_id).await?
+                    };
+                    if receipt.is_none() {
                         return Err(refusal);
                     }
                 }
@@ -175,6 +183,13 @@ impl Replica {
         self.confirm().await?;
         self.reach_drafts_level().await
     }
+}
+
+/// A draft can be reopened, and a policy can change, while another copy of a vote or a result is on
+/// its way. The log must then keep that copy from taking effect.
+fn may_not_last(replica: &Replica, refusal: &Error) -> bool {
+    replica.state.info().feature_level >= LASTING_REFUSALS_FEATURE_LEVEL
+        && !matches!(refusal.code, ErrorCode::Landed | ErrorCode::NotFound)
 }
 
 async fn find_receipt(

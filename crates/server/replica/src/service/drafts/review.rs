@@ -6,9 +6,9 @@ use trunkline_model::{
     ChangeId, CheckResult, Comment, DraftEventKind, EventNumber, RetryId, VersionNumber, Vote,
 };
 use trunkline_policy::{Exemptions, Policies};
-use trunkline_protocol::{Caller, Error, NewReview, Result};
+use trunkline_protocol::{Caller, Error, ErrorCode, NewReview, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftOperation, DraftRecord, read_draft_event};
+use trunkline_state::{DraftOperation, DraftRecord, Refusal, read_draft_event};
 
 use super::stack::LoadedVersion;
 use super::{read_record, record, require_open};
@@ -41,7 +41,14 @@ async fn update(
         decide(live, own_context.caller(), &draft, replica.state.policies().1)
     };
     let operation = replica.compute(&context.budget, prepare).await?;
-    record(replica, context, id, retry_id, operation).await?.map(drop).map_err(refusal_error)
+    record(replica, context, id, retry_id, operation).await?.map(drop).map_err(|it| match it {
+        Refusal::DraftChanged => Error::new(
+            ErrorCode::Stale,
+            "the draft has just been closed, or a request with this `retry_id` was refused \
+             before; look at the draft, then send the request again with a new `retry_id`",
+        ),
+        other => refusal_error(other),
+    })
 }
 
 pub(super) async fn review(
