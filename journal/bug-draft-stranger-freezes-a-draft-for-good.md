@@ -10,6 +10,6 @@ Tier 2. Cases: `draft-stranger-freezes-a-draft-for-good`, `draft-owner-who-saved
 
 **Test.** `a_stranger_who_becomes_an_author_leaves_room_for_the_creator_and_for_other_reviewers` and `an_owner_who_is_an_author_can_block_a_draft_that_its_creator_has_filled` in `crates/server/state/tests/rule/drafts.rs`. They failed without the fix.
 
-**Attempt to break it.** An independent review found that [one stranger could still fill the history](bug-draft-stranger-fills-a-draft-with-required-checks.md). Six strangers together still can, as the case `draft-several-strangers-freeze-a-draft` shows. It read that entries below level 3 are decided and stored as before.
+**Attempt to break it.** An independent review found that [one stranger could still fill the history](bug-draft-stranger-fills-a-draft-with-required-checks.md). Six strangers together still could, which was [fixed later](bug-draft-several-strangers-freeze-a-draft.md). It read that entries below level 3 are decided and stored as before.
 
 **Cost.** A draft's record has a new optional field. One person may add 256 KiB to somebody else's draft, or 512 KiB as an author. Several tokens together can still fill a share.

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 
+use super::evidence::wait_for_strict_rules;
 use super::{NONE, Person};
 use crate::harness::Cluster;
 
@@ -218,4 +219,24 @@ fn a_rebase_does_not_bring_back_what_a_parent_that_landed_directly_has_removed()
     ada.land("notes", &[("notes", "1")]).ok();
     let refusal = ada.act("top", "rebase", json!({})).refused(409, "conflict");
     assert_eq!(refusal["paths"], json!(["a"]));
+}
+
+#[test]
+fn strangers_who_make_each_other_owners_leave_room_for_the_creator_and_a_reviewer() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("lib/POLICY", "approvals = 1")]);
+    wait_for_strict_rules(&cluster);
+    let [ada, bob, mallory, friend] =
+        ["ada", "bob", "mallory", "friend"].map(|name| Person::named(&cluster, name));
+    mallory.land("mine", &[("mine/POLICY", "owners = ['friend']\napprovals = 0")]).ok();
+    ada.save("x", &[("lib/a", "1")]);
+    mallory.save("x", &[("mine/a", "1")]);
+    let comments = json!({"comments": vec![json!({"text": "x".repeat(64_000)}); 3]});
+    while friend.act("x", "review", comments.clone()).0 == 200 {}
+    friend.act("x", "review", json!({"vote": "block"})).refused(413, "too_large");
+    mallory.submit("x").refused(413, "too_large");
+
+    bob.vote("x", &ada.save("x", &[("lib/a", "2")]), "approve");
+    mallory.save_with("x", &[("mine/a", "2")], json!({})).refused(413, "too_large");
+    ada.submit("x").ok();
 }

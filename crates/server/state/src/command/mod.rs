@@ -58,6 +58,9 @@ pub const RENEWAL_FEATURE_LEVEL: u32 = 4;
 /// later copies of it too.
 pub const LASTING_REFUSALS_FEATURE_LEVEL: u32 = 4;
 
+/// From this level on, others cannot take the room that a draft's creator needs in its history.
+pub const CREATOR_ROOM_FEATURE_LEVEL: u32 = 4;
+
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
     if cluster_level <= FEATURE_LEVEL {

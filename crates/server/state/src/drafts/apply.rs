@@ -9,7 +9,7 @@ use trunkline_model::{
 
 use super::DraftRecord;
 use super::numbering::next_version;
-use super::room::check_room;
+use super::room::{DraftRoom, check_room};
 use super::rows::{
     IndexRow, VersionRow, event_key, page_key, read_draft_event, read_version, receipt_key,
     record_key, refusal_key, state_key, version_key, waiting_key,
@@ -53,9 +53,8 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
         {
             return Ok(Err(Refusal::DraftChanged));
         }
-        let first = read_version(state, record.versions[0])?.filter(|_| is_strict(&state.info));
-        let creator = first.as_ref().map(|version| version.actor.person());
-        if let Err(refusal) = check_room(record, &actor, &operation, creator) {
+        let room = DraftRoom::read(state, record, state.info.feature_level)?;
+        if let Err(refusal) = check_room(&room, &actor, &operation) {
             return Ok(Err(refusal));
         }
     }

@@ -17,6 +17,7 @@ mod rows;
 pub(crate) use apply::{apply, blocks_were_judged, drafts_of_land, mark_landed, restore};
 pub(crate) use numbering::skip_at_next_save;
 pub(crate) use renumbering::follow_loss;
+pub use room::DraftRoom;
 pub use rows::{
     DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version, records_after,
     version_changes, version_landed_as, waiting_drafts,

@@ -5,26 +5,79 @@
 //! Withdrawing a vote always succeeds.
 //!
 //! Anybody can become an author by saving a version. So from
-//! [`STRICT_RULES_FEATURE_LEVEL`](crate::STRICT_RULES_FEATURE_LEVEL) on, each bystander and each
+//! [`STRICT_RULES_FEATURE_LEVEL`] on, each bystander and each
 //! author except the creator also has a limit of their own, which is well below a quarter.
+//!
+//! Several people together can still fill half. So from [`CREATOR_ROOM_FEATURE_LEVEL`] on, the creator
+//! has a quarter of the history whatever others add. Whoever saves a version also chooses its owners
+//! and checks, so those may go beyond half only while the newest version is the creator's.
+
+use std::io;
 
 use trunkline_model::{Actor, Vote, codec};
 
 use super::DraftRecord;
 use super::apply::is_same_check;
+use super::rows::read_version;
+use crate::command::CREATOR_ROOM_FEATURE_LEVEL;
 use crate::limits::{DRAFT_BYTES_MAX, DRAFT_NAMES_MAX};
-use crate::{DraftOperation, Refusal};
+use crate::{DraftOperation, Refusal, STRICT_RULES_FEATURE_LEVEL, Tables};
 
 /// What one bystander may add to a history. An author may add twice as much.
 const BYSTANDER_BYTES_MAX: u64 = DRAFT_BYTES_MAX / 16;
 
-/// `creator` is the person who saved the first version. It is given only under the strict rules.
+/// What the creator may add, whatever others have added.
+const CREATOR_BYTES: u64 = DRAFT_BYTES_MAX / 4;
+/// Somebody who has added less than this can still vote in a history that is half full.
+const NEWCOMER_BYTES: u64 = 4096;
+
+/// How the room in one draft is divided at one feature level.
+pub struct DraftRoom<'a> {
+    record: &'a DraftRecord,
+    /// The person who saved the first version. It is known only under the strict rules.
+    creator: Option<String>,
+    favours_creator: bool,
+    /// Whether somebody other than the creator has saved the newest version, if that matters.
+    is_taken_over: bool,
+}
+
+impl<'a> DraftRoom<'a> {
+    /// Reads who has saved the draft.
+    pub fn read(tables: &dyn Tables, record: &'a DraftRecord, level: u32) -> io::Result<Self> {
+        let saver = |number| {
+            io::Result::Ok(read_version(tables, number)?.map(|it| it.actor.person().to_owned()))
+        };
+        let creator = saver(record.versions[0])?.filter(|_| level >= STRICT_RULES_FEATURE_LEVEL);
+        let favours_creator = level >= CREATOR_ROOM_FEATURE_LEVEL;
+        let is_taken_over = favours_creator
+            && match read_version(tables, record.newest())? {
+                Some(newest) => saver(newest.saved_as())? != creator,
+                None => false,
+            };
+        Ok(DraftRoom { record, creator, favours_creator, is_taken_over })
+    }
+
+    /// Whether an owner's vote or a required check's result may be refused for want of room.
+    pub fn is_full(&self) -> bool {
+        let (record, share) = (self.record, self.largest_share());
+        record.history_bytes >= DRAFT_BYTES_MAX / share
+            || record.reviews.len().max(record.checks.len()) as u64 >= DRAFT_NAMES_MAX / share
+    }
+
+    /// A share of 2 is a half, and a share of 1 is the whole.
+    fn largest_share(&self) -> u64 {
+        if self.is_taken_over { 2 } else { 1 }
+    }
+}
+
 pub(super) fn check_room(
-    record: &DraftRecord,
+    room: &DraftRoom<'_>,
     actor: &Actor,
     operation: &DraftOperation,
-    creator: Option<&str>,
 ) -> Result<(), Refusal> {
+    let (record, creator) = (room.record, room.creator.as_deref());
+    let added_bytes = record.bytes_by_person.as_ref().and_then(|it| it.get(actor.person()));
+    let added_bytes = added_bytes.copied().unwrap_or(0);
     let (is_author, is_strict) = (record.has_author(actor), creator.is_some());
     let is_limited = creator.is_some_and(|creator| creator != actor.person());
     let own_share = if is_author { 2 } else { 4 };
@@ -47,7 +100,9 @@ pub(super) fn check_room(
             } else if is_strict && is_bare {
                 // An owner who is an author can still block. Where a policy has no owners, a
                 // bystander's approval counts.
-                let share = if *is_owner && *vote == Some(Vote::Block) { 1 } else { 2 };
+                let is_newcomer = room.favours_creator && added_bytes < NEWCOMER_BYTES;
+                let share =
+                    if is_newcomer || *is_owner && *vote == Some(Vote::Block) { 1 } else { 2 };
                 (names, share, Some(own_bytes_max + BYSTANDER_BYTES_MAX))
             } else {
                 let comment_bytes = codec::encoded_len(comments) as u64;
@@ -78,10 +133,10 @@ pub(super) fn check_room(
             return Ok(());
         }
     };
-    let added_bytes = record.bytes_by_person.as_ref().and_then(|it| it.get(actor.person()));
-    let has_used_own_room =
-        is_limited && bytes_max.is_some_and(|max| added_bytes.copied().unwrap_or(0) >= max);
-    let is_full =
-        names as u64 >= DRAFT_NAMES_MAX / share || record.history_bytes >= DRAFT_BYTES_MAX / share;
+    let share = share.max(room.largest_share());
+    let has_used_own_room = is_limited && bytes_max.is_some_and(|max| added_bytes >= max);
+    let has_creators_room = room.favours_creator && !is_limited && added_bytes < CREATOR_BYTES;
+    let is_full = names as u64 >= DRAFT_NAMES_MAX / share
+        || record.history_bytes >= DRAFT_BYTES_MAX / share && !has_creators_room;
     if is_full || has_used_own_room { Err(Refusal::DraftFull) } else { Ok(()) }
 }

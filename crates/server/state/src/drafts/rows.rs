@@ -11,7 +11,6 @@ use trunkline_model::{
 };
 
 use super::apply::is_same_check;
-use crate::limits::{DRAFT_BYTES_MAX, DRAFT_NAMES_MAX};
 use crate::tables::{damaged, decode, read};
 use crate::{DraftReceipt, KeyRange, Table, Tables, TokenId, WaitingSubmit, tokens};
 
@@ -203,12 +202,6 @@ impl DraftRecord {
         };
         let events = self.events.iter().map(|number| read_draft_event(tables, *number));
         events.filter(|event| event.as_ref().map_or(true, is_void)).collect()
-    }
-
-    /// Whether an owner's vote or a required check's result may be refused for want of room.
-    pub fn is_full(&self) -> bool {
-        self.history_bytes >= DRAFT_BYTES_MAX
-            || self.reviews.len().max(self.checks.len()) as u64 >= DRAFT_NAMES_MAX
     }
 
     /// Whether the actor, or the person for whom it acts, is an author.

@@ -6,7 +6,7 @@ use trunkline_model::{
     Revision, Seq, Timestamp, VersionNumber, Vote,
 };
 use trunkline_state::{
-    Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand, DraftOperation, DraftRecord,
+    Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand, DraftOperation, DraftRecord, DraftRoom,
     ENTRY_BYTES, EntryHeader, NewVersion, Outcome, PolicyEdit, Proposal, Refusal, Reply,
     STRICT_RULES_FEATURE_LEVEL, WaitingSubmit, drafts_in_state, policies_in_force,
     read_draft_event, read_version, version_changes,
@@ -402,7 +402,10 @@ fn a_stranger_cannot_fill_a_draft_with_the_checks_of_their_own_policy() {
         act(&mut trunk, "mallory", "save", save(Some(1))).unwrap();
         let send = |n: u32| act(&mut trunk, "mallory", &n.to_string(), flood(n));
         assert_eq!((0..10_000).map(send).find_map(Result::err), Some(Refusal::DraftFull));
-        act(&mut trunk, "ada", "again", save(Some(2))).is_ok() && !record(&trunk).is_full()
+        act(&mut trunk, "ada", "again", save(Some(2))).is_ok()
+            && !DraftRoom::read(&trunk.0, &record(&trunk), STRICT_RULES_FEATURE_LEVEL)
+                .unwrap()
+                .is_full()
     });
     assert_eq!(has_room, [true; 3]);
 }

@@ -6,7 +6,7 @@ use trunkline_protocol::{
     Error, ErrorCode, LandRequest, Need, NewChangeset, Result, SubmitRequest, Submitted,
 };
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftOperation, DraftRecord, Refusal, WaitingSubmit};
+use trunkline_state::{DraftOperation, DraftRecord, DraftRoom, Refusal, WaitingSubmit};
 
 use super::lineage::is_clean_rebase;
 use super::stack::{LoadedVersion, Stack, ancestry};
@@ -15,7 +15,7 @@ use super::{
     refuse_to_displace_submit, require_open,
 };
 use crate::service::validate::{validate_conditions, validate_stack};
-use crate::service::{Replica, land};
+use crate::service::{Replica, disk_error, land};
 use crate::state::{LiveState, refusal_error, token_id};
 
 /// A submit of more changes is charged as an upload, like a direct land with a body of that size.
@@ -267,7 +267,7 @@ fn plan(
     let mut needs = match target.override_reason {
         Some(_) => Vec::new(),
         // Otherwise an author could fill the draft on purpose, so that no owner can block it.
-        None if stack.drafts.iter().any(|draft| draft.reviewed.record.is_full()) => {
+        None if is_any_full(live, &stack, info.feature_level)? => {
             return Err(refusal_error(Refusal::DraftFull));
         }
         None => stack.policy_needs(&replica.state.policies().1, Some(context.caller())),
@@ -294,6 +294,16 @@ fn plan(
     let request =
         LandRequest { base: stack.base, stack: changesets, override_reason, ..Default::default() };
     Ok(Plan::Land(stack, request))
+}
+
+fn is_any_full(live: &LiveState, stack: &Stack, feature_level: u32) -> Result<bool> {
+    for draft in &stack.drafts {
+        let room = DraftRoom::read(live, &draft.reviewed.record, feature_level);
+        if room.map_err(disk_error)?.is_full() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Asks CI to run the checks that the policy has come to require since the versions were saved.
