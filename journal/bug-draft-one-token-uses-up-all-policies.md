@@ -10,6 +10,6 @@ Tier 2. Cases: `draft-one-token-uses-up-all-policies`.
 
 **Test.** `one_token_cannot_nest_policies_without_end_or_use_up_the_room_for_them` in `crates/cli/tests/e2e/review/hostile.rs`, and `only_an_administrator_can_fill_more_than_half_of_the_room_in_one_part_of_the_trunk` in `crates/server/policy/tests/policy.rs`.
 
-**Attempt to break it.** An independent review filled the room through several top folders, which the case `draft-unlimited-token-uses-up-all-policies` still shows. The test of the halves failed without the fix.
+**Attempt to break it.** An independent review filled the room through several top folders, which was [fixed later](bug-draft-unlimited-token-uses-up-all-policies.md). The test of the halves failed without the fix.
 
 **Cost.** Beyond 10,000 policies or 16 MiB in one top folder, only an administrator can add more.

@@ -8,13 +8,15 @@ use trunkline_model::RepoPath;
 
 use crate::Policies;
 use crate::limits::{NESTED_POLICIES_MAX, POLICIES_BYTES_MAX, POLICIES_MAX};
+use crate::set::PolicyFile;
 
 /// Who changes the policies.
 #[derive(Clone, Copy)]
 pub enum Writer<'a> {
     /// An administrator has a reserve of an eighth beyond the limits of the trunk.
     Administrator,
-    /// Anybody else may fill only half of those limits in one top folder, or beneath their token's paths.
+    /// Anybody else may fill only half of those limits in one top folder, beneath their token's paths,
+    /// or with the policies that they were the last to land.
     Other {
         /// The paths to which the token is limited, if any.
         token_paths: &'a [RepoPath],
@@ -38,6 +40,13 @@ pub enum TooManyPolicies {
         POLICIES_MAX / 2, POLICIES_BYTES_MAX >> 21
     )]
     InPart,
+    /// The limit for one writer.
+    #[error(
+        "one token may have landed {} of the POLICY files in force, of {} MiB in all; remove some, \
+         or ask an administrator to land this change",
+        POLICIES_MAX / 2, POLICIES_BYTES_MAX >> 21
+    )]
+    ByWriter,
     /// The limit for one path.
     #[error(
         "more than {NESTED_POLICIES_MAX} POLICY files would govern the folder {:?}; remove some, \
@@ -51,6 +60,10 @@ pub enum TooManyPolicies {
 type Usage = [u64; 2];
 
 const TRUNK_USAGE_MAX: Usage = [POLICIES_MAX as u64, POLICIES_BYTES_MAX];
+
+fn usage<'a>(files: impl Iterator<Item = &'a PolicyFile>) -> Usage {
+    files.fold([0, 0], |[count, bytes], file| [count + 1, bytes + file.bytes()])
+}
 
 fn outgrows(before: Usage, after: Usage, max: Usage) -> bool {
     (0..2).any(|at| after[at] > max[at].max(before[at]))
@@ -80,6 +93,12 @@ impl Policies {
             if parts.any(|it| outgrows(before.usage_within(it), self.usage_within(it), half)) {
                 return Err(TooManyPolicies::InPart);
             }
+            let name = folders.iter().find_map(|it| self.at(it.as_bytes())?.writer.as_deref());
+            if name.is_some_and(|it| {
+                outgrows(usage(before.written_by(it)), usage(self.written_by(it)), half)
+            }) {
+                return Err(TooManyPolicies::ByWriter);
+            }
         }
         let mut added = Vec::from_iter(folders.iter().copied());
         added.retain(|it| before.at(it.as_bytes()).is_none() && self.at(it.as_bytes()).is_some());
@@ -91,8 +110,7 @@ impl Policies {
 
     fn usage_within(&self, folders: &[RepoPath]) -> Usage {
         let within = |it| self.at(RepoPath::as_bytes(it)).into_iter().chain(self.beneath(it));
-        let files = folders.iter().flat_map(within);
-        files.fold([0, 0], |[count, bytes], file| [count + 1, bytes + file.bytes()])
+        usage(folders.iter().flat_map(within))
     }
 
     /// Checks the policy of `folder`, and each policy beneath it.

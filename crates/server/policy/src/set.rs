@@ -19,6 +19,8 @@ pub struct Policies {
 pub(crate) struct PolicyFile {
     pub(crate) folder: RepoPath,
     pub(crate) is_imported: bool,
+    /// Whose share of the room for policies the file takes.
+    pub(crate) writer: Option<String>,
     text: Box<str>,
     /// Parsed on first use, so that applying the log never parses a file.
     parsed: OnceLock<Policy>,
@@ -39,12 +41,23 @@ impl PolicyFile {
 impl Policies {
     /// Puts a folder's policy in force or, with `None`, removes it.
     pub fn set(&mut self, folder: &RepoPath, text: Option<&str>, is_imported: bool) {
+        self.set_by(None, folder, text, is_imported);
+    }
+
+    /// Like [`Self::set`], and counts the policy against the share of its writer.
+    pub fn set_by(
+        &mut self,
+        writer: Option<String>,
+        folder: &RepoPath,
+        text: Option<&str>,
+        is_imported: bool,
+    ) {
         if let Some(replaced) = self.by_folder.remove(folder.as_bytes()) {
             self.bytes -= replaced.bytes();
         }
         if let Some(text) = text {
             let (text, parsed) = (text.into(), OnceLock::new());
-            let file = PolicyFile { folder: folder.clone(), is_imported, text, parsed };
+            let file = PolicyFile { folder: folder.clone(), is_imported, writer, text, parsed };
             self.bytes += file.bytes();
             self.by_folder.insert(folder.as_bytes().into(), Arc::new(file));
         }
@@ -84,6 +97,11 @@ impl Policies {
 
     pub(crate) fn at(&self, folder: &[u8]) -> Option<&PolicyFile> {
         self.by_folder.get(folder).map(|file| &**file)
+    }
+
+    pub(crate) fn written_by(&self, writer: &str) -> impl Iterator<Item = &PolicyFile> {
+        let files = self.by_folder.values().map(|file| &**file);
+        files.filter(move |file| file.writer.as_deref() == Some(writer))
     }
 
     /// The policies strictly beneath a folder. Each comes after the policies above it.

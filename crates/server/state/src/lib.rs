@@ -60,10 +60,10 @@ pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
     CREATOR_ROOM_FEATURE_LEVEL, Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand,
     DraftOperation, EntryHeader, FEATURE_LEVEL, Fragment, InlineObject,
-    LASTING_REFUSALS_FEATURE_LEVEL, NewVersion, PolicyEdit, PreparedLand, RENEWAL_FEATURE_LEVEL,
-    SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, StagingId,
-    TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord, UploadedObject, WaitingSubmit,
-    check_feature_level,
+    LASTING_REFUSALS_FEATURE_LEVEL, NewVersion, POLICY_WRITERS_FEATURE_LEVEL, PolicyEdit,
+    PreparedLand, RENEWAL_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL,
+    STRICT_RULES_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord,
+    UploadedObject, WaitingSubmit, check_feature_level,
 };
 pub use drafts::{
     DRAFT_KEY_PREFIX, DraftRecord, DraftRoom, drafts_in_state, read_draft_event, read_version,

@@ -25,9 +25,9 @@ const POLICY_PREFIX: &[u8] = b"policy/";
 #[derive(Encode, Decode)]
 struct EditList(#[n(0)] Vec<PolicyEdit>);
 
-/// The folders whose policies one version changed.
+/// The folders whose policies one version changed, and the [writer](PolicyEdit::writer) of those.
 #[derive(Encode, Decode)]
-struct ChangedFolders(#[n(0)] Vec<RepoPath>);
+struct ChangedFolders(#[n(0)] Vec<RepoPath>, #[n(1)] Option<String>);
 
 impl PolicyEdit {
     /// The bytes of the header's field [`Extensions::POLICY_EDITS`].
@@ -70,8 +70,12 @@ pub(crate) fn enact(state: &mut Transaction<'_>, header: &Header) -> io::Result<
     }
     let version = state.info.policy_version.unwrap_or(0) + 1;
     state.info.policy_version = Some(version);
-    let folders = ChangedFolders(edits.iter().map(|edit| edit.folder.clone()).collect());
-    state.put(Table::Metadata, &change_key(version), &folders);
+    let folders = edits.iter().map(|edit| edit.folder.clone()).collect();
+    state.put(
+        Table::Metadata,
+        &change_key(version),
+        &ChangedFolders(folders, edits[0].writer.clone()),
+    );
     state.policy_edits.extend(edits);
     Ok(())
 }
@@ -95,20 +99,27 @@ pub(crate) fn judgement_holds(
     if current.checked_sub(judged).is_none_or(|behind| behind > POLICY_CHANGES_KEPT) {
         return Ok(false);
     }
-    let mut changed = Vec::new();
+    let (mut changed, mut writers) = (Vec::new(), HashSet::new());
     for version in judged + 1..=current {
         let row = read(state, Table::Metadata, &change_key(version))?;
-        let ChangedFolders(folders) = row.ok_or_else(|| damaged("a change of policy is lost"))?;
+        let ChangedFolders(folders, writer) =
+            row.ok_or_else(|| damaged("a change of policy is lost"))?;
         changed.extend(folders);
+        writers.extend(writer);
         if changed.len() > POLICY_FOLDERS_COMPARED_MAX {
             return Ok(false);
         }
     }
-    Ok(!concerns(&changed, land)?)
+    Ok(!concerns(&changed, &writers, land)?)
 }
 
 /// Whether any of the folders is above a path of the land, or beneath one of its `POLICY` files.
-fn concerns(changed: &[RepoPath], land: &PreparedLand) -> io::Result<bool> {
+/// Or whether the land adds to the share of one of the `writers`, which has changed since it was judged.
+fn concerns(
+    changed: &[RepoPath],
+    writers: &HashSet<String>,
+    land: &PreparedLand,
+) -> io::Result<bool> {
     let mut changed = Vec::from_iter(changed);
     changed.sort();
     let has_any_under = |folder: &RepoPath| {
@@ -121,7 +132,11 @@ fn concerns(changed: &[RepoPath], land: &PreparedLand) -> io::Result<bool> {
         return Ok(true);
     }
     for changeset in &land.stack {
-        if PolicyEdit::all_in(&changeset.header)?.iter().any(|edit| has_any_under(&edit.folder)) {
+        let is_concerned = |edit: &PolicyEdit| {
+            has_any_under(&edit.folder)
+                || edit.writer.as_ref().is_some_and(|it| writers.contains(it))
+        };
+        if PolicyEdit::all_in(&changeset.header)?.iter().any(is_concerned) {
             return Ok(true);
         }
         for page in &changeset.pages {

@@ -240,3 +240,18 @@ fn strangers_who_make_each_other_owners_leave_room_for_the_creator_and_a_reviewe
     mallory.save_with("x", &[("mine/a", "2")], json!({})).refused(413, "too_large");
     ada.submit("x").ok();
 }
+
+#[test]
+fn a_token_without_paths_cannot_use_up_the_room_for_policies_through_many_top_folders() {
+    let cluster = Cluster::small();
+    wait_for_strict_rules(&cluster);
+    let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
+    let text = "#".repeat(250_000);
+    let fill = |round: usize| {
+        let paths = [0, 1, 2].map(|n| format!("team-{round}-{n}/POLICY"));
+        mallory.land(&format!("fill {round}"), &paths.each_ref().map(|it| (it.as_str(), &*text))).0
+    };
+    assert_eq!((0..24).map(fill).find(|status| *status != 200), Some(413));
+    ada.land("first", &[("search/POLICY", &text)]).ok();
+    mallory.land("shrink", &[("team-0-0/POLICY", "")]).ok();
+}

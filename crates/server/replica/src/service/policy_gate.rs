@@ -24,8 +24,8 @@ use trunkline_protocol::{
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftRecord, EntryHeader, PolicyEdit, Proposal, Refusal, STRICT_RULES_FEATURE_LEVEL,
-    find_change,
+    DraftRecord, EntryHeader, POLICY_WRITERS_FEATURE_LEVEL, PolicyEdit, Proposal, Refusal,
+    STRICT_RULES_FEATURE_LEVEL, find_change,
 };
 
 use super::validate::{validate_conditions, validate_stack};
@@ -332,7 +332,7 @@ impl PolicyGate {
         }
         let (mut after, mut root) = (policies.clone(), policies.root());
         for ParsedEdit { edit, policy, .. } in &self.edits {
-            after.set(&edit.folder, edit.text.as_deref(), edit.is_imported);
+            after.set_by(edit.writer.clone(), &edit.folder, edit.text.as_deref(), edit.is_imported);
             root = if edit.folder.is_root() { policy.as_ref() } else { root };
         }
         for ParsedEdit { edit, policy, .. } in self.edits.iter().filter(|it| !it.edit.is_imported) {
@@ -414,6 +414,9 @@ pub(super) async fn read_edits(
     validate_stack(stack, grant, &replica.limits)?;
     // Below that level the file would land as an ordinary file, and protect nothing.
     replica.reach_drafts_level().await?;
+    let has_share = !grant.is_full_admin()
+        && replica.state.info().feature_level >= POLICY_WRITERS_FEATURE_LEVEL;
+    let writer = has_share.then(|| context.caller().account().to_string());
     let can_be_policy = |file: &FileEntry| {
         matches!(file.mode, Mode::File | Mode::Exec) && file.size <= POLICY_BYTES_MAX
     };
@@ -450,7 +453,11 @@ pub(super) async fn read_edits(
         };
         let parsed: Result<Option<_>> = file.map(parse_file).transpose();
         let (text, policy) = if is_imported { parsed.ok().flatten() } else { parsed? }.unzip();
-        Ok(ParsedEdit { changeset, edit: PolicyEdit { folder, text, is_imported }, policy })
+        Ok(ParsedEdit {
+            changeset,
+            edit: PolicyEdit { folder, text, is_imported, writer: writer.clone() },
+            policy,
+        })
     };
     replica.compute(&context.budget, move |_, _| files.into_iter().map(parse).collect()).await
 }

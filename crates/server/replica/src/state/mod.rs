@@ -364,8 +364,8 @@ impl State {
 }
 
 fn with_edits(mut policies: Arc<Policies>, edits: Vec<PolicyEdit>) -> Arc<Policies> {
-    for PolicyEdit { folder, text, is_imported } in edits {
-        Arc::make_mut(&mut policies).set(&folder, text.as_deref(), is_imported);
+    for PolicyEdit { folder, text, is_imported, writer } in edits {
+        Arc::make_mut(&mut policies).set_by(writer, &folder, text.as_deref(), is_imported);
     }
     policies
 }

@@ -61,6 +61,10 @@ pub const LASTING_REFUSALS_FEATURE_LEVEL: u32 = 4;
 /// From this level on, others cannot take the room that a draft's creator needs in its history.
 pub const CREATOR_ROOM_FEATURE_LEVEL: u32 = 4;
 
+/// From this level on, each policy names the token that landed it, so that one token cannot use up
+/// the room for all policies.
+pub const POLICY_WRITERS_FEATURE_LEVEL: u32 = 4;
+
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
     if cluster_level <= FEATURE_LEVEL {
@@ -504,4 +508,8 @@ pub struct PolicyEdit {
     /// Whether the file came with imported history.
     #[n(2)]
     pub is_imported: bool,
+    /// Whose share of the room for policies the file takes, from [`POLICY_WRITERS_FEATURE_LEVEL`] on.
+    /// An administrator has no share.
+    #[n(3)]
+    pub writer: Option<String>,
 }

@@ -26,7 +26,12 @@ fn entry(proposal: Proposal, policy_version: Option<u64>) -> Bytes {
 
 /// A land on the head that writes a folder's `POLICY`.
 fn policy_edit(trunk: &Trunk, id: &str, folder: &str) -> Proposal {
-    let edit = PolicyEdit { folder: path(folder), text: Some(id.into()), is_imported: false };
+    policy_edit_by(None, trunk, id, folder)
+}
+
+fn policy_edit_by(writer: Option<&str>, trunk: &Trunk, id: &str, folder: &str) -> Proposal {
+    let (text, writer) = (Some(id.into()), writer.map(String::from));
+    let edit = PolicyEdit { folder: path(folder), text, is_imported: false, writer };
     let mut header = header(id);
     header.extensions.insert(Extensions::POLICY_EDITS, PolicyEdit::encode_all(vec![edit]));
     let list = changes(format!("{folder}/POLICY").trim_start_matches('/'));
@@ -82,6 +87,18 @@ fn a_judgement_is_lost_only_to_a_policy_that_concerns_the_land() {
         let holds = (holds_after(changed, &files), holds_after(changed, &policy));
         assert_eq!(holds, (holds_for_files, holds_for_policy), "{changed:?}");
     }
+}
+
+#[test]
+fn two_policies_of_one_writer_are_not_both_judged_by_the_room_before_them() {
+    let mut trunk = raised();
+    set_policy(&mut trunk, "first");
+    let mut land = |writer, folder| {
+        let land = policy_edit_by(Some(writer), &trunk, folder, folder);
+        trunk.apply(entry(land, Some(1))).map(drop)
+    };
+    let replies = [land("mallory", "a"), land("ada", "b"), land("mallory", "c")];
+    assert_eq!(replies, [Ok(()), Ok(()), Err(Refusal::PolicyChanged)]);
 }
 
 #[test]
