@@ -1,10 +1,17 @@
 //! Drafts, votes and submits racing changes of policy, under random faults.
 
+use std::collections::BTreeSet;
+
 use trunkline_consensus::Config;
-use trunkline_model::{Change, ChangeId, Changes, Mode, RetryId, Seq, Vote, pack_content};
-use trunkline_protocol::{DraftAction, DraftUpdate, NewChangeset, NewReview, SaveRequest};
-use trunkline_repo::DraftService;
+use trunkline_model::{
+    Change, ChangeId, Changes, FileEntry, Mode, RetryId, Seq, Vote, pack_content,
+};
+use trunkline_protocol::{
+    DraftAction, DraftUpdate, LandRequest, NewChangeset, NewReview, SaveRequest,
+};
+use trunkline_repo::{DraftService, WriteService};
 use trunkline_simulation::{Bug, Options, Violation, World, run, sweep_with_reviews};
+use trunkline_state::DRAFTS_FEATURE_LEVEL;
 
 use crate::{Outcome, busy_cluster};
 
@@ -30,21 +37,24 @@ fn a_land_that_is_not_judged_again_is_caught() {
     assert!((0..200).any(is_caught));
 }
 
-fn save_draft(world: &mut World, host: usize, id: &ChangeId) {
-    let (file, objects) = pack_content(id.as_str().as_bytes(), Mode::File);
-    let changeset = NewChangeset {
+fn changeset(id: &ChangeId, path: &str, file: FileEntry) -> NewChangeset {
+    NewChangeset {
         change_id: id.clone(),
         message: "A draft".into(),
         authorship: None,
-        changes: Changes::new(vec![Change::write("new".parse().unwrap(), file)]).unwrap(),
+        changes: Changes::new(vec![Change::write(path.parse().unwrap(), file)]).unwrap(),
         git_commit: None,
-    };
+    }
+}
+
+fn save_draft(world: &mut World, host: usize, id: &ChangeId) {
+    let (file, objects) = pack_content(id.as_str().as_bytes(), Mode::File);
     let request = SaveRequest {
         retry_id: RetryId::of(id.as_str()),
         base: Seq::ZERO,
         base_id: None,
         parent: None,
-        stack: vec![changeset],
+        stack: vec![changeset(id, "new", file)],
         replaces: Vec::new(),
         objects: objects.into_iter().map(Into::into).collect(),
     };
@@ -85,5 +95,46 @@ fn two_copies_of_a_vote_get_one_verdict_while_the_draft_is_abandoned() -> Outcom
         let [one, two] = copies.map(|copy| world.wait_for(copy).map(drop));
         assert_eq!(one.is_ok(), two.is_ok(), "round {round}: {one:?} and {two:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_block_stops_a_direct_land_that_it_overtakes_even_before_the_strict_rules() -> Outcome {
+    let configure = |config: &mut Config| config.software.feature_level = DRAFTS_FEATURE_LEVEL;
+    let (mut world, [leader, slow, _]) = busy_cluster(1, Options { configure, ..Options::new(3) })?;
+    world.run_for_ms(3000);
+    world.direct_clients_to(&[leader]);
+    let land = |world: &World, host, id: &ChangeId, path: &str, text: &str| {
+        let (file, objects) = pack_content(text.as_bytes(), Mode::File);
+        let request = LandRequest {
+            base: Seq(world.head(leader)),
+            stack: vec![changeset(id, path, file)],
+            objects: objects.into_iter().map(Into::into).collect(),
+            ..Default::default()
+        };
+        world.send(host, |replica, admin, _| async move { replica.land(&admin, request).await })
+    };
+    let policy = "owners = ['ada']\napprovals = 0";
+    let landed = land(&world, leader, &ChangeId::new("policy").unwrap(), "POLICY", policy);
+    world.wait_for(landed).unwrap();
+    world.delay_threads(slow, 40);
+    let mut winners = BTreeSet::new();
+    for round in 0..60 {
+        let id = ChangeId::new(format!("draft-{round}")).unwrap();
+        save_draft(&mut world, leader, &id);
+        world.run_for_ms(300);
+        let landed = land(&world, slow, &id, "new", id.as_str());
+        world.run_for_ms(round * 5);
+        let action =
+            DraftAction::Review(NewReview { vote: Some(Vote::Block), ..Default::default() });
+        let update = DraftUpdate { id, retry_id: RetryId::of("once"), action };
+        let blocked = world.send(leader, |replica, admin, _| async move {
+            replica.update_draft(&admin, update).await
+        });
+        let outcomes = (world.wait_for(landed).is_ok(), world.wait_for(blocked).is_ok());
+        assert_ne!(outcomes, (true, true), "round {round}");
+        winners.insert(outcomes);
+    }
+    assert!(winners.contains(&(true, false)) && winners.contains(&(false, true)), "{winners:?}");
     Ok(())
 }

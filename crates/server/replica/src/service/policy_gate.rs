@@ -122,6 +122,10 @@ pub(super) struct PolicyGate {
     /// The paths to which the token is limited.
     token_paths: Vec<RepoPath>,
     override_reason: Option<String>,
+    /// Whether the log may be unable to notice a direct land that a draft's record forbids.
+    guards_drafts: bool,
+    /// The revisions of the drafts on which such a land depends.
+    guarded_revisions: Option<Vec<u64>>,
 }
 
 impl PolicyGate {
@@ -152,7 +156,12 @@ impl PolicyGate {
             is_admin: caller.grant.is_full_admin(),
             token_paths: caller.grant.paths.clone(),
             override_reason: request.override_reason.clone(),
+            guards_drafts: must_guard_drafts,
+            guarded_revisions: None,
         };
+        if must_guard_drafts {
+            Box::pin(gate.guard_drafts(replica, &context.budget)).await?;
+        }
         // Boxed, so that the rare case does not enlarge the future of every land.
         if policy_files(&request.stack).next().is_some() {
             match Box::pin(read_edits(replica, context, &request.stack, &request.objects)).await {
@@ -175,6 +184,38 @@ impl PolicyGate {
             replica.reach_drafts_level().await?;
         }
         Ok(Arc::new(gate))
+    }
+
+    /// Makes a direct land depend on the records of its drafts as a submit does, so that a block which
+    /// arrives after the judgement stops it.
+    async fn guard_drafts(&mut self, replica: &Replica, budget: &Budget) -> Result<()> {
+        let direct = self.subjects.iter().filter(|it| matches!(it, Subject::Direct { .. }));
+        let ids = Vec::from_iter(direct.map(|subject| subject.id().clone()));
+        let read = move |_: &Replica, live: &LiveState| {
+            let read = |id| Ok(DraftRecord::read(live, id)?.map(|record| record.revision));
+            ids.iter().map(read).collect::<std::io::Result<Vec<_>>>().map_err(disk_error)
+        };
+        let revisions = replica.compute(budget, read).await?;
+        let lowest = Vec::from_iter(revisions.iter().map_while(|revision| *revision));
+        if revisions[lowest.len()..].iter().all(Option::is_none) {
+            self.guarded_revisions = Some(lowest).filter(|it| !it.is_empty());
+        } else if !replica.state.policies().1.is_empty()
+            && !self.has_landed_id(replica, budget).await?
+        {
+            // An entry can name only the revisions of the lowest changesets of its stack.
+            replica.reach_feature_level(STRICT_RULES_FEATURE_LEVEL).await?;
+        }
+        Ok(())
+    }
+
+    /// The error for a refusal by the log.
+    pub(super) fn explain(&self, refusal: Refusal) -> Error {
+        match refusal {
+            Refusal::DraftChanged if self.guarded_revisions.is_some() => {
+                Error::unavailable("the draft of this change has just changed; send the land again")
+            }
+            _ => refusal_error(refusal),
+        }
     }
 
     /// Adds to the header of the changeset at this place what the history must record.
@@ -204,7 +245,8 @@ impl PolicyGate {
             Subject::Draft(draft) => Some(draft.record.revision),
             Subject::Direct { .. } => None,
         });
-        proposal.with_draft_revisions(revisions.collect())
+        proposal
+            .with_draft_revisions(self.guarded_revisions.clone().or_else(|| revisions.collect()))
     }
 
     /// Judges the land, and tells what let it pass.
@@ -217,7 +259,7 @@ impl PolicyGate {
         replica: &Replica,
         budget: &Budget,
     ) -> Result<Judgement> {
-        match self.judge_now(replica, budget, must_guard_drafts(replica)).await? {
+        match self.judge_now(replica, budget, self.guards_drafts).await? {
             (judgement, Ok(())) => Ok(judgement),
             _ => Box::pin(self.judge_confirmed(replica, budget)).await,
         }
