@@ -16,7 +16,7 @@ use trunkline_repo::RequestContext;
 use trunkline_state::Week;
 
 use super::quota::QuotaCharge;
-use super::staged_blobs::{fresh_blob_size, remember_staged, verify_staged};
+use super::staged_blobs::{fresh_blob_size, is_fresh, remember_staged, verify_staged};
 use super::{Replica, uploads};
 
 /// A save is answered within seconds even if the blob store hangs.
@@ -74,7 +74,11 @@ fn start_or_join(
         if fresh_blob_size(replica, object.id(), week).is_some() {
             return false;
         }
-        let Some(write) = under_way.get(&(week, object.id())) else { return true };
+        // A write from last week makes a fresh copy too.
+        let mut weeks = (0..=week).rev().take_while(|staged_in| is_fresh(*staged_in, week));
+        let Some(write) = weeks.find_map(|it| under_way.get(&(it, object.id()))) else {
+            return true;
+        };
         if !joined.last().is_some_and(|last| last.same_channel(write)) {
             joined.push(write.clone());
         }
@@ -110,6 +114,8 @@ async fn write_groups(
     progress: &watch::Sender<Option<Result<()>>>,
 ) -> Result<()> {
     for group in objects.chunks(GROUP_OBJECTS) {
+        // A copy in a later week serves the same saves, and the retries of that week too.
+        let week = week.max(replica.state.info().week());
         replica.store.stage_all(week, group.to_vec()).await?;
         charge.keep(uploads::quota_bytes(group));
         group.iter().for_each(|object| remember_staged(replica, week, object));
