@@ -10,6 +10,6 @@ Tier 2. Cases: `draft-save-waits-behind-the-backlog`.
 
 **Test.** `a_staged_multipart_write_does_not_queue_behind_landed_ones` in `crates/core/store/src/blob/mod.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran the case with other saves in place of the lands. One save of 1,000 files did no harm, but [eight of them at once did](bug-draft-save-waits-behind-another-tokens-saves.md).
 
 **Cost.** A replica may have more requests open at the blob store at once.

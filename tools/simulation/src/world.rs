@@ -234,6 +234,11 @@ impl World {
         self.hosts[host].spawn(|process| request(process.replica.clone(), ADMIN.clone(), store))
     }
 
+    /// What a request needs in order to come from a token with this name and the role `land`.
+    pub fn writer(name: &str) -> RequestContext {
+        crate::requests::context_of(name, trunkline_protocol::Role::Land, None)
+    }
+
     /// Lets time pass until a request has its outcome.
     pub fn wait_for<T>(&mut self, mut outcome: Receiver<T>) -> T {
         loop {

@@ -1,6 +1,7 @@
 //! Drafts, votes and submits racing changes of policy, under random faults.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use trunkline_consensus::Config;
 use trunkline_model::{
@@ -136,5 +137,26 @@ fn a_block_stops_a_direct_land_that_it_overtakes_even_before_the_strict_rules() 
         winners.insert(outcomes);
     }
     assert!(winners.contains(&(true, false)) && winners.contains(&(false, true)), "{winners:?}");
+    Ok(())
+}
+
+#[test]
+fn a_small_save_does_not_wait_behind_the_many_saves_of_another_token() -> Outcome {
+    let configure = |config: &mut Config| config.software = trunkline_replica::software();
+    let (mut world, [leader, ..]) = busy_cluster::<3>(1, Options { configure, ..Options::new(3) })?;
+    world.run_for_ms(3000);
+    let upload = |world: &World, name: &str, numbers: Range<u32>| {
+        let objects = numbers.flat_map(|n| pack_content(&n.to_be_bytes(), Mode::File).1);
+        let (context, objects) = (World::writer(name), objects.map(Into::into).collect());
+        world.send(leader, |replica, _, _| async move {
+            replica.upload_for_draft(&context, objects).await
+        })
+    };
+    let flood = Vec::from_iter((1..=64).map(|n| upload(&world, "mallory", n * 128..(n + 1) * 128)));
+    world.run_for_ms(30);
+    let small = upload(&world, "bob", 0..1);
+    world.wait_for(small).unwrap();
+    let unfinished = flood.into_iter().filter_map(|mut it| it.try_recv().err()).count();
+    assert!(unfinished >= 32, "only {unfinished} of the earlier saves were overtaken");
     Ok(())
 }

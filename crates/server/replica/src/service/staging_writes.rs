@@ -4,12 +4,14 @@
 //! starts one only for the objects that are neither staged nor being staged.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::counter;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
+use trunkline_admission::{CallerName, FairPool};
 use trunkline_model::{Object, ObjectId};
 use trunkline_protocol::{Error, Result};
 use trunkline_repo::RequestContext;
@@ -25,13 +27,26 @@ const PUT_TIMEOUT: Duration = Duration::from_secs(3);
 const PUT_TIME_PER_KIB: Duration = Duration::from_millis(4);
 /// A write records its progress after this many objects.
 const GROUP_OBJECTS: usize = 256;
+/// How many of a group's objects the blob store's client takes at once, by default.
+const GROUP_REQUESTS_MAX: usize = 128;
+/// One token may have two full groups under way, so that the store does not idle between them.
+const TOKEN_REQUESTS_MAX: usize = 2 * GROUP_REQUESTS_MAX;
 
 /// Changes after each group of a write's objects, and holds the outcome at the end.
 type WriteProgress = watch::Receiver<Option<Result<()>>>;
 
-/// The write that each object is waiting for.
-#[derive(Default)]
-pub(super) struct StagingWrites(Mutex<HashMap<(Week, ObjectId), WriteProgress>>);
+pub(super) struct StagingWrites {
+    /// The write that each object is waiting for.
+    under_way: Mutex<HashMap<(Week, ObjectId), WriteProgress>>,
+    /// The blob store serves its requests in order, so tokens take turns before they reach it.
+    requests: Arc<FairPool>,
+}
+
+impl Default for StagingWrites {
+    fn default() -> Self {
+        StagingWrites { under_way: Mutex::default(), requests: FairPool::new(TOKEN_REQUESTS_MAX) }
+    }
+}
 
 /// Stages the objects that have no fresh and intact copy yet, and charges them to the caller's quota.
 pub(super) async fn put(
@@ -69,7 +84,7 @@ fn start_or_join(
     mut objects: Vec<Object>,
 ) -> Result<Vec<WriteProgress>> {
     let (mut under_way, mut joined) =
-        (replica.staging_writes.0.lock(), Vec::<WriteProgress>::new());
+        (replica.staging_writes.under_way.lock(), Vec::<WriteProgress>::new());
     objects.retain(|object| {
         if fresh_blob_size(replica, object.id(), week).is_some() {
             return false;
@@ -93,10 +108,11 @@ fn start_or_join(
     joined.push(write);
     // The write stays charged to the caller, and the blob store's own time limit ends it.
     let (replica, budget) = (replica.clone(), context.budget.clone());
+    let caller = CallerName::from(context.caller().account());
     tokio::spawn(async move {
-        let outcome = write_groups(&replica, week, &objects, &charge, &progress).await;
+        let outcome = write_groups(&replica, &caller, week, &objects, &charge, &progress).await;
         drop(charge);
-        let mut under_way = replica.staging_writes.0.lock();
+        let mut under_way = replica.staging_writes.under_way.lock();
         for object in &objects {
             under_way.remove(&(week, object.id()));
         }
@@ -108,12 +124,15 @@ fn start_or_join(
 
 async fn write_groups(
     replica: &Replica,
+    caller: &CallerName,
     week: Week,
     objects: &[Object],
     charge: &QuotaCharge,
     progress: &watch::Sender<Option<Result<()>>>,
 ) -> Result<()> {
     for group in objects.chunks(GROUP_OBJECTS) {
+        let request_count = group.len().min(GROUP_REQUESTS_MAX);
+        let _turn = replica.staging_writes.requests.acquire(caller, request_count).await;
         // A copy in a later week serves the same saves, and the retries of that week too.
         let week = week.max(replica.state.info().week());
         replica.store.stage_all(week, group.to_vec()).await?;
