@@ -12,6 +12,8 @@ Tier 2. Cases: none.
 **Test.** `small_files_that_other_jobs_have_cached_in_large_segments_are_written_plain` in `crates/cli/tests/e2e/containers/mod.rs`, whose first two
 jobs belong to one user. It failed without the fix, on Linux 7.3.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It held, and its test failed with the fix undone. These ran against a node cache in its own PID namespace: `job-container-takes-its-users-whole-share`, whose process loses its first thread, which showed the bug at
+a0f6f1e; `job-one-user-starves-all-fetches`; and 200 connections from a job that cannot be traced and has a silent FUSE file system on its root, beside another container's checkout. By reading, a
+node cache that cannot start a thread, or lacks `CAP_SYS_CHROOT`, still gives the job the number 0. A job cannot bring either about within its quotas.
 
 **Cost.** In that setting, accepting a connection starts one more thread and waits for it.

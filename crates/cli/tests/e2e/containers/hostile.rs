@@ -8,9 +8,11 @@ use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use rustix::fs::StatVfsMountFlags;
+use rustix::fs::{Mode, OFlags, StatVfsMountFlags};
+use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags};
 use rustix::net::sockopt::set_socket_linger;
 use rustix::net::{
@@ -586,6 +588,9 @@ fn a_job_that_could_move_a_hidden_file_into_its_layers_gets_no_overlay() {
     mount("echo secret > fixed; mount --bind /dev/null fixed");
     mount("mkdir -p covered/a; echo secret > covered/a/b; mount --bind /dev/null covered/a/b");
     mount("mount -t tmpfs roots covered");
+    // This one lies in a volume beneath an overlay, as in a container.
+    mount("mkdir -p a/volume b root folder/inner; mount -t overlay -o lowerdir=a:b roots root");
+    mount("mount --bind folder root/volume; mount -t tmpfs roots root/volume/inner");
     assert!(gets_overlay(User::BOB));
 
     mount("echo secret > folder/secret; mount --bind /dev/null folder/secret");
@@ -675,4 +680,59 @@ fn a_fuse_file_that_is_never_flushed_keeps_no_daemon_from_exiting() {
         rustix::process::kill_process(Pid::from_child(&daemon.child), signal).unwrap();
         wait_until("the daemon has exited", || daemon.child.try_wait().unwrap().is_some());
     }
+}
+
+/// Answers a FUSE file system that is one empty folder, and counts the requests.
+fn serve_empty_folder(mut device: File, count: &AtomicUsize) {
+    const FORGET: u8 = 2;
+    const GETATTR: u8 = 3;
+    const STATFS: u8 = 17;
+    const INIT: u8 = 26;
+    let mut request = vec![0; 1 << 20];
+    while device.read(&mut request).is_ok() {
+        count.fetch_add(1, Ordering::SeqCst);
+        let (error, reply): (i32, Vec<u32>) = match request[4] {
+            FORGET => continue,
+            GETATTR => (0, [&[0; 19][..], &[0o40755, 1], &[0; 5]].concat()),
+            STATFS => (0, [&[0; 10][..], &[512, 255], &[0; 8]].concat()),
+            INIT => (0, vec![7, 22, 0, 0, 0, 4096]),
+            _ => (-Errno::NOSYS.raw_os_error(), Vec::new()),
+        };
+        let mut message = [16 + 4 * reply.len() as i32, error].map(i32::to_le_bytes).concat();
+        message.extend(&request[8..16]);
+        message.extend(reply.iter().flat_map(|word| word.to_le_bytes()));
+        let _ = device.write_all(&message);
+    }
+}
+
+/// The kernel keeps the daemon out of another user's FUSE folder, but an overlay asks as its mounter.
+#[test]
+fn a_jobs_own_overlay_does_not_make_the_daemon_ask_the_jobs_fuse_server() {
+    static REQUESTS: AtomicUsize = AtomicUsize::new(0);
+    let Some(machine) = needs::fuse().then(Machine::start).flatten() else { return };
+    let [place, empty, overlay] = [(); 3].map(|()| machine.folder_of(User::BOB));
+    let (place, id) = (AbortOnDrop(place), User::BOB.0);
+    let device = File::options().read(true).write(true).open("/dev/fuse").unwrap();
+    let number = device.as_raw_fd();
+    let options =
+        format!("fd={number},rootmode=40755,user_id={id},group_id={id},default_permissions");
+    let options = std::ffi::CString::new(options).unwrap();
+    rustix::mount::mount("counted", &place.0, "fuse", MountFlags::empty(), &*options).unwrap();
+    std::thread::spawn(move || serve_empty_folder(device, &REQUESTS));
+    let script = r#"mount -t overlay -o "lowerdir=$1:$2" own "$3"; echo; exec sleep 600"#;
+    let mut command = std::process::Command::new("unshare");
+    command.args(["-Urm", "sh", "-ec", script, "sh"]).args([&place.0, &empty, &overlay]);
+    let job = Running::start(command.uid(id).gid(id));
+    job.next_line();
+    let path = format!("/proc/{}/root{}", job.child.id(), overlay.display());
+    let root = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap();
+
+    let before = REQUESTS.load(Ordering::SeqCst);
+    let mut connection = connect(&machine, User::BOB, &machine.token);
+    connection.call(&DetachOverlay {}, &[root.as_fd()]).unwrap();
+    connection.call(&begin(Method::Overlay), &[]).unwrap();
+    connection.call(&FetchLayers {}, &[]).unwrap();
+    let call = AttachOverlay { is_volatile: true, inner_uid: 0, inner_gid: 0 };
+    assert!(connection.call(&call, &[root.as_fd()]).is_err());
+    assert_eq!(REQUESTS.load(Ordering::SeqCst), before);
 }

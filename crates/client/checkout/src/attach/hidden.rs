@@ -7,7 +7,7 @@
 //! It runs in the job's mount namespace while the job may be renaming folders. A path from the mount
 //! table is therefore believed only once it has led to its mount.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Read};
@@ -17,10 +17,11 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{
     self, AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, Statx, StatxAttributes, StatxFlags,
 };
+use rustix::io::Errno;
 use rustix::mount::{OpenTreeFlags, open_tree};
 use trunkline_working_copy::{Mounted, parse_mount_table};
 
-use super::mount::SOURCE;
+use super::mount::{SOURCE, STEP_ATTEMPTS_MAX};
 
 /// Other programs mount and unmount while the table is being checked.
 const ATTEMPTS_MAX: usize = 8;
@@ -42,7 +43,10 @@ pub(super) fn find_movable_cover(
         let mounts = parse_mount_table(&text);
         let by_id = mounts.iter().map(|it| (it.id, it)).collect();
         let by_place = mounts.iter().map(|it| ((it.parent_id, &*it.place), it)).collect();
-        MountTable { by_id, by_place, uid }.find_movable_cover(root)
+        let may_block =
+            mounts.iter().filter(|it| it.kind.starts_with(b"fuse") || it.kind == b"overlay");
+        let may_block = may_block.map(|it| &*it.place).collect();
+        MountTable { by_id, by_place, may_block, uid }.find_movable_cover(root)
     };
     (1..ATTEMPTS_MAX).find_map(|_| search().ok()).map_or_else(search, Ok)
 }
@@ -51,6 +55,8 @@ struct MountTable<'a> {
     by_id: HashMap<u64, &'a Mounted>,
     /// By the parent's id and the mount point.
     by_place: HashMap<(u64, &'a Path), &'a Mounted>,
+    /// The places of the file systems that may wait for a FUSE server.
+    may_block: HashSet<&'a Path>,
     uid: u32,
 }
 
@@ -86,7 +92,13 @@ impl<'a> MountTable<'a> {
     fn locate<'m>(&self, mount: &'m Mounted) -> io::Result<(OwnedFd, &'m OsStr)> {
         let (path, name) = (mount.place.parent(), mount.place.file_name());
         let (path, name) = (path.unwrap_or(&mount.place), name.unwrap_or(".".as_ref()));
-        let folder = fs::openat2(CWD, path, FOLDER, Mode::empty(), ResolveFlags::NO_SYMLINKS)?;
+        // A lookup in FUSE, or in an overlay that may lie on it, must not wait for a job's server.
+        let mut rules = ResolveFlags::NO_SYMLINKS;
+        rules.set(ResolveFlags::CACHED, path.ancestors().any(|it| self.may_block.contains(it)));
+        let open = || fs::openat2(CWD, path, FOLDER, Mode::empty(), rules);
+        let mut attempts = std::iter::repeat_with(open).take(STEP_ATTEMPTS_MAX);
+        let folder = attempts.find(|it| !matches!(it, Err(Errno::AGAIN)));
+        let folder = folder.unwrap_or(Err(Errno::AGAIN))?;
         // The path leads to the topmost of the mounts at that place.
         let top = self.by_id.get(&status(&folder, name, StatxFlags::empty())?.stx_mnt_id).copied();
         let stack = std::iter::successors(top, |it| self.parent(it)).take(DEPTH_MAX);

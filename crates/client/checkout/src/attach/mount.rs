@@ -21,12 +21,13 @@ use super::idmap::{JobIdMaps, mapped_copy};
 use super::{Durability, MountPoint, Owner, flags};
 use crate::LowerLayers;
 use crate::layout::{LAYERS, UPPER, WORK};
+use crate::overlay::path_of;
 
 /// What the mount table shows as the device of a working copy's overlay or FUSE mount.
 pub(super) const SOURCE: &str = "trunkline";
 const OVERLAYFS_MAGIC: u32 = 0x794C_7630;
 /// Each attempt takes about a microsecond.
-const STEP_ATTEMPTS_MAX: usize = 10_000;
+pub(super) const STEP_ATTEMPTS_MAX: usize = 10_000;
 /// A mount's id, of the kind that the kernel never uses twice in one boot.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 /// On the upper folder. It holds the id of the mount that a daemon made, and the owner's user id.
@@ -168,10 +169,11 @@ pub(super) fn detach(root: BorrowedFd, owner: &Owner) -> io::Result<Option<u64>>
         return Ok(None);
     }
     let (id, mut mark) = (mount_id(root)?, [0; 12]);
-    let readable = fs::openat(root, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    // Opening the folder would ask its layers, and those of a job's own overlay may be on FUSE. The
+    // kernel does not ask them for a `trusted.*` attribute.
+    let has_mark = fs::getxattr(path_of(&root), OWNER_ATTRIBUTE, &mut mark).is_ok();
     // A bind mount of an overlay has another id. Whoever made it may be hiding something beneath it.
-    let is_owners = fs::fgetxattr(readable, OWNER_ATTRIBUTE, &mut mark).is_ok()
-        && (owner.is_trusted || mark[..] == owner_mark(id, owner));
+    let is_owners = has_mark && (owner.is_trusted || mark[..] == owner_mark(id, owner));
     if !is_owners {
         return Ok(None);
     }
@@ -282,6 +284,10 @@ fn open_layer(root: &OwnedFd, name: &str, owner: &Owner) -> io::Result<OwnedFd> 
 fn require_ownership(folder: BorrowedFd, owner: &Owner) -> io::Result<()> {
     if owner.is_trusted {
         return Ok(());
+    }
+    // An overlay can be no upper layer, and any other question might wait for a job's FUSE server.
+    if fs::fstatfs(folder)?.f_type as u32 == OVERLAYFS_MAGIC {
+        return Err(refusal("the folder is on another overlay, such as a container's root"));
     }
     if fs::fstat(folder)?.st_uid != owner.ids.uid {
         return Err(refusal("the folder belongs to another user"));

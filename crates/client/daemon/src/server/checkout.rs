@@ -15,6 +15,7 @@ use trunkline_model::{FileChange, Seq};
 use trunkline_protocol::{Error, Freshness};
 
 use super::cluster::Remote;
+use super::descriptors;
 use super::quota::Permit;
 use super::session::Request;
 use crate::calls::{
@@ -151,7 +152,9 @@ impl Request<'_> {
     }
 
     pub async fn sync_files(&mut self, _: SyncFiles) -> Result<Done> {
-        let files: Vec<OwnedFd> = std::mem::take(&mut self.descriptors);
+        let mut files: Vec<OwnedFd> = std::mem::take(&mut self.descriptors);
+        // Syncing any other could wait for a job's FUSE server.
+        files.retain(|file| self.peer.is_trusted() || descriptors::is_on_block_device(file));
         self.after_reply(move || {
             if let Err(cause) = files.iter().try_for_each(rustix::fs::fsync) {
                 tracing::debug!(%cause, "cannot sync a checkout's state");

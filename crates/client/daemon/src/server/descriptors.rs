@@ -10,7 +10,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 
-use rustix::fs::{AtFlags, FileType, StatxFlags, statx};
+use rustix::fs::{AtFlags, FileType, Statx, StatxFlags, statx};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
@@ -90,14 +90,20 @@ fn relay(stream: &UnixStream, outbox: &UnixStream) -> Result<(), Errno> {
     sendmsg(outbox, &[io::IoSlice::new(&[0])], &mut sent, flags).map(drop)
 }
 
-/// Only regular files are flushed when they are closed. FUSE, and an overlay that may lie on it, have
-/// no block device. Asking for the kind of file system instead would ask the FUSE server.
+/// Only regular files are flushed when they are closed.
 fn is_safe_to_close(descriptor: &OwnedFd) -> bool {
-    let cached = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    statx(descriptor, c"", cached, StatxFlags::TYPE).is_ok_and(|status| {
-        FileType::from_raw_mode(status.stx_mode.into()) != FileType::RegularFile
-            || status.stx_dev_major != 0
-    })
+    let is_file = |it: Statx| FileType::from_raw_mode(it.stx_mode.into()) == FileType::RegularFile;
+    cached_status(descriptor).is_ok_and(|it| !is_file(it)) || is_on_block_device(descriptor)
+}
+
+/// FUSE, and an overlay that may lie on it, have no block device. Asking for the kind of file system
+/// instead could ask the FUSE server.
+pub(super) fn is_on_block_device(descriptor: &OwnedFd) -> bool {
+    cached_status(descriptor).is_ok_and(|status| status.stx_dev_major != 0)
+}
+
+fn cached_status(descriptor: &OwnedFd) -> Result<Statx, Errno> {
+    statx(descriptor, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)
 }
 
 /// Closes descriptors in a copy of the table, if the table is still shared.
