@@ -301,3 +301,20 @@ fn log_follows_a_file_through_pushed_commits_that_move_and_edit_it() {
     assert_eq!(cluster.run("log --oneline app/third").ok(), "4 third\n3 second\n2 Add\n");
     assert_eq!(cluster.run("log --oneline app/unrelated").ok(), "4 third\n");
 }
+
+#[test]
+fn a_push_lands_although_the_gateway_cannot_compare_its_moved_files() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.in_app("seq 100000 > first; git add -A; git commit -qm Add; git push -q").ok();
+    cluster.stop("git-1", rustix::process::Signal::TERM);
+    let settings = cluster.read("cluster/git-1/node.toml");
+    let limits = "\n[admission]\nland_memory_bytes = 6000000\nupload_memory_bytes = 6000000\n";
+    cluster.write("cluster/git-1/node.toml", settings + limits);
+    cluster.restart();
+    let ada = cluster.git_url("git-1", &cluster.new_token("--name ada --role land"));
+    let edit = "git mv first second; echo more >> second";
+    let push = format!("git commit -qa -m Move; git push {ada}/trunk.git:/app.git main");
+    cluster.in_app(&format!("{edit}; {push}")).ok();
+    assert_eq!(cluster.head_seq(), 3);
+}

@@ -88,7 +88,11 @@ impl GitGateway {
                 (payer.budget.clone(), push.pack.clone(), repository.clone());
             let read = move || commits::read(&pushed_to, &budget, &pack, &update);
             let mut chain = payer.compute(read).await?;
-            renames::pair_edited_files(&self.store, payer, &mut chain).await?;
+            // A rename is only a hint for history. A push must be able to replace a file that
+            // cannot be read.
+            if let Err(error) = renames::pair_edited_files(&self.store, payer, &mut chain).await {
+                tracing::debug!(%error, "cannot compare the files that a push may have moved");
+            }
             let push = PushInProgress {
                 trunk: &self.trunk,
                 payer,
