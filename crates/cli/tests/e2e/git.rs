@@ -119,6 +119,7 @@ fn what_cannot_be_imported_is_named() {
       - 1 tag
       - the invalid file ".trunkline/state"
     [stderr]
+    The invalid file ".trunkline/state" of commit [ID] is left out.
     Commit [ID] and all later commits get new Git ids, because one of its files is left out.
     "#); });
 }
@@ -384,4 +385,18 @@ fn an_import_into_a_folder_warns_of_a_tree_that_an_export_spells_otherwise() {
     let warnings = &cluster.run("import git source --prefix sub --json").json()["warnings"];
     let expected = format!("{} under another tree id", id.trim());
     assert!(warnings.to_string().contains(&expected), "{warnings}");
+}
+
+#[test]
+fn an_import_names_each_skipped_file_even_if_it_stops_later() {
+    let cluster = Cluster::small();
+    // The message is too long, and comes only after a whole batch has landed.
+    in_source(
+        &cluster,
+        "touch a .trunkline; save first; for n in $(seq 256); do git commit -q --allow-empty -m $n; done
+         seq 300000 | git commit -q --allow-empty -F -",
+    );
+    let run = cluster.run("import git source --prefix sub --skip-invalid-files");
+    assert!(run.code() != 0 && run.to_string().contains(r#"file ".trunkline""#), "{run}");
+    assert_eq!(cluster.run("ls sub").ok(), "a\n");
 }

@@ -148,6 +148,10 @@ impl<'a> Batcher<'a> {
     /// Warns before the commit lands, because a later run no longer reads that commit.
     fn warn_about(&mut self, commit: &Commit) {
         let id = || commit.id.to_string();
+        // The report lists these files by themselves, so they are not among its warnings.
+        for path in &commit.newly_skipped {
+            (self.on_warning)(&ImportWarning::Skipped { commit: id(), path: path.clone() });
+        }
         // The commits of an import into a folder always get new ids.
         let reason = commit.new_id_reason.filter(|_| self.ids.prefix.is_root());
         let new_ids = reason.map(|reason| ImportWarning::NewIds { commit: id(), reason });

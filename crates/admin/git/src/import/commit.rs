@@ -24,6 +24,8 @@ pub(super) struct Commit {
     /// Files that the commit deletes, whose old versions came before this run. An earlier run may
     /// have had other rules or limits, so only the trunk knows whether those versions landed.
     pub(super) possible_deletions: Vec<RepoPath>,
+    /// The invalid files that this commit is the first of its run to leave out.
+    pub(super) newly_skipped: Vec<String>,
     /// Why a Git gateway will give this commit a new id. Only the first such commit has a reason.
     pub(super) new_id_reason: Option<&'static str>,
     /// Why an export will give this commit another tree id. Only the first such commit has a reason.
@@ -101,6 +103,7 @@ impl CommitReader {
         let (folders, records): (Vec<_>, Vec<_>) =
             self.differ.diff(id, parent)?.into_iter().partition(is_folder_record);
         let (mut files, mut possible_deletions, mut skips_a_file) = (Vec::new(), Vec::new(), false);
+        let mut newly_skipped = Vec::new();
         for record in records {
             let [old, new] = parse_versions(&record.summary)?;
             let shown_path = || String::from_utf8_lossy(&record.path).into_owned();
@@ -114,7 +117,7 @@ impl CommitReader {
             let new_path = match (new_verdict.transpose(), &mut self.skipped) {
                 (Ok(path), _) => path,
                 (Err(_), Some(skipped)) => {
-                    skipped.insert(shown_path());
+                    newly_skipped.extend(skipped.insert(shown_path()).then(shown_path));
                     skips_a_file = true;
                     None
                 }
@@ -156,6 +159,7 @@ impl CommitReader {
             raw,
             files,
             possible_deletions,
+            newly_skipped,
             new_id_reason,
             new_tree_reason,
             is_garbled,

@@ -73,6 +73,14 @@ pub enum ImportWarning {
         /// What is special about the commit.
         reason: &'static str,
     },
+    /// The trunk refuses a file, and the import goes on without it.
+    #[error("The invalid file {path:?} of commit {commit} is left out.")]
+    Skipped {
+        /// The id in the repository.
+        commit: String,
+        /// The path in the repository.
+        path: String,
+    },
     /// The trunk keeps a tree's files, and not its spelling.
     #[error(
         "Warning: `export git` will give the files of commit {commit} under another tree id, because \
