@@ -12,4 +12,4 @@ Tier 1. Cases: `draft-rebases-move-an-approved-line`.
 
 **Attempt to break it.** None yet.
 
-**Cost.** A rebase merges a file once more for each earlier rebase that merged it, up to 256 MiB in all. More rebases are conflicts, for example if the trunk has moved the line above an edit. The author then pulls in a working copy, and the file needs a new approval. A land that only renames a function still takes the draft's line along, as it would have done had the draft landed first.
+**Cost.** A rebase merges a file once more for each earlier rebase that merged it, up to 256 MiB in all. More rebases are conflicts, for example if the trunk has moved the line above an edit. Of 146 real edits from this repository's history, each rebased over three commits of its file, 4 met a conflict, against 2 before the fix. The author then pulls in a working copy, and the file needs a new approval. A land that only renames a function still takes the draft's line along, as it would have done had the draft landed first.
