@@ -35,8 +35,8 @@ position. This floor is safe for three reasons:
    candidate that lacks the marker.
 
 **A floor from a survey.** The replica uses a survey when no leader can commit without it. It asks every voter for its
-term and last entry, **twice**, and takes the highest term and the highest entry. A replica that replaces another
-answers for the member that it replaces. A replica with a damaged disk answers "empty". This floor is safe for three
+term and last entry, **twice**, and takes the highest term and the highest entry. A new disk at a member's address
+answers for that member. A replica with a damaged disk answers "empty". This floor is safe for three
 reasons:
 
 1. Each stale promise was made to some replica, which holds that entry or term. That may be any one replica, so all of
@@ -47,6 +47,9 @@ reasons:
 
 The list of voters comes from the most up-to-date log among the answers. The asking replica's own log may be old. The
 whole argument assumes that, at any time, at most a minority of disks has forgotten something.
+
+That list can be out of date if it names one voter, or if a machine that has since been retired answers from an empty
+disk. The replica then also reads [the record in the blob store](bug-former-only-voter-leads-alone.md).
 
 ## Where this departs from the first design, and why
 
@@ -110,4 +113,5 @@ had reported, but that was harmless.
 ## Limits
 
 The guard does not protect a process whose *memory* is rolled back, such as a virtual machine resumed from a snapshot,
-because that process has not restarted. In a cluster of one, the replica cannot notice its own rollback.
+because that process has not restarted. A cluster of one replica notices its own rollback only through
+[the blob store's records](bug-log-single-replica-on-an-older-disk-forgets-lands.md).

@@ -140,6 +140,10 @@ pub(crate) fn inject(world: &mut World) -> Result<BTreeMap<Fault, u64>, Violatio
 
 fn retire(world: &mut World, spare: usize) -> Result<(), Violation> {
     world.calm();
+    // A survey that an empty or replaced disk answers needs the blob store.
+    if world.hosts.iter().any(|host| host.has_forgotten) {
+        world.set_store(StoreHealth::Up);
+    }
     world.start(spare);
     for _ in 0..10 {
         world.run_until("the members are ready", |world| {

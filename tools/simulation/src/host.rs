@@ -16,7 +16,7 @@ use trunkline_consensus::{Config, Consensus, Member, create_cluster};
 use trunkline_derived::Derived;
 use trunkline_model::TrunkId;
 use trunkline_replica::Limits;
-use trunkline_replica::{Replica, ReplicaComponents, State, Threads};
+use trunkline_replica::{Replica, ReplicaComponents, State, StoreWitness, Threads};
 use trunkline_state::StateInfo;
 
 use crate::Bug;
@@ -113,8 +113,11 @@ impl Host {
         let machine =
             SlowState { state: state.clone(), disk: disk.clone(), bug, strays: strays.clone() };
         let config = Config { entropy, ..self.config.clone() };
-        let started =
-            Consensus::start(config, Arc::new(machine), Arc::new(disk.clone()), Arc::new(port));
+        let started = async {
+            let witness = Arc::new(StoreWitness::new(store.connect(), TrunkId([0; 16])));
+            let (machine, log) = (Arc::new(machine), Arc::new(disk.clone()));
+            Consensus::start(config, machine, log, Arc::new(port), witness).await
+        };
         let consensus = drive(&runtime, started).expect("the disk is this replica's");
         let derived = Derived::open(DiskFolder::derived(disk), self.limits.tree_cache_bytes);
         let (replica, _tasks) = {

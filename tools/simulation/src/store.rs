@@ -86,7 +86,7 @@ impl fmt::Display for Store {
     }
 }
 
-/// A replica only puts and gets.
+/// Only puts, gets and the listing of a folder can fail.
 #[async_trait]
 impl ObjectStore for Store {
     async fn put_opts(&self, key: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
@@ -124,7 +124,9 @@ impl ObjectStore for Store {
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.objects.list_with_delimiter(prefix).await
+        self.travel().await?;
+        let found = self.objects.list_with_delimiter(prefix).await;
+        self.travel().await.and(found)
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {

@@ -16,7 +16,7 @@ use crate::route::{ask_leader, ask_leader_within};
 use crate::types::{LogId, term_of};
 use crate::{
     Config, Error, LogStore, Machine, Member, MemberStatus, Role, Software, Status, Transport,
-    guard, supervisor,
+    Witness, guard, supervisor,
 };
 
 const BARRIERS_WAITING_MAX: usize = 1 << 16;
@@ -41,8 +41,9 @@ impl Consensus {
         machine: Arc<dyn Machine>,
         log: Arc<dyn LogStore>,
         transport: Arc<dyn Transport>,
+        witness: Arc<dyn Witness>,
     ) -> io::Result<Self> {
-        let node = Arc::new(Node::new(config, machine, log, transport.clone()));
+        let node = Arc::new(Node::new(config, machine, log, transport.clone(), witness));
         let opened = match Disk::open(&node.config, &node.store, &*node.machine).await {
             Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error),
             opened => opened,

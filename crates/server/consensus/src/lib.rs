@@ -1,9 +1,9 @@
 //! A replicated log on `openraft`. Commands and replies are opaque bytes.
 //!
-//! The user supplies a [`Machine`] (the replicated state), a [`LogStore`] (usually [`DiskLog`])
-//! and a [`Transport`] (byte streams to peers), and gets a [`Consensus`], which takes proposals
-//! and read barriers on any replica. Only [`create_cluster`] makes a cluster; an empty disk waits
-//! to join one.
+//! The user supplies a [`Machine`] (the replicated state), a [`LogStore`] (usually [`DiskLog`]),
+//! a [`Transport`] (byte streams to peers) and a [`Witness`] (storage outside the replicas), and gets
+//! a [`Consensus`], which takes proposals and read barriers on any replica. Only [`create_cluster`]
+//! makes a cluster; an empty disk waits to join one.
 //!
 //! Unlike plain Raft, a replica does not trust its disk: it may be empty, damaged or an older
 //! copy. `guard` holds the argument for why that is safe.
@@ -15,7 +15,7 @@
 //! rest. Above them, `node` holds what all tasks share, including the running `session`. The
 //! modules `guard`, `route` and `session` work on that node.
 //!
-//! The crate touches clock, network and disk only through tokio's timer and those three traits,
+//! The crate touches clock, network and disk only through tokio's timer and those four traits,
 //! and takes its randomness from [`Config::entropy`], so a simulation runs it unchanged.
 
 // The storage suite borrows the integration tests' machine, which names this crate.
@@ -44,6 +44,7 @@ mod storage_suite;
 mod supervisor;
 mod transport;
 mod types;
+mod witness;
 
 pub use anchor::Anchor;
 pub use config::{Config, Member, Software};
@@ -56,3 +57,4 @@ pub use machine::{Chunks, Digest, Machine, Snapshot, StagedState};
 pub use peer::fuzzing::decode_as_everything;
 pub use status::{MemberStatus, Role, Status};
 pub use transport::{ByteStream, Incoming, Link, TcpTransport, Transport};
+pub use witness::{MemoryWitness, Position, Witness};

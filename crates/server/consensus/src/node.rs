@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -15,7 +16,7 @@ use crate::disk::Disk;
 use crate::peer::{Override, Peers};
 use crate::session::{Session, Staging};
 use crate::types::ReplicaId;
-use crate::{Config, Error, LogStore, Machine, Member, Role, Status, Transport};
+use crate::{Config, Error, LogStore, Machine, Member, Role, Status, Transport, Witness};
 
 /// What the replica has to work with.
 #[derive(Clone)]
@@ -60,6 +61,9 @@ pub(crate) struct Node {
     pub machine: Arc<dyn Machine>,
     pub store: Arc<dyn LogStore>,
     pub peers: Peers,
+    pub witness: Arc<dyn Witness>,
+    /// Whether this process has left a record with the witness.
+    pub has_recorded: AtomicBool,
     pub status: watch::Sender<Status>,
     pub route: watch::Sender<Route>,
     /// The operator's latest override.
@@ -80,12 +84,15 @@ impl Node {
         machine: Arc<dyn Machine>,
         store: Arc<dyn LogStore>,
         transport: Arc<dyn Transport>,
+        witness: Arc<dyn Witness>,
     ) -> Self {
         let stop = CancellationToken::new();
         let status = Status { role: Role::Recovering, leader: None, term: 0, waiting_for: None };
         Self {
             machine,
             store,
+            witness,
+            has_recorded: AtomicBool::new(false),
             peers: Peers::new(transport, &config.cluster_id, stop.clone()),
             status: watch::Sender::new(status),
             route: watch::Sender::new(Route::CutOff),

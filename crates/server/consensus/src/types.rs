@@ -63,6 +63,11 @@ pub(crate) fn is_voter(membership: &Membership, id: ReplicaId) -> bool {
     membership.get_joint_config().iter().any(|voters| voters.contains(&id))
 }
 
+/// Whether one replica is a majority by itself, of either half of a joint membership.
+pub(crate) fn has_sole_voter(membership: &Membership) -> bool {
+    membership.get_joint_config().iter().any(|voters| voters.len() == 1)
+}
+
 /// Whether those for whom `counts` holds are a majority, of both halves of a joint membership.
 pub(crate) fn is_quorum(membership: &Membership, counts: impl Fn(ReplicaId) -> bool) -> bool {
     let mut halves = membership.get_joint_config().iter();

@@ -20,7 +20,7 @@ use trunkline_consensus::{
 use trunkline_derived::{Derived, derived_folder};
 use trunkline_http::{Server, wait_for_previous_process};
 use trunkline_replica::{
-    HistoryItem, Limits, Replica, ReplicaComponents, State, Threads, state_folder,
+    HistoryItem, Limits, Replica, ReplicaComponents, State, StoreWitness, Threads, state_folder,
 };
 use trunkline_state::ENTRY_BYTES;
 use trunkline_store::BlobStore;
@@ -151,7 +151,8 @@ pub async fn run_replica(
     let derived = derived_folder(config.data_dir.join("derived"));
     let derived = Derived::open(derived, config.limits.tree_cache_bytes).map_err(in_folder)?;
     let log_runtime = LogRuntime::new().map_err(in_folder)?;
-    let log = log_runtime.start(&config, &key, state.clone()).await?;
+    let witness = StoreWitness::new(store.clone(), key.trunk());
+    let log = log_runtime.start(&config, &key, state.clone(), witness).await?;
 
     let public_key = key.public();
     let (replica, mut tasks) = Replica::start(ReplicaComponents {
@@ -311,6 +312,7 @@ impl LogRuntime {
         config: &ReplicaConfig,
         key: &SigningKey,
         state: State,
+        witness: StoreWitness,
     ) -> Result<Consensus, ReplicaError> {
         let runtime = self.0.as_ref().expect("it is taken only on drop");
         let me = config.members.iter().find(|member| member.name == config.name);
@@ -327,7 +329,8 @@ impl LogRuntime {
             open_transport(config)?
         };
         let disk = Arc::new(DiskLog::new(config.data_dir.join("log")));
-        let started = runtime.spawn(Consensus::start(settings, Arc::new(state), disk, transport));
+        let (state, witness) = (Arc::new(state), Arc::new(witness));
+        let started = runtime.spawn(Consensus::start(settings, state, disk, transport, witness));
         let started = started.await.unwrap_or_else(|panic| Err(io::Error::other(panic)));
         started.map_err(|cause| ReplicaError::DataFolder(config.data_dir.clone(), cause))
     }

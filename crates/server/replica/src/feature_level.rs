@@ -68,7 +68,9 @@ mod tests {
     use std::sync::Arc;
 
     use tokio::net::TcpListener;
-    use trunkline_consensus::{Config, DiskLog, Member, TcpTransport, create_cluster};
+    use trunkline_consensus::{
+        Config, DiskLog, Member, MemoryWitness, TcpTransport, create_cluster,
+    };
 
     use super::*;
     use crate::{Threads, state_folder};
@@ -81,6 +83,7 @@ mod tests {
             let address = listeners[number].local_addr().unwrap().to_string();
             members.push(Member { name: format!("r{number}"), address });
         }
+        let witness = Arc::<MemoryWitness>::default();
         for ((me, listener), feature_level) in members.iter().zip(listeners).zip(levels) {
             let folder = folder.join(&me.name);
             let state = State::new(state_folder(folder.join("state")), Threads::pool());
@@ -89,7 +92,13 @@ mod tests {
             let software = Software { feature_level, ..software() };
             let config = Config { software, ..Config::new("test", me.clone(), Vec::new()) };
             let (machine, transport) = (Arc::new(state.clone()), TcpTransport::new(listener));
-            let log = Consensus::start(config, machine, Arc::new(disk), Arc::new(transport));
+            let log = Consensus::start(
+                config,
+                machine,
+                Arc::new(disk),
+                Arc::new(transport),
+                witness.clone(),
+            );
             let log = log.await.unwrap();
             tokio::spawn(keep_raising(log.clone(), state));
             logs.push(log);

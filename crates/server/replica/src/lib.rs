@@ -21,6 +21,7 @@ mod maintenance;
 mod service;
 mod state;
 mod threads;
+mod witness;
 mod write_behind;
 
 pub use config::Limits;
@@ -29,3 +30,4 @@ pub use service::{Replica, ReplicaComponents};
 pub use state::{State, state_folder};
 pub use threads::Threads;
 pub use trunkline_state::HistoryItem;
+pub use witness::StoreWitness;

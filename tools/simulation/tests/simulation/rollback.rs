@@ -2,7 +2,7 @@
 //! that it does lose a land.
 
 use trunkline_consensus::{Config, Consensus};
-use trunkline_simulation::{Image, Options, Violation, World};
+use trunkline_simulation::{Image, Options, StoreHealth, Violation, World};
 
 use crate::{
     Outcome, assert_lands, assert_no_lands, busy_cluster, cluster, lands_within_ms, without_guard,
@@ -92,12 +92,15 @@ fn a_replica_that_forgot_a_term_does_not_follow_the_deposed_leader() -> Outcome 
         let leader = world.settle()?;
         let (voter, image) = before.into_iter().find(|(host, _)| *host != leader).unwrap();
 
-        // It has just the time to hear from both, and is then left with the deposed one.
+        // It hears from the leader only for as long as the guard needs, and is left with the other.
+        world.cut(&[leader], &[voter]);
         world.replace_disk(voter, image);
         world.start(voter);
         world.mend(deposed, voter);
         world.set_paused(deposed, false);
-        world.run_for_ms(20);
+        world.run_for_ms(50);
+        world.mend(leader, voter);
+        world.run_until("it has its floor", |world| world.status(voter).unwrap().term > 0)?;
         world.cut(&[leader], &[voter]);
         world.direct_clients_to(&[deposed]);
         Ok(world)
@@ -146,6 +149,19 @@ fn a_disk_from_before_a_replacement_becomes_the_member_again() -> Outcome {
 
 #[test]
 fn a_replaced_machine_does_not_answer_a_survey_for_its_successor() -> Outcome {
+    successor_holds_the_only_copy(|_, _| {})
+}
+
+#[test]
+fn a_replaced_machine_with_an_empty_disk_does_not_answer_for_its_successor() -> Outcome {
+    successor_holds_the_only_copy(|world, old| {
+        world.replace_disk(old, Image::default());
+        world.start(old);
+    })
+}
+
+/// `last_step` gets the old machine, just before the leader restarts on an older disk.
+fn successor_holds_the_only_copy(last_step: fn(&mut World, usize)) -> Outcome {
     let (mut world, [leader, old, behind]) = cluster()?;
     world.kill(old);
     let (new, _) = world.add_host(&format!("r{old}"));
@@ -159,13 +175,76 @@ fn a_replaced_machine_does_not_answer_a_survey_for_its_successor() -> Outcome {
     assert_lands(&mut world);
     world.kill(new);
     world.replace_disk(leader, before);
+    last_step(&mut world, old);
     world.start(leader);
     world.heal();
+    stays_stopped_until_the_successor_returns(world, old, new)
+}
+
+fn stays_stopped_until_the_successor_returns(mut world: World, old: usize, new: usize) -> Outcome {
     world.run_for_ms(5000);
     assert_eq!(world.leader(), None);
     world.kill(old);
     world.start(new);
     world.finish()
+}
+
+/// The newcomer is in the membership, under the name of a voter that holds more than it does.
+#[test]
+fn a_learner_does_not_answer_for_the_voter_that_it_is_to_replace() -> Outcome {
+    let (mut world, [leader, voter, behind]) = cluster()?;
+    let (learner, _) = world.add_host(&format!("r{voter}"));
+    world.slow_disk(learner, 300);
+    world.start(learner);
+    world.run_until("it is a learner", |world| world.members(behind).len() == 4)?;
+    world.cut(&[learner, behind], &[leader, voter]);
+    world.run_for_ms(100);
+    let before = world.copy_disk(leader);
+    world.direct_clients_to(&[leader]);
+    assert_lands(&mut world);
+    world.kill(voter);
+    world.replace_disk(leader, before);
+    world.start(leader);
+    world.heal();
+    stays_stopped_until_the_successor_returns(world, learner, voter)
+}
+
+/// Neither remaining disk has heard of the successor, so only the blob store names it. The successor
+/// has either a new disk or the old machine's.
+#[test]
+fn an_emptied_machine_does_not_hide_that_it_was_replaced() -> Outcome {
+    for moves_the_disk in [false, true] {
+        let (mut world, [leader, old, behind]) = cluster()?;
+        let (new, _) = world.add_host(&format!("r{old}"));
+        world.direct_clients_to(&[leader]);
+        let before = world.copy_disk(leader);
+        if moves_the_disk {
+            world.kill(old);
+            world.replace_disk(new, world.copy_disk(old));
+            world.run_for_ms(2000);
+        }
+        world.start(new);
+        if moves_the_disk {
+            // The move itself needs the third replica until the last moment.
+            world.run_until("the move is proposed", |world| {
+                world.members(leader).iter().any(|it| it.member.address == new.to_string())
+            })?;
+        }
+        world.cut(&[behind], &[leader, old, new]);
+        world.run_until("the successor is a voter", |world| {
+            world.status(new).is_some_and(|status| status.role.is_ready())
+        })?;
+        assert_lands(&mut world);
+        world.kill(new);
+        world.replace_disk(old, Image::default());
+        world.replace_disk(leader, before);
+        world.run_for_ms(100);
+        world.start(old);
+        world.start(leader);
+        world.heal();
+        stays_stopped_until_the_successor_returns(world, old, new)?;
+    }
+    Ok(())
 }
 
 /// Its disk is a copy from just after an override. Since then the others have become voters again.
@@ -209,6 +288,87 @@ fn the_first_replica_of_a_cluster_that_has_grown_asks_its_seeds() -> Outcome {
     world.start(first);
     world.run_for_ms(3000);
     world.finish()
+}
+
+/// Neither its disk nor its seeds name the other replicas, and they do not answer.
+#[test]
+fn the_first_replica_of_a_cluster_that_has_grown_does_not_lead_alone() -> Outcome {
+    for health in [StoreHealth::Up, StoreHealth::Down] {
+        let (mut world, [first]) = cluster()?;
+        let before = world.copy_disk(first);
+        for name in ["r1", "r2"] {
+            let (host, member) = world.add_host(name);
+            world.start(host);
+            world.call(first, |replica| async move { replica.add_member(member).await }).unwrap();
+            world.settle()?;
+        }
+        assert_lands(&mut world);
+        world.set_store(health);
+        world.cut(&[first], &[1, 2]);
+        world.replace_disk(first, before);
+        world.start(first);
+        world.run_for_ms(10_000);
+        assert!(!world.status(first).unwrap().role.is_ready());
+        world.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_machine_gets_no_vote_until_the_blob_store_names_it() -> Outcome {
+    let (mut world, [first]) = cluster()?;
+    world.set_store(StoreHealth::Down);
+    let (host, member) = world.add_host("r1");
+    world.start(host);
+    world.call(first, |replica| async move { replica.add_member(member).await }).unwrap();
+    world.run_for_ms(5000);
+    assert_eq!(world.members(first).iter().filter(|member| member.is_voter).count(), 1);
+    world.finish()
+}
+
+/// The copy is from the running replica, or from before a process that ends at its first land.
+#[test]
+fn a_single_replica_on_an_older_disk_waits_for_the_newer_disk_or_the_operator() -> Outcome {
+    for restarts in [false, true] {
+        let (mut world, [only]) = cluster()?;
+        let before = world.copy_disk(only);
+        if restarts {
+            world.kill(only);
+            world.start(only);
+            let count = world.acknowledgements().len();
+            world.settle()?;
+            world.run_until("a land", |world| world.acknowledgements().len() > count)?;
+        } else {
+            assert_lands(&mut world);
+        }
+        world.kill(only);
+        let newer = world.copy_disk(only);
+        world.replace_disk(only, before.clone());
+        world.start(only);
+        assert_no_lands(&mut world);
+        assert!(world.status(only).unwrap().waiting_for.unwrap().contains("a newer disk"));
+        world.replace_disk(only, newer);
+        world.start(only);
+        assert_lands(&mut world);
+
+        // The second override must pass the records that followed the first.
+        for _ in 0..2 {
+            world.replace_disk(only, before.clone());
+            world.start(only);
+            world.forget_clients();
+            world.run_for_ms(1000);
+            let order =
+                |it: Consensus| async move { it.accept_data_loss(Default::default()).await };
+            world.call(only, order).unwrap();
+            world.settle()?;
+            world.kill(only);
+            world.start(only);
+            assert_lands(&mut world);
+            world.run_for_ms(3000);
+        }
+        world.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -88,6 +88,8 @@ fn a_gateway_forgets_lands_that_the_cluster_has_lost() {
     cluster.land("Kept", &[("app/a", "kept")]);
     cluster.stop("replica-1", Signal::TERM);
     cluster.shell("cp -a cluster/replica-1/data older").ok();
+    // Without the blob store's records, the replica does not notice that its disk is older.
+    let go_back = "cp -a older cluster/replica-1/data; rm -rf cache cluster/blobs/positions";
     let log = "rm -rf app; git clone -q $GIT/trunk.git:/app.git; git -C app log --format=%s";
     for is_running_meanwhile in [true, false] {
         cluster.restart();
@@ -98,7 +100,7 @@ fn a_gateway_forgets_lands_that_the_cluster_has_lost() {
         }
         cluster.wipe("replica-1");
         cluster.stop("cache-1", Signal::TERM);
-        cluster.shell("cp -a older cluster/replica-1/data; rm -rf cache").ok();
+        cluster.shell(go_back).ok();
         cluster.restart();
         cluster.land("New", &[("app/a", "new")]);
         let mut shown = String::new();
@@ -110,7 +112,7 @@ fn a_gateway_forgets_lands_that_the_cluster_has_lost() {
         cluster.wipe("replica-1");
         cluster.stop("cache-1", Signal::TERM);
         cluster.wipe("git-1");
-        cluster.shell("cp -a older cluster/replica-1/data; rm -rf cache").ok();
+        cluster.shell(go_back).ok();
     }
 }
 

@@ -8,8 +8,8 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::sync::watch;
 
-use super::report;
 use super::survey::gather;
+use super::{Record, report};
 use crate::disk::Disk;
 use crate::node::Node;
 use crate::peer::{Floor, Lane, Override, Report, Request, Response};
@@ -25,6 +25,10 @@ pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
     asker: Bytes,
     choose_era: impl FnOnce(u64, String) -> Era,
 ) -> Result<(), Error> {
+    // Every disk within reach may be older than the witness's record, which the new history must pass.
+    let recorded_term = Record::newest_term(node).await.map_err(|cause| {
+        Error::Unavailable(format!("the blob store's record of the log cannot be read: {cause}"))
+    })?;
     // The first round only finds members that this replica has not heard of.
     gather(node).await;
     let mut reports = gather(node).await;
@@ -42,7 +46,7 @@ pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
         let advice = "no replica within reach has a log to go on from; restore from a backup";
         return Err(Error::Refused(advice.into()));
     };
-    let term = reports.iter().map(|report| report.term).max().unwrap_or(0) + TERM_LEAP;
+    let term = reports.iter().map(|report| report.term).fold(recorded_term, u64::max) + TERM_LEAP;
     let term = term.max(choose_era(era(term), best.member.name.clone()).await? * TERM_LEAP);
     let as_sole_voter = !is_quorum(&best.membership, |id| reports.iter().any(|r| r.id == Some(id)));
     let order = Override { floor: Floor { term, log: best.log }, as_sole_voter };

@@ -24,6 +24,7 @@
 //! An empty or damaged disk takes a new id, which has promised nothing, and needs a marker.
 
 mod forced;
+mod record;
 mod survey;
 
 use std::collections::BTreeSet;
@@ -33,6 +34,7 @@ use std::time::Duration;
 pub(crate) use forced::{accept_data_loss, era, next_override};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+pub(crate) use record::Record;
 pub(crate) use survey::{floor_from_survey, report};
 use tokio::time::sleep;
 
@@ -53,10 +55,9 @@ pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
         loop {
             match floor_from_survey(node, disk).await {
                 Ok(floor) => return floor,
-                Err(missing) => node.wait_as(
-                    Role::Recovering,
-                    format!("a leader, or else an answer from every replica ({missing})"),
-                ),
+                Err(awaited) => {
+                    node.wait_as(Role::Recovering, format!("a leader, or else {awaited}"))
+                }
             }
             sleep(RETRY_PAUSE).await;
         }

@@ -2,12 +2,17 @@
 //!
 //! Each forgotten promise was made to someone: an acknowledgement to a leader that holds the
 //! entry, a vote to a candidate that holds the term. That may be any one replica, so a majority of
-//! answers is not enough, and all must answer. A member's new disk answers for its old disk, but a
-//! machine that was replaced does not answer for its successor.
+//! answers is not enough, and all must answer. A member's new disk answers for its old disk, but
+//! only at that member's address.
 //!
-//! A disk that names itself as the only voter may be a copy from before others became voters. So it
-//! waits for every peer that it can reach. After an override, the members that lost their vote must
-//! all answer too.
+//! The list of voters may itself be old. If each voter answers from its own disk, one of them would
+//! know of a later list. That does not hold for a sole voter, or where an answer comes from another
+//! disk, which may be in a machine that has since been retired. In those two cases the replica also
+//! reads the witness's newest record. The best log must reach that record, and the record's
+//! newcomers must answer. No other machine can have got a vote since.
+//!
+//! An older version of the program leaves no records. So a disk that names one voter also waits for
+//! every peer that it can reach. After an override, the members that lost their vote must all answer.
 //!
 //! They are asked twice, because that someone may be rolled back too. If it still remembers in the
 //! first round, its answer covers the promise. If not, it has restarted, and whatever it achieved
@@ -22,11 +27,11 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-use super::era;
+use super::{Record, era};
 use crate::disk::Disk;
 use crate::node::{Node, Stage};
 use crate::peer::{Floor, Lane, Report, Request, Response, unexpected};
-use crate::types::{Membership, is_voter};
+use crate::types::{ReplicaId, has_sole_voter, is_voter};
 use crate::{Error, Member};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,66 +59,108 @@ fn report_on(node: &Node, disk: &Disk) -> Report {
     }
 }
 
-/// The error says who is missing.
+/// The error says what the replica has to wait for.
 pub(crate) async fn floor_from_survey(node: &Node, disk: &Disk) -> Result<Floor, String> {
     let first = ask_all_voters(node, disk).await?;
     let second = ask_all_voters(node, disk).await?;
     Ok(first.raised_to(second))
 }
 
-/// The voters are those that the best log names, since this disk's list may be old.
 async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
-    let mut best = report_on(node, disk);
-    let mut term = best.term;
-    let mut reports = Vec::new();
-    let mut asked = BTreeSet::new();
-    let mut failures = BTreeMap::new();
-    let mut answers = FuturesUnordered::new();
-    loop {
-        let membership = &best.membership;
-        let has_one_voter = membership.voter_ids().count() == 1;
-        let must_answer = |id| is_voter(membership, id) || has_one_voter && era(term) > 0;
-        let has_answered = |member: &Member| {
-            member.name == node.config.me.name
-                || reports.iter().any(|report| answers_for(report, member, membership))
-        };
-        let missing = membership.nodes().filter(|(id, it)| must_answer(**id) && !has_answered(it));
-        let missing = Vec::from_iter(missing.map(|(_, member)| member.clone()));
-        let (awaited, floor) = (missing.first().cloned(), Floor { term, log: best.log });
-        if awaited.is_none() && !has_one_voter {
-            return Ok(floor);
-        }
-        // The seeds may know where a member has moved to.
-        for address in missing.into_iter().map(|m| m.address).chain(node.peer_addresses()) {
-            if asked.insert(address.clone()) {
-                answers.push(async move { (ask(node, &address).await, address) });
+    let own = report_on(node, disk);
+    let mut round = Round { best: own.clone(), reports: vec![own], asked: BTreeSet::new() };
+    round.hear_everyone(node, &Record::default()).await?;
+    if round.needs_witness() {
+        let newest = Record::newest(node).await.map_err(|cause| {
+            tracing::debug!(%cause, "the witness did not answer");
+            "the blob store to list `positions/`, which tells whether this disk is an older copy"
+        })?;
+        if let Some((marker, record)) = newest {
+            node.hear_of(
+                node.peer_addresses().into_iter().chain(record.addresses.clone()).collect(),
+            );
+            round.hear_everyone(node, &record).await?;
+            if round.best.log < Some(marker) {
+                return Err(format!(
+                    "a newer disk: the blob store has recorded log entry {}, which no disk within \
+                     reach holds; bring that disk back, or run `trunkline cluster accept-data-loss`",
+                    marker.index
+                ));
             }
         }
-        match answers.next().await {
-            Some((Ok(report), _)) => {
-                term = term.max(report.term);
-                if report.log > best.log {
-                    best = report.clone();
+    }
+    Ok(Floor { term: round.term(), log: round.best.log })
+}
+
+/// The answers of one round, this replica's own among them.
+struct Round {
+    /// The answer with the best log. It names the voters, since this disk's list may be old.
+    best: Report,
+    reports: Vec<Report>,
+    asked: BTreeSet<String>,
+}
+
+impl Round {
+    fn term(&self) -> u64 {
+        self.reports.iter().map(|report| report.term).max().unwrap_or(0)
+    }
+
+    fn needs_witness(&self) -> bool {
+        let has_answered = |id| self.reports.iter().any(|report| report.id == Some(id));
+        let membership = &self.best.membership;
+        has_sole_voter(membership) || !membership.voter_ids().all(has_answered)
+    }
+
+    async fn hear_everyone(&mut self, node: &Node, record: &Record) -> Result<(), String> {
+        let mut failures = BTreeMap::new();
+        let mut answers = FuturesUnordered::new();
+        loop {
+            let membership = &self.best.membership;
+            let has_one_voter = membership.voter_ids().count() == 1;
+            let must_answer =
+                |id| is_voter(membership, id) || has_one_voter && era(self.term()) > 0;
+            let missing: Vec<Member> = (membership.nodes().filter(|(id, _)| must_answer(**id)))
+                .chain(&record.newcomers)
+                .filter(|(id, member)| !self.reports.iter().any(|it| answers_for(it, **id, member)))
+                .map(|(_, member)| member.clone())
+                .collect();
+            let awaited = missing.first().cloned();
+            if awaited.is_none() && !has_one_voter {
+                return Ok(());
+            }
+            // The seeds may know where a member has moved to.
+            for address in missing.into_iter().map(|m| m.address).chain(node.peer_addresses()) {
+                if self.asked.insert(address.clone()) {
+                    answers.push(async move { (ask(node, &address).await, address) });
                 }
-                reports.push(report);
             }
-            Some((Err(Error::Unavailable(cause)), address)) => _ = failures.insert(address, cause),
-            Some((Err(_), _)) => {}
-            None => {
-                let Some(awaited) = awaited else { return Ok(floor) };
-                let cause = failures.remove(&awaited.address).unwrap_or(awaited.address);
-                return Err(format!("none from {}: {cause}", awaited.name));
+            match answers.next().await {
+                Some((Ok(report), _)) => {
+                    if report.log > self.best.log {
+                        self.best = report.clone();
+                    }
+                    self.reports.push(report);
+                }
+                Some((Err(Error::Unavailable(cause)), address)) => {
+                    _ = failures.insert(address, cause)
+                }
+                Some((Err(_), _)) => {}
+                None => {
+                    let Some(Member { name, address }) = awaited else { return Ok(()) };
+                    let cause = failures.remove(&address).unwrap_or(address);
+                    return Err(format!(
+                        "an answer from every replica (none from {name}: {cause})"
+                    ));
+                }
             }
         }
     }
 }
 
-/// A machine that was replaced has the member's name, another address, and an id that has left.
-fn answers_for(report: &Report, member: &Member, membership: &Membership) -> bool {
-    let is_new = report.membership.nodes().next().is_none();
-    let is_member = report.id.is_some_and(|id| membership.get_node(&id).is_some());
-    report.member.name == member.name
-        && (report.member.address == member.address || is_new || is_member)
+/// Only the member's own disk, or a disk that has taken its place at its address, answers for it. A
+/// disk of its name elsewhere, even an empty one, does not show that the member's disk is gone.
+fn answers_for(report: &Report, id: ReplicaId, member: &Member) -> bool {
+    report.id == Some(id) || report.member == *member
 }
 
 async fn ask(node: &Node, address: &str) -> Result<Report, Error> {

@@ -62,7 +62,11 @@ impl Session {
         rivals.remove(&id);
         let voters: BTreeSet<ReplicaId> = membership.voter_ids().collect();
         if membership.get_node(&id) != Some(&member) {
-            let added = Change::SetNodes(BTreeMap::from([(id, member)]));
+            // A voter that has moved takes its vote to the new address at once.
+            if voters.contains(&id) && !self.announce(id, &member) {
+                return Ok(Response::StillLearning);
+            }
+            let added = Change::SetNodes(BTreeMap::from([(id, member.clone())]));
             self.change(Change::Batch(vec![Change::RemoveNodes(&rivals - &voters), added])).await?;
         }
         if !voters.contains(&id) {
@@ -70,6 +74,7 @@ impl Session {
             // leaves to be rebuilt once it notices, and as a voter it could take the majority along.
             if !self.holds_current_term(id)
                 || self.lag_entries(id).is_none_or(|lag| lag > PROMOTION_LAG_MAX)
+                || !self.announce(id, &member)
             {
                 return Ok(Response::StillLearning);
             }

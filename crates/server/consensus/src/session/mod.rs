@@ -7,6 +7,7 @@ mod elections;
 mod leading;
 mod members;
 mod raft_network;
+mod recording;
 mod recovery;
 pub(crate) mod snapshot;
 
@@ -25,11 +26,12 @@ use tokio::task::unconstrained;
 use tokio::time::Instant;
 
 use crate::disk::Disk;
+use crate::guard::Record;
 use crate::node::Node;
 use crate::peer::{Floor, Override, RaftRequest, Response};
 use crate::state_machine::StateMachine;
 use crate::types::{LogId, ReplicaId, Types, Vote, damaged, spent_vote, term_of};
-use crate::{Config, Error};
+use crate::{Config, Error, Member};
 
 type Raft = openraft::Raft<Types, StateMachine>;
 
@@ -51,6 +53,10 @@ pub(crate) struct Session {
     pongs: Mutex<BTreeMap<ReplicaId, Instant>>,
     /// Held while the membership is changed.
     membership_change: tokio::sync::Mutex<()>,
+    /// The last record that this session has left with the witness, unless another is on its way.
+    recorded: Mutex<Option<(LogId, Record)>>,
+    /// The replicas that have asked for a vote at a new address, and when each last asked.
+    applicants: Mutex<BTreeMap<ReplicaId, (Member, Instant)>>,
 }
 
 impl Session {
@@ -81,6 +87,8 @@ impl Session {
             pings: AtomicU64::new(0),
             pongs: Mutex::default(),
             membership_change: tokio::sync::Mutex::default(),
+            recorded: Mutex::default(),
+            applicants: Mutex::default(),
         }))
     }
 
@@ -93,6 +101,7 @@ impl Session {
             never = recovery::refresh_floor(self, node) => match never {},
             never = self.proposals.keep_writing(&self.raft) => match never {},
             never = members::finish_changes(self, node) => match never {},
+            never = recording::keep_recording(self, node) => match never {},
             never = compaction::keep_log_short(self, node) => match never {},
         }
     }

@@ -26,7 +26,7 @@ pub(super) async fn catch_up(session: &Session, node: &Node) {
     loop {
         let awaited = match try_to_catch_up(session, node).await {
             Ok(true) => return,
-            Ok(false) => "the leader's log or snapshot".to_owned(),
+            Ok(false) => "the leader's log or snapshot, or its record in the blob store".to_owned(),
             Err(Error::Refused(awaited)) => awaited,
             Err(_) => "a leader".to_owned(),
         };
@@ -41,6 +41,9 @@ async fn try_to_catch_up(session: &Session, node: &Node) -> Result<bool, Error> 
     let Response::Done = find_and_ask_leader(node, session.join_request(node)).await? else {
         return Ok(false);
     };
+    if session.owes_first_record(node) {
+        return Err(Error::Refused("the blob store to record that it has started".into()));
+    }
     let marker = ask_leader(node, LeaderRequest::Marker).await?.position()?;
     let applied = timeout(CATCH_UP_TIMEOUT, disk.progress.wait_until_applied(marker)).await;
     Ok(applied.is_ok() && is_voter(&disk.membership(), disk.id))
@@ -81,10 +84,13 @@ async fn find_and_ask_leader(node: &Node, request: LeaderRequest) -> Result<Resp
 
 /// A surveyed floor may rest on an entry that was never committed and has since been lost with
 /// its only holder. No candidate could then reach it. Any later survey is as good a floor.
+///
+/// A disk that names one voter keeps its floor, because a survey from that disk may ask nobody.
 pub(super) async fn refresh_floor(session: &Session, node: &Node) -> Infallible {
     loop {
         sleep(RESURVEY_INTERVAL).await;
         if !session.may_campaign()
+            && session.disk.membership().voter_ids().count() > 1
             && !node.route.borrow().has_leader()
             && let Ok(surveyed) = floor_from_survey(node, &session.disk).await
         {

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
-use trunkline_consensus::{Config, Consensus, DiskLog, Member, Role, TcpTransport, create_cluster};
+use trunkline_consensus::{
+    Config, Consensus, DiskLog, Member, MemoryWitness, Role, TcpTransport, create_cluster,
+};
 
 use crate::counter::Counter;
 
@@ -17,6 +19,7 @@ pub struct Replica {
     pub folder: PathBuf,
     /// Kept while the replica is down, so that no other test takes its port.
     transport: Arc<TcpTransport>,
+    witness: Arc<MemoryWitness>,
     running: Option<Consensus>,
 }
 
@@ -24,9 +27,9 @@ impl Replica {
     pub async fn start(&mut self) -> std::io::Result<()> {
         self.config.entropy = rand::random();
         let (machine, log) = (Arc::new(self.machine.clone()), Arc::new(DiskLog::new(&self.folder)));
-        self.running = Some(
-            Consensus::start(self.config.clone(), machine, log, self.transport.clone()).await?,
-        );
+        let (transport, witness) = (self.transport.clone(), self.witness.clone());
+        self.running =
+            Some(Consensus::start(self.config.clone(), machine, log, transport, witness).await?);
         Ok(())
     }
 
@@ -61,7 +64,7 @@ pub struct Cluster {
 impl Cluster {
     pub async fn start(count: usize, adjust: impl Fn(&mut Config)) -> Self {
         let folder = TempDir::new().unwrap();
-        let mut replicas = Vec::new();
+        let (mut replicas, witness) = (Vec::new(), Arc::<MemoryWitness>::default());
         for number in 0..count {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap().to_string();
@@ -71,6 +74,7 @@ impl Cluster {
                 config: Config::new("test", me, Vec::new()),
                 machine: Counter::default(),
                 transport: Arc::new(TcpTransport::new(listener)),
+                witness: witness.clone(),
                 running: None,
             });
         }

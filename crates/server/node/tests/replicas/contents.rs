@@ -298,11 +298,11 @@ async fn a_file_may_be_larger_than_the_room_for_uploads() {
 
 #[tokio::test]
 async fn uploads_that_fill_their_room_wait_for_the_store_and_small_lands_do_not() {
-    let mut cluster = Cluster::create(1, &[]).await;
+    let mut cluster = Cluster::create(3, &[]).await;
     cluster.set_store_down(true);
-    cluster.configs[0].limits.upload_backlog_bytes_max = 1000;
+    cluster.configs.iter_mut().for_each(|config| config.limits.upload_backlog_bytes_max = 1000);
     cluster.start_all().await;
-    let node = cluster.only(0);
+    let node = cluster.only(cluster.leader().await);
     let objects = |seed| request("unused", 0, &incompressible("a", seed)).objects;
     node.upload(objects(1)).await.unwrap();
     assert_eq!(node.upload(objects(2)).await.unwrap_err().code, ErrorCode::Overloaded);

@@ -1,0 +1,45 @@
+//! What a leader leaves with the witness, for replicas whose disks may all be older than it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use minicbor::{Decode, Encode};
+use tokio::time::timeout;
+
+use crate::encoding::{decode, encode};
+use crate::node::Node;
+use crate::types::{LogId, ReplicaId, log_id, term_of};
+use crate::{Member, Position};
+
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Describes the cluster at a committed marker. Until a later record is stored, no machine gets a
+/// vote unless it has one at that marker or is among the newcomers.
+#[derive(Clone, Default, Encode, Decode)]
+pub(crate) struct Record {
+    /// The replicas that may get a vote at an address which has none yet.
+    #[n(0)]
+    pub newcomers: BTreeMap<ReplicaId, Member>,
+    /// Where the members are, for a replica whose disk and seeds do not name them.
+    #[n(1)]
+    pub addresses: Vec<String>,
+}
+
+impl Record {
+    pub async fn store(&self, node: &Node, marker: LogId) -> io::Result<()> {
+        let position = Position { term: term_of(&marker), index: marker.index };
+        timeout(WITNESS_TIMEOUT, node.witness.add(position, encode(self))).await?
+    }
+
+    pub(super) async fn newest(node: &Node) -> io::Result<Option<(LogId, Self)>> {
+        let newest = timeout(WITNESS_TIMEOUT, node.witness.newest()).await??;
+        newest.map(|(at, record)| Ok((log_id(at.term, at.index), decode(&record)?))).transpose()
+    }
+
+    /// It does not decode the record, so an override can get past a damaged one.
+    pub(super) async fn newest_term(node: &Node) -> io::Result<u64> {
+        let newest = timeout(WITNESS_TIMEOUT, node.witness.newest()).await??;
+        Ok(newest.map_or(0, |(position, _)| position.term))
+    }
+}

@@ -1,0 +1,46 @@
+//! A place outside every replica's disk that keeps a record of how far the log has got.
+
+use std::io;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// The place of a committed entry in the log. A later entry compares as greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    /// The term of the leader that wrote the entry.
+    pub term: u64,
+    /// The entry's index.
+    pub index: u64,
+}
+
+/// Storage that all replicas share, and that does not go back when a replica's disk does.
+///
+/// No proposal waits for it. A replica needs it to start if no peer can vouch for its disk, and a
+/// leader needs it to give a vote to a new machine.
+#[async_trait]
+pub trait Witness: Send + Sync + 'static {
+    /// Stores a record durably. A position always gets the same record. Records with lower
+    /// positions may be dropped, and one that arrives late must not hide a higher one.
+    async fn add(&self, position: Position, record: Bytes) -> io::Result<()>;
+
+    /// The record with the highest position, if there is any.
+    async fn newest(&self) -> io::Result<Option<(Position, Bytes)>>;
+}
+
+/// A witness for replicas that run in one process, as in a test.
+#[derive(Default)]
+pub struct MemoryWitness(parking_lot::Mutex<Option<(Position, Bytes)>>);
+
+#[async_trait]
+impl Witness for MemoryWitness {
+    async fn add(&self, position: Position, record: Bytes) -> io::Result<()> {
+        let mut newest = self.0.lock();
+        *newest = newest.take().max(Some((position, record)));
+        Ok(())
+    }
+
+    async fn newest(&self) -> io::Result<Option<(Position, Bytes)>> {
+        Ok(self.0.lock().clone())
+    }
+}
