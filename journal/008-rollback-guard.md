@@ -48,8 +48,8 @@ reasons:
 The list of voters comes from the most up-to-date log among the answers. The asking replica's own log may be old. The
 whole argument assumes that, at any time, at most a minority of disks has forgotten something.
 
-That list can be out of date if it names one voter, or if a machine that has since been retired answers from an empty
-disk. The replica then also reads [the record in the blob store](bug-former-only-voter-leads-alone.md).
+That list can be out of date if the cluster has grown, or if a machine that has since been retired answers. So the
+replica also reads [the record in the blob store](bug-former-only-voter-leads-alone.md).
 
 ## Where this departs from the first design, and why
 

@@ -314,6 +314,36 @@ fn the_first_replica_of_a_cluster_that_has_grown_does_not_lead_alone() -> Outcom
     Ok(())
 }
 
+/// They are a minority of the five, but a majority of the three that their disks name. With the blob
+/// store down, only their seeds show that the cluster has grown.
+#[test]
+fn two_disks_from_before_the_cluster_grew_do_not_form_the_old_cluster() -> Outcome {
+    let name_all = |config: &mut Config| config.seeds = ["0", "3", "4"].map(String::from).into();
+    for (health, options) in [
+        (StoreHealth::Up, Options::new(3)),
+        (StoreHealth::Down, Options { configure: name_all, ..Options::new(3) }),
+    ] {
+        let (mut world, old @ [leader, follower, behind]) = busy_cluster(1, options)?;
+        let before = [leader, follower].map(|host| (host, world.copy_disk(host)));
+        world.kill(behind);
+        for name in ["r3", "r4"] {
+            let (host, member) = world.add_host(name);
+            world.start(host);
+            world.call(leader, |replica| async move { replica.add_member(member).await }).unwrap();
+            world.settle()?;
+        }
+        assert_lands(&mut world);
+        world.set_store(health);
+        world.cut(&old, &[3, 4]);
+        before.into_iter().for_each(|(host, image)| world.replace_disk(host, image));
+        old.into_iter().for_each(|host| world.start(host));
+        world.run_for_ms(15_000);
+        assert!(old.iter().all(|host| !world.status(*host).unwrap().role.is_ready()));
+        world.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_new_machine_gets_no_vote_until_the_blob_store_names_it() -> Outcome {
     let (mut world, [first]) = cluster()?;

@@ -5,11 +5,14 @@
 //! answers is not enough, and all must answer. A member's new disk answers for its old disk, but
 //! only at that member's address.
 //!
-//! The list of voters may itself be old. If each voter answers from its own disk, one of them would
-//! know of a later list. That does not hold for a sole voter, or where an answer comes from another
-//! disk, which may be in a machine that has since been retired. In those two cases the replica also
-//! reads the witness's newest record. The best log must reach that record, and the record's
-//! newcomers must answer. No other machine can have got a vote since.
+//! The list of voters may itself be old. So the replica also reads the witness's newest record. The
+//! best log must reach that record, and the record's newcomers must answer. No other machine can have
+//! got a vote since.
+//!
+//! The replicas must be able to restart while the witness is down. They go on without it only if
+//! nothing suggests a later list: there are several voters, each answers from its own disk, and the
+//! seeds name no other machine. A later list is then missed only if a majority of those disks has
+//! gone back.
 //!
 //! An older version of the program leaves no records. So a disk that names one voter also waits for
 //! every peer that it can reach. After an override, the members that lost their vote must all answer.
@@ -31,7 +34,7 @@ use super::{Record, era};
 use crate::disk::Disk;
 use crate::node::{Node, Stage};
 use crate::peer::{Floor, Lane, Report, Request, Response, unexpected};
-use crate::types::{ReplicaId, has_sole_voter, is_voter};
+use crate::types::{LogId, ReplicaId, has_sole_voter, is_voter};
 use crate::{Error, Member};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -68,25 +71,17 @@ pub(crate) async fn floor_from_survey(node: &Node, disk: &Disk) -> Result<Floor,
 
 async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
     let own = report_on(node, disk);
-    let mut round = Round { best: own.clone(), reports: vec![own], asked: BTreeSet::new() };
-    round.hear_everyone(node, &Record::default()).await?;
-    if round.needs_witness() {
-        let newest = Record::newest(node).await.map_err(|cause| {
-            tracing::debug!(%cause, "the witness did not answer");
-            "the blob store to list `positions/`, which tells whether this disk is an older copy"
-        })?;
-        if let Some((marker, record)) = newest {
-            node.hear_of(
-                node.peer_addresses().into_iter().chain(record.addresses.clone()).collect(),
-            );
-            round.hear_everyone(node, &record).await?;
-            if round.best.log < Some(marker) {
-                return Err(format!(
-                    "a newer disk: the blob store has recorded log entry {}, which no disk within \
-                     reach holds; bring that disk back, or run `trunkline cluster accept-data-loss`",
-                    marker.index
-                ));
-            }
+    let mut round = Round { best: own.clone(), reports: vec![own], outcomes: BTreeMap::new() };
+    round.hear_everyone(node, None, &Record::default()).await?;
+    if let Some((marker, record)) = round.read_record(node).await? {
+        node.hear_of(node.peer_addresses().into_iter().chain(record.addresses.clone()).collect());
+        round.hear_everyone(node, Some(marker), &record).await?;
+        if round.best.log < Some(marker) {
+            return Err(format!(
+                "a newer disk: the blob store has recorded log entry {}, which no disk within \
+                 reach holds; bring that disk back, or run `trunkline cluster accept-data-loss`",
+                marker.index
+            ));
         }
     }
     Ok(Floor { term: round.term(), log: round.best.log })
@@ -97,7 +92,8 @@ struct Round {
     /// The answer with the best log. It names the voters, since this disk's list may be old.
     best: Report,
     reports: Vec<Report>,
-    asked: BTreeSet<String>,
+    /// The addresses that have answered or failed, with the cause of each failure.
+    outcomes: BTreeMap<String, Option<Error>>,
 }
 
 impl Round {
@@ -105,14 +101,35 @@ impl Round {
         self.reports.iter().map(|report| report.term).max().unwrap_or(0)
     }
 
-    fn needs_witness(&self) -> bool {
-        let has_answered = |id| self.reports.iter().any(|report| report.id == Some(id));
-        let membership = &self.best.membership;
-        has_sole_voter(membership) || !membership.voter_ids().all(has_answered)
+    async fn read_record(&self, node: &Node) -> Result<Option<(LogId, Record)>, String> {
+        if !self.needs_witness(node) {
+            let newest = timeout(ANSWER_TIMEOUT, Record::newest(node)).await;
+            return Ok(newest.ok().and_then(Result::ok).flatten());
+        }
+        Record::newest(node).await.map_err(|cause| {
+            tracing::debug!(%cause, "the witness did not answer");
+            "the blob store to list `positions/`, which tells whether this disk is an older copy"
+                .into()
+        })
     }
 
-    async fn hear_everyone(&mut self, node: &Node, record: &Record) -> Result<(), String> {
-        let mut failures = BTreeMap::new();
+    fn needs_witness(&self, node: &Node) -> bool {
+        let membership = &self.best.membership;
+        let has_answered = |id| self.reports.iter().any(|report| report.id == Some(id));
+        let is_member = |seed: &String| membership.nodes().any(|(_, it)| it.address == *seed);
+        has_sole_voter(membership)
+            || !membership.voter_ids().all(has_answered)
+            || !node.config.seeds.iter().all(is_member)
+    }
+
+    /// While the best log lacks `marker`, every peer within reach is asked for a better one.
+    async fn hear_everyone(
+        &mut self,
+        node: &Node,
+        marker: Option<LogId>,
+        record: &Record,
+    ) -> Result<(), String> {
+        let mut asked = BTreeSet::from_iter(self.outcomes.keys().cloned());
         let mut answers = FuturesUnordered::new();
         loop {
             let membership = &self.best.membership;
@@ -125,33 +142,29 @@ impl Round {
                 .map(|(_, member)| member.clone())
                 .collect();
             let awaited = missing.first().cloned();
-            if awaited.is_none() && !has_one_voter {
+            if awaited.is_none() && !has_one_voter && self.best.log >= marker {
                 return Ok(());
             }
             // The seeds may know where a member has moved to.
             for address in missing.into_iter().map(|m| m.address).chain(node.peer_addresses()) {
-                if self.asked.insert(address.clone()) {
+                if asked.insert(address.clone()) {
                     answers.push(async move { (ask(node, &address).await, address) });
                 }
             }
-            match answers.next().await {
-                Some((Ok(report), _)) => {
-                    if report.log > self.best.log {
-                        self.best = report.clone();
-                    }
-                    self.reports.push(report);
+            let Some((answer, address)) = answers.next().await else {
+                let Some(Member { name, address }) = awaited else { return Ok(()) };
+                let cause = match self.outcomes.remove(&address) {
+                    Some(Some(Error::Unavailable(cause))) => cause,
+                    _ => address,
+                };
+                return Err(format!("an answer from every replica (none from {name}: {cause})"));
+            };
+            self.outcomes.insert(address, answer.as_ref().err().cloned());
+            if let Ok(report) = answer {
+                if report.log > self.best.log {
+                    self.best = report.clone();
                 }
-                Some((Err(Error::Unavailable(cause)), address)) => {
-                    _ = failures.insert(address, cause)
-                }
-                Some((Err(_), _)) => {}
-                None => {
-                    let Some(Member { name, address }) = awaited else { return Ok(()) };
-                    let cause = failures.remove(&address).unwrap_or(address);
-                    return Err(format!(
-                        "an answer from every replica (none from {name}: {cause})"
-                    ));
-                }
+                self.reports.push(report);
             }
         }
     }

@@ -1,5 +1,6 @@
 """P43: one of three replicas dies and is removed, and the cluster grows to five. The two oldest restart on disks from before that,
-the removed machine boots with its own disk, and the three newest do not answer. No acknowledged number may be used again."""
+the removed machine boots with its own disk, and the three newest do not answer. No acknowledged number may be used again.
+The bug needs the old settings too, and a blob store that is down while the three compare their disks."""
 from log_lib import *
 
 
@@ -24,12 +25,18 @@ def main(tmp):
     step("the older disks and the removed machine")
     for node in oldest:
         cluster.signal(node, signal.SIGKILL)
-        cluster.wipe(node), shutil.copytree(cluster.dir / f"older-{node['name']}/data", node["data_dir"], dirs_exist_ok=True)
     for node in newest:
         cluster.signal(node, signal.SIGSTOP)
-    removed["command"][-1] = str(cluster.dir / f"older-{removed['name']}/node.toml")
-    for node in oldest if os.environ.get("CONTROL") else [*oldest, removed]:
+    # A replica does not start without the blob store's folder, so each is paused until the folder has gone.
+    for node in *oldest, removed:
+        node["command"][-1] = str(cluster.dir / f"older-{node['name']}/node.toml")
         start(cluster, node)
+        until(lambda: cluster.http(node, "/healthz", timeout=1).status, "the replica to start")
+        cluster.signal(node, signal.SIGSTOP)
+    if not os.environ.get("CONTROL"):
+        (cluster.dir / "blobs").rename(tmp / "unmounted")
+    for node in *oldest, removed:
+        cluster.signal(node, signal.SIGCONT)
     after = eventually(land, 20)
     expect(not after or after > before, f"after land {before}, two older disks and a removed machine acknowledged another land as {after}")
     return "no number was used twice"
