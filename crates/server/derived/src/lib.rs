@@ -6,8 +6,9 @@
 //! Each kind of data has a `Deriver` with a name, a version, a cursor and a key space, and its own
 //! [`Worker`]. The worker gives the deriver the lands from one checkpoint to the next. A worker that
 //! is far behind *fast-forwards*: it derives the newest checkpoint first, and records the lands
-//! that it skipped as a [`Gap`]. It backfills the gap whenever no new checkpoint is due. The kinds
-//! do not wait for each other, so a new kind, or a new version of one, is backfilled alone.
+//! that it skipped as a [`Gap`]. It backfills the gap whenever no new checkpoint is due, and in every
+//! fifth step otherwise. The kinds do not wait for each other, so a new kind, or a new version of
+//! one, is backfilled alone.
 //!
 //! To add a kind, copy `contents.rs`, which is the smallest. List the new deriver in
 //! [`Derived::open`], and give [`DerivedData`] a method that reads its rows.

@@ -27,6 +27,9 @@ pub(crate) const FIRST_FAST_FORWARD_INTERVALS: u64 = 8;
 /// A few huge lands span many intervals but few checkpoints, so there is little to skip.
 pub(crate) const FAST_FORWARD_LANDS_MIN: u64 = 64;
 
+/// While new checkpoints keep a deriver busy, its gap still gets one step after this many.
+pub(crate) const HEAD_STEPS_PER_BACKFILL: u64 = 4;
+
 /// The memory for changes that wait to be applied to a tree.
 pub(crate) const PENDING_CHANGES_BYTES_MAX: usize = 96 << 20;
 /// The files and folders that are applied to a tree at once. Each may rewrite a node of up to about

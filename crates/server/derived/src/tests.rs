@@ -106,6 +106,21 @@ fn the_head_goes_before_the_gap_and_the_gap_outlasts_every_restart() {
     assert_eq!(history(&derived, "shared"), Vec::from_iter((1..=288).rev()));
 }
 
+#[test]
+fn the_gap_is_filled_although_a_new_checkpoint_is_always_due() {
+    let (folder, mut trunk) = (TempDir::new().unwrap(), Trunk::with_lands(260));
+    let derived = open(&folder);
+    let mut worker = derived.workers().remove(0);
+    while derived.current().trees().gap().is_none() {
+        worker.step(&trunk).unwrap();
+    }
+    for step in 0..60 {
+        trunk.land((0..1024).map(|n| write(&format!("busy/f{n}"), step)).collect());
+        worker.step(&trunk).unwrap();
+    }
+    assert_eq!(derived.current().trees().gap(), None);
+}
+
 /// Writes a row for each land, and counts the lands that it is given.
 #[derive(Clone)]
 struct Probe {

@@ -1,4 +1,4 @@
-//! Drives one deriver: keeps it up with the head, and backfills its gap when it is idle.
+//! Drives one deriver: keeps it up with the head, and backfills its gap in between.
 
 use std::io;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use trunkline_state::{LandRecord, StateInfo, Tables};
 
 use crate::checkpoints::{IntervalEnd, Position, interval_end, next_checkpoint};
 use crate::deriver::{Cursor, Derivation, Deriver, Gap, Progress};
-use crate::limits::{IDLE_CHECK_INTERVAL, RETRY_PAUSE};
+use crate::limits::{HEAD_STEPS_PER_BACKFILL, IDLE_CHECK_INTERVAL, RETRY_PAUSE};
 use crate::store::{Batch, KeySpace};
 use crate::{Derived, LandSource};
 
@@ -20,6 +20,7 @@ pub struct Worker {
     deriver: Arc<dyn Deriver>,
     /// Lasts to the next step only if the current step continues it.
     fast_forward: Option<Run>,
+    steps_since_backfill: u64,
 }
 
 /// The result of one step.
@@ -49,7 +50,7 @@ struct Context<'a> {
 
 impl Worker {
     pub(crate) fn new(derived: Derived, deriver: Arc<dyn Deriver>) -> Self {
-        Worker { derived, deriver, fast_forward: None }
+        Worker { derived, deriver, fast_forward: None, steps_since_backfill: 0 }
     }
 
     /// Follows `source` for as long as it is polled. Polling blocks, so give it a thread.
@@ -106,13 +107,18 @@ impl Worker {
 
     fn derive(&mut self, mut context: Context<'_>, fast_forward: Option<Run>) -> io::Result<Step> {
         let Context { tables, head, progress: Progress { cursor, examined, .. }, .. } = context;
+        // A backfill in the middle of a fast-forward would make it start again.
+        let is_gaps_turn = self.steps_since_backfill >= HEAD_STEPS_PER_BACKFILL
+            && cursor.gap.is_some()
+            && fast_forward.is_none();
+        self.steps_since_backfill += u64::from(cursor.gap.is_some());
         if examined != cursor.newest && examined.matches(tables)? != Some(true) {
             // The state went back, or has another history, so the skipped intervals may differ.
             self.derived
                 .publish(&context.rows, Progress::new(context.progress.kind, Some(cursor)))?;
-        } else if examined.is_far_behind(head) {
+        } else if examined.is_far_behind(head) && !is_gaps_turn {
             self.fast_forward = self.fast_forward(&mut context, fast_forward)?;
-        } else if examined.is_behind(head) {
+        } else if examined.is_behind(head) && !is_gaps_turn {
             match interval_end(tables, cursor.newest, examined)? {
                 IntervalEnd::Skipped(examined) => {
                     self.derived
@@ -124,6 +130,7 @@ impl Worker {
                 }
             }
         } else if let Some(gap) = cursor.gap {
+            self.steps_since_backfill = 0;
             return self.backfill(&mut context, gap);
         } else {
             return Ok(Step::Idle);
