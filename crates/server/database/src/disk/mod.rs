@@ -197,6 +197,9 @@ impl TableOptions {
         // By default a value under 1 KiB stays with its key, and most packed source files are smaller.
         let separation = KvSeparationOptions::default().separation_threshold(256);
         let separation = separation.compression(CompressionType::None);
+        // Compaction never rewrites a file of values, which is deleted once all of them are dead. A
+        // rewrite would trust each stored length, and would fail for ever on a damaged dead value.
+        let separation = separation.age_cutoff(0.0);
         // By default a table's filter and index are single blocks. Those grow until the cache
         // rejects them, and every lookup then reads them from disk. Partitioned blocks always fit.
         // Every lookup meets the blocks of the first level, which are few, so they stay in memory.
@@ -321,6 +324,36 @@ mod tests {
         ingestion.write("key", &[7; 999][..]).unwrap();
         ingestion.finish().unwrap();
         drop_newest_values_from_cache(&keyspace).unwrap();
+    }
+
+    /// The engine would trust a dead value's length, and fail on its checksum at every attempt.
+    #[test]
+    fn compaction_reads_no_dead_value_and_deletes_files_of_dead_values() {
+        let root = tempfile::tempdir().unwrap();
+        let database = fjall::Database::builder(root.path()).open().unwrap();
+        let table = TableOptions { name: "rows".into(), has_large_values: true };
+        let keyspace = database.keyspace(&table.name, || table.for_fjall()).unwrap();
+        let files = || fs::read_dir(keyspace.path().join("blobs")).unwrap().flatten();
+        let remove_and_compact = |kind: u8| {
+            (0..8).for_each(|number| keyspace.remove([kind, number]).unwrap());
+            keyspace.rotate_memtable_and_wait().unwrap();
+            // The first run counts the dead values, and the second acts on that count.
+            (0..2).try_for_each(|_| keyspace.major_compact())
+        };
+        for number in 0..8 {
+            let mut ingestion = keyspace.start_ingestion().unwrap();
+            (0..2).for_each(|kind| ingestion.write([kind, number], &[7; 999][..]).unwrap());
+            ingestion.finish().unwrap();
+        }
+        for file in files() {
+            // This is the stored length of the file's first value.
+            let file = File::options().write(true).open(file.path()).unwrap();
+            std::os::unix::fs::FileExt::write_all_at(&file, &[0xf0; 4], 34).unwrap();
+        }
+        remove_and_compact(0).unwrap();
+        assert!((0..8).all(|number| keyspace.get([1, number]).unwrap().is_some()));
+        remove_and_compact(1).unwrap();
+        assert_eq!(lsm_tree::AbstractTree::blob_file_count(&keyspace.tree), 0);
     }
 
     /// Found by the fuzzer.
