@@ -35,7 +35,11 @@ pub fn run(context: &Context, Args { folder, no_token }: Args) -> Result {
     let user = rewound.unwrap_or(HistoryName { trunk: status.trunk, era: 0 });
     let mut url = gateway.replacen("://", &format!("://{user}{password}@"), 1);
     if let Some(history) = rewound {
-        url += &format!("{}{history}", HistoryName::PATH_PREFIX);
+        let path = format!("{}{history}", HistoryName::PATH_PREFIX);
+        // A gateway that has not been upgraded yet knows only the plain path.
+        if !context.block_on(client.lacks_route(gateway, &format!("{path}/trunk.git/info/refs"))) {
+            url += &path;
+        }
     }
     url += "/trunk.git";
     if let Some(folder) = folder {

@@ -206,6 +206,28 @@ fn a_clone_from_before_a_restore_is_refused_and_keeps_its_commits() {
     assert_eq!(cluster.cat("app/work"), "precious\n");
 }
 
+/// No older gateway can be built here, so the replica stands for one: it too lacks the route.
+#[test]
+fn git_url_names_the_history_unless_the_gateway_says_that_it_knows_no_such_path() {
+    let cluster = small_cluster();
+    cluster.run("backup safe").ok();
+    let cluster = crate::backups::destroy_and_restore(cluster, "safe");
+    assert!(cluster.run("git-url").ok().contains("/history/"));
+    cluster.stop("git-1", Signal::TERM);
+    assert!(cluster.run("git-url").ok().contains("/history/"));
+
+    let (cache, config) = (cluster.node("cache-1"), "cluster/cache-1/node.toml");
+    cluster.stop("cache-1", Signal::TERM);
+    let [gateway, replica] = ["git-1", "replica-1"].map(|name| cluster.node(name).url);
+    cluster.write(config, cluster.read(config).replace(&gateway, &replica));
+    let _cache = crate::harness::Running::start(
+        cluster.command(&cache.command[0]).args(&cache.command[1..]),
+    );
+    wait_until("the cache is back", || cluster.get("cache-1", "/healthz").status == 200);
+    let url = cluster.run(&format!("git-url --url {}", cache.url)).ok();
+    assert!(url.ends_with(&format!("{}/trunk.git\n", replica.replace("http://", "@"))), "{url}");
+}
+
 #[test]
 fn a_clone_from_before_a_restore_is_refused_with_any_login() {
     let cluster = small_cluster();
