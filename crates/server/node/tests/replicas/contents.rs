@@ -333,7 +333,8 @@ async fn a_large_file_that_has_landed_is_not_sent_again_even_after_its_uploads_h
     // Enough to send the file once, and not twice.
     cluster.configs[0].admission.upload_bytes_per_day = 16_000_000;
     cluster.start_all().await;
-    let ada = writer(&cluster.only(0), "ada").await;
+    // This client repeats a request only if it has made progress, as a slow check of the chunks does.
+    let ada = writer(&cluster.only(0), "ada").await.with_deadline(std::time::Duration::ZERO);
     land_large_file(&ada, "original").await.unwrap();
     // Uploads expire in order, so this one outlasts those of the file.
     let marker = request("unused", 0, &[("a", "marker")]).objects;
