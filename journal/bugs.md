@@ -23,16 +23,18 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A rebase could make a draft add lines that its author never wrote](bug-draft-rebase-adds-lines-that-the-author-never-wrote.md)
 - [A rebase brought back what a parent that had landed directly removed](bug-draft-rebase-brings-back-what-a-landed-parent-removed.md)
 - [A rebase dropped the drafts beneath a parent that had landed directly](bug-draft-rebase-drops-the-drafts-beneath-a-direct-land.md)
+- [Rebases carried an approved line into another function](bug-draft-rebases-move-an-approved-line.md)
 - [A stranger's draft could take the short id of a local commit](bug-draft-short-commit-id-names-a-strangers-draft.md)
 - [A draft counted as landed when other files landed under its id](bug-draft-stranger-marks-an-approved-fix-as-landed.md)
 - [`submit ID` landed whichever files had been saved last](bug-draft-submit-by-id-lands-a-strangers-files.md)
 - [A submit reported the land of somebody else's version as its own](bug-draft-submit-says-landed-for-a-version-that-did-not-land.md)
 - [A submit reported success although the drafts beneath had not landed](bug-draft-submit-says-landed-without-the-drafts-beneath.md)
 - [A submit was told that it waits although nothing waited](bug-draft-submit-says-waiting-when-nothing-waits.md)
+- [A submit trusted amendments of a parent that the user had never seen](bug-draft-submit-trusts-amendments-that-the-user-never-saw.md)
 - [A submit silently undid the land of a draft from the middle of its stack](bug-draft-submit-undoes-a-land-from-the-middle-of-its-stack.md)
 - [A submit with no name landed files that were edited through a parent](bug-draft-submit-without-a-name-lands-files-edited-through-a-parent.md)
 - [Judging by nested policies had no bound on its cost](bug-draft-waiting-submit-takes-each-leaders-memory.md)
-- [A replica whose disk went back to when it was the only voter led alone, beside the real cluster (open)](bug-former-only-voter-leads-alone.md)
+- [A replica whose disk went back to when it was the only voter led alone, beside the real cluster](bug-former-only-voter-leads-alone.md)
 - [A backup's index could be overwritten by an older one, and had no checksum](bug-git-late-write-rolls-a-backup-back.md)
 - [A new node deleted other files in its data folder](bug-git-node-deletes-foreign-folders.md)
 - [`git pull --rebase` after `accept-data-loss` dropped the commits that the trunk had lost](bug-git-pull-after-a-loss-of-data-drops-commits.md)
@@ -46,6 +48,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A resumed overlay hid a saved file, and `release` deleted it](bug-job-resume-hides-a-file-and-release-deletes-it.md)
 - [Nodes took a bare mount point for the blob store](bug-log-cache-restart-lets-contents-go-to-a-bare-mount-point.md)
 - [One replica's stale table of contents made every replica drop acknowledged contents](bug-log-one-stale-table-loses-acknowledged-contents.md)
+- [Two older disks and a removed machine formed the cluster of an earlier time, and used numbers again (open)](bug-log-removed-machine-helps-older-disks-lead.md)
 - [`land --upload-all` reported success and did not repair a large file](bug-log-upload-all-does-not-repair-a-large-file.md)
 - [After a loss, a save that only a cut-off leader held took the number of a lost version](bug-mix-a-leaders-uncommitted-save-takes-a-lost-number.md)
 - [A backup through an old regional cache left out the drafts](bug-mix-backup-through-an-old-cache-leaves-out-the-drafts.md)
@@ -54,7 +57,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A pull in a mount did not follow a file that had taken the name of a folder](bug-mount-misses-a-rename-onto-a-former-folder.md)
 - [Without TLS, every user of the machine could act as a replica](bug-peer-port-is-open-to-every-user.md)
 - [Idle connections without a token held megabytes each](bug-read-connections-without-a-token-take-gigabytes.md)
-- [A replaced machine answered for its successor, so a replica that lacked acknowledged lands was elected (open)](bug-replaced-machine-answers-for-its-successor.md)
+- [A replaced machine answered for its successor, so a replica that lacked acknowledged lands was elected](bug-replaced-machine-answers-for-its-successor.md)
 - [A replica that returned after accepted data loss could stop the cluster for good](bug-replica-with-lost-lands-is-promoted-too-early.md)
 - [Full disks made healthy logs look damaged, and the cluster never came back](bug-runs-full-disks-make-the-logs-look-damaged.md)
 - [`submit` without a name said "Landed" for files that had not landed](bug-submit-says-landed-for-a-commit-that-has-changed.md)
@@ -67,6 +70,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [Commands looked up a working copy's numbers in another cluster](bug-use-working-copy-acts-on-another-clusters-draft.md)
 - [`backout` undid only a part of a land whose file had been renamed since](bug-wc-backout-ignores-a-later-rename.md)
 - [A copied working copy reported a land that did not happen](bug-wc-copied-working-copy-reports-a-land-that-did-not-happen.md)
+- [`land` in a copy of an old overlay's upper folder deleted every unchanged file](bug-wc-copy-of-an-old-upper-folder-deletes-every-file.md)
 - [A draft's id could make `pull` write a file anywhere on the disk](bug-wc-draft-id-makes-pull-write-outside-the-working-copy.md)
 - [Edits from a shell beneath a mount were missed](bug-wc-edits-from-beneath-a-remounted-mount-are-missed.md)
 - [A file that a power cut had damaged landed if the user edited it before the first command](bug-wc-file-damaged-by-a-power-cut-lands-after-an-edit.md)
@@ -81,6 +85,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`pull` made a commit of a colleague's backed-out line](bug-wc-pull-brings-back-a-land-that-was-backed-out.md)
 - [A pull dropped a commit's change to a submodule link that the trunk had changed too](bug-wc-pull-drops-a-conflicting-submodule-change.md)
 - [`pull` dropped committed work that another version of its draft had not landed](bug-wc-pull-drops-work-that-a-replaced-draft-did-not-land.md)
+- [`pull` kept a backed-out change that it could not take out of the stack](bug-wc-pull-keeps-a-backed-out-land-of-a-later-commit.md)
 - [`pull` lost an amendment that undid part of a saved change](bug-wc-pull-loses-an-undoing-when-another-version-lands.md)
 - [A pull wrote into another working copy, whose files then landed](bug-wc-pull-makes-a-nested-working-copy-land.md)
 - [`pull` kept a change that had landed and been backed out](bug-wc-pull-replays-a-landed-change-that-was-backed-out.md)
@@ -94,8 +99,10 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 
 ### Tier 2: other losses, wrong answers, security holes and starvation
 
+- [A backup that ran while a loss was accepted joined two histories](bug-a-backup-runs-across-an-accepted-loss.md)
 - [A large fetch could wait for ever beside two busy callers](bug-a-large-fetch-waits-for-ever-beside-busy-callers.md)
 - [A watch of drafts that resumed with `from`, or after a second loss, still skipped events](bug-a-resumed-watch-of-drafts-missed-a-loss.md)
+- [After a restore, a revocation left the restored approvals in force](bug-a-revocation-misses-restored-approvals.md)
 - [`accept-data-loss` undid revocations, and obeyed a revoked administrator](bug-accepted-data-loss-undoes-a-revocation.md)
 - [`accept-data-loss` undid revocations if the blob store's volume was unmounted](bug-an-unmounted-store-undoes-a-revocation.md)
 - [Approvals and check results stayed in force after their token was revoked](bug-approvals-outlive-their-token.md)
@@ -103,6 +110,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A cached hash hid a mapped write on an overlay over a tmpfs](bug-cached-hash-hides-a-mapped-write-on-an-overlay-over-a-tmpfs.md)
 - [A plain `GET /v1/head` could give an older head than the client had seen](bug-check-plain-head-goes-back.md)
 - [A stolen cookie could read for as long as its token lasted](bug-cookie-lasts-as-long-as-its-token.md)
+- [During an upgrade, a block that arrived just after a direct land was judged did not stop it](bug-draft-block-is-overtaken-during-an-upgrade.md)
 - [A blocked version landed directly](bug-draft-blocked-version-lands-directly.md)
 - [A version expired with a parent that had landed](bug-draft-expires-early-with-a-parent-that-has-landed.md)
 - [A submit conflicted with the land of its own parent](bug-draft-false-conflict-with-its-own-parent.md)
@@ -110,47 +118,74 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [One token could use up the room for all policies](bug-draft-one-token-uses-up-all-policies.md)
 - [An owner could edit a colleague's draft through its parent, and then approve it](bug-draft-owner-edits-through-a-parent.md)
 - [Reading a draft with very deep paths took gigabytes](bug-draft-read-of-a-deep-draft-takes-gigabytes.md)
+- [A refused vote or result took effect once the reason for its refusal had gone](bug-draft-refused-vote-takes-effect-after-a-reopening.md)
+- [A restore revived the approvals that a revocation had voided](bug-draft-restore-revives-a-revoked-approval.md)
 - [A review left out new code without a warning](bug-draft-review-page-hides-a-new-text-as-binary.md)
 - [A save was acknowledged although the blob store had damaged its contents](bug-draft-save-is-acknowledged-without-its-contents.md)
+- [One token's large saves made another token's small save fail](bug-draft-save-waits-behind-another-tokens-saves.md)
 - [A draft of a few kilobytes waited behind the backlog of landed contents](bug-draft-save-waits-behind-the-backlog.md)
 - [Saving a large move took quadratic time](bug-draft-saves-of-a-large-move-stop-everyones-lands.md)
+- [Several strangers together kept a draft's creator from saving it](bug-draft-several-strangers-freeze-a-draft.md)
 - [A stranger could cancel a waiting submit by replacing it](bug-draft-stranger-cancels-a-waiting-submit.md)
 - [One stranger could still fill a draft's history, with the checks of their own policy](bug-draft-stranger-fills-a-draft-with-required-checks.md)
 - [One person could fill a draft's history so that others could not act on it](bug-draft-stranger-freezes-a-draft-for-good.md)
+- [A token with no path limit used up the room for all policies](bug-draft-unlimited-token-uses-up-all-policies.md)
 - [The waiting submits of one token starved all others](bug-draft-waiting-submits-of-one-token-starve-all-others.md)
 - [An edit after a killed pull resolved a conflict that the user had never been told of](bug-edit-after-a-killed-pull-resolves-its-conflict.md)
+- [A landed file that was moved into a folder as its bypass ended became a symlink](bug-file-moved-in-as-a-bypass-ends-becomes-a-symlink.md)
 - [A file that the user had put back after a killed pull was deleted again](bug-file-put-back-after-a-killed-pull-is-deleted-again.md)
 - [`scripts/garage` chose an engine that can lose acknowledged objects](bug-garage-script-defaults-to-an-engine-that-loses-writes.md)
 - [A backup into the cluster's own bucket copied nothing](bug-git-backup-into-the-live-bucket-copies-nothing.md)
 - [An empty commit landed again after every rebase](bug-git-empty-commit-lands-twice.md)
 - [`git fetch` exited 0 without the lands after an imported merge](bug-git-fetch-exits-0-without-the-lands.md)
+- [`git fetch` into an empty repository exited 0 without `main`](bug-git-fetch-into-an-empty-repository-exits-0.md)
+- [A fetch of both `HEAD` and `main` passed for a clone, and exited 0 without `main` (open)](bug-git-fetch-of-head-and-main-passes-for-a-clone.md)
 - [A forced push looked as if it had removed a commit](bug-git-forced-push-looks-like-a-removal.md)
+- [A Git gateway read a land's whole file list before it charged for the memory](bug-git-gateway-charges-file-lists-late.md)
+- [A Git gateway left out a file that Git cannot hold, and told nobody](bug-git-gateway-leaves-out-files-silently.md)
 - [An update of a dependency could have changed existing Git ids](bug-git-ids-depend-on-a-dependency.md)
 - [An import changed Git ids without saying so](bug-git-import-changes-ids-silently.md)
 - [An import garbled commits in other encodings without saying so](bug-git-import-garbles-declared-encoding.md)
+- [An interrupted import never named the files that it had skipped](bug-git-interrupted-import-hides-skipped-files.md)
 - [An interrupted backup held lands without the events of their drafts](bug-git-killed-backup-restores-stuck-drafts.md)
+- [An older program left an author of a draft out of its backup](bug-git-older-backup-program-forgets-an-author.md)
 - [One land could break every clone that checks what it receives](bug-git-one-land-breaks-checked-clones.md)
+- [One land of huge files made `/trunk.git` unavailable while the gateway hashed them (open)](bug-git-one-land-of-huge-files-stalls-the-trunk-repository.md)
+- [One token's edits in a very large folder made `/trunk.git` unavailable for minutes](bug-git-one-token-stalls-the-trunk-repository.md)
 - [A read token could fill a gateway's disk](bug-git-reader-fills-the-gateways-disk.md)
 - [A push for review saved to a draft that it had never read](bug-git-review-push-drops-a-colleagues-version.md)
+- [A push for review took a second change for an amend of the first (open)](bug-git-review-push-takes-another-change-for-an-amend.md)
 - [A small push took gigabytes of a gateway's memory](bug-git-small-push-takes-gigabytes.md)
 - [Fetches that nobody read took gigabytes of a gateway's memory](bug-git-unread-fetches-take-gigabytes.md)
+- [A second deployment of the folder that `init` wrote accepted the first one's tokens (open)](bug-git-unused-node-folder-starts-a-second-history.md)
 - [A container could double its share of a shared node cache](bug-job-container-takes-its-users-whole-share.md)
+- [A job could delay a fetch that other jobs had joined, for as long as it liked](bug-job-delays-a-fetch-that-others-have-joined.md)
+- [A job's FUSE file kept a shared node cache from exiting](bug-job-fuse-file-keeps-a-node-cache-from-exiting.md)
+- [A job that could mount lifted `noexec` from its overlay](bug-job-lifts-noexec-from-its-overlay.md)
+- [One job filled a shared node cache's memory](bug-job-one-job-fills-the-caches-memory.md)
 - [One job could use up the descriptors of a shared node cache](bug-job-one-job-uses-up-the-descriptors.md)
 - [One user in many containers starved everybody's fetches](bug-job-one-user-starves-all-fetches.md)
 - [An overlay ignored the job's umask](bug-job-overlay-ignores-the-umask.md)
 - [New overlays showed bytes that the cache's disk had damaged](bug-job-overlay-serves-bytes-that-the-disk-damaged.md)
+- [A job read a file that a mount hid, through its overlay](bug-job-reads-a-file-that-a-mount-hides.md)
+- [A job that ran as root without capabilities had a file created in another user's folder](bug-job-root-creates-a-file-in-another-users-folder.md)
+- [One user with subordinate ids used up a whole quota of a shared node cache](bug-job-subordinate-ids-use-up-a-whole-quota.md)
 - [A job could have a mount removed that covered its overlay](bug-job-unmounts-what-root-mounted-over-its-overlay.md)
 - [Cleaning up a killed checkout took a user's file for one that was half written](bug-job-users-file-passes-for-half-written.md)
 - [A warm shared node cache refused a small checkout](bug-job-warm-cache-refuses-a-small-checkout.md)
-- [A rename or a submit named a content that the blob store had lost (open)](bug-land-reuses-a-lost-content.md)
+- [A rename or a submit named a content that the blob store had lost](bug-land-reuses-a-lost-content.md)
 - [With one replica dead, a disk that was full for a moment stopped lands until an operator acted](bug-log-full-disk-for-a-moment-needs-an-operator.md)
+- [After an accepted loss, a JSON land on a lost base overwrote a newer land](bug-log-json-land-on-a-lost-base-overwrites.md)
 - [A land did not send a content that the blob store had lost](bug-log-land-names-a-content-that-the-store-lost.md)
+- [Small lands had no quota, and a restart refilled the quota of uploads](bug-log-lands-have-no-quota.md)
+- [The largest lands delayed all small lands, and passed their token's bound on memory (open)](bug-log-largest-lands-delay-small-lands.md)
 - [One token could fill the backlog for every other token](bug-log-one-token-fills-the-backlog-for-everyone.md)
 - [One token could fill the log's queue for every other token](bug-log-one-token-fills-the-log-for-everyone.md)
 - [A replaced machine ousted its successor, which went on reporting itself healthy](bug-log-replaced-machine-returns-and-ousts-its-successor.md)
 - [Retries during an outage used up the upload quota](bug-log-retries-in-an-outage-use-up-the-upload-quota.md)
 - [A used upload quota gave a final refusal, while another copy of the land landed](bug-log-retry-is-refused-for-good-while-the-land-lands.md)
 - [After the last admin token was revoked, no token could be created](bug-log-revoking-the-last-admin-token-locks-everyone-out.md)
+- [A cluster of one replica restarted on an older disk, and forgot acknowledged lands without noticing (open)](bug-log-single-replica-on-an-older-disk-forgets-lands.md)
 - [Two runs of `accept-data-loss` at once made two leaders](bug-log-two-overrides-at-once-split-the-trunk.md)
 - [A far regional cache never noticed that a version was lost or had expired](bug-mix-cache-serves-a-lost-draft-for-good.md)
 - [A watch of drafts skipped events after an accepted loss of data](bug-mix-feed-of-drafts-skips-events-after-accepted-data-loss.md)
@@ -160,13 +195,16 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [Nothing told an administrator that a POLICY file had no effect](bug-nothing-names-a-policy-without-effect.md)
 - [A power cut brought back files that a plan had deleted in a mount](bug-power-cut-brings-back-what-a-plan-deleted-in-a-mount.md)
 - [A power cut just after a checkout could empty its state](bug-power-cut-empties-the-state-of-a-new-checkout.md)
-- [Without `RENAME_EXCHANGE`, a pull lost a write to a file that it was replacing (open)](bug-pull-loses-a-write-where-files-cannot-be-swapped.md)
+- [Without `RENAME_EXCHANGE`, a pull lost a write to a file that it was replacing](bug-pull-loses-a-write-where-files-cannot-be-swapped.md)
 - [Invisible direction marks could reorder what a reviewer saw](bug-read-a-direction-mark-reorders-a-diff-unseen.md)
 - [A deeply nested README kept its readers' threads busy](bug-read-a-readme-keeps-its-readers-threads-busy.md)
 - [A regional cache derived a tree of any size in one step](bug-read-cache-derives-a-tree-without-a-memory-bound.md)
 - [A cache whose own token was revoked kept serving revoked readers](bug-read-cache-with-a-revoked-token-serves-revoked-readers.md)
+- [A cache that was cut off from the replicas kept serving a revoked token](bug-read-cut-off-cache-serves-a-revoked-token.md)
 - [Very deep files made a recursive listing time out for ever](bug-read-deep-files-make-a-listing-hang.md)
 - [One token's watches of drafts delayed other tokens' lands](bug-read-draft-watches-stall-other-tokens-lands.md)
+- [A client without a valid token could keep a node checking signatures](bug-read-forged-tokens-are-never-slowed.md)
+- [A token's idle connections took memory beyond its bound](bug-read-idle-connections-pass-a-tokens-memory-bound.md)
 - [The log of a new folder listed another folder's lands](bug-read-log-of-a-new-folder-lists-another-folders-lands.md)
 - [One reader could keep a draft or a trunk number from all others](bug-read-one-reader-blocks-a-draft-for-all-others.md)
 - [One token could stop all saves and reviews on a node](bug-read-one-token-stops-all-drafts-and-reviews.md)
@@ -181,38 +219,55 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A vote or a check result was refused for good, and still took effect](bug-vote-is-refused-and-takes-effect.md)
 - [The command after a killed pull undid the user's edit of a pulled file](bug-wc-edit-after-a-killed-pull-is-undone.md)
 - [A landed symlink could block every command in a mount](bug-wc-landed-symlink-blocks-every-command-in-a-mount.md)
+- [A mount showed a file's old bytes after an edit from beneath it](bug-wc-mount-shows-old-bytes-after-an-edit-from-beneath.md)
 - [A pull in a mount lost a write through a memory map](bug-wc-pull-in-a-mount-loses-a-mapped-write.md)
 - [A pull lost a write to a file that it was replacing](bug-wc-pull-loses-a-write-to-a-file-that-it-replaces.md)
 - [`release` deleted a file that was saved while it ran](bug-wc-release-deletes-a-file-saved-while-it-runs.md)
 - [`release` deleted committed work that another version of its draft had replaced](bug-wc-release-deletes-a-file-that-a-land-replaced.md)
 - [`release` deleted a file with two names that was saved with an old mtime](bug-wc-release-deletes-a-linked-file-saved-with-an-old-time.md)
+- [`release` deleted files that its check had never seen, because their times were old](bug-wc-release-deletes-a-save-after-the-clock-is-set-back.md)
 - [`release` deleted the only copy of work that an abort or a drop had set aside](bug-wc-release-deletes-displaced-work.md)
 - [`release` emptied a folder that was moved into the working copy after its check](bug-wc-release-enters-a-folder-that-was-moved-in.md)
 - [Three kinds of edit from beneath a mount were still lost](bug-wc-release-misses-an-edit-from-beneath-a-mount.md)
-- [In a mount, `status` misses a write to a file that is still mapped (open)](bug-wc-status-in-a-mount-misses-an-open-memory-map.md)
+- [In a mount, `status` missed a write to a file that was still mapped](bug-wc-status-in-a-mount-misses-an-open-memory-map.md)
 - [A cached hash hid a write through a memory map for good](bug-wc-status-misses-mapped-write-for-good.md)
 - [The node cache took one mount for another after their folders were swapped](bug-wc-swapped-folders-mix-up-two-mounts.md)
 
 ### Tier 3: other crashes, hangs and broken promises
 
+- [Older trees and path history were never rebuilt while lands kept derivation busy](bug-backfill-starves-while-lands-arrive.md)
 - [A Git gateway refused the diff of 20 one-line files as too large](bug-check-gateway-refuses-ordinary-diff.md)
+- [Compaction read dead values, trusted their lengths, and failed on their damage again and again](bug-compaction-reads-damaged-dead-values.md)
 - [A large draft could be saved but never submitted](bug-draft-large-draft-can-be-saved-but-never-submitted.md)
 - [The review page of an expired draft failed](bug-draft-review-page-of-an-expired-draft-is-lost.md)
+- [A save that waited for a slow blob store started its writes again with each week](bug-draft-slow-save-starts-over-each-week.md)
 - [A draft that expired during its submit got the wrong error](bug-draft-that-expires-during-its-submit-is-called-invalid.md)
+- [Saving an unchanged draft in a new week cancelled its submit](bug-draft-unchanged-save-in-a-new-week-cancels-the-submit.md)
+- [The fault suite could not see three kinds of failure, and two fuzzers could not run](bug-fault-suite-could-not-see-three-failures.md)
+- [A flooded connection that had fallen behind was answered after more than 5 s](bug-flooded-connection-stays-behind.md)
+- [A full cache of tree nodes dropped the nodes that the next checkpoint needed](bug-full-tree-cache-drops-new-nodes.md)
 - [`scripts/garage up` hung on a node whose port had been taken for a moment](bug-garage-node-hangs-if-its-port-was-taken.md)
 - [A change before the first start deleted the restored history](bug-git-change-before-first-start-wedges-cluster.md)
+- [`export git` changed the id of a tree with the mode `100664`, and the import had not said so](bug-git-export-changes-trees-with-mode-100664.md)
 - [A Git gateway with a full disk refused connections](bug-git-gateway-closes-its-port-on-a-full-disk.md)
 - [A Git gateway exited when its disk was full](bug-git-gateway-exits-on-a-full-disk.md)
+- [`import git --skip-invalid-files` stopped at a file over the size limit](bug-git-import-cannot-skip-a-large-file.md)
 - [`--skip-invalid-files` could not skip an invalid symlink](bug-git-import-cannot-skip-bad-symlink.md)
+- [An import gave a moved file another source than `git log --follow` does](bug-git-import-pairs-equal-files-otherwise-than-git.md)
 - [An interrupted bootstrap could not be repeated](bug-git-killed-bootstrap-cannot-be-repeated.md)
+- [`log` did not follow a file that a pushed commit moved and edited](bug-git-push-forgets-a-move-with-an-edit.md)
 - [A push for review could swap two drafts, or choose an id that the replicas refuse](bug-git-review-push-picks-the-wrong-draft-id.md)
 - [A cluster without caches knew of no Git gateway](bug-git-show-denies-an-id-without-caches.md)
+- [After a loss, `git-url` printed a URL that an older gateway did not know](bug-git-url-fails-on-an-older-gateway-after-a-loss.md)
 - [A node cache that had filled its disk never recovered](bug-job-cache-fills-its-disk-and-never-evicts.md)
 - [A command exited 1 instead of 75 if the node cache of its mount was killed](bug-job-checkout-into-a-dead-mount-exits-1.md)
 - [A very deep path used up the descriptors of a plain checkout](bug-job-deep-path-fails-plain-checkouts.md)
 - [A plain checkout could miss the last reply of the node cache](bug-job-fetched-bytes-misses-the-contents.md)
 - [`release --force` failed on a read-only checkout](bug-job-forced-release-fails-on-read-only-files.md)
 - [A nearly full disk gave a read-only overlay that could not be released](bug-job-full-disk-gives-an-overlay-that-cannot-be-released.md)
+- [A job's FUSE file kept the container of a shared node cache from ending (open)](bug-job-fuse-file-keeps-a-node-caches-container-from-ending.md)
+- [A node cache that was killed with its container kept all its memory (open)](bug-job-killed-container-keeps-its-node-caches-memory.md)
+- [A node cache that was killed kept all its memory](bug-job-killed-node-cache-keeps-its-memory.md)
 - [A checkout that was interrupted as it finished stayed, although its command ended by the signal](bug-job-late-signal-ends-a-finished-checkout.md)
 - [A command could fail while restricted jobs kept starting the node cache](bug-job-less-restricted-command-fails.md)
 - [A command aborted if the system refused it a thread](bug-job-plain-checkout-aborts-without-threads.md)
@@ -220,27 +275,39 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`show` of a Git id failed as retryable for ever through a shared node cache](bug-job-show-of-a-git-id-is-retryable-for-ever.md)
 - [A node cache that was stopped could leave its memory in use](bug-job-stopped-node-cache-keeps-its-memory.md)
 - [After accepted data loss, a machine that had seen a lost number was told to try again for ever](bug-log-checkout-fails-for-good-after-accepted-data-loss.md)
+- [After an accepted loss, a machine that had seen a lost number could not check out](bug-log-checkout-needs-help-after-accepted-data-loss.md)
 - [Damage that compaction found first was taken for a full disk, and never repaired](bug-log-damage-found-by-compaction-is-never-repaired.md)
 - [With one replica dead, the restart of a second stops lands although a majority is up (open)](bug-log-restart-beside-a-dead-replica-stops-lands.md)
 - [A log with a gap between two files crashed the replica at every start](bug-log-short-log-file-crashes-the-replica-at-every-start.md)
 - [A land that a half-upgraded cluster could not judge froze its working copy](bug-mix-half-upgraded-cluster-freezes-a-working-copy.md)
+- [A cache that restarted while all replicas were down served nothing (open)](bug-read-cache-cannot-start-without-a-replica.md)
+- [A token's open watches kept its own large land out](bug-read-watches-get-their-tokens-large-land-refused.md)
 - [Each retry of a save wrote its contents to a slow blob store again](bug-retried-save-is-staged-again.md)
 - [The example runners skipped work after a restore](bug-runners-skip-work-after-a-restore.md)
 - [The simulation blamed the product for an upload that expired after a jump of the leader's clock](bug-simulation-ignores-a-jump-of-the-leaders-clock.md)
 - [The simulation took the answer to a retry for a land without a majority](bug-simulation-takes-a-retry-for-a-new-land.md)
+- [The tree nodes that a request fetched were charged late or never](bug-tree-nodes-are-charged-late.md)
+- [The replicas still held uploads after some runs, which was no fault](bug-uploads-stay-on-the-replicas.md)
 - [`ci-runner` stayed alive after a failure, and tested nothing](bug-use-ci-runner-hangs-after-a-failure.md)
 - [`draft-runner` fell silent when its first cache stopped](bug-use-draft-runner-falls-silent-with-the-first-cache.md)
 - [`draft-runner` skipped a draft whose result it could not report](bug-use-draft-runner-skips-a-draft-for-good.md)
 - [An interrupted change of a local cluster was never finished](bug-use-interrupted-removal-leaves-a-node-running.md)
 - [A host with a port locked the operator out](bug-use-mistyped-host-locks-the-operator-out.md)
 - [Replacing caches changed which region is the first](bug-use-replacing-caches-turns-the-regions-round.md)
+- [`token list` lacked the tokens from before feature level 2 (open)](bug-use-token-list-lacks-older-tokens.md)
 - [`draft take` crashed after a conflict in the move to the draft's base](bug-wc-draft-take-panics-after-a-conflict.md)
 - [An edit after an interrupted `revert` left every command failing](bug-wc-edit-after-interrupted-revert-breaks-every-command.md)
 - [A land in a mount removed the folder that the user had emptied](bug-wc-land-in-a-mount-removes-an-emptied-folder.md)
 - [A mount went on serving a draft's version after it had expired](bug-wc-mount-serves-an-expired-draft.md)
+- [An obstacle after a killed pull blocked even the commands that only read](bug-wc-obstacle-after-a-killed-pull-blocks-every-command.md)
+- [Without the cluster, `status` waited for a file that it did not need](bug-wc-offline-status-waits-for-a-deleted-file.md)
+- [A power cut left a volatile checkout without its state](bug-wc-power-cut-empties-a-volatile-checkout.md)
 - [A pull beside a program that was writing left every command failing](bug-wc-pull-beside-a-writer-breaks-every-command.md)
+- [A pull in a mount raised no event for a deleted file that a program was looking for](bug-wc-pull-in-a-mount-misses-an-inotify-event.md)
 - [A plan that could not be carried out was saved, and blocked every command](bug-wc-pull-that-does-not-fit-blocks-every-command.md)
 - [`release` refused to remove unchanged files that had several names](bug-wc-release-fails-on-hard-links.md)
+- [Commands in a mount failed after a folder above it was renamed](bug-wc-renamed-folder-above-a-mount-stops-its-commands.md)
+- [A working copy took its own renumbered version for another working copy's](bug-wc-renumbered-save-is-taken-for-anothers.md)
 - [A write to a large file that was being reverted left every command failing](bug-write-during-a-revert-of-a-large-file-blocks-every-command.md)
 
 ## Found by racing commands in a working copy
