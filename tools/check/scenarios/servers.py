@@ -41,10 +41,11 @@ def note_fault(it, name):
 def read_ledger(it, promise, acknowledged):
     """Records the acknowledged lands beside the change ids that each replica has in the end."""
     it.rig.high.value = 0
-    it.observe("P34", "whether the replicas were ready 60 s after all were back", is_ready := it.rig.settle(it.rig.replicas))
+    if is_ready := it.rig.settle(it.rig.replicas):
+        it.rig.high.value = it.must("/v1/head?fresh=true", node=it.rig.replicas[0])["seq"]
+    it.observe("P34", "whether the replicas were ready and at the head 60 s after all were back", is_ready and it.rig.settle(it.rig.replicas))
     def ids_on(node):
-        return each(lambda seq: it.must(f"/v1/changeset/{seq}", node=node)["change_id"], range(1, head + 1), 4)
-    head = it.must("/v1/head?fresh=true", node=it.rig.replicas[0])["seq"] if is_ready else 0
+        return each(lambda seq: it.must(f"/v1/changeset/{seq}", node=node)["change_id"], range(1, it.rig.status(node)["head"] + 1), 4)
     it.note("ledger", promise=promise, scenario=it.name, acknowledged=acknowledged, trunks=[ids_on(node) for node in it.rig.replicas if is_ready], t0=now())
 
 
