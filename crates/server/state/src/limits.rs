@@ -8,8 +8,11 @@ pub const ENTRY_BYTES: usize = 512 << 10;
 /// How many fragments all staged lands may hold together. That is room for 32 of the largest lands.
 pub(crate) const STAGED_FRAGMENTS_MAX: usize = 4096;
 
-/// The size of a changeset's message and author together. Every reader of the log gets both.
+/// The size of a changeset's message.
 pub(crate) const MESSAGE_BYTES_MAX: usize = 1 << 20;
+
+/// The size of a changeset's message, author and extensions together. Every reader of the log gets them all.
+pub(crate) const HEADER_BYTES_MAX: usize = MESSAGE_BYTES_MAX + (64 << 10);
 
 /// A page of a file list ends at this many changes, or at [`PAGE_BYTES`].
 pub const PAGE_CHANGES_MAX: usize = 4096;

@@ -11,7 +11,7 @@ use trunkline_model::{
     ChangeId, Changes, Extensions, Header, LandCost, LandTooLarge, RepoPath, Seq, codec,
 };
 
-use crate::limits::{ENTRY_BYTES, MESSAGE_BYTES_MAX};
+use crate::limits::{ENTRY_BYTES, HEADER_BYTES_MAX, MESSAGE_BYTES_MAX};
 use crate::rule::{self, Verdict};
 use crate::{
     Command, InlineObject, LandEntries, PreparedLand, Refusal, StateInfo, Tables, TokenId,
@@ -35,7 +35,11 @@ pub enum InvalidProposal {
     #[error("the change id {:?} is used twice in the stack; give each change its own", .0.as_str())]
     RepeatedChangeId(ChangeId),
     /// A message is too long.
-    #[error("a message may have at most {} MiB; shorten it", MESSAGE_BYTES_MAX >> 20)]
+    #[error(
+        "a message may have at most {} MiB, and {} KiB with its author and other details; shorten it",
+        MESSAGE_BYTES_MAX >> 20,
+        HEADER_BYTES_MAX >> 10
+    )]
     MessageTooLong,
     /// The stack costs more than a replica can take in one step.
     #[error(transparent)]
@@ -55,7 +59,9 @@ impl Proposal {
             if !ids.insert(&header.change_id) {
                 return Err(InvalidProposal::RepeatedChangeId(header.change_id.clone()));
             }
-            if header.variable_bytes() > MESSAGE_BYTES_MAX {
+            if header.message.len() > MESSAGE_BYTES_MAX
+                || header.variable_bytes() > HEADER_BYTES_MAX
+            {
                 return Err(InvalidProposal::MessageTooLong);
             }
             let git_commit = header.extensions.get(Extensions::GIT_COMMIT);

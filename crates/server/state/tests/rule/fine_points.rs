@@ -105,6 +105,18 @@ fn malformed_stacks_never_become_commands() {
 }
 
 #[test]
+fn the_author_does_not_count_against_the_size_of_a_message() {
+    let propose = |message_bytes, author_bytes| {
+        let mut header = header("long");
+        (header.message, header.author) = ("m".repeat(message_bytes), "a".repeat(author_bytes));
+        Proposal::new(token(0), Seq(0), [(header, &Changes::default())]).map(drop)
+    };
+    assert_eq!(propose(1 << 20, 100), Ok(()));
+    assert_eq!(propose((1 << 20) + 1, 1), Err(InvalidProposal::MessageTooLong));
+    assert!(propose(1 << 20, 1 << 20).is_err());
+}
+
+#[test]
 fn the_limit_counts_the_folders_of_every_changeset_in_a_stack() {
     let list: String = (0..100).map(deep).collect();
     assert!(proposal(0, &[("one", &list)]).is_ok());
