@@ -10,6 +10,6 @@ Tier 3. Cases: `read-watches-get-their-tokens-large-land-refused`.
 
 **Test.** `a_large_land_gets_the_memory_that_its_tokens_watches_hold` in `crates/server/http/tests/server/connections.rs`. It failed when the node did not act on claims.
 
-**Attempt to break it.** None yet. An HTTP/2 connection that always has an unanswered request is not closed, so a client can still keep its own land out that way.
+**Attempt to break it.** We ran a claim beside a connection that two tokens shared, and [it was cut](bug-large-land-cuts-another-tokens-responses.md). That is fixed. We read how a connection is cut: its socket is dropped without the end of the response, so HTTP/1.1 and HTTP/2 clients see an error. A watch resumes at its client's next number. An HTTP/2 connection that always has an unanswered request is not closed, so a client can still keep its own land out that way.
 
 **Cost.** The land's first attempt still gets a retryable error. The same token's watches and downloads on that node are cut, and must resume. Other tokens are not affected.

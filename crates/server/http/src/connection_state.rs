@@ -41,7 +41,12 @@ pub(crate) struct ConnectionState {
 /// Who is charged for a connection.
 pub(crate) enum Owner {
     Anonymous,
-    Caller { token: ShownToken, _connection: Option<Permit> },
+    /// A connection `is_shared` once it has shown the tokens of several callers.
+    Caller {
+        token: ShownToken,
+        is_shared: bool,
+        _connection: Option<Permit>,
+    },
     RegionalCache,
 }
 
@@ -150,6 +155,14 @@ impl ConnectionState {
         match &*self.owner.lock() {
             Owner::Caller { token, .. } => Some(token.account.clone()),
             Owner::Anonymous | Owner::RegionalCache => None,
+        }
+    }
+
+    /// The only caller whose requests the connection has carried, if there is one.
+    pub(crate) fn sole_account(&self) -> Option<CallerName> {
+        match &*self.owner.lock() {
+            Owner::Caller { token, is_shared: false, .. } => Some(token.account.clone()),
+            _ => None,
         }
     }
 

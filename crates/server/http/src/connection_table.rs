@@ -158,8 +158,9 @@ impl ConnectionTable {
             Owner::RegionalCache => return,
             // A cache forwards the requests of many callers, and has admitted each of them itself.
             _ if token.caller.grant.is_regional_cache() => *owner = Owner::RegionalCache,
-            Owner::Caller { token: known, .. } => {
+            Owner::Caller { token: known, is_shared, .. } => {
                 if !known.is(&token.caller) {
+                    *is_shared |= *known.account != *token.caller.account();
                     *known = ShownToken::of(&token.caller);
                 }
                 return;
@@ -173,8 +174,8 @@ impl ConnectionTable {
                     close(connection, CLOSE_GRACE, "too many connections");
                 }
                 is_paid = permit.is_some() && connection.extra_bytes() == 0;
-                *owner =
-                    Owner::Caller { token: ShownToken::of(&token.caller), _connection: permit };
+                let token = ShownToken::of(&token.caller);
+                *owner = Owner::Caller { token, is_shared: false, _connection: permit };
             }
         }
         drop(owner);
@@ -256,6 +257,7 @@ impl ConnectionTable {
     }
 
     /// Ends the watches and unread responses of each caller whose large land needs their memory.
+    /// A connection that other callers share stays open.
     pub(crate) fn close_for_claims(&self) {
         let callers = HashSet::<CallerName>::from_iter(self.admission.grant_memory_claims());
         if callers.is_empty() {
@@ -263,7 +265,7 @@ impl ConnectionTable {
         }
         for connection in self.attributed() {
             if connection.is_only_sending()
-                && connection.account().is_some_and(|caller| callers.contains(&caller))
+                && connection.sole_account().is_some_and(|caller| callers.contains(&caller))
             {
                 close(&connection, Duration::ZERO, "too much memory");
             }

@@ -164,10 +164,14 @@ async fn idle_connections_are_closed_once_they_outgrow_their_tokens_memory() {
 async fn a_large_land_gets_the_memory_that_its_tokens_watches_hold() {
     // The watches take 1.2 MiB, and one pool may have 6 MiB.
     let limits = Limits { total_memory_bytes: 8 << 20, queue_wait_ms: 100, ..Limits::default() };
-    let (node, ada) = (start_with(limits).await, token("ada"));
+    land_beside_watches(&*start_with(limits).await, &token("ada")).await;
+}
+
+/// Opens watches until they keep a large land out, and repeats that land until it is accepted.
+async fn land_beside_watches(node: &Node, ada: &str) {
     let mut watches = Vec::new();
     for _ in 0..150 {
-        let (status, watch) = http1(&node, "/v1/watch?from=51", &ada).await;
+        let (status, watch) = http1(node, "/v1/watch?from=51", ada).await;
         assert_eq!(status, 200);
         watches.push(watch);
     }
@@ -175,7 +179,22 @@ async fn a_large_land_gets_the_memory_that_its_tokens_watches_hold() {
     let body = format!(r#"{{"change_id": "id", "base": 50, "changes": [{change}]}}"#);
     let head = format!("POST /v1/land HTTP/1.1\r\nHost: node\r\nContent-Length: {}", body.len());
     let land = format!("{head}\r\nAuthorization: Bearer {ada}\r\n\r\n{body}");
-    let status = async || exchange(&node, &land).await.0;
+    let status = async || exchange(node, &land).await.0;
     assert_eq!(status().await, 429);
     eventually("the land is accepted", async || status().await == 200).await;
+}
+
+#[tokio::test]
+async fn a_large_land_does_not_cut_a_connection_that_carries_another_tokens_watch() {
+    let limits = Limits { total_memory_bytes: 8 << 20, queue_wait_ms: 100, ..Limits::default() };
+    let (node, ada) = (start_with(limits).await, token("ada"));
+    let get =
+        |stream, path, caller| request(END_HEADERS | END_STREAM, stream, "GET", path, Some(caller));
+    let mut shared = http2(&node, &get(1, "/v1/watch?from=51", "bob")).await;
+    assert!(is_answered(&mut shared, 1).await);
+    shared.write_all(&get(3, "/v1/watch?from=51", "ada")).await.unwrap();
+    assert!(is_answered(&mut shared, 3).await);
+    land_beside_watches(&node, &ada).await;
+    shared.write_all(&get(5, "/v1/head", "bob")).await.unwrap();
+    assert!(is_answered(&mut shared, 5).await);
 }
