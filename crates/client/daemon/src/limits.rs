@@ -58,6 +58,9 @@ pub(crate) mod shared {
     pub const TOKEN_LIFETIME: Duration = Duration::from_secs(2);
     /// Far more tokens than one machine's jobs use within [`TOKEN_LIFETIME`].
     pub const TOKENS_MAX: usize = 4096;
+    /// How many tokens that the cluster has not accepted before may be before it at once. A node checks
+    /// forged tokens slowly, and the new tokens of all other jobs wait behind them.
+    pub const NEW_TOKENS_MAX: u64 = 64;
     /// The servers take no longer header.
     pub const TOKEN_BYTES_MAX: usize = 16 << 10;
     /// How long a call waits for quota before it is refused as retryable.

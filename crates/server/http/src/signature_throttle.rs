@@ -2,6 +2,8 @@
 //!
 //! An address is *suspect* while many of its checks fail. Its checks then run one at a time, with a pause
 //! after each failure. They queue instead of being refused, because a good client may share the address.
+//! It may share the connection too, behind a shared node cache or a proxy. The connections that have
+//! shown a forged token have one place in the queue between them, and take turns at it.
 //! A token that the node remembers needs no check, and never waits.
 
 use std::collections::HashMap;
@@ -35,6 +37,8 @@ struct Source {
     failures: Mutex<Option<Failures>>,
     /// The end of the pause after the last failure. The lock's queue is the queue of checks.
     turn: tokio::sync::Mutex<Option<Instant>>,
+    /// The one place in that queue for the connections that have shown a forged token.
+    place_after_failure: tokio::sync::Mutex<()>,
     hasher: RandomState,
 }
 
@@ -48,6 +52,8 @@ struct Failures {
 pub(crate) struct SignatureThrottle {
     source: Arc<Source>,
     has_failed: AtomicBool,
+    /// Only one of the connection's requests is in a queue of its address.
+    place: tokio::sync::Mutex<()>,
 }
 
 impl SignatureThrottles {
@@ -62,7 +68,7 @@ impl SignatureThrottles {
             sources.retain(|_, it| Arc::strong_count(it) > 1 || !it.failure_time().is_zero());
         }
         let source = sources.entry(address).or_default().clone();
-        SignatureThrottle { source, has_failed: false.into() }
+        SignatureThrottle { source, has_failed: false.into(), place: <_>::default() }
     }
 }
 
@@ -103,9 +109,16 @@ impl SignatureThrottle {
             return outcome;
         }
         self.refuse_repeated_failure(token)?;
-        let turn = timeout(TURN_WAIT_MAX, self.source.turn.lock()).await;
-        let mut paused_until = turn.map_err(|_| refusal())?;
-        // Another request of this connection may have failed meanwhile.
+        let turn = timeout(TURN_WAIT_MAX, async {
+            let own_place = self.place.lock().await;
+            let shared_place = match self.has_failed.load(Ordering::Relaxed) {
+                true => Some(self.source.place_after_failure.lock().await),
+                false => None,
+            };
+            ((own_place, shared_place), self.source.turn.lock().await)
+        });
+        let (_places, mut paused_until) = turn.await.map_err(|_| refusal())?;
+        // The same token may have failed meanwhile.
         self.refuse_repeated_failure(token)?;
         if let Some(end) = paused_until.filter(|end| *end > Instant::now()) {
             sleep_until(end).await;
@@ -118,7 +131,7 @@ impl SignatureThrottle {
 
     /// Keeps the queue short for the tokens that may be good.
     fn refuse_repeated_failure(&self, token: &str) -> Result<()> {
-        if self.has_failed.load(Ordering::Relaxed) || self.source.has_failed_last(token) {
+        if self.source.has_failed_last(token) {
             return Err(refusal());
         }
         Ok(())

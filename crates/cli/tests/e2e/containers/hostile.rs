@@ -22,12 +22,12 @@ use rustix::net::{
 use rustix::process::{Gid, Pid, Signal, Uid};
 use trunkline_checkout::Method;
 use trunkline_daemon::calls::{
-    Access, AttachOverlay, BeginCheckout, DetachOverlay, FetchLayers, GetCluster, GetManifest,
-    OpenTunnel, Prefetch, ReadFiles, ReadRange, SendContents,
+    Access, AttachOverlay, BeginCheckout, DetachOverlay, FetchLayers, GetCluster, GetHead,
+    GetManifest, OpenTunnel, Prefetch, ReadFiles, ReadRange, SendContents,
 };
 use trunkline_daemon::{Address, Connection, Failure};
 use trunkline_model::{FileEntry, Selection, Seq};
-use trunkline_protocol::ErrorCode;
+use trunkline_protocol::{ErrorCode, Freshness};
 
 use super::machine::{Machine, User};
 use crate::harness::{Cluster, Running, hide_mounts_from_other_tests, needs, numbered, wait_until};
@@ -100,6 +100,26 @@ fn a_cached_file(machine: &Machine) -> FileEntry {
     let file = connection.call(&call, &[]).unwrap().decode().unwrap().items[5].file.unwrap();
     connection.call(&ReadFiles { files: vec![file] }, &[]).unwrap();
     file
+}
+
+/// All jobs share the node cache's connections, on which a node checks forged tokens slowly.
+#[test]
+fn one_job_has_only_a_few_unknown_tokens_before_the_cluster_at_a_time() {
+    let Some(machine) = Machine::start() else { return };
+    let cluster = &machine.cluster;
+    let forged = |number| format!("{}{number:03}A", &machine.token[..machine.token.len() - 4]);
+    let connections = Vec::from_iter((0..100).map(|it| connect(&machine, User::BOB, &forged(it))));
+    // Each token now waits for an answer, and keeps its place.
+    for node in [cluster.names("cache"), cluster.names("replica")].concat() {
+        cluster.stop(&node, Signal::KILL);
+    }
+    let head = &GetHead { base: Seq::ZERO, freshness: Freshness::Known };
+    let refusals = std::thread::scope(|scope| {
+        let ask = |mut it: Connection| scope.spawn(move || it.call(head, &[]).err().unwrap());
+        let calls = Vec::from_iter(connections.into_iter().map(ask));
+        Vec::from_iter(calls.into_iter().map(|call| call.join().unwrap().to_string()))
+    });
+    assert!(refusals.iter().any(|it| it.contains("checks of new tokens")), "{}", refusals[0]);
 }
 
 #[test]

@@ -42,7 +42,7 @@ enum Layers {
 impl Request<'_> {
     pub async fn begin_checkout(&mut self, call: BeginCheckout) -> Result<CheckoutListing> {
         let BeginCheckout { at, selection, method, draft, umask, .. } = call;
-        let remote = self.remote()?;
+        let remote = self.remote().await?;
         *self.checkout = None;
         // This runs beside the manifest, so that a cold machine's first fetch finds its connections
         // open. Its few bytes are not counted, since they would arrive in time only by chance.

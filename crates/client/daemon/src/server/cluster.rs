@@ -115,6 +115,11 @@ impl Clusters {
         Ok(())
     }
 
+    /// Whether the caller's token must be checked, and the cluster is not known to have ever accepted it.
+    pub fn is_new_token(&self, remote: &Remote) -> bool {
+        remote.token_to_check.as_ref().is_some_and(|token| self.accepted.get(token).is_none())
+    }
+
     /// Notes that the cluster has answered a read that was sent with the caller's token at `asked`.
     pub fn note_accepted(&self, remote: &Remote, asked: Instant) {
         if let Some(token) = &remote.token_to_check {

@@ -29,7 +29,7 @@ use crate::{Failure, Result};
 impl Request<'_> {
     pub async fn start_mount(&mut self, call: StartMount) -> Result<Mounted> {
         self.mounts()?;
-        let (daemon, remote) = (self.daemon.clone(), self.remote()?);
+        let (daemon, remote) = (self.daemon.clone(), self.remote().await?);
         self.run_to_the_end(async move {
             let base = daemon.mounts.mount(&remote, call).await?;
             Ok(Mounted { base, fetched_bytes: remote.fetched_bytes() })

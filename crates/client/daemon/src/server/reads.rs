@@ -29,20 +29,20 @@ const COPIES_OF_A_READ: u64 = 3;
 
 impl Request<'_> {
     pub async fn get_head(&mut self, GetHead { base, freshness }: GetHead) -> Result<Head> {
-        Ok(Head { seq: self.remote()?.client.head_above(base, freshness).await? })
+        Ok(Head { seq: self.remote().await?.client.head_above(base, freshness).await? })
     }
 
     pub async fn get_draft_base(&mut self, GetDraftBase { draft }: GetDraftBase) -> Result<Head> {
-        Ok(Head { seq: self.remote()?.client.draft_base(draft).await? })
+        Ok(Head { seq: self.remote().await?.client.draft_base(draft).await? })
     }
 
     pub async fn get_manifest(&mut self, call: GetManifest) -> Result<ManifestPages> {
-        let remote = self.remote()?;
+        let remote = self.remote().await?;
         Ok(self.list(&remote, call).await?.0)
     }
 
     pub async fn get_touched_since(&mut self, call: GetTouchedSince) -> Result<ManifestPages> {
-        let (GetTouchedSince { at, since }, remote) = (call, self.remote()?);
+        let (GetTouchedSince { at, since }, remote) = (call, self.remote().await?);
         Ok(match self.replay(&remote.client, at, since).await? {
             Some(manifest) => ManifestPages { pages: vec![Wire::encode(&manifest)] },
             None => {

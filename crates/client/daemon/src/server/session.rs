@@ -230,13 +230,22 @@ impl Request<'_> {
     }
 
     /// For a call that asks the cluster with the caller's token before it uses the cache.
-    pub fn remote(&self) -> Result<Remote> {
-        self.daemon.remote(self.peer, self.access.clone())
+    ///
+    /// A job's new token is checked first, under a quota, so that no job can flood the connections that
+    /// all jobs share with forged tokens.
+    pub async fn remote(&self) -> Result<Remote> {
+        let Daemon { clusters, quotas, .. } = &**self.daemon;
+        let remote = self.daemon.remote(self.peer, self.access.clone())?;
+        if clusters.is_new_token(&remote) {
+            let _place = quotas.new_tokens.take(self.peer, 1).await?;
+            clusters.check_token(&remote).await?;
+        }
+        Ok(remote)
     }
 
     /// For a call that may be answered without the cluster.
     pub async fn checked_remote(&self) -> Result<Remote> {
-        let remote = self.remote()?;
+        let remote = self.remote().await?;
         self.daemon.clusters.check_token(&remote).await.map(|()| remote)
     }
 

@@ -7,8 +7,10 @@ use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use trunkline_admission::Limits;
+use trunkline_model::Seq;
+use trunkline_protocol::Freshness;
 
-use crate::rig::{Node, eventually, start, start_with, token};
+use crate::rig::{HEAD, Node, client, eventually, start, start_with, token};
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
@@ -135,6 +137,23 @@ async fn a_flood_of_forged_tokens_is_refused_unchecked_and_a_new_good_token_stil
     let flood = async || futures::future::join_all([&forged; 100].map(|it| status(it))).await;
     eventually("the flood is slowed", async || flood().await.contains(&429)).await;
     assert_eq!(tokio::join!(flood(), status(&ada)).1, 200);
+}
+
+/// A shared node cache and a proxy send the tokens of many callers on one connection.
+#[tokio::test]
+async fn a_new_good_token_gets_in_on_the_connection_that_carries_a_flood_of_forged_ones() {
+    let connection = client(&start::<1>().await).relaying(Duration::from_secs(60));
+    let head = async |token: String| {
+        connection.with_token(&token).unwrap().head_above(Seq::ZERO, Freshness::Known).await
+    };
+    let signature = token("mallory").rsplit_once('.').unwrap().1.to_owned();
+    let forged = |name: &str| format!("{}.{signature}", token(name).rsplit_once('.').unwrap().0);
+    assert_eq!(head(token("mallory")).await, Ok(HEAD));
+    for round in 0..30 {
+        let flood = (0..20).map(|number| head(forged(&format!("forged-{round}-{number}"))));
+        let good = head(token(&format!("good-{round}")));
+        assert_eq!(tokio::join!(futures::future::join_all(flood), good).1, Ok(HEAD));
+    }
 }
 
 #[tokio::test]
