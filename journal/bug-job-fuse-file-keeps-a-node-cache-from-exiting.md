@@ -9,8 +9,8 @@ Tier 2. Cases: `job-fuse-file-keeps-a-node-cache-from-exiting`.
 **Fix.** When a call on the shared socket carries descriptors, a child process with a table of its own looks at them first (`server/descriptors.rs`). It passes on folders, and files on block devices.
 It leaves the rest to its own exit, by when it holds neither the node cache's memory nor its lock or sockets.
 A job can also mount an overlay of its own on FUSE, which asks the server as the job, whoever uses it. So the node cache opens no overlay that it has not made, and syncs only what is on a block device.
-Two things remain. A PID namespace cannot end before that child has, which is
-[an open bug](bug-job-fuse-file-keeps-a-node-caches-container-from-ending.md). And if the administrator has set `user_allow_other`, the node cache may look into a job's FUSE folder and wait there. That was read, and not run.
+One thing remains. A PID namespace cannot end before that child has, which is
+[an open bug](bug-job-fuse-file-keeps-a-node-caches-container-from-ending.md).
 
 **Test.** `a_fuse_file_that_is_never_flushed_keeps_no_daemon_from_exiting` in `crates/cli/tests/e2e/containers/hostile.rs`. It failed with the descriptors received directly, as before.
 `a_jobs_own_overlay_does_not_make_the_daemon_ask_the_jobs_fuse_server` is beside it, and failed with the overlay's folder opened and examined as before.

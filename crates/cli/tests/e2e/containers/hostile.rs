@@ -725,20 +725,41 @@ fn serve_empty_folder(mut device: File, count: &AtomicUsize) {
     }
 }
 
+/// Mounts such a file system as Bob's.
+fn mount_empty_fuse_folder(
+    place: std::path::PathBuf,
+    more_options: &str,
+    count: &'static AtomicUsize,
+) -> AbortOnDrop {
+    let (place, id) = (AbortOnDrop(place), User::BOB.0);
+    let device = File::options().read(true).write(true).open("/dev/fuse").unwrap();
+    let number = device.as_raw_fd();
+    let options = format!(
+        "fd={number},rootmode=40755,user_id={id},group_id={id},default_permissions{more_options}"
+    );
+    let options = std::ffi::CString::new(options).unwrap();
+    rustix::mount::mount("counted", &place.0, "fuse", MountFlags::empty(), &*options).unwrap();
+    std::thread::spawn(move || serve_empty_folder(device, count));
+    place
+}
+
+/// The overlay must be refused.
+fn ask_for_unmount_and_overlay(machine: &Machine, root: &OwnedFd) {
+    let mut connection = connect(machine, User::BOB, &machine.token);
+    connection.call(&DetachOverlay {}, &[root.as_fd()]).unwrap();
+    connection.call(&begin(Method::Overlay), &[]).unwrap();
+    connection.call(&FetchLayers {}, &[]).unwrap();
+    let call = AttachOverlay { is_volatile: true, inner_uid: 0, inner_gid: 0 };
+    assert!(connection.call(&call, &[root.as_fd()]).is_err());
+}
+
 /// The kernel keeps the daemon out of another user's FUSE folder, but an overlay asks as its mounter.
 #[test]
 fn a_jobs_own_overlay_does_not_make_the_daemon_ask_the_jobs_fuse_server() {
     static REQUESTS: AtomicUsize = AtomicUsize::new(0);
     let Some(machine) = needs::fuse().then(Machine::start).flatten() else { return };
     let [place, empty, overlay] = [(); 3].map(|()| machine.folder_of(User::BOB));
-    let (place, id) = (AbortOnDrop(place), User::BOB.0);
-    let device = File::options().read(true).write(true).open("/dev/fuse").unwrap();
-    let number = device.as_raw_fd();
-    let options =
-        format!("fd={number},rootmode=40755,user_id={id},group_id={id},default_permissions");
-    let options = std::ffi::CString::new(options).unwrap();
-    rustix::mount::mount("counted", &place.0, "fuse", MountFlags::empty(), &*options).unwrap();
-    std::thread::spawn(move || serve_empty_folder(device, &REQUESTS));
+    let (place, id) = (mount_empty_fuse_folder(place, "", &REQUESTS), User::BOB.0);
     let script = r#"mount -t overlay -o "lowerdir=$1:$2" own "$3"; echo; exec sleep 600"#;
     let mut command = std::process::Command::new("unshare");
     command.args(["-Urm", "sh", "-ec", script, "sh"]).args([&place.0, &empty, &overlay]);
@@ -748,11 +769,63 @@ fn a_jobs_own_overlay_does_not_make_the_daemon_ask_the_jobs_fuse_server() {
     let root = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap();
 
     let before = REQUESTS.load(Ordering::SeqCst);
-    let mut connection = connect(&machine, User::BOB, &machine.token);
-    connection.call(&DetachOverlay {}, &[root.as_fd()]).unwrap();
-    connection.call(&begin(Method::Overlay), &[]).unwrap();
-    connection.call(&FetchLayers {}, &[]).unwrap();
-    let call = AttachOverlay { is_volatile: true, inner_uid: 0, inner_gid: 0 };
-    assert!(connection.call(&call, &[root.as_fd()]).is_err());
+    ask_for_unmount_and_overlay(&machine, &root);
     assert_eq!(REQUESTS.load(Ordering::SeqCst), before);
+}
+
+/// With `user_allow_other` in `/etc/fuse.conf`, a job can let the daemon into its FUSE file system.
+#[test]
+fn a_fuse_folder_that_admits_all_users_is_asked_nothing_by_the_daemon() {
+    static REQUESTS: AtomicUsize = AtomicUsize::new(0);
+    let Some(machine) = needs::fuse().then(Machine::start).flatten() else { return };
+    let place = mount_empty_fuse_folder(machine.folder_of(User::BOB), ",allow_other", &REQUESTS);
+    let folder = rustix::fs::open(&place.0, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap();
+    rustix::fs::fstatfs(&folder).unwrap();
+    let before = REQUESTS.load(Ordering::SeqCst);
+    ask_for_unmount_and_overlay(&machine, &folder);
+    assert_eq!(REQUESTS.load(Ordering::SeqCst), before);
+}
+
+/// A job without privileges can mount FUSE with `fusermount3`, and unmount it once it has an overlay.
+#[test]
+fn fuse_over_a_hidden_file_is_not_searched_and_gets_the_job_no_overlay() {
+    static REQUESTS: AtomicUsize = AtomicUsize::new(0);
+    hide_mounts_from_other_tests();
+    let Some(machine) = needs::fuse().then(Machine::start).flatten() else { return };
+    let home = machine.folder_of(User::BOB);
+    let hide = "mkdir folder; echo secret > folder/secret; mount --bind /dev/null folder/secret";
+    machine.cluster.shell(&format!("cd {}; {hide}", home.display())).ok();
+    let cover = mount_empty_fuse_folder(home.join("folder"), ",allow_other", &REQUESTS);
+    rustix::fs::statfs(&cover.0).unwrap();
+    let before = REQUESTS.load(Ordering::SeqCst);
+    let script = "trunkline checkout src --method overlay 2>&1 || true";
+    let output = machine.run_on_host(User::BOB, &home, "", script);
+    assert_eq!(REQUESTS.load(Ordering::SeqCst), before);
+    assert!(output.contains("hides"), "{output}");
+}
+
+/// Such a job can put a hiding mount out of the daemon's sight. Whether an overlay then shows the hidden
+/// file is up to the kernel, which must judge the daemon's overlay as it does one of the job's own.
+#[test]
+fn an_overlay_shows_a_job_that_may_mount_no_more_than_its_own_overlay_would() {
+    hide_mounts_from_other_tests();
+    let Some(machine) = Machine::start() else { return };
+    let home = machine.folder_of(User::BOB);
+    let hide = format!(
+        "cd {}; for name in a b; do mkdir $name; echo secret > $name/file; chown -R {1}:{1} $name
+        mount --bind /dev/null $name/file; done",
+        home.display(),
+        User::BOB.0
+    );
+    machine.cluster.shell(&hide).ok();
+    let script = "mkdir own lower upper work
+        mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work,userxattr own own
+        mv a upper; test -d own/a; cat own/a/file 2> /dev/null || echo refused
+        mount -t tmpfs cover upper; mount -t tmpfs cover b
+        mkdir src; exec 3< src
+        trunkline checkout src --method overlay > /dev/null; umount b
+        mv b /proc/self/fd/3/.trunkline/layers/upper
+        test -d src/b; cat src/b/file 2> /dev/null || echo refused";
+    let output = machine.run_on_host(User::BOB, &home, "unshare -Urm", script);
+    assert!(output == "refused\nrefused\n" || output.starts_with("secret\n"), "{output}");
 }

@@ -7,21 +7,19 @@
 //! It runs in the job's mount namespace while the job may be renaming folders. A path from the mount
 //! table is therefore believed only once it has led to its mount.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{
-    self, AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, Statx, StatxAttributes, StatxFlags,
-};
-use rustix::io::Errno;
+use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, StatxAttributes, StatxFlags};
 use rustix::mount::{OpenTreeFlags, open_tree};
 use trunkline_working_copy::{Mounted, parse_mount_table};
 
-use super::mount::{SOURCE, STEP_ATTEMPTS_MAX};
+use super::fuse::{cached_status, may_block, open_entry};
+use super::mount::SOURCE;
 
 /// Other programs mount and unmount while the table is being checked.
 const ATTEMPTS_MAX: usize = 8;
@@ -43,10 +41,7 @@ pub(super) fn find_movable_cover(
         let mounts = parse_mount_table(&text);
         let by_id = mounts.iter().map(|it| (it.id, it)).collect();
         let by_place = mounts.iter().map(|it| ((it.parent_id, &*it.place), it)).collect();
-        let may_block =
-            mounts.iter().filter(|it| it.kind.starts_with(b"fuse") || it.kind == b"overlay");
-        let may_block = may_block.map(|it| &*it.place).collect();
-        MountTable { by_id, by_place, may_block, uid }.find_movable_cover(root)
+        MountTable { by_id, by_place, uid }.find_movable_cover(root)
     };
     (1..ATTEMPTS_MAX).find_map(|_| search().ok()).map_or_else(search, Ok)
 }
@@ -55,14 +50,12 @@ struct MountTable<'a> {
     by_id: HashMap<u64, &'a Mounted>,
     /// By the parent's id and the mount point.
     by_place: HashMap<(u64, &'a Path), &'a Mounted>,
-    /// The places of the file systems that may wait for a FUSE server.
-    may_block: HashSet<&'a Path>,
     uid: u32,
 }
 
 impl<'a> MountTable<'a> {
     fn find_movable_cover(&self, root: BorrowedFd) -> io::Result<Option<PathBuf>> {
-        let own = self.by_id.get(&status(root, "", StatxFlags::empty())?.stx_mnt_id);
+        let own = self.by_id.get(&cached_status(root, StatxFlags::empty())?.stx_mnt_id);
         let own =
             own.ok_or_else(|| io::Error::other("the folder is in another mount namespace"))?;
         for mount in self.by_id.values() {
@@ -74,8 +67,13 @@ impl<'a> MountTable<'a> {
                 continue;
             }
             let (folder, name) = match self.locate(mount) {
+                Ok(found) => found,
                 Err(_) if self.is_out_of_reach(mount) => continue,
-                other => other?,
+                Err(cause) => {
+                    let place = mount.place.display();
+                    let message = format!("cannot tell what the mount at {place} hides: {cause}");
+                    return Err(io::Error::other(message));
+                }
             };
             if self.may_move(&folder)? && !is_empty_beneath(&folder, name).unwrap_or(false) {
                 return Ok(Some(mount.place.clone()));
@@ -92,15 +90,14 @@ impl<'a> MountTable<'a> {
     fn locate<'m>(&self, mount: &'m Mounted) -> io::Result<(OwnedFd, &'m OsStr)> {
         let (path, name) = (mount.place.parent(), mount.place.file_name());
         let (path, name) = (path.unwrap_or(&mount.place), name.unwrap_or(".".as_ref()));
-        // A lookup in FUSE, or in an overlay that may lie on it, must not wait for a job's server.
-        let mut rules = ResolveFlags::NO_SYMLINKS;
-        rules.set(ResolveFlags::CACHED, path.ancestors().any(|it| self.may_block.contains(it)));
-        let open = || fs::openat2(CWD, path, FOLDER, Mode::empty(), rules);
-        let mut attempts = std::iter::repeat_with(open).take(STEP_ATTEMPTS_MAX);
-        let folder = attempts.find(|it| !matches!(it, Err(Errno::AGAIN)));
-        let folder = folder.unwrap_or(Err(Errno::AGAIN))?;
+        let mut folder = fs::open("/", FOLDER, Mode::empty())?;
+        // The job can mount FUSE on any part of the path at any time, so each step is taken by itself.
+        for step in path.iter().skip(1) {
+            folder = open_entry(&folder, step)?;
+        }
         // The path leads to the topmost of the mounts at that place.
-        let top = self.by_id.get(&status(&folder, name, StatxFlags::empty())?.stx_mnt_id).copied();
+        let top = cached_status(open_entry(&folder, name)?, StatxFlags::empty())?.stx_mnt_id;
+        let top = self.by_id.get(&top).copied();
         let stack = std::iter::successors(top, |it| self.parent(it)).take(DEPTH_MAX);
         match stack.take_while(|it| it.place == mount.place).any(|it| it.id == mount.id) {
             true => Ok((folder, name)),
@@ -111,7 +108,9 @@ impl<'a> MountTable<'a> {
     /// Whether a mount that stays in place covers a folder above this one.
     fn is_out_of_reach(&self, mount: &'a Mounted) -> bool {
         let stays = |cover: &&Mounted| {
-            self.locate(cover).and_then(|(folder, _)| self.may_move(&folder)).is_ok_and(|may| !may)
+            let may_move = || self.locate(cover).and_then(|(folder, _)| self.may_move(&folder));
+            // `fusermount3` lets any user unmount a FUSE file system of their own.
+            !cover.kind.starts_with(b"fuse") && may_move().is_ok_and(|may| !may)
         };
         std::iter::successors(Some(mount), |it| self.parent(it)).take(DEPTH_MAX).any(|mount| {
             let above = mount.place.ancestors().skip(1).take(DEPTH_MAX);
@@ -124,12 +123,12 @@ impl<'a> MountTable<'a> {
         let rights = StatxFlags::UID | StatxFlags::MODE;
         let (mut folder, uid) = (folder.try_clone()?, self.uid);
         for _ in 0..DEPTH_MAX {
-            let moved = status(&folder, "", rights)?;
+            let moved = cached_status(&folder, rights)?;
             if moved.stx_attributes.contains(StatxAttributes::MOUNT_ROOT) {
                 return Ok(false);
             }
-            folder = fs::openat(&folder, "..", FOLDER, Mode::empty())?;
-            let holder = status(&folder, "", rights)?;
+            folder = open_entry(&folder, "..".as_ref())?;
+            let holder = cached_status(&folder, rights)?;
             let mode = Mode::from_raw_mode(holder.stx_mode.into());
             // The group's rights also bound those that an access control list grants.
             let is_open = mode.intersects(Mode::WGRP | Mode::WOTH)
@@ -144,6 +143,9 @@ impl<'a> MountTable<'a> {
 
 /// Whether the mount point itself is an empty file or folder, as most are.
 fn is_empty_beneath(folder: &OwnedFd, name: &OsStr) -> io::Result<bool> {
+    if may_block(folder.as_fd())? {
+        return Ok(false);
+    }
     let copy = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
     let uncovered = open_tree(folder, "", copy | OpenTreeFlags::AT_EMPTY_PATH)?;
     let hidden = fs::statat(&uncovered, name, AtFlags::SYMLINK_NOFOLLOW)?;
@@ -156,10 +158,4 @@ fn is_empty_beneath(folder: &OwnedFd, name: &OsStr) -> io::Result<bool> {
         }
         _ => false,
     })
-}
-
-/// Asks no FUSE server. The kernel gives the mount's id whatever is `wanted`.
-fn status(folder: impl AsFd, name: impl AsRef<OsStr>, wanted: StatxFlags) -> io::Result<Statx> {
-    let here = AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT;
-    Ok(fs::statx(folder, name.as_ref(), here | AtFlags::STATX_DONT_SYNC, wanted)?)
 }

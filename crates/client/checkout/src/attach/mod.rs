@@ -16,6 +16,7 @@
 //! The image is idmapped too, so that its files belong to the job.
 
 mod flags;
+mod fuse;
 mod hidden;
 mod idmap;
 mod mount;

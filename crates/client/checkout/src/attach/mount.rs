@@ -18,18 +18,18 @@ use rustix::thread::{self, CapabilitySet, ThreadNameSpaceType, UnshareFlags};
 
 use super::hidden::find_movable_cover;
 use super::idmap::{JobIdMaps, mapped_copy};
-use super::{Durability, MountPoint, Owner, flags};
+use super::{Durability, MountPoint, Owner, flags, fuse};
 use crate::LowerLayers;
 use crate::layout::{LAYERS, UPPER, WORK};
 use crate::overlay::path_of;
 
 /// What the mount table shows as the device of a working copy's overlay or FUSE mount.
 pub(super) const SOURCE: &str = "trunkline";
-const OVERLAYFS_MAGIC: u32 = 0x794C_7630;
+pub(super) const OVERLAYFS_MAGIC: u32 = 0x794C_7630;
 /// Each attempt takes about a microsecond.
 pub(super) const STEP_ATTEMPTS_MAX: usize = 10_000;
 /// A mount's id, of the kind that the kernel never uses twice in one boot.
-const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+pub(super) const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 /// On the upper folder. It holds the id of the mount that a daemon made, and the owner's user id.
 /// A job cannot set it, and it outlasts the daemon.
 const OWNER_ATTRIBUTE: &str = "trusted.trunkline.owner";
@@ -57,7 +57,7 @@ pub(super) fn create(
     maps: Option<&JobIdMaps>,
 ) -> io::Result<NewOverlay> {
     let (mut mount, upper, scaffolding) = in_namespace_of(owner, || {
-        require_ownership(place.root.as_fd(), owner)?;
+        require_usable_root(place.root.as_fd(), owner)?;
         let (mut image, mut root) = (layers.image.clone(), Arc::new(place.root.try_clone()?));
         if let Some(maps) = maps {
             root = Arc::new(confined_copy(root.as_fd(), owner, maps)?);
@@ -125,7 +125,7 @@ pub(super) fn refuse_to_uncover(root: BorrowedFd, owner: &Owner) -> io::Result<(
     // Inside the job's namespace, this path would be the job's.
     let processes = fs::open("/proc", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     let cover = in_namespace_of(owner, || {
-        require_ownership(root, owner)?;
+        require_usable_root(root, owner)?;
         let flags = OFlags::PATH | OFlags::CLOEXEC;
         let own = fs::openat(&processes, "thread-self", flags, Mode::empty())?;
         find_movable_cover(&own, root, owner.ids.uid)
@@ -144,7 +144,7 @@ pub(super) fn refuse_to_uncover(root: BorrowedFd, owner: &Owner) -> io::Result<(
 /// that is the upper folder, so this never mounts or writes anything.
 pub(super) fn is_in_use(root: &OwnedFd, owner: &Owner) -> io::Result<bool> {
     in_namespace_of(owner, || {
-        require_ownership(root.as_fd(), owner)?;
+        require_usable_root(root.as_fd(), owner)?;
         let upper = open_layer(root, UPPER, owner)?;
         let context = fsopen("overlay", FsOpenFlags::FSOPEN_CLOEXEC)?;
         for key in ["lowerdir+", "upperdir", "workdir"] {
@@ -165,7 +165,12 @@ pub(super) fn attach(mount: BorrowedFd, root: BorrowedFd, owner: &Owner) -> io::
 /// Takes the overlay out of sight at once, and returns its id; `None` if it is not the owner's.
 /// Whoever closes the last descriptor in it pays for freeing it.
 pub(super) fn detach(root: BorrowedFd, owner: &Owner) -> io::Result<Option<u64>> {
-    if !is_overlay(root) {
+    let is_on_overlay = || Ok(fuse::file_system_of(root)? == Some(OVERLAYFS_MAGIC));
+    let is_overlay = match owner.is_trusted {
+        true => is_overlay(root),
+        false => is_mount_root(root) && in_namespace_of(owner, is_on_overlay)?,
+    };
+    if !is_overlay {
         return Ok(None);
     }
     let (id, mut mark) = (mount_id(root)?, [0; 12]);
@@ -202,10 +207,13 @@ fn is_covered(root: BorrowedFd) -> io::Result<bool> {
 
 /// Whether `folder` is the root of an overlay mount.
 pub(crate) fn is_overlay(folder: BorrowedFd) -> bool {
-    let cached = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let status = fs::statx(folder, "", cached, StatxFlags::empty());
-    status.is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+    is_mount_root(folder)
         && fs::fstatfs(folder).is_ok_and(|system| system.f_type as u32 == OVERLAYFS_MAGIC)
+}
+
+fn is_mount_root(folder: BorrowedFd) -> bool {
+    let status = fuse::cached_status(folder, StatxFlags::empty());
+    status.is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 /// Whether this process can read overlayfs's marks in an upper folder. Root in a user namespace
@@ -280,14 +288,21 @@ fn open_layer(root: &OwnedFd, name: &str, owner: &Owner) -> io::Result<OwnedFd> 
     require_ownership(folder.as_fd(), owner).map(|()| folder)
 }
 
+/// This must be the first look at a job's folder, and must run in the job's mount namespace.
+fn require_usable_root(root: BorrowedFd, owner: &Owner) -> io::Result<()> {
+    if !owner.is_trusted && fuse::may_block(root)? {
+        return Err(refusal(
+            "the folder is on FUSE, on another overlay such as a container's root, or in another \
+             mount namespace",
+        ));
+    }
+    require_ownership(root, owner)
+}
+
 /// Permission to write is not enough: a job must not cover a folder such as `/tmp`.
 fn require_ownership(folder: BorrowedFd, owner: &Owner) -> io::Result<()> {
     if owner.is_trusted {
         return Ok(());
-    }
-    // An overlay can be no upper layer, and any other question might wait for a job's FUSE server.
-    if fs::fstatfs(folder)?.f_type as u32 == OVERLAYFS_MAGIC {
-        return Err(refusal("the folder is on another overlay, such as a container's root"));
     }
     if fs::fstat(folder)?.st_uid != owner.ids.uid {
         return Err(refusal("the folder belongs to another user"));
@@ -302,7 +317,7 @@ fn refusal(reason: &str) -> io::Error {
 }
 
 fn mount_id(folder: BorrowedFd) -> io::Result<u64> {
-    Ok(fs::statx(folder, "", AtFlags::EMPTY_PATH, UNIQUE_MOUNT_ID)?.stx_mnt_id)
+    Ok(fuse::cached_status(folder, UNIQUE_MOUNT_ID)?.stx_mnt_id)
 }
 
 fn owner_mark(mount_id: u64, owner: &Owner) -> Vec<u8> {
