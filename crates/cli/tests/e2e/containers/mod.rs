@@ -3,7 +3,7 @@
 mod hostile;
 mod machine;
 
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{UnixListener, UnixStream};
 
 use insta::assert_snapshot;
 
@@ -229,6 +229,31 @@ fn the_memory_of_a_killed_daemon_is_freed_but_for_the_files_of_overlays() {
     wait_until("the idle files are freed", || file_count() == 20);
     job.create_file("freed");
     assert_eq!(job.finish(), "400000\n");
+}
+
+/// A child process of a killed daemon holds that daemon's sockets until it next gets a core.
+#[test]
+fn a_daemon_starts_although_the_sockets_of_the_last_one_close_late() {
+    let Some(mut machine) = Machine::start() else { return };
+    machine.kill_daemon();
+    let listeners = [machine.cluster.path("cache/node/socket"), machine.socket()].map(|path| {
+        std::fs::remove_file(&path).unwrap();
+        UnixListener::bind(path).unwrap()
+    });
+    let mut command = machine.cluster.command("trunkline");
+    let mut daemon = Running::start(command.args(["daemon", "run", "--shared", "run/socket"]));
+    let mut assert_runs = || assert!(daemon.child.try_wait().unwrap().is_none(), "it has exited");
+    for listener in listeners {
+        listener.set_nonblocking(true).unwrap();
+        wait_until("the daemon has tried the socket", || {
+            assert_runs();
+            listener.accept().is_ok()
+        });
+    }
+    wait_until("the daemon listens", || {
+        assert_runs();
+        UnixStream::connect(machine.socket()).is_ok()
+    });
 }
 
 #[test]

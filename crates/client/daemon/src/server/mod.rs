@@ -48,6 +48,9 @@ const WORKERS_MAX: usize = 16;
 /// The initial size of the process's table of file descriptors. Each segment of the cache needs one.
 const DESCRIPTOR_TABLE_SIZE: i32 = 4000;
 const HOUSEKEEPING_PERIOD: Duration = Duration::from_secs(1);
+/// A new daemon waits for 3 s in all for the sockets of the last one to close.
+const SOCKET_PROBES_MAX: u32 = 150;
+const SOCKET_PROBE_PERIOD: Duration = Duration::from_millis(20);
 
 /// Where a daemon listens.
 pub enum Listeners {
@@ -283,7 +286,8 @@ fn inherit_listener() -> Result<UnixListener> {
 
 fn listen_privately(home: &Home, cache_folder: &Path) -> Result<UnixListener> {
     let _starting = home.lock(STARTING_LOCK)?;
-    if Connection::existing(&Address::Private(cache_folder.to_owned()))?.is_some() {
+    let address = Address::Private(cache_folder.to_owned());
+    if keeps_listening(|| Connection::existing(&address).map(|it| it.is_some()))? {
         return Err(Failure::local(
             format!("a node cache is running in {} already", cache_folder.display()),
             "stop it with `trunkline daemon stop`, or choose another folder with --cache-dir",
@@ -292,11 +296,24 @@ fn listen_privately(home: &Home, cache_folder: &Path) -> Result<UnixListener> {
     Ok(home.listen()?)
 }
 
+/// Whether a socket is still in use after a while. The sockets of a daemon that was killed stay open
+/// until its child processes have had a core.
+fn keeps_listening<E>(is_listening: impl Fn() -> Result<bool, E>) -> Result<bool, E> {
+    for _ in 0..SOCKET_PROBES_MAX {
+        if !is_listening()? {
+            return Ok(false);
+        }
+        std::thread::sleep(SOCKET_PROBE_PERIOD);
+    }
+    Ok(true)
+}
+
 /// Listens at `path` with mode 0666, in place of a socket that a dead daemon has left.
 fn listen_publicly(path: &Path) -> Result<UnixListener> {
     let listen = || {
         if let Ok(existing) = path.symlink_metadata()
-            && (!existing.file_type().is_socket() || UnixStream::connect(path).is_ok())
+            && (!existing.file_type().is_socket()
+                || keeps_listening(|| io::Result::Ok(UnixStream::connect(path).is_ok()))?)
         {
             return Err(io::Error::other("it is in use"));
         }
