@@ -10,6 +10,6 @@ Tier 1. Cases: `draft-rebases-move-an-approved-line`.
 
 **Test.** `a_series_of_rebases_does_not_carry_a_line_into_another_function` and `a_rebase_over_a_swap_of_two_functions_does_not_carry_a_line_into_the_other` in `crates/cli/tests/e2e/review/evidence.rs`. Both failed with the binary from before the fix. `an_approval_outlasts_many_rebases_over_other_edits_of_its_file` covers ordinary rebases.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran a land that swaps the functions and changes both headers, and [the line moved](bug-draft-rebase-over-a-swap-with-new-headers-moves-a-line.md). It added a test of the comparison with a live and with an expired version, which held. It also merged 970 real edits that a plain merge accepts. The anchors refused one, an edit of `Cargo.lock` with many blocks of repeated lines. Such a text has several equally good diffs, and the comparison refuses if the two bases get different ones.
 
-**Cost.** A rebase merges a file once more for each earlier rebase that merged it, up to 256 MiB in all. More rebases are conflicts, for example if the trunk has moved the line above an edit. Of 146 real edits from this repository's history, each rebased over three commits of its file, 4 met a conflict, against 2 before the fix. The author then pulls in a working copy, and the file needs a new approval. A land that only renames a function still takes the draft's line along, as it would have done had the draft landed first.
+**Cost.** A rebase merges a file once more for each earlier rebase that merged it, up to 256 MiB in all. More rebases are conflicts, for example if the trunk has moved the line above an edit. Of 146 real edits from this repository's history, each rebased over three commits of its file, 4 met a conflict, against 2 before the fix. The author then pulls in a working copy, and the file needs a new approval.

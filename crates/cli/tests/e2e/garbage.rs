@@ -41,6 +41,18 @@ pub fn week(cluster: &Cluster) -> u64 {
     weeks.max().unwrap()
 }
 
+/// Lets the versions of week 0 expire. Calls `renew` with the number of each step, while time stands
+/// still, and often enough to keep a version alive.
+pub fn pass_seven_weeks(cluster: &Cluster, renew: impl Fn(usize)) {
+    // Each step may overshoot by three weeks.
+    for (step, target) in [2, 4, 6, 7].into_iter().enumerate() {
+        set_week(cluster, 3);
+        wait_until("the weeks have passed", || week(cluster) >= target);
+        set_week(cluster, 3600);
+        renew(step);
+    }
+}
+
 /// The bytes with this number. Every sixteenth content has several chunks.
 fn content(number: u64) -> Vec<u8> {
     let mut bytes =

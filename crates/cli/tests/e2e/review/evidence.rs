@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 
 use super::{NONE, Person, needs};
 use crate::backups::destroy_and_restore;
+use crate::garbage::pass_seven_weeks;
 use crate::harness::Cluster;
 
 const OWNED: (&str, &str) = ("app/POLICY", "owners = ['olga', 'pat']");
@@ -298,6 +299,41 @@ fn a_series_of_rebases_does_not_carry_a_line_into_another_function() {
 #[test]
 fn a_rebase_over_a_swap_of_two_functions_does_not_carry_a_line_into_the_other() {
     assert_eq!(function_of_the_line_after(&[&["serve", "test"]]), "test");
+}
+
+#[test]
+fn a_rebase_over_a_swap_that_also_changes_both_headers_does_not_carry_a_line_into_the_other() {
+    let header = function_of_the_line_after(&[&["pub serve", "pub test"]]);
+    assert_eq!(header.trim_start_matches("pub "), "test");
+}
+
+#[test]
+fn a_rebase_is_compared_with_the_approved_version_even_after_that_has_expired() {
+    let cluster = Cluster::small();
+    wait_for_strict_rules(&cluster);
+    let ada = Person::named(&cluster, "ada");
+    let ids = ["plain", "early", "late"];
+    cluster.land("Start", &ids.map(|id| (id, text(&[]))).each_ref().map(|(id, it)| (*id, &**it)));
+    let versions = ids.map(|id| ada.save(id, &[(id, &text(&[1, 7]))]));
+    let rebase_over = |id: &str, edited: &[u32]| {
+        ada.land(&format!("{id} {edited:?}"), &[(id, &text(edited))]).ok();
+        ada.act(id, "rebase", Value::Null)
+    };
+    // The trunk makes one half of the edit for a while. The other half must not land alone.
+    rebase_over("early", &[1]).ok();
+    rebase_over("early", &[4]).refused(409, "conflict");
+    rebase_over("late", &[1]).ok();
+    rebase_over("plain", &[3]).ok();
+
+    pass_seven_weeks(&cluster, |_| {
+        ada.act("late", "rebase", Value::Null).ok();
+        ada.act("plain", "rebase", Value::Null).ok();
+    });
+    ada.get(&format!("/v1/file/{}/late", versions[2])).refused(410, "expired");
+    rebase_over("late", &[4]).refused(409, "conflict");
+    rebase_over("plain", &[4]).ok();
+    ada.submit("plain").ok();
+    assert_eq!(cluster.run("cat plain").ok(), text(&[1, 4, 7]));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use super::evidence::wait_for_strict_rules;
 use super::{Person, needs};
 use crate::backups::destroy_and_restore;
-use crate::garbage::{set_week, week};
+use crate::garbage::pass_seven_weeks;
 use crate::harness::{Cluster, wait_until};
 
 #[track_caller]
@@ -143,16 +143,10 @@ fn a_version_that_is_saved_again_each_week_keeps_its_review_and_its_contents_eve
     assert_eq!(ada.act("work", "submit", json!({"wait": true})).0, 202);
     cluster.run("backup safe").ok();
 
-    // Time stands still between the steps, and each step may overshoot by three weeks.
-    for (step, target) in [2, 4, 6, 7].into_iter().enumerate() {
-        set_week(&cluster, 3);
-        wait_until("the weeks have passed", || week(&cluster) >= target);
-        set_week(&cluster, 3600);
-        match step % 2 {
-            0 => assert_eq!(ada.save("work", &files), version),
-            _ => drop(ada.act("work", "rebase", Value::Null).ok()),
-        }
-    }
+    pass_seven_weeks(&cluster, |step| match step % 2 {
+        0 => assert_eq!(ada.save("work", &files), version),
+        _ => drop(ada.act("work", "rebase", Value::Null).ok()),
+    });
     ada.get(&format!("/v1/file/{old}/b")).refused(410, "expired");
     let draft = ada.draft("work");
     assert_eq!(needs(&draft), ["approval of a from olga"]);

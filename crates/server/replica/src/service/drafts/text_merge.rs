@@ -36,6 +36,10 @@ struct EditedLine<'a> {
     is_added: bool,
     /// The nearest anchor above, which is a line that is unique both before and after their edit.
     beneath: Option<&'a [u8]>,
+    /// A hash of the lines between that anchor and the edit, unless the edit replaces an anchor.
+    /// Their edit may have swapped two similar functions and changed both headers, which leaves
+    /// neither header an anchor.
+    approach: Option<blake3::Hash>,
 }
 
 /// Blank lines are left out everywhere, because equally good diffs often differ in them.
@@ -59,15 +63,25 @@ fn edited_lines<'a>(
     let input = InternedInput::new(before, after);
     let (diff, mut lines) = (Diff::compute(Algorithm::Myers, &input), HashSet::new());
     let text_of = |token: &_| input.interner[*token];
-    let (mut beneath, mut kept_from) = (None, 0);
+    let (mut beneath, mut between, mut kept_from) = (None, blake3::Hasher::new(), 0);
     for hunk in diff.hunks() {
         let (start, end) = (hunk.before.start as usize, hunk.before.end as usize);
-        let mut kept = input.before[kept_from..start].iter().map(text_of);
-        (beneath, kept_from) = (kept.rfind(|line| anchors.contains(line)).or(beneath), end);
+        for line in input.before[kept_from..start].iter().map(text_of).filter(has_text) {
+            if anchors.contains(line) {
+                beneath = Some(line);
+                between.reset();
+            } else {
+                between.update(line);
+            }
+        }
+        kept_from = end;
+        let removed = &input.before[start..end];
+        let replaces_anchor = removed.iter().any(|token| anchors.contains(text_of(token)));
+        let approach = (!replaces_anchor).then(|| between.finalize());
         let added = &input.after[hunk.after.start as usize..hunk.after.end as usize];
-        for (tokens, is_added) in [(&input.before[start..end], false), (added, true)] {
+        for (tokens, is_added) in [(removed, false), (added, true)] {
             let texts = tokens.iter().map(text_of).filter(has_text);
-            lines.extend(texts.map(|text| EditedLine { text, is_added, beneath }));
+            lines.extend(texts.map(|text| EditedLine { text, is_added, beneath, approach }));
         }
     }
     lines

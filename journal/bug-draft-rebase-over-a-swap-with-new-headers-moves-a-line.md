@@ -1,0 +1,15 @@
+# A rebase over a swap of two functions with new headers moved an approved line
+
+Tier 1. It has no case.
+
+**How it showed.** A draft added a line to the first of two similar functions. The trunk swapped the functions, and made both public. One rebase then put the line into the other function, and kept the approvals.
+
+**Cause.** A line had to stay beneath the nearest line that occurs once in both bases. A header that the trunk has changed occurs in only one base, so the comparison skipped it.
+
+**Fix.** The lines between that anchor and the edit must be the same in both bases, apart from blank lines. An edit that replaces an anchor is exempt, because that anchor fixes its place.
+
+**Test.** `a_rebase_over_a_swap_that_also_changes_both_headers_does_not_carry_a_line_into_the_other` in `crates/cli/tests/e2e/review/evidence.rs`. It failed without the fix.
+
+**Attempt to break it.** None yet.
+
+**Cost.** More rebases are conflicts, for example if the trunk renames a function in which only repeated lines precede the edit. Of 970 real edits from this repository's history that a plain merge accepts, 8 are conflicts, against 1 before.
