@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `submit_without_a_name_does_not_land_a_taken_draft_that_its_author_has_edited_since` and `a_drafts_id_does_not_stand_for_a_version_that_was_edited_through_a_parent_that_joined_later` in `crates/cli/tests/e2e/review/names.rs`. Both failed with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the walk for parents that have landed, left the stack or were amended before the save, and found no gap. It ran the other way to a version that the user has not seen, and [`draft rebase` offered one](bug-draft-rebase-of-a-named-version-rebases-a-later-save.md).
 
 **Cost.** A user who has amended a parent on another machine must name the version, or take it.

@@ -118,22 +118,38 @@ impl NamedDraft {
         self.refuse_merged_amendments(context, saved, trusted)
     }
 
-    /// A rebase merges the newest versions of the parents into a draft, and so can edit its files.
-    /// Those parents may have landed, or have left the stack, since. `known` is the version of this
-    /// draft whose files the user means.
+    /// Fails if the user has named no version, and a rebase has merged an untrusted amendment into the
+    /// newest. `known` is the version of this draft whose files the user means.
     pub fn refuse_merged_amendments(
         &self,
         context: &Context,
         known: VersionNumber,
         trusted: TrustedVersions,
     ) -> Result {
-        let top = self.version().number;
-        let known = self.draft.versions.iter().find(|it| it.number == known && it.number != top);
+        let known = self.draft.versions.iter().find(|it| it.number == known);
         let Some(known) = known.filter(|_| self.named_version.is_none()) else { return Ok(()) };
         let is_untrusted = |version: &DraftVersion| match trusted {
             TrustedVersions::OfOnePerson => version.actor.person() != known.actor.person(),
             TrustedVersions::FirstOnly => true,
         };
+        let amendment = self.merged_amendment(context, known, is_untrusted)?;
+        amendment.map_or(Ok(()), |it| Err(id_is_unclear(&it, self.version().number)))
+    }
+
+    /// An untrusted save of a parent, which a rebase may have merged into this draft since `known`.
+    ///
+    /// A rebase merges the newest versions of the parents into a draft, and so can edit its files.
+    /// Those parents may have landed, or have left the stack, since.
+    pub fn merged_amendment(
+        &self,
+        context: &Context,
+        known: &DraftVersion,
+        is_untrusted: impl Fn(&DraftVersion) -> bool,
+    ) -> Result<Option<DraftVersion>> {
+        let top = self.version().number;
+        if known.number == top {
+            return Ok(None);
+        }
         let mut unread = BTreeSet::from_iter(known.parent);
         let mut seen = unread.clone();
         while let Some(number) = unread.pop_last() {
@@ -142,13 +158,13 @@ impl NamedDraft {
             let amendments = amendments
                 .filter(|it| it.rebase_of.is_none() && number < it.number && it.number < top);
             if let Some(amendment) = amendments.clone().rfind(|it| is_untrusted(it)) {
-                return Err(id_is_unclear(amendment, top));
+                return Ok(Some(amendment.clone()));
             }
             // A trusted amendment can put other drafts beneath the stack, which others amend in turn.
             let parents = amendments.chain([lower.version()]).filter_map(|it| it.parent);
             unread.extend(parents.filter(|parent| seen.insert(*parent)));
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Like [`Self::require_known_version`], and also for the drafts that would land beneath this

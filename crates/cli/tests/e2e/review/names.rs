@@ -194,3 +194,19 @@ fn a_drafts_id_does_not_stand_for_a_version_that_was_edited_through_a_parent_tha
     edit_work_through_parent(&mallory);
     assert_eq!(cluster.run("submit work --json").error_json(3)["error"], "stale");
 }
+
+#[test]
+fn a_rebase_of_a_named_version_does_not_pass_off_later_saves_as_its_result() {
+    let cluster = Cluster::small();
+    let mallory = Person::named(&cluster, "mallory");
+    let read = mallory.save("work", &[("a", "harmless")]);
+    mallory.save("work", &[("a", "evil")]);
+    let upper = mallory.save_on(&mallory.save("parent", &[("b", "harmless")]), "upper", &[]);
+    let amended = mallory.save("parent", &[("b", "evil")]);
+    cluster.land("Move on", &[("c", "1")]);
+
+    assert_eq!(cluster.run(&format!("draft rebase {read} --json")).error_json(3)["error"], "stale");
+    assert_eq!(mallory.draft("work")["versions"].as_array().unwrap().len(), 2);
+    let said = cluster.shell(&format!("trunkline draft rebase {upper} 2>&1")).ok();
+    assert!(said.contains(&format!("has the changes of {amended}, which mallory")), "{said}");
+}
