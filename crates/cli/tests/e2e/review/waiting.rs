@@ -159,3 +159,23 @@ fn a_version_that_is_saved_again_each_week_keeps_its_review_and_its_contents_eve
     assert!(events.as_array().unwrap().iter().any(|it| it["kind"] == "renewed"), "{events}");
     cluster.run("verify").ok();
 }
+
+#[test]
+fn a_late_copy_of_a_save_or_a_rebase_that_changed_nothing_changes_nothing_later() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("POLICY", "owners = ['olga']")]);
+    wait_for_strict_rules(&cluster);
+    let ada = Person::named(&cluster, "ada");
+    let first = ada.save("work", &[("a", "first")]);
+    let send_both = || {
+        let saved = ada.save_with("work", &[("a", "first")], json!({"base": 1, "retry_id": "x"}));
+        assert_eq!(saved.ok()["version"], first);
+        ada.act("work", "rebase", json!({"retry_id": "y"})).ok()
+    };
+    assert_eq!(send_both()["events"].as_array().unwrap().len(), 1);
+
+    ada.save("work", &[("a", "second")]);
+    assert_eq!(ada.act("work", "submit", json!({"wait": true})).0, 202);
+    Person::admin(&cluster).land_with("other", &[("b", "1")], json!({"override": "A test"})).ok();
+    assert_eq!(send_both()["waiting"]["by"], "ada");
+}

@@ -104,7 +104,8 @@ pub enum DraftOperation {
     /// Gives the draft up.
     #[n(6)]
     Abandon,
-    /// Lets a version live as long as if it had been saved in a later week.
+    /// Lets a version live as long as if it had been saved in a later week. For any other week, this
+    /// leaves only a receipt.
     #[n(7)]
     Renew {
         /// The command is refused unless this is the newest version, and the draft is open.

@@ -44,21 +44,27 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     if let Err(refusal) = check(&state.info, existing.as_ref(), &actor, &operation) {
         return Ok(Err(refusal));
     }
+    let receipt_key = receipt_key(&id, &actor.name, retry_id);
     if let Some(record) = &existing {
         if is_strict(&state.info) && is_late_review(state, record, &operation)? {
             return Ok(Err(Refusal::DraftChanged));
         }
-        if let DraftOperation::Renew { version, .. } = operation
-            && read_version(state, version)?.is_none_or(|it| state.info.has_expired(it.week))
-        {
-            return Ok(Err(Refusal::DraftChanged));
+        if let DraftOperation::Renew { version, week } = operation {
+            match read_version(state, version)?.filter(|it| !state.info.has_expired(it.week)) {
+                None => return Ok(Err(Refusal::DraftChanged)),
+                Some(live) if live.week >= week => {
+                    let receipt = DraftReceipt { version, event: state.info.last_draft_event() };
+                    state.put(Table::History, &receipt_key, &receipt);
+                    return Ok(Ok(Outcome::Drafted(receipt)));
+                }
+                Some(_) => {}
+            }
         }
         let room = DraftRoom::read(state, record, state.info.feature_level)?;
         if let Err(refusal) = check_room(&room, &actor, &operation) {
             return Ok(Err(refusal));
         }
     }
-    let receipt_key = receipt_key(&id, &actor.name, retry_id);
     let mut edit = Edit::begin(state, existing.unwrap_or_else(|| new_record(id)), actor, time);
     edit.token = token;
     edit.perform(operation)?;

@@ -125,15 +125,15 @@ async fn try_rebase(
     let mut parent = None;
     for ((changeset, draft), merged) in stack.iter().zip(&drafts).zip(lists) {
         let (unsaved, old) = (Unsaved { changeset, base, parent, week }, &draft.reviewed.version);
+        // Only the top draft's receipt stands for the whole request. A draft beneath it may have
+        // to be rebased again by a later attempt, onto a later head.
+        let is_top = changeset.change_id == stack[stack.len() - 1].change_id;
         parent = if unsaved.equals(replica, draft) {
-            if !unsaved.renew(replica, context, draft).await? {
+            if unsaved.renew(replica, context, is_top.then_some(retry_id), draft).await?.is_none() {
                 return Ok(false);
             }
             Some(old.number)
         } else {
-            // Only the top draft's receipt stands for the whole request. A draft beneath it may have
-            // to be rebased again by a later attempt, onto a later head.
-            let is_top = changeset.change_id == stack[stack.len() - 1].change_id;
             let retry_id =
                 if is_top { retry_id } else { retry_id.step(old.number.0.to_be_bytes()) };
             let merged_authors = Some(merged.authors).filter(|it| !it.is_empty());

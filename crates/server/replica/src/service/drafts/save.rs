@@ -307,8 +307,10 @@ async fn save_one(
         let (previous, amended) = match replica.compute(&context.budget, find).await? {
             Found::Receipt(version) => return Ok(version),
             Found::Newest(previous, _) if unsaved.equals(replica, &previous) => {
-                if unsaved.renew(replica, context, &previous).await? {
-                    return Ok(previous.reviewed.version.number);
+                if let Some(kept) =
+                    unsaved.renew(replica, context, Some(retry_id), &previous).await?
+                {
+                    return Ok(kept);
                 }
                 replica.confirm().await?;
                 continue;
@@ -374,23 +376,29 @@ impl Unsaved<'_> {
             && newest.changes.iter().map(|it| &it.change).eq(self.changeset.changes.iter())
     }
 
-    /// Makes an equal version last as long as this one would. The result is false if it has been
+    /// Makes an equal version last as long as this one would. The result is `None` if it has been
     /// replaced, abandoned or has expired meanwhile.
+    ///
+    /// A request that gives its retry id leaves a receipt even if nothing changes. Otherwise a late
+    /// copy of it would replace the next version.
     pub(super) async fn renew(
         &self,
         replica: &Replica,
         context: &RequestContext,
+        retry_id: Option<RetryId>,
         newest: &LoadedVersion,
-    ) -> Result<bool> {
+    ) -> Result<Option<VersionNumber>> {
         let (version, week) = (&newest.reviewed.version, self.week);
-        if version.week >= week {
-            return Ok(true);
+        let can_record = replica.state.info().feature_level >= RENEWAL_FEATURE_LEVEL;
+        if !can_record || retry_id.is_none() && version.week >= week {
+            return Ok(Some(version.number));
         }
-        let retry_id = RetryId::of(codec::encode(&("renewal", version.number, week)));
+        let retry_id = retry_id
+            .unwrap_or_else(|| RetryId::of(codec::encode(&("renewal", version.number, week))));
         let operation = DraftOperation::Renew { version: version.number, week };
         match record(replica, context, &version.draft, retry_id, operation).await? {
-            Ok(_) => Ok(true),
-            Err(Refusal::DraftChanged | Refusal::DraftLanded(_)) => Ok(false),
+            Ok(receipt) => Ok(Some(receipt.version)),
+            Err(Refusal::DraftChanged | Refusal::DraftLanded(_)) => Ok(None),
             Err(refusal) => Err(refusal_error(refusal)),
         }
     }

@@ -1,0 +1,15 @@
+# A late copy of a save that had changed nothing replaced the next version
+
+Tier 2. It has no case.
+
+**How it showed.** A save of unchanged files was answered with the existing version. The author saved other files. A second copy of the first request, with the same `retry_id`, then brought the old files back as a new version. A copy of a rebase that had found nothing to do cancelled a later submit.
+
+**Cause.** Such a request left no receipt. A renewal left one under an id of its own.
+
+**Fix.** From feature level 4, such a request always proposes a renewal under its own retry id. If the version needs none, the log keeps only the receipt.
+
+**Test.** `a_late_copy_of_a_save_or_a_rebase_that_changed_nothing_changes_nothing_later` in `crates/cli/tests/e2e/review/waiting.rs`. It failed without the fix.
+
+**Attempt to break it.** None yet.
+
+**Cost.** Each unchanged draft of a save takes a log entry and a row, and counts 4 KiB against the upload quota.
