@@ -10,6 +10,6 @@ Tier 3. Cases: `draft-unchanged-save-in-a-new-week-cancels-the-submit`.
 
 **Test.** `a_version_that_is_saved_again_each_week_keeps_its_review_and_its_contents_even_in_a_backup` in `crates/cli/tests/e2e/review/waiting.rs`. It failed with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran backups and restores with the programs of commits a0f6f1e and 978f3a5, and [lost a draft in the second restore](bug-draft-renewal-breaks-backups-of-older-programs.md). It found that [a renewal left no receipt for its request](bug-draft-late-copy-of-an-unchanged-save-replaces-the-next-version.md). It added renewals to the simulation's reviews, which collect garbage and compare the replicas under faults. It read the expiry of parents, children and mounts, which all use the raised week.
 
-**Cost.** The log has a new command, the feed a new kind of event, and a version a new optional field. A replica of an older program cannot start from a backup that holds a renewal. The program of commit 978f3a5 can still extend such a backup, which was tried by hand.
+**Cost.** The log has a new command, and the feed a new kind of event. Older programs cannot use [a backup that holds a renewal](bug-draft-renewal-breaks-backups-of-older-programs.md).

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_client::Client;
-use trunkline_model::{ContentId, Mode, Seq, codec, pack_content};
+use trunkline_model::{ContentId, DraftEventKind, Mode, Seq, codec, pack_content};
 use trunkline_protocol::ObjectRequester;
 use trunkline_state::{DraftHistoryEntry, Week, oldest_live_week};
 use trunkline_store::BlobStore;
@@ -27,8 +27,7 @@ impl DraftCopier<'_> {
         end: DraftsEnd,
         head: Seq,
     ) -> Result<bool, BackupError> {
-        let entries =
-            drafts::next_batch(self.client, index.last_event(), end.last_event, head).await?;
+        let entries = drafts::next_batch(self.client, index.last_event(), end, head).await?;
         let Some(DraftHistoryEntry { event: last, .. }) = entries.last() else { return Ok(false) };
         for (week, files) in index.held_files(&entries) {
             let lost = self.copy_all_but_lost(week, &files).await;
@@ -40,6 +39,8 @@ impl DraftCopier<'_> {
                 index.lost.extend(name_files(&entries, week, lost?));
             }
         }
+        index.has_renewal |=
+            entries.iter().any(|it| matches!(it.event.kind, DraftEventKind::Renewed { .. }));
         let (file, objects) = pack_content(&codec::encode(&entries), Mode::File);
         self.store.put_all(objects).await?;
         let (through, last_event) = (last.number, drafts::event_hash(last));

@@ -38,6 +38,9 @@ pub(crate) struct DraftIndex {
     pub(crate) segments: Vec<DraftSegment>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) lost: Vec<LostFile>,
+    /// Whether an event renews a version. The index's format records this.
+    #[serde(skip)]
+    pub(crate) has_renewal: bool,
 }
 
 /// A file of a draft whose content the cluster had lost before it could be copied. Each update
@@ -159,38 +162,35 @@ pub(crate) fn event_hash(event: &DraftEvent) -> ContentId {
     hash_of(&codec::encode(&event))
 }
 
-/// Reads the next entries after the event `after`, at most up to the event `end`.
+/// Reads the next entries after the event `after`, at most up to `end`.
 ///
 /// The batch ends early, and may be empty, at an event that needs a land after `head`. That event
 /// and all later ones came after that land, so the lands and the events still show one moment.
 pub(crate) async fn next_batch(
     client: &Client,
     after: EventNumber,
-    end: EventNumber,
+    end: DraftsEnd,
     head: Seq,
 ) -> Result<Vec<DraftHistoryEntry>, BackupError> {
     let complete = |event: DraftEvent| async move {
-        let renewed_in = match event.kind {
-            DraftEventKind::Saved | DraftEventKind::Rebased => None,
-            DraftEventKind::Renewed { week } => Some(week),
-            _ => {
-                return Ok(DraftHistoryEntry {
-                    event,
-                    version: None,
-                    changes: Vec::new(),
-                    is_void: None,
-                });
-            }
-        };
+        use DraftEventKind::{Rebased, Renewed, Saved};
+        if !matches!(event.kind, Saved | Rebased | Renewed { .. }) {
+            return Ok(DraftHistoryEntry {
+                event,
+                version: None,
+                changes: Vec::new(),
+                is_void: None,
+            });
+        }
         let (mut version, changes) = futures::try_join!(
             client.draft_version(event.version),
             client.draft_changes(event.version)
         )?;
-        // The entry has the week of its own event, and not that of a later renewal.
-        version.week = renewed_in.or(version.first_week.take()).unwrap_or(version.week);
+        // A restored cluster would not find contents under the week of a renewal after `end`.
+        version.week = version.week.min(end.week);
         Ok(DraftHistoryEntry { event, version: Some(version), changes, is_void: None })
     };
-    let events = match end.saturating_sub(after) {
+    let events = match end.last_event.saturating_sub(after) {
         0 => stream::empty().boxed(),
         count => client.draft_feed(Some(after + 1)).take(count as usize).boxed(),
     };

@@ -22,7 +22,10 @@ use crate::{Backup, BackupError, format_1};
 ///
 /// Unknown fields in the index and in changesets are skipped, so only a change that older programs
 /// must not ignore needs a new number.
-pub(crate) const FORMAT: u32 = 3;
+pub(crate) const FORMAT: u32 = 4;
+/// Format 4 only adds renewals of versions. An older program would restore one, and its replicas would
+/// then fail to start.
+const FORMAT_WITHOUT_RENEWALS: u32 = 3;
 /// Format 3 only adds drafts. A backup without them keeps this format, so that older programs can
 /// still use it.
 pub(crate) const FORMAT_WITHOUT_DRAFTS: u32 = 2;
@@ -123,7 +126,9 @@ impl IndexCopy {
         if format > FORMAT_WITHOUT_DRAFTS && drafts.is_none() {
             return Err(damaged(name, "it lacks the list of drafts"));
         }
-        Ok(IndexCopy { index: Index { segments, drafts: drafts.unwrap_or_default() }, checksum })
+        let has_renewal = format > FORMAT_WITHOUT_RENEWALS;
+        let drafts = DraftIndex { has_renewal, ..drafts.unwrap_or_default() };
+        Ok(IndexCopy { index: Index { segments, drafts }, checksum })
     }
 
     fn name(&self) -> Option<IndexName> {
@@ -187,7 +192,11 @@ impl Index {
     /// Stores both copies durably, and deletes the indexes that are not as far.
     pub(crate) async fn save(&self, store: &BlobStore) -> Result<(), BackupError> {
         let drafts = Some(self.drafts.clone()).filter(|drafts| !drafts.segments.is_empty());
-        let format = if drafts.is_some() { FORMAT } else { FORMAT_WITHOUT_DRAFTS };
+        let format = match &drafts {
+            Some(drafts) if drafts.has_renewal => FORMAT,
+            Some(_) => FORMAT_WITHOUT_RENEWALS,
+            None => FORMAT_WITHOUT_DRAFTS,
+        };
         let fields = IndexFields { format, segments: self.segments.clone(), drafts };
         let fields = serde_json::to_string(&fields).expect("the index serialises into memory");
         let covered = fields.strip_prefix('{').expect("a struct is a JSON object");

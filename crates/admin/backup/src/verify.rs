@@ -161,10 +161,8 @@ impl Verification<'_> {
     ) -> Result<ContentId, BackupError> {
         let (mut after, mut hash) = (0, drafts::hash_of(&[]));
         while after < end.last_event {
-            let entries = drafts::next_batch(client, after, end.last_event, Seq(u64::MAX)).await?;
+            let mut entries = drafts::next_batch(client, after, end, Seq(u64::MAX)).await?;
             after += entries.len() as u64;
-            hash =
-                drafts::hash_of(&[&hash.0[..], &trunkline_model::codec::encode(&entries)].concat());
             if with_contents {
                 let source = |_| ObjectSource::Cluster(client, ObjectRequester::Client);
                 let files = drafts::live_files(&entries, end.week);
@@ -176,6 +174,10 @@ impl Verification<'_> {
                     damage.into_iter().filter(|(week, _)| *week >= oldest_live_week(now.week));
                 self.damage.extend(live.map(|(_, line)| line));
             }
+            // A renewal may raise a version's week between the readings of two replicas.
+            entries.iter_mut().flat_map(|it| &mut it.version).for_each(|version| version.week = 0);
+            hash =
+                drafts::hash_of(&[&hash.0[..], &trunkline_model::codec::encode(&entries)].concat());
         }
         Ok(hash)
     }

@@ -94,10 +94,7 @@ pub struct DraftVersion {
     #[n(11)]
     #[serde(skip)]
     pub merged_authors: Option<Vec<String>>,
-    /// If a save of the same files has raised `week` since: the week in which the version was made.
-    #[n(12)]
-    #[serde(skip)]
-    pub first_week: Option<u64>,
+    // The number 12 was the week from before the first renewal.
 }
 
 impl DraftVersion {

@@ -63,7 +63,6 @@ fn drafted(policies: &Policies, approvers: &[&str], results: &[(&str, u64, bool)
         digest: ChangesDigest([0; 32]),
         week: 0,
         merged_authors: None,
-        first_week: None,
     };
     let approval =
         |name: &&str| Review { actor: actor(name), vote: Vote::Approve, version: version.number };

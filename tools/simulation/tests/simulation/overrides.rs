@@ -97,7 +97,6 @@ fn first_save(draft: &str) -> Bytes {
         digest: ChangesDigest([0; 32]),
         week: 0,
         merged_authors: None,
-        first_week: None,
     };
     let operation = DraftOperation::Save(Box::new(NewVersion::new(None, version, &[], Vec::new())));
     let command = DraftCommand { token: None, actor, time, id, retry_id, operation };

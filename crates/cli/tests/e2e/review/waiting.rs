@@ -141,7 +141,12 @@ fn a_version_that_is_saved_again_each_week_keeps_its_review_and_its_contents_eve
     let version = ada.save("work", &files);
     ci.check("work", "test", &version, true).ok();
     assert_eq!(ada.act("work", "submit", json!({"wait": true})).0, 202);
-    cluster.run("backup safe").ok();
+    let format_of_backup = || {
+        cluster.run("backup safe").ok();
+        let index = std::fs::read(cluster.path("safe/backup.json")).unwrap();
+        serde_json::from_slice::<Value>(&index).unwrap()["format"].take()
+    };
+    assert_eq!(format_of_backup(), 3);
 
     pass_seven_weeks(&cluster, |step| match step % 2 {
         0 => assert_eq!(ada.save("work", &files), version),
@@ -152,7 +157,8 @@ fn a_version_that_is_saved_again_each_week_keeps_its_review_and_its_contents_eve
     assert_eq!(needs(&draft), ["approval of a from olga"]);
     assert_eq!(draft["waiting"]["by"], "ada");
 
-    cluster.run("backup safe").ok();
+    // Older programs must refuse the backup from now on, even after a run that adds nothing.
+    assert_eq!([format_of_backup(), format_of_backup()], [4, 4]);
     let cluster = destroy_and_restore(cluster, "safe");
     assert_eq!(cluster.run(&format!("cat a --at {version}")).ok(), "kept");
     let events = Person::admin(&cluster).draft("work")["events"].take();

@@ -163,7 +163,6 @@ mod tests {
             digest: commit.changes.digest(),
             week: 0,
             merged_authors: None,
-            first_week: None,
         };
         Draft {
             id: commit.change_id.clone(),

@@ -172,7 +172,6 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         digest: ChangesDigest([2; 32]),
         week: 4,
         merged_authors: None,
-        first_week: None,
     };
     let comment = || Comment {
         text: "how".into(),

@@ -77,7 +77,15 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
 ///
 /// A waiting submit is not restored, because a restored cluster accepts none of the old tokens.
 pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> io::Result<()> {
-    let DraftHistoryEntry { event, version: new_version, changes, is_void } = entry;
+    let DraftHistoryEntry { mut event, version: new_version, changes, is_void } = entry;
+    let existing = DraftRecord::read(state, &event.draft)?;
+    // An older program records a renewal as another save of the newest version.
+    if let (DraftEventKind::Saved, Some(record), Some(saved)) =
+        (&event.kind, &existing, &new_version)
+        && record.newest() == event.version
+    {
+        event.kind = DraftEventKind::Renewed { week: saved.week };
+    }
     let wrong = || {
         io::Error::other(format!(
             "the event {} of the drafts does not fit those before it",
@@ -85,7 +93,6 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
         ))
     };
     let DraftEvent { draft, version, actor, time, kind, .. } = event.clone();
-    let existing = DraftRecord::read(state, &draft)?;
     if existing.is_none() && new_version.is_none()
         || new_version.as_ref().is_some_and(|it| it.change_count != changes.len() as u64)
     {
@@ -103,11 +110,6 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
         match (kind, new_version) {
             (DraftEventKind::Renewed { week }, _) if is_newest => {
                 edit.perform(DraftOperation::Renew { version, week })?;
-            }
-            // This is how the backup of an older program records a renewal.
-            (DraftEventKind::Saved, Some(renewed)) if is_newest => {
-                edit.raise_week(version, renewed.week)?;
-                edit.emit(version, DraftEventKind::Saved);
             }
             (DraftEventKind::Saved | DraftEventKind::Rebased, Some(new)) => {
                 // The recorded numbers have a gap wherever the old cluster lost data.
@@ -335,7 +337,6 @@ impl<'a, 'b> Edit<'a, 'b> {
         let row: Option<VersionRow> = read(self.state, Table::History, &version_key(number))?;
         let mut row = row.ok_or_else(|| damaged(format!("the version {number} is lost")))?;
         if row.version.week < week {
-            row.version.first_week.get_or_insert(row.version.week);
             row.version.week = week;
             self.state.put(Table::History, &version_key(number), &row);
         }

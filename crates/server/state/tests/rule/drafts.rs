@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use trunkline_model::{
-    Actor, ChangeId, CheckResult, Comment, DraftChange, DraftVersion, Extensions, RetryId,
-    Revision, Seq, Timestamp, VersionNumber, Vote,
+    Actor, ChangeId, CheckResult, Comment, DraftChange, DraftEvent, DraftEventKind, DraftVersion,
+    Extensions, RetryId, Revision, Seq, Timestamp, VersionNumber, Vote,
 };
 use trunkline_state::{
-    Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand, DraftOperation, DraftRecord, DraftRoom,
-    ENTRY_BYTES, EntryHeader, NewVersion, Outcome, PolicyEdit, Proposal, Refusal, Reply,
-    STRICT_RULES_FEATURE_LEVEL, WaitingSubmit, drafts_in_state, policies_in_force,
+    Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand, DraftHistoryEntry, DraftOperation,
+    DraftRecord, DraftRoom, ENTRY_BYTES, EntryHeader, NewVersion, Outcome, PolicyEdit, Proposal,
+    Refusal, Reply, STRICT_RULES_FEATURE_LEVEL, WaitingSubmit, drafts_in_state, policies_in_force,
     read_draft_event, read_version, version_changes,
 };
 
@@ -141,7 +141,6 @@ fn save(previous: Option<u64>) -> DraftOperation {
         digest: list.digest(),
         week: 0,
         merged_authors: None,
-        first_week: None,
     };
     let changes = [DraftChange { change: list[0].clone(), before: None, unchanged_since: None }];
     DraftOperation::Save(Box::new(NewVersion::new(
@@ -425,4 +424,23 @@ fn a_stranger_cannot_fill_a_draft_with_the_checks_of_their_own_policy() {
                 .is_full()
     });
     assert_eq!(has_room, [true; 3]);
+}
+
+#[test]
+fn a_renewal_that_an_older_backup_records_as_a_save_is_restored_as_a_renewal() {
+    let (mut source, mut restored) = (raised(), raised());
+    act(&mut source, "ada", "1", save(None)).unwrap();
+    let version = read_version(&source.0, VersionNumber(1)).unwrap().unwrap();
+    let changes = version_changes(&source.0, &version, &path("")).unwrap().items;
+    for (number, week) in [(1, 0), (2, 3)] {
+        let entry = DraftHistoryEntry {
+            event: DraftEvent { number, ..read_draft_event(&source.0, 1).unwrap() },
+            version: Some(DraftVersion { week, ..version.clone() }),
+            changes: changes.clone(),
+            is_void: None,
+        };
+        restored.command(Command::RestoreDraftEvent(Box::new(entry))).unwrap();
+    }
+    assert_eq!(read_draft_event(&restored.0, 2).unwrap().kind, DraftEventKind::Renewed { week: 3 });
+    assert_eq!(read_version(&restored.0, version.number).unwrap().unwrap().week, 3);
 }

@@ -431,7 +431,6 @@ impl Unsaved<'_> {
             digest: self.changeset.changes.digest(),
             week: self.week,
             merged_authors,
-            first_week: None,
         };
         let prepare = move |replica: &Replica, live: &LiveState| {
             let (_, policies) = replica.state.policies();

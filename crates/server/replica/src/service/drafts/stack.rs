@@ -312,7 +312,6 @@ mod tests {
             digest: changes(name).digest(),
             week: 0,
             merged_authors: None,
-            first_week: None,
         };
         let change =
             DraftChange { change: changes(name)[0].clone(), before: None, unchanged_since: None };
