@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_block_stops_a_direct_land_that_it_overtakes_even_before_the_strict_rules` in `tools/simulation/tests/simulation/reviews.rs`. It failed when the land named no revisions.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran its test, and found nothing. A block that the first reading misses changes the revision, which the log compares.
 
 **Cost.** Until the cluster reaches level 3, each direct land reads its drafts once more, and the stack above must wait or be submitted.

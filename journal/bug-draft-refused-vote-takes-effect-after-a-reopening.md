@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_vote_or_a_result_that_was_refused_does_not_take_effect_once_its_draft_is_reopened` and `a_result_that_was_forbidden_does_not_take_effect_once_the_policy_has_changed` in `crates/cli/tests/e2e/review/evidence.rs`. Both failed with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the orders of two copies and a refusal, including a refusal by the log itself, and found one verdict in each. Below level 4 no refusal is proposed. It ran the simulation's reviews, in which copies are retried under faults.
 
 **Cost.** The log has a new command. Such a refusal takes a log entry and a row of 20 bytes, and counts against the caller's upload quota.

@@ -10,6 +10,6 @@ Tier 2. Cases: `draft-several-strangers-freeze-a-draft`.
 
 **Test.** `strangers_who_make_each_other_owners_leave_room_for_the_creator_and_a_reviewer` in `crates/cli/tests/e2e/review/hostile.rs`. It failed with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the shares. A draft in which an owner's block could be refused for want of room does not land, and a withdrawal always succeeds. It ran the test, and found nothing.
 
 **Cost.** A colleague who has taken a draft over can land it only until its history has 2 MiB, where it was 4 MiB. Applying a command about a draft reads up to three more rows. Over a hundred tokens together can still fill a history with first votes.
