@@ -84,11 +84,20 @@ impl History {
 
     /// Each acknowledged record is there once, and after all that was acknowledged before it was sent.
     fn check_outcomes(&self, record: &[Request]) -> Result<(), Violation> {
+        // A version that was abandoned is saved again as a new one, with the first request's marker.
+        let copies =
+            BTreeSet::from_iter(record.iter().filter_map(|it| match (&it.action, &it.outcome) {
+                (Action::SaveAgain(old), Some((_, Ok(Answer::Saved(new))))) if new != old => {
+                    Some(*new)
+                }
+                _ => None,
+            }));
         let mut marked = BTreeMap::<&str, Vec<&DraftEvent>>::new();
         for (event, next) in
             self.events.iter().zip(self.events.iter().skip(1).map(Some).chain([None]))
         {
             let (marker, event) = match &event.kind {
+                DraftEventKind::Saved if copies.contains(&event.version) => continue,
                 DraftEventKind::Saved => (&self.versions[&event.version].0.message, event),
                 DraftEventKind::Commented(comment) => (&comment.text, next.unwrap_or(event)),
                 DraftEventKind::Checked(result) if let Some(link) = &result.link => (link, event),
@@ -136,8 +145,15 @@ impl History {
                         && matches!(&event.kind, DraftEventKind::Checked(it) if it.passed == *passed)
                 }
                 (Action::Save { .. } | Action::Vote(..) | Action::Check(..), ..) => false,
-                (Action::Submit { draft, .. }, Ok(Answer::Landed(seq)), _) => {
-                    landed_id(seq) == Some(draft)
+                (Action::SaveAgain(old), Ok(Answer::Saved(new)), _) => {
+                    let [old, new] = [old, new].map(|it| &self.versions[it]);
+                    (&old.0.draft, &old.1) == (&new.0.draft, &new.1)
+                }
+                (Action::Submit { draft, version, .. }, Ok(Answer::Landed(seq)), _) => {
+                    let last = self.events.iter().rfind(|it| it.draft == *draft);
+                    let is_named =
+                        |named| last.is_some_and(|it| self.inherits_results(named, it.version));
+                    landed_id(seq) == Some(draft) && version.is_none_or(is_named)
                 }
                 (_, Ok(Answer::Landed(seq)), _) => landed_id(seq) == Some(&land_id(index)),
                 _ => true,

@@ -24,6 +24,8 @@ pub(crate) const WEEK: Duration = Duration::from_secs(2);
 const CLIENT_COUNT: usize = 8;
 /// Requests go to the few newest drafts, so that they race.
 const BUSY_DRAFTS: usize = 4;
+/// So many of the newest versions are saved again, which spans a few weeks.
+const RENEWED_VERSIONS: usize = 24;
 const FILE_COUNT: usize = 12;
 const LINE_COUNT: usize = 9;
 const THINK_TIME_MAX: Duration = Duration::from_millis(40);
@@ -56,12 +58,22 @@ type Edit = (usize, usize);
 enum Action {
     SetPolicy(Option<Rules>),
     LandDirectly(Edit),
-    Save { draft: ChangeId, parent: Option<VersionNumber>, edits: Vec<Edit> },
+    Save {
+        draft: ChangeId,
+        parent: Option<VersionNumber>,
+        edits: Vec<Edit>,
+    },
+    /// Saves the files of a version unchanged, which renews it in a later week.
+    SaveAgain(VersionNumber),
     Vote(ChangeId, VersionNumber, Vote),
     Check(ChangeId, VersionNumber, bool),
     Rebase(ChangeId),
     Abandon(ChangeId),
-    Submit { draft: ChangeId, wait: bool },
+    Submit {
+        draft: ChangeId,
+        version: Option<VersionNumber>,
+        wait: bool,
+    },
     ReadContents(VersionNumber),
 }
 
@@ -166,7 +178,7 @@ impl Reviewers {
                 return ("ada", Action::Save { draft, parent, edits });
             }
         };
-        match random.random_range(0..100) {
+        match random.random_range(0..110) {
             0..8 => {
                 let owners: &[&[&str]] = &[&["olga"], &["pat"], &["olga", "pat", "agent"]];
                 let owners = *owners.choose(random).expect("there are owners");
@@ -200,7 +212,14 @@ impl Reviewers {
             ),
             62..70 => (pick(random, &["ada", "olga"]), Action::Rebase(draft)),
             70..71 => ("ada", Action::Abandon(draft)),
-            71..94 => ("ada", Action::Submit { draft, wait: random.random_bool(0.2) }),
+            71..94 => {
+                let version = random.random_bool(0.3).then_some(version);
+                ("ada", Action::Submit { draft, version, wait: random.random_bool(0.2) })
+            }
+            100.. => {
+                let recent = &self.versions[self.versions.len().saturating_sub(RENEWED_VERSIONS)..];
+                ("ada", Action::SaveAgain(recent.choose(random).map_or(version, |(_, it)| *it)))
+            }
             _ => (
                 "ada",
                 Action::ReadContents(self.versions.choose(random).map_or(version, |(_, any)| *any)),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use trunkline_model::{
-    Change, ChangeId, Changes, CheckResult, Comment, Mode, RepoPath, RetryId, Revision,
-    VersionNumber, pack_content,
+    Change, ChangeId, Changes, CheckResult, Comment, DraftVersion, Mode, RepoPath, RetryId,
+    Revision, VersionNumber, pack_content,
 };
 use trunkline_protocol::{
     DraftAction, DraftUpdate, ErrorCode, LandRequest, NewChangeset, NewReview, ObjectRequester,
@@ -109,6 +109,18 @@ pub(super) async fn send(
                 SaveRequest { retry_id, base, base_id: None, parent, stack, replaces, objects };
             Ok(Answer::Saved(replica.save_drafts(context, request).await?[0]))
         }
+        Action::SaveAgain(number) => {
+            let DraftVersion { draft: change_id, base, parent, message, .. } =
+                replica.draft_version(context, number).await?;
+            let changes = replica.draft_changes(context, number, RepoPath::root()).await?.items;
+            let changes = Changes::new(changes.into_iter().map(|it| it.change).collect())?;
+            let changeset =
+                NewChangeset { change_id, message, authorship: None, changes, git_commit: None };
+            let (stack, replaces, objects) = (vec![changeset], vec![number], Vec::new());
+            let request =
+                SaveRequest { retry_id, base, base_id: None, parent, stack, replaces, objects };
+            Ok(Answer::Saved(replica.save_drafts(context, request).await?[0]))
+        }
         Action::Vote(id, version, vote) => {
             let comments = vec![Comment { text: marker(index), ..Comment::default() }];
             let review = NewReview {
@@ -134,9 +146,8 @@ pub(super) async fn send(
         }
         Action::Rebase(id) => update(id, DraftAction::Rebase).await,
         Action::Abandon(id) => update(id, DraftAction::Abandon).await,
-        Action::Submit { draft: id, wait } => {
-            let request =
-                SubmitRequest { id, retry_id, version: None, wait, override_reason: None };
+        Action::Submit { draft: id, version, wait } => {
+            let request = SubmitRequest { id, retry_id, version, wait, override_reason: None };
             Ok(match replica.submit_draft(context, request).await? {
                 Submitted::Landed { seq } => Answer::Landed(seq),
                 Submitted::Waiting { .. } => Answer::Done,
