@@ -1,11 +1,15 @@
-# A fetch of both `HEAD` and `main` passed for a clone, and exited 0 without `main` (open)
+# A fetch of both `HEAD` and `main` passed for a clone, and a clone of one branch passed for a fetch
 
 Tier 2. Cases: `git-fetch-of-head-and-main-passes-for-a-clone`.
 
-**How it showed.** The trunk's history had an imported merge. `git fetch URL HEAD main:BRANCH` into an empty repository printed a warning, exited 0, and made no branch.
+**How it showed.** The trunk's history had an imported merge. `git fetch URL HEAD main:BRANCH` into an empty repository printed a warning, exited 0, and made no branch. `git clone --single-branch -b main` and `git fetch --update-shallow` were refused.
 
-**Cause.** Git accepts a shallow boundary that it did not ask for only when it clones. This fetch names the newest commit twice and no commit of its own, as a clone does. [Git's other fetches fail](bug-git-fetch-into-an-empty-repository-exits-0.md).
+**Cause.** Git accepts a shallow boundary that it did not ask for only in a clone or with `--update-shallow`. [The first fix](bug-git-fetch-into-an-empty-repository-exits-0.md) guessed the command from the request, but these commands send equal requests.
 
-**Why no fix is possible.** The gateway must give one answer to both requests. Without the boundary, the pack lacks the merge's second parent, and both commands fail. With a refusal, no plain clone of such a history works. The trunk does not hold the second parent, and dropping it would change the ids of existing commits. Git's own server gives the same result when it serves a shallow repository.
+**Fix.** The gateway no longer guesses. If `/trunk.git` has such a merge, it answers Git in protocol version 0, which every version of Git accepts. In that version, Git fails a fetch whose boundary it will not accept. The libraries that know version 2 keep it. If Git still sends such a request in version 2, because the merge has just landed or an older gateway chose the version, the gateway refuses it. [A fetch with a filter](bug-git-filtered-fetch-lacks-the-end-of-the-history.md) does not fail.
 
-**Test.** The case shows the bug, and is expected to fail.
+**Test.** `a_fetch_of_an_imported_merge_into_an_empty_or_unrelated_repository_fails_and_a_clone_works` in `crates/cli/tests/e2e/git_gateway/traps.rs` has these commands now. The new steps were not run without the fix, but the case shows the bug without it.
+
+**Attempt to break it.** None yet.
+
+**Cost.** The first request of each fetch of `/trunk.git` now waits for the quorum's head. So a partial clone cannot fetch files while there is no quorum. If the history has a merge, `push.negotiate` only warns, because it needs version 2. A fetch of a commit from before the newest merge then needs `--depth`, unless the first-parent history of that commit has no merge.

@@ -183,12 +183,6 @@ fn is_agent_of_git(capability: &[u8]) -> bool {
 }
 
 impl Fetch {
-    /// Whether the request may come from `git fetch` rather than from a plain `git clone`. Such
-    /// a clone names the newest commit twice, once for `HEAD` and once for the branch.
-    pub fn looks_like_git_fetch(&self) -> bool {
-        self.is_from_git && self.wants.len() == 1
-    }
-
     fn add(&mut self, word: &str, value: &str) -> Result<(), Malformed> {
         let not_a_number = |_| Malformed(format!("`{word}` needs a number"));
         match word {

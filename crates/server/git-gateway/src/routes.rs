@@ -214,9 +214,13 @@ async fn advertise(
         uri.query().unwrap_or_default().split('&').find_map(|it| it.strip_prefix("service="));
     // Every fetch and every push begins with this request.
     origin.check(&payer.client, service == Some(FETCH_SERVICE)).await?;
-    let versions = headers.get("git-protocol").and_then(|it| it.to_str().ok()).unwrap_or_default();
+    let header = |name| headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    let knows_version_2 = header("git-protocol").split(':').any(|version| version == "version=2");
     let (service, refs) = match service {
-        Some(FETCH_SERVICE) if versions.split(':').any(|version| version == "version=2") => {
+        Some(FETCH_SERVICE)
+            if knows_version_2
+                && !gateway.needs_version_0(&payer, &name, header("user-agent")).await? =>
+        {
             return respond(FETCH_SERVICE, "advertisement", fetch::capabilities());
         }
         Some(FETCH_SERVICE) => (FETCH_SERVICE, gateway.advertise_fetch(&payer, &name).await?),

@@ -109,7 +109,8 @@ fn a_boundary_that_nobody_asked_for_is_explained_and_folders_have_none() {
                 format!("rm -rf new; git init -q new; cd new; git remote add origin $GIT/{name}");
             cluster.shell(&format!("{init}; {fetch}; git rev-list --count --remotes")).ok()
         };
-        assert!(fetch("trunk.git", "").contains("--depth"));
+        assert!(fetch("trunk.git", "").contains("fetch with --update-shallow"));
+        assert!(fetch("trunk.git", "--update-shallow").ends_with("\n1\n"));
         assert!(fetch("trunk.git", "--depth 1000").ends_with("\n1\n"));
         assert!(fetch("trunk.git:/.git", "").ends_with("\n2\n"));
         assert!(fetch("trunk.git:/src.git", "").ends_with("\n2\n"));
@@ -169,16 +170,25 @@ fn a_fetch_of_an_imported_merge_into_an_empty_or_unrelated_repository_fails_and_
     cluster.shell(merge).ok();
     cluster.land("Later", &[("c", "new")]);
     for before in ["true", "git commit -q --allow-empty -m Unrelated"] {
-        for command in ["fetch", "fetch --no-tags origin main", "pull origin main"] {
+        for command in [
+            "fetch",
+            "fetch --no-tags origin main",
+            "fetch $GIT/trunk.git HEAD main:refs/remotes/origin/main",
+            "-c http.userAgent=runner fetch",
+            "pull origin main",
+        ] {
             let run = cluster.shell(&format!(
                 "rm -rf new; git init -q new; cd new; git remote add origin $GIT/trunk.git
                  {before}; git {command}"
             ));
-            expect_refusal(run, "lacks the imported merge");
+            expect_refusal(run, "fetch with --update-shallow");
         }
     }
+    // This name gets version 2, as does a fetch that began before the merge landed.
+    let in_version_2 = "cd new; git -c http.userAgent=git/library fetch $GIT/trunk.git HEAD main:x";
+    expect_refusal(cluster.shell(in_version_2), "protocol.version=0");
     let all_flags = ["--bare", "--mirror", "--single-branch", "--filter=tree:0", "-b main"];
-    for flags in all_flags.into_iter().chain(["--single-branch -b main --depth 1000"]) {
+    for flags in all_flags.into_iter().chain(["--single-branch -b main"]) {
         let clone = format!("rm -rf new; git clone -q {flags} $GIT/trunk.git new");
         assert_eq!(cluster.shell(&format!("{clone}; git -C new show main:c")).ok(), "new");
     }

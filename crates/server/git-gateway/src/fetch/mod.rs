@@ -29,7 +29,7 @@ const VERSION_0_CAPABILITIES: &str = "multi_ack_detailed side-band-64k ofs-delta
     allow-reachable-sha1-in-want object-format=sha1 symref=HEAD:refs/heads/main";
 
 const BOUNDARY_NOTE: &str = "The history ends at an imported merge, so this clone becomes shallow.\n\
-    If Git rejects that, fetch with --depth. For a history without merges,\n\
+    If Git rejects that, fetch with --update-shallow. For a history without merges,\n\
     use the URL that ends in /trunk.git:/.git, where commits have other ids.\n";
 
 /// What the gateway offers in protocol version 2.
@@ -56,7 +56,32 @@ struct Answer {
     pack: Option<PackList>,
 }
 
+/// Git can be set to send any name, so the libraries are recognized instead. Most of them start
+/// their names with `git/` as Git does, but no version number follows.
+fn is_library(user_agent: &str) -> bool {
+    let rest = user_agent.strip_prefix("git/");
+    user_agent.starts_with("JGit/") || rest.is_some_and(|it| !it.starts_with(char::is_numeric))
+}
+
 impl GitGateway {
+    /// Whether a client that knows protocol version 2 must be answered in version 0.
+    ///
+    /// Git accepts a shallow boundary that it did not ask for only in a clone or with
+    /// `--update-shallow`, and a request shows neither. Any other fetch leaves its refs as they
+    /// are. It fails in version 0, but exits 0 in version 2.
+    pub(crate) async fn needs_version_0(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+        user_agent: &str,
+    ) -> Result<bool> {
+        // A folder's repository has no boundary.
+        if *name != RepositoryName::Trunk || is_library(user_agent) {
+            return Ok(false);
+        }
+        Ok(self.open_current(payer, name).await?.tip().is_some_and(|tip| tip.boundary > 0))
+    }
+
     /// The refs and capabilities with which a fetch begins in protocol version 0.
     pub(crate) async fn advertise_fetch(
         &self,
@@ -143,9 +168,8 @@ fn answer(
         CommitSelection::new(repository, &wants.commits, &haves, shallows, request.deepen)?;
 
     // Unless it clones, Git ignores a ref behind a boundary that it did not ask for, and exits 0.
-    let may_be_a_fetch = !common.is_empty() || request.looks_like_git_fetch();
-    let would_be_ignored =
-        request.deepen.is_none() && !selection.new_shallows.is_empty() && may_be_a_fetch;
+    let has_unasked_boundary = request.deepen.is_none() && !selection.new_shallows.is_empty();
+    let would_be_ignored = has_unasked_boundary && !common.is_empty();
     // A later round may still name a commit after that boundary.
     let is_ready = !common.is_empty() && !would_be_ignored;
     let (mut opening, round) = (Vec::new(), Round { common: &common, is_ready });
@@ -164,6 +188,13 @@ fn answer(
             selection.new_shallows.last().expect("the list is not empty")
         )));
     }
+    // The merge has landed since the version was chosen, or an older gateway has chosen it.
+    if has_unasked_boundary && request.is_from_git {
+        return Err(Error::invalid(
+            "this history has an imported merge, which needs version 0 of Git's protocol; \
+             try again, or run Git with -c protocol.version=0",
+        ));
+    }
     if request.wants.is_empty() {
         return Err(Error::invalid("the fetch names no object that it wants"));
     }
@@ -177,7 +208,7 @@ fn answer(
         )?;
     }
     let has_side_band = request.version_0.is_none_or(|client| client.has_side_band);
-    if has_side_band && request.deepen.is_none() && !selection.new_shallows.is_empty() {
+    if has_side_band && has_unasked_boundary {
         put_band(&mut opening, Band::Message, BOUNDARY_NOTE.as_bytes());
     }
     // A shallow clone also lacks the files that were left out before its oldest commit.
