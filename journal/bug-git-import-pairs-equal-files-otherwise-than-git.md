@@ -10,6 +10,6 @@ Tier 3. Cases: `git-import-pairs-equal-files-otherwise-than-git`.
 
 **Test.** `files_that_move_together_with_equal_or_similar_ones_are_followed_as_git_follows_them` in `crates/cli/tests/e2e/git.rs`. It failed against the program of 978f3a5.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found [two faults in large commits](bug-git-import-chooses-sources-again-in-huge-commits.md), and fixed them. It imported equal, similar and 500 edited moves with this program and with that of a0f6f1e, and got the same Git ids.
 
-**Cost.** Each edited file of a commit with several moves starts one Git process for every 256 moves. That cost grows with the square of the moves: a commit that moves and edits 500 files took 24 s instead of 0.5 s, with a debug build at a load average of 150. Histories that are imported already keep their sources. If an older program stopped between the parts of a split commit with such files, that program must finish the commit.
+**Cost.** Each edited file of a commit with several moves starts a Git process for every 256 moves, up to 128 for the commit. Histories that are imported already keep their sources.

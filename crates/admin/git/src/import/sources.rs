@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Mutex;
 use std::{io, thread};
 
-use trunkline_model::RepoPath;
+use trunkline_model::{LandCost, RepoPath};
 
 use super::commit::Commit;
 use super::repository::{DiffRecord, Repository, TreeDiffer, process_count};
@@ -17,6 +17,11 @@ const FULL_SEARCH_FILES_MAX: u64 = 25_000;
 const RENAME_LIMIT: &str = "-l5000";
 /// How many paths one command line names. A path can have 4 KiB.
 const PATHS_AT_ONCE: usize = 256;
+/// The edited files of a commit choose their sources again only if that takes at most this many
+/// comparisons. Each comparison starts a Git process.
+const COMPARISONS_MAX: usize = 128;
+/// The paths of this many files fit in one land, however long they are.
+const UNSPLIT_FILES_MAX: usize = 7000;
 
 /// Which files Git considers as the source of a copy. Renames are always detected.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,7 +77,7 @@ impl SourceFinders {
 
 /// Git pairs all of a commit's files at once, and avoids giving two files one deleted source.
 /// `git log --follow` seeks the source of one file by itself. So each file chooses again, among the
-/// sources that Git has given to any file.
+/// sources that Git has given to any file. A very large commit keeps Git's pairs.
 fn note_sources_of(
     commit: &mut Commit,
     repository: &Repository,
@@ -86,9 +91,15 @@ fn note_sources_of(
     for pair in &pairs {
         *by_content.entry(pair.old).or_default().entry(pair.source).or_default() |= pair.is_rename;
     }
-    let mut sources = HashMap::new();
+    let edited_count = pairs.iter().filter(|pair| pair.old != pair.new).count();
+    let rename_count = pairs.iter().filter(|pair| pair.is_rename).count();
+    let comparison_count = edited_count * rename_count.div_ceil(PATHS_AT_ONCE);
+    let (mut sources, may_be_split) = (HashMap::new(), may_be_split(commit));
     for pair in &pairs {
-        let source = if pair.old == pair.new {
+        let source = if may_be_split || (pair.old != pair.new && comparison_count > COMPARISONS_MAX)
+        {
+            pair.source.to_vec()
+        } else if pair.old == pair.new {
             let rank = |(path, is_deleted): &(&&[u8], &bool)| {
                 u8::from(**is_deleted) + u8::from(file_name(path) == file_name(pair.path))
             };
@@ -107,6 +118,16 @@ fn note_sources_of(
         file.source = sources.get(file.path.as_bytes()).and_then(|path| RepoPath::new(path).ok());
     }
     Ok(())
+}
+
+/// Whether the commit may land in parts. An older program may have landed the first parts with Git's
+/// pairs, and the trunk recognizes a part only if it is sent again with the same sources.
+fn may_be_split(commit: &Commit) -> bool {
+    let paths = || commit.files.iter().map(|file| &file.path).chain(&commit.possible_deletions);
+    // The other half leaves room for the folders of a prefix.
+    let rows_max = LandCost::MAX.rows as usize / 2;
+    paths().count() > UNSPLIT_FILES_MAX
+        || paths().map(|path| path.elements().count()).sum::<usize>() > rows_max
 }
 
 /// `find` gives the file's record if Git compares some paths with an option.

@@ -127,3 +127,34 @@ fn a_large_commit_is_cut_into_parts_that_can_land_in_order() {
     );
     assert_eq!(split("", changes.clone(), LandCost::MAX), [changes]);
 }
+
+/// Each of these moves would cost a Git process of its own.
+#[test]
+fn a_commit_with_very_many_edited_moves_keeps_the_sources_that_git_gives_it_as_a_whole() {
+    let second_source = |moves: u32| {
+        let (_folder, repository) = repository(&format!(
+            "seq 200 300 > near; seq 210 300 > far
+             for n in $(seq {moves}); do printf \"$n %s\\n\" {{1..20}} > old$n; done; save
+             for n in $(seq {moves}); do printf \"$n %s\\n\" {{1..21}} > new$n; done
+             seq 200 301 > nearest; seq 201 302 > second; rm near far old*; save"
+        ));
+        let moved = describe(&repository, CopySearch::AllFiles, false).unwrap().0.remove(1);
+        assert!(moved.contains("+new2<old2 "), "{moved}");
+        moved.rsplit_once('<').unwrap().1.to_owned()
+    };
+    assert_eq!((second_source(2), second_source(200)), ("near".into(), "far".into()));
+}
+
+/// An older program may have landed the first parts, and the same parts must be sent again.
+#[test]
+fn a_commit_that_may_land_in_parts_keeps_the_sources_that_git_gives_it_as_a_whole() {
+    let (_folder, repository) = repository(
+        r#"seq 100 | tee a > b; save; deep=$(printf 'd/%.0s' $(seq 1000)); text=$(git rev-parse HEAD:a)
+        { echo -e 'commit refs/heads/main\ncommitter A <a@b> 1 +0000\ndata 0\nfrom main^0'
+          echo -e "D a\nD b\nM 644 $text x\nM 644 $text y"
+          for n in $(seq 300); do echo -e "M 644 inline $deep$n\ndata 0"; done
+        } | git fast-import --quiet"#,
+    );
+    let moved = describe(&repository, CopySearch::AllFiles, false).unwrap().0.remove(1);
+    assert!(moved.ends_with("+x<a +y<b"));
+}
