@@ -10,6 +10,6 @@ Tier 2. Cases: `git-one-token-stalls-the-trunk-repository`.
 
 **Test.** `a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_follows` in `crates/server/node/tests/replicas/validation.rs`. It failed when the charge was taken out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran the simulation's tests, which passed. It found that [refused lands were charged](bug-git-refused-land-in-a-large-folder-delays-the-next.md), and fixed that. It showed the gap in a [case of its own](bug-git-folder-filled-through-another-replica-is-not-paced.md). By reading, imports are exempt because they need an administrator, and a replica that has applied a land answers its retry before any charge. A sweep pays once for each folder, and is admitted however large it is.
 
 **Cost.** In a cluster with a gateway, a token that is not an administrator's gets about 8 lands a second from each replica in a folder of 100,000 files. Each of its lands also looks up the folders above its files. The time for that has not been measured.

@@ -427,7 +427,11 @@ async fn a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_fo
     let (ada, bo) = (token("ada").await, token("bo").await);
 
     assert_eq!(verdict(&ada, edits("long", "team/big", 1200)).await, Err(TooLarge));
-    assert!(ada.land(edits("allowed", "team/big", 1000)).await.is_ok());
+    // A stack that is refused costs a gateway nothing, so the next attempt need not wait.
+    let stale = edits("taken", "team/big", 1000);
+    admin.land(land_of("first", 1, vec![write("team/big/taken".into())], vec![])).await.unwrap();
+    assert_eq!(verdict(&ada, stale).await, Err(ErrorCode::Conflict));
+    assert!(verdict(&ada, edits("allowed", "team/big", 1000)).await.is_ok());
     assert_eq!(verdict(&ada, edits("next", "team/big", 1)).await, Err(ErrorCode::Overloaded));
     assert!(ada.land(edits("allowed", "team/big", 1000)).await.is_ok());
     assert!(ada.land(edits("elsewhere", "team/small", 1200)).await.is_ok());

@@ -149,7 +149,6 @@ async fn decide(
     }
     // The policy comes before the contents, so that a land which it forbids stores nothing.
     let judgement = gate.judge(replica, budget).await?;
-    replica.folder_pacer.charge(context.caller(), for_gateways)?;
 
     let (mut progress, mut is_confirmed) = (CopyProgress::start(), false);
     loop {
@@ -157,12 +156,17 @@ async fn decide(
             Step::Landed(seq) => return Ok(seq),
             Step::Ready(ready) => {
                 budget.charge_rows(cost.rows as usize + asserted_rows).await?;
+                let mut pace = replica.folder_pacer.charge(context.caller(), for_gateways)?;
                 let bytes = ready.logged_bytes();
                 let charge = QuotaCharge::spend(replica, budget, QuotaPurpose::Land, bytes)?;
                 let entry = propose_ahead(replica, context, *ready).await?;
                 // A writer that hangs up stays charged, because its land may still be accepted.
                 charge.keep(bytes);
+                pace.is_kept = true;
                 let verdict = propose_judged(replica, budget, &gate, judgement, entry, cost).await;
+                // After `unavailable`, the land may still be accepted.
+                pace.is_kept =
+                    verdict.as_ref().err().is_none_or(|it| it.code == ErrorCode::Unavailable);
                 return verdict.inspect_err(|_| charge.refund(bytes));
             }
             Step::Unchecked(mut candidate) => {

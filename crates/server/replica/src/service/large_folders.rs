@@ -60,6 +60,34 @@ pub(super) struct GatewayCost {
     growth: Vec<(PathHash, u64)>,
 }
 
+impl GatewayCost {
+    fn duration(&self) -> Duration {
+        Duration::from_secs_f64(self.bytes as f64 / BYTES_PER_SECOND as f64)
+    }
+}
+
+/// What a land has been charged. A refused land costs a gateway nothing, so the charge is given back
+/// when this is dropped, unless it is kept.
+pub(super) struct PaceCharge {
+    account: Option<Arc<Mutex<Account>>>,
+    cost: GatewayCost,
+    /// Whether the land has been accepted, or may yet be.
+    pub(super) is_kept: bool,
+}
+
+impl Drop for PaceCharge {
+    fn drop(&mut self) {
+        let Some(account) = self.account.as_ref().filter(|_| !self.is_kept) else { return };
+        let mut account = account.lock();
+        account.paid_at -= self.cost.duration();
+        for (hash, bytes) in &self.cost.growth {
+            if let Some((added, _)) = account.growth.get_mut(hash) {
+                *added = added.saturating_sub(*bytes);
+            }
+        }
+    }
+}
+
 impl Default for FolderPacer {
     fn default() -> Self {
         FolderPacer {
@@ -166,9 +194,9 @@ impl FolderPacer {
     }
 
     /// Charges a land to its token before it is proposed, or refuses it.
-    pub(super) fn charge(&self, caller: &Caller, cost: GatewayCost) -> Result<()> {
+    pub(super) fn charge(&self, caller: &Caller, cost: GatewayCost) -> Result<PaceCharge> {
         if cost.bytes == 0 && cost.growth.is_empty() {
-            return Ok(());
+            return Ok(PaceCharge { account: None, cost, is_kept: false });
         }
         if cost.bytes > STACK_BYTES_MAX && cost.changeset_count > 1 {
             return Err(Error::too_large(
@@ -180,21 +208,21 @@ impl FolderPacer {
         let new = || {
             Result::<_>::Ok(Arc::new(Mutex::new(Account { paid_at: now, growth: HashMap::new() })))
         };
-        let account = self.accounts.get_or_insert_with(caller.account(), new)?;
-        let mut account = account.lock();
+        let shared = self.accounts.get_or_insert_with(caller.account(), new)?;
+        let mut account = shared.lock();
         if cost.bytes > 0 && account.paid_at > now + BURST {
             return Err(Error::overloaded(
                 "this token lands in very large folders faster than the Git gateways can follow; \
                  retry shortly",
             ));
         }
-        let duration = Duration::from_secs_f64(cost.bytes as f64 / BYTES_PER_SECOND as f64);
-        account.paid_at = account.paid_at.max(now) + duration;
+        account.paid_at = account.paid_at.max(now) + cost.duration();
         account.growth.retain(|_, (_, until)| *until > now);
-        for (hash, bytes) in cost.growth {
+        for (hash, bytes) in cost.growth.iter().copied() {
             // The first land's time stays, so that a folder's growth cannot add up for ever.
             account.growth.entry(hash).or_insert((0, now + GROWTH_REMEMBERED_FOR)).0 += bytes;
         }
-        Ok(())
+        drop(account);
+        Ok(PaceCharge { account: Some(shared), cost, is_kept: false })
     }
 }
