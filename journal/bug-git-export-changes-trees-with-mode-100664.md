@@ -10,6 +10,6 @@ Tier 3. Cases: `git-export-changes-trees-with-mode-100664`.
 
 **Test.** `an_import_into_a_folder_warns_of_a_tree_that_an_export_spells_otherwise` in `crates/cli/tests/e2e/git.rs`. It failed against the program of 978f3a5.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran its test. It judged that a warning is the right fix. P61 promises the same files and modes, and no tree ids. The review ran `git ls-tree`, which shows the mode `100644` for the original tree too. So only the user's expectation of equal ids was wrong.
 
 **Cost.** The import goes on reading the changed trees after a commit has lost its id for another reason.

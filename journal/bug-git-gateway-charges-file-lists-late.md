@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_file_list_that_outgrows_the_callers_memory_is_not_read_to_its_end` in `crates/cli/tests/e2e/git_gateway/node.rs`. Against the program of 978f3a5, the gateway read every page.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran the fix's test with the gateway's other tests. It tried no further attack.
 
 **Cost.** If one token reads several of the largest lists at once and they do not fit together, a request is refused as overloaded after 30 s.

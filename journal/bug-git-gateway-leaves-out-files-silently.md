@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_file_that_was_crafted_for_a_collision_is_named_to_clients_that_lack_its_commit` in `crates/server/git-gateway/src/repository.rs`. It uses the new record, so it was not run without the fix. No collision is known that has Git's header, so the test records the hasher's verdict itself.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix. The warning ends the silence, but the commit still lacks the file, so [that part is listed as open](bug-git-commit-lacks-a-file-that-git-cannot-hold.md). The review tried to land a name that Git refuses with the oldest supported program, which refused it.
 
 **Cost.** The gateway's database has a new layout, so each gateway derives its repositories again after the upgrade. A client without a side band gets no warning.

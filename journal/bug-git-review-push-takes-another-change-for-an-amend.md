@@ -10,4 +10,6 @@ Tier 2. Cases: `git-review-push-takes-another-change-for-an-amend`.
 
 **What limits the harm.** The push names the version that it replaces, and that version stays readable. A `Change-Id:` line always keeps two changes apart.
 
+**Second opinion.** An independent review ran the case, and agrees. The two histories give the gateway the same requests, and P89 and the case demand opposite answers. The case has only gained the check of the amend, so it is as strict as before.
+
 **Test.** The case shows the bug, and is expected to fail. It also checks that the amend gives the same commit.

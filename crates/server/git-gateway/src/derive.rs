@@ -164,4 +164,20 @@ mod tests {
         let (tree, _) = patch_tree(&store, None, &RepoPath::root(), &changes, &mut None).unwrap();
         assert_eq!(tree.to_string(), "990fcb58921bdbc7c2df8bef170ea33f9cf424c7");
     }
+
+    /// This shows an open bug, and is expected to fail. P82 promises a commit all its land's files.
+    #[test]
+    #[should_panic(expected = "the tree lacks the file")]
+    fn a_commit_has_a_file_that_was_crafted_for_a_collision() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::new(folder.path(), TrunkId([2; 16]), 1 << 20, CancellationToken::new());
+        store.open_database().unwrap();
+        // No collision is known that has Git's header, so the test records the hasher's verdict.
+        let (crafted, mut batch) = (pack_content(b"crafted", Mode::File).0, Batch::default());
+        batch.put_content(crafted, None);
+        store.write(batch).unwrap();
+        let (changes, mut left_out) = ([Change::write("a".parse().unwrap(), crafted)], None);
+        patch_tree(&store, None, &RepoPath::root(), &changes, &mut left_out).unwrap();
+        assert!(left_out.is_none(), "the tree lacks the file");
+    }
 }
