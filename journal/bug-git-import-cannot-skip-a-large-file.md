@@ -10,6 +10,6 @@ Tier 3. Cases: `git-import-cannot-skip-a-large-file`.
 
 **Test.** `a_file_over_the_size_limit_is_skipped_although_the_limit_changes_between_runs` in `crates/cli/tests/e2e/git.rs`. It failed against the program of 978f3a5.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran an import in which a skipped file was moved and shrunk, and a file grew past the limit. It raised the limit, and went on with a move of a skipped file and a folder in place of another. A clone then had the source's files.
 
 **Cost.** The protocol has a new request, `GetFileLimit`. An older node does not know it, and the import then stops at a large file as before. With the flag, the import asks Git for the size of each changed file. A resumed import keeps 32 bytes for each path that it changes, and reads the trunk's tree for deletions.

@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `an_import_names_each_skipped_file_even_if_it_stops_later` in `crates/cli/tests/e2e/git.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran imports that skip files in two commits, and each file was named once with its commit. It found no fault. The older test's snapshot has only gained the new line.
 
 **Cost.** A run that ends well names each skipped file twice.
