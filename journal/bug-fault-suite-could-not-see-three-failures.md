@@ -10,6 +10,7 @@ Tier 3. It has no case.
 
 **Test.** The changes are themselves tests. The suite reported a panic that was planted in the log, and a program whose `pull` always exits 75. No 500 was planted. No limit, seed or earlier part of a workload changed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Read only. Each change to the suite adds a way to fail and removes none. The check of recovery begins after the last repair and retries for 90 s, so the faults that it injects
+itself do not fail it. The fuzzer `backup` still compares an exact count, and `bundle` still reports any thread that an input starts.
 
 **Cost.** A run of the suite with holders takes a few seconds longer.

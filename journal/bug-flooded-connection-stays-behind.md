@@ -10,6 +10,7 @@ Tier 3. It has no case.
 
 **Test.** `a_refused_connection_is_paused_only_after_its_backlog_has_been_read` in `crates/server/http/src/connection_state.rs`. It fails when the pacer ignores the backlog.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Ran its test, and read the rest. A client that never lets its socket run empty is not paused. That gives an attacker nothing new, because any request with the version header
+of Trunkline's own client was exempt already. The limit on frames in one turn, which protects other connections, is unchanged. No flood was run.
 
 **Cost.** A client that sends faster than the node reads is not paused. Its requests are still refused, in batches.

@@ -10,6 +10,7 @@ Tier 3. It has no case.
 
 **Test.** `a_full_cache_keeps_the_nodes_of_one_checkpoint_until_the_next` in `crates/server/derived/src/trees.rs`. With the old share, 768 of its 5,000 nodes stay in memory.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Its test passed 40 times out of 40, with a new hash seed each time. Read that only the order of eviction changed: the bound in bytes is the same, and a node is found by its
+hash.
 
 **Cost.** Nodes that readers use often are sure of only half of `tree_cache_bytes`.

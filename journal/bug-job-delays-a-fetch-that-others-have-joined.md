@@ -12,6 +12,7 @@ help once the request is under way, and it would let a slow caller take over the
 
 **Test.** `callers_who_joined_a_stalled_fetch_make_one_of_their_own` in `crates/client/node-cache/tests/contents/main.rs`. It failed with the deadline ignored.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It held. The test now also lets both fetches end, and each of the three callers and a later one read the right bytes without a third fetch. Read how a segment that is out of
+the index is completed, charged and evicted. No slow link was tried with real processes.
 
 **Cost.** A hostile job can still cost another twice that wait for each batch of files. If a machine's link gives a fetch less than 1 MiB/s, its files are downloaded a second time, and at worst once for each container.

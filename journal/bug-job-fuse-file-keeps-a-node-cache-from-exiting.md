@@ -15,7 +15,9 @@ One thing remains. A PID namespace cannot end before that child has, which is
 **Test.** `a_fuse_file_that_is_never_flushed_keeps_no_daemon_from_exiting` in `crates/cli/tests/e2e/containers/hostile.rs`. It failed with the descriptors received directly, as before.
 `a_jobs_own_overlay_does_not_make_the_daemon_ask_the_jobs_fuse_server` is beside it, and failed with the overlay's folder opened and examined as before.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Its case held, and two things broke. [A FUSE folder with `allow_other`](bug-job-fuse-folder-makes-a-node-cache-wait.md) was still asked, and [the child process could make a
+restart fail](bug-job-restart-takes-a-killed-node-cache-for-running.md). Both are fixed. Ran 170 kills and stops of a shared node cache, while three users, root among them, made and released overlays
+with the commands of a0f6f1e, 978f3a5 and this commit, and six connections sent descriptors without a pause. No such child was left, and the last node cache had about 30 descriptors.
 
 **Cost.** Each call that mounts, probes or unmounts an overlay starts a child process and copies the table of descriptors. A command at a0f6f1e asks the node cache to sync its state files in the background.
 On a file system without one block device, such as Btrfs, those files now wait for the kernel's writeback.

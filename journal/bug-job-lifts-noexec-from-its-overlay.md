@@ -11,6 +11,6 @@ Tier 2. Cases: `job-lifts-noexec-from-its-overlay`.
 
 **Test.** `a_job_that_may_mount_cannot_lift_the_flags_that_its_folder_has` in `crates/cli/tests/e2e/containers/hostile.rs`. It failed with the call of `flags::lock` removed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Ran its case, which held. Read the code for a moment at which the job could reach the mount unlocked, and found none.
 
 **Cost.** Such an overlay costs a thread, a child process and two copies of the node cache's mount namespace. This was not measured.

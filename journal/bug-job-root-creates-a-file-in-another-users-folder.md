@@ -10,7 +10,7 @@ Tier 2. Cases: `job-root-creates-a-file-in-another-users-folder`.
 
 **Test.** `an_overlay_of_the_hosts_root_creates_nothing_in_another_users_folder` in `crates/cli/tests/e2e/containers/hostile.rs`. It failed with the old condition put back.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Ran its case, which held. Root outside a container made, read and released overlays through the shared socket, with the commands of a0f6f1e, 978f3a5 and this commit.
 
 **Cost.** In such a job's overlay, `chown` to another user fails and other users cannot write, as in every other job's. Files that it gave away before the upgrade are read-only after `--resume`.
 Its folder must be on a file system with idmapped mounts. The kernel wants `CAP_SETFCAP` for a mapping of user 0, so the systemd unit gains that capability. Without it, such jobs get plain files.

@@ -11,7 +11,7 @@ because a set-user-id program lets a user take such an id outside any namespace.
 
 **Test.** `subordinate_ids_take_from_the_share_of_their_owner` in `crates/cli/tests/e2e/containers/hostile.rs`. It failed with `user_of` returning its argument.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Ran its case, which held. Read that a connection keeps its account if the file changes, and that only quotas, and no right to a folder, depend on the owner.
 
 **Cost.** All containers that one user starts now have one user's share, even if each has ids of its own. A node cache in a container needs the host's file mounted. Ranges that come only from a
 directory service are not seen.

@@ -208,6 +208,7 @@ async fn callers_who_joined_a_stalled_fetch_make_one_of_their_own() {
     let region = || Arc::new(Region { gate: Some(gate.clone()), ..Region::default() });
     let (stalled, working) = (region(), region());
     let files = working.add_many(0..10, 100);
+    stalled.add_many(0..10, 100);
     let pin = async |region: &Arc<Region>, user: &str| {
         let contents = cache.contents(TRUNK, region.clone());
         contents.for_caller(user.into(), "container".into()).pin(&files).await
@@ -220,6 +221,16 @@ async fn callers_who_joined_a_stalled_fetch_make_one_of_their_own() {
     assert_eq!((stalled.take_asked(), working.take_asked()), (10, 0));
     assert!(timeout(Duration::from_secs(2), &mut all).await.is_err());
     assert_eq!(working.take_asked(), 10);
+
+    // Both fetches end, and each caller reads the right bytes from its copy. A paused clock would
+    // jump to the next deadline while other threads write.
+    tokio::time::resume();
+    gate.close();
+    let (slow, a, b) = all.await;
+    for pinned in [slow, a, b, pin(&working, "later").await].map(Result::unwrap) {
+        assert!((0..10).all(|seed| raw(&pinned, seed as usize, 100) == noise(seed, 100)));
+    }
+    assert_eq!((stalled.take_asked(), working.take_asked()), (0, 0));
 }
 
 #[tokio::test]
