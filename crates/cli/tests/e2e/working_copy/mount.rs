@@ -535,3 +535,22 @@ fn status_answers_without_the_cluster_although_a_deleted_file_is_not_cached() {
     );
     assert!(status.to_string().contains("the cluster does not answer"), "{status}");
 }
+
+/// A FUSE mount that nobody answers covers one process in `/proc`, so the search for programs
+/// beneath the new mount never ends. The shell's entry comes later, and is never reached.
+#[test]
+fn a_mount_starts_and_shows_edits_from_beneath_although_proc_cannot_be_searched() {
+    if !needs::root() || !needs::fuse() || !needs::programs(&["unshare"]) {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("First", &[("file", "old\n")]);
+    let script = r#"exec 3<> /dev/fuse
+        mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 silent /proc/1
+        trap 'exec 3>&-; trunkline daemon stop >&2' EXIT
+        mkdir work; cd work; timeout 60 trunkline mount "$PWD" >&2 3>&-
+        cat "$PWD/file"; echo new > file; cat "$PWD/file"
+        "#;
+    let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-ec", script]));
+    assert_eq!(shown.ok(), "old\nnew\n");
+}
