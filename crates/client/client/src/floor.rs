@@ -1,14 +1,19 @@
 //! The highest number that a client has seen.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use trunkline_model::{Seq, TrunkId};
 use trunkline_protocol::{Error, Freshness, Result};
+
+/// A process holds the file's lock for microseconds, unless it has been stopped.
+const LOCK_WAIT: Duration = Duration::from_millis(50);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 /// The kernel's id of this boot, as text.
 type BootId = [u8; 36];
@@ -27,6 +32,10 @@ static BOOT_ID: LazyLock<Option<BootId>> =
 /// A floor in a file also records the era of its number. It starts again from a confirmed head when the
 /// cluster reports a later era, because an operator has then accepted a loss. A disk that has merely
 /// gone back begins no era, so its lower head is still refused.
+///
+/// A process may be stopped while it holds the file's lock. The others then only read the file. They
+/// save each higher number as the name of an empty file in a second folder, which every process reads
+/// too. The next holder of the lock moves these *pending* numbers into the file.
 #[derive(Debug, Clone, Default)]
 pub struct HeadFloor(Arc<Mutex<FloorState>>);
 
@@ -35,7 +44,16 @@ struct FloorState {
     highest: Seq,
     era: u64,
     is_in_doubt: bool,
-    file: Option<File>,
+    file: Option<FloorFile>,
+}
+
+#[derive(Debug)]
+struct FloorFile {
+    file: File,
+    /// Holds an empty file with the name `ERA-NUMBER` for each pending number.
+    pending_folder: PathBuf,
+    /// Whether the last attempt to take the lock failed. The next attempt then does not wait.
+    was_locked_out: bool,
 }
 
 impl HeadFloor {
@@ -46,7 +64,9 @@ impl HeadFloor {
         let file = trunkline_auth::make_trusted_folder(folder).and_then(|folder| {
             let mut options = OpenOptions::new();
             options.read(true).write(true).create(true).truncate(false).mode(0o600);
-            options.custom_flags(libc::O_NOFOLLOW).open(folder.join(name))
+            let file = options.custom_flags(libc::O_NOFOLLOW).open(folder.join(name))?;
+            let pending_folder = folder.join(format!("{trunk}.pending"));
+            Ok(FloorFile { file, pending_folder, was_locked_out: false })
         });
         let file = file.map_err(|cause| {
             Error::invalid(format!(
@@ -117,35 +137,106 @@ impl FloorState {
         (self.era, self.highest, self.is_in_doubt) = (era, Seq::ZERO, true);
     }
 
-    /// Merges this state with the file, which holds the number, the boot id and the era. Older programs
-    /// know only the first two.
     fn merge_with_file(&mut self) -> io::Result<()> {
-        const BOOT_END: usize = CHECKED_BYTES + size_of::<BootId>();
-        let Some(file) = self.file.take() else { return Ok(()) };
-        let mut saved = [0; BOOT_END + CHECKED_BYTES];
-        let outcome = file.lock().and_then(|()| file.read_at(&mut saved, 0)).and_then(|_| {
-            let era = read_checked(&saved[BOOT_END..]).unwrap_or(0);
-            if era > self.era {
-                self.start_era(era);
-            }
-            if let Some(number) = read_checked(&saved).filter(|_| era == self.era) {
-                self.highest = self.highest.max(Seq(number));
-                self.is_in_doubt &= BOOT_ID.is_none_or(|boot| !saved[..BOOT_END].ends_with(&boot));
-            }
+        let Some(mut file) = self.file.take() else { return Ok(()) };
+        let outcome = file.try_lock().and_then(|has_lock| self.merge(&file, has_lock));
+        self.file.insert(file).file.unlock()?;
+        outcome
+    }
+
+    /// Merges this state with the pending numbers and the file, which holds the number, the boot id
+    /// and the era. Older programs know only the file's number and boot id.
+    fn merge(&mut self, file: &FloorFile, has_lock: bool) -> io::Result<()> {
+        // A pending number is removed only once the file has it, so the file must be read second.
+        let pending = file.pending_numbers();
+        let saved = file.read(has_lock)?;
+        let saved_era = read_checked(&saved[BOOT_END..]).unwrap_or(0);
+        let in_file = read_checked(&saved).map(|number| (saved_era, Seq(number)));
+        let known = pending.iter().copied().chain(in_file);
+        let newest @ (era, number) = known.fold((saved_era, Seq::ZERO), Ord::max);
+        if era > self.era {
+            self.start_era(era);
+        }
+        if era == self.era {
+            self.highest = self.highest.max(number);
+        }
+        if in_file.is_some() && saved_era == self.era {
+            self.is_in_doubt &= BOOT_ID.is_none_or(|boot| !saved[..BOOT_END].ends_with(&boot));
+        }
+
+        let own = (self.era, self.highest);
+        if has_lock {
             let boot = BOOT_ID.filter(|_| !self.is_in_doubt).unwrap_or([0; _]);
             let [number, era] =
                 [self.highest.0, self.era].map(|it| [it, !it].map(u64::to_le_bytes));
             let merged = [number.as_flattened(), &boot, era.as_flattened()].concat();
-            if merged == saved { Ok(()) } else { file.write_all_at(&merged, 0) }
-        });
-        self.file.insert(file).unlock()?;
-        outcome
+            if merged != saved {
+                file.file.write_all_at(&merged, 0)?;
+            }
+        } else if own > newest {
+            DirBuilder::new().recursive(true).mode(0o700).create(&file.pending_folder)?;
+            File::create(file.pending_path(own))?;
+        } else {
+            return Ok(());
+        }
+        // Another process may have removed a number already.
+        pending.into_iter().for_each(|it| _ = fs::remove_file(file.pending_path(it)));
+        Ok(())
+    }
+}
+
+impl FloorFile {
+    /// Returns whether this process has got the lock.
+    fn try_lock(&mut self) -> io::Result<bool> {
+        let start = Instant::now();
+        self.was_locked_out = loop {
+            match self.file.try_lock() {
+                Ok(()) => break false,
+                Err(TryLockError::Error(cause)) => return Err(cause),
+                Err(_) if self.was_locked_out || start.elapsed() > LOCK_WAIT => break true,
+                Err(_) => std::thread::sleep(LOCK_POLL_INTERVAL),
+            }
+        };
+        Ok(!self.was_locked_out)
+    }
+
+    /// Without the lock a read may overlap a write, so it is repeated until two reads agree.
+    fn read(&self, has_lock: bool) -> io::Result<[u8; BOOT_END + CHECKED_BYTES]> {
+        let mut previous = None;
+        loop {
+            let mut bytes = [0; _];
+            self.file.read_at(&mut bytes, 0)?;
+            if has_lock || previous.replace(bytes) == Some(bytes) {
+                return Ok(bytes);
+            }
+        }
+    }
+
+    /// Each pending number, after its era.
+    fn pending_numbers(&self) -> Vec<(u64, Seq)> {
+        let parse = |entry: fs::DirEntry| {
+            let name = entry.file_name();
+            let (era, number) = name.to_str()?.split_once('-')?;
+            Some((era.parse().ok()?, Seq(number.parse().ok()?)))
+        };
+        fs::read_dir(&self.pending_folder)
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter_map(parse)
+            .collect()
+    }
+
+    fn pending_path(&self, (era, Seq(number)): (u64, Seq)) -> PathBuf {
+        self.pending_folder.join(format!("{era}-{number}"))
     }
 }
 
 /// Each number in the file is followed by its complement. That detects damage, which could otherwise
 /// give a floor that no node ever reaches.
 const CHECKED_BYTES: usize = 16;
+/// Where the boot id ends in the file, and the era begins.
+const BOOT_END: usize = CHECKED_BYTES + size_of::<BootId>();
 
 fn read_checked(bytes: &[u8]) -> Option<u64> {
     let [number, check] = [0, 1].map(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
@@ -189,6 +280,29 @@ mod tests {
         for (floor, era) in [(daemon, 1), (open(), 1), (open(), 0)] {
             floor.enter_era(era);
             assert_eq!(floor.get(), Seq(4));
+        }
+    }
+
+    #[test]
+    fn a_stopped_holder_of_the_lock_neither_blocks_others_nor_lowers_their_floor() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || HeadFloor::open(folder.path(), TRUNK).unwrap();
+        let path = folder.path().join(format!("{TRUNK}.head"));
+        for (era, first) in [(0, 7), (1, 2)] {
+            let command = open();
+            let (stopped, stale) = (File::open(&path).unwrap(), fs::read(&path).unwrap());
+            stopped.lock().unwrap();
+            command.enter_era(era);
+            for seen in [first, first + 1].map(Seq) {
+                command.raise(seen);
+                assert_eq!(open().get(), seen);
+            }
+            // The holder continues, and writes what it had read before it was stopped.
+            fs::write(&path, stale).unwrap();
+            stopped.unlock().unwrap();
+            assert_eq!(open().get(), Seq(first + 1));
+            fs::remove_dir(path.with_extension("pending")).unwrap();
+            assert_eq!(open().get(), Seq(first + 1));
         }
     }
 
