@@ -22,18 +22,19 @@ use trunkline_http::{Server, wait_for_previous_process};
 use trunkline_replica::{
     HistoryItem, Limits, Replica, ReplicaComponents, State, StoreWitness, Threads, state_folder,
 };
-use trunkline_state::ENTRY_BYTES;
+use trunkline_state::{ENTRY_BYTES, FEATURE_LEVEL};
 use trunkline_store::BlobStore;
 
 use crate::bootstrap_record::{BootstrapRecord, recognise_store};
 use crate::peer_loopback::LoopbackTransport;
 use crate::peer_tls::TlsTransport;
 
-/// The formats of data folder that this version opens. It marks a folder with the newest.
+/// The formats of data folder that this version opens.
 ///
-/// New fields and feature levels need no new format. A new one is for a change to the folder's
-/// layout, after which older versions must keep out.
-const FORMATS: RangeInclusive<u32> = 3..=3;
+/// Every folder is marked with the first, which names its layout. Each later format is a feature
+/// level. A folder gets that mark too once the cluster reaches the level, so that a version which is
+/// too old refuses the folder before its storage engine changes anything.
+const FORMATS: RangeInclusive<u32> = 3..=FEATURE_LEVEL;
 const LOG_THREADS: usize = 3;
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Well below the pause after which the log would start over on whatever is in the folder now.
@@ -146,7 +147,7 @@ pub async fn run_replica(
     recognise_store(&config.store)?;
     let store = BlobStore::open_for_node(&config.store)?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
-    let anchor = Anchor::new(format_mark(&config.data_dir, *FORMATS.end())).map_err(in_folder)?;
+    let anchor = Anchor::new(format_mark(&config.data_dir, *FORMATS.start())).map_err(in_folder)?;
     let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
     let derived = derived_folder(config.data_dir.join("derived"));
     let derived = Derived::open(derived, config.limits.tree_cache_bytes).map_err(in_folder)?;
@@ -181,12 +182,14 @@ pub async fn run_replica(
         stop_serving.cancel();
         loss
     };
-    let ((), loss) = tokio::join!(serving, stopping);
+    let marking = stop_serving.run_until_cancelled(keep_marking(&config.data_dir, &state));
+    let ((), loss, _) = tokio::join!(serving, stopping, marking);
     tasks.shutdown().await;
     log.shutdown().await;
     if let Some(cause) = loss {
         return Err(in_folder(cause));
     }
+    mark_feature_level(&config.data_dir, &state);
     // This only shortens the next start: the log holds whatever the state lacks.
     if let Err(cause) = state.sync().await {
         tracing::debug!(%cause, "the state was not flushed");
@@ -245,9 +248,27 @@ fn check_format(data_dir: &Path) -> io::Result<()> {
                  `trunkline backup` with the older version, then `trunkline restore` with this one"
             )));
         }
-        fs::rename(format_mark(data_dir, format), format_mark(data_dir, newest))?;
     }
-    File::create(format_mark(data_dir, newest)).map(drop)
+    File::create(format_mark(data_dir, *FORMATS.start())).map(drop)
+}
+
+async fn keep_marking(data_dir: &Path, state: &State) {
+    let mut marked = 0;
+    while marked < FEATURE_LEVEL {
+        marked = state.reach(move |info| info.feature_level > marked).await.feature_level;
+        mark_feature_level(data_dir, state);
+    }
+}
+
+/// Marks the folder with the cluster's feature level, if that is a format. A missing mark does little
+/// harm, because an older version also finds the level in the state.
+fn mark_feature_level(data_dir: &Path, state: &State) {
+    let level = state.info().feature_level;
+    if level > *FORMATS.start()
+        && let Err(cause) = File::create(format_mark(data_dir, level))
+    {
+        tracing::warn!(%cause, "cannot mark the data folder with the feature level");
+    }
 }
 
 /// A replica deletes what it finds in these subfolders whenever it starts over. Its own folder may

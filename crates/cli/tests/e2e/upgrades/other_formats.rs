@@ -9,7 +9,7 @@ use trunkline_model::{
 use trunkline_store::BlobStore;
 
 use crate::backups::{destroy_and_restore, everything};
-use crate::harness::{Cluster, Sandbox, repository};
+use crate::harness::{Cluster, Sandbox, repository, wait_until};
 
 /// `format-1/` holds a backup that commit 914f062 made, and that commit's `log --json`.
 #[test]
@@ -82,7 +82,7 @@ fn a_data_folder_in_another_format_is_refused_and_left_unchanged() {
     let serve_as = |format: u32| {
         let in_data = |script| cluster.shell(&format!("cd cluster/replica-1/data; {script}")).ok();
         let contents = "find . -type f -exec cksum {} + | sort";
-        let before = in_data(format!("mv format-* format-{format}; {contents}"));
+        let before = in_data(format!("rm format-*; touch format-{format}; {contents}"));
         let mut serve = cluster.trunkline("serve replica --config cluster/replica-1/node.toml");
         let refusal = cluster.finish(serve.env("TRUNKLINE_LOG", "off"));
         let failure = cluster.run("up --detach --dir cluster --json").error_json(1);
@@ -97,9 +97,19 @@ fn a_data_folder_in_another_format_is_refused_and_left_unchanged() {
     ");
     assert_snapshot!(serve_as(900), @"
     [stderr]
-    Error: cannot use the data folder data: a newer version of trunkline wrote it (format 900), and this version reads up to format 3; run the newer version
+    Error: cannot use the data folder data: a newer version of trunkline wrote it (format 900), and this version reads up to format 4; run the newer version
     [exit 1]
     ");
+}
+
+/// Every version refuses a format that it does not know before it opens the folder's databases.
+#[test]
+fn a_data_folder_is_marked_with_the_feature_level_as_its_format() {
+    let cluster = Cluster::with("--replicas 1 --caches 0");
+    let mark = cluster.path("cluster/replica-1/data/format-4");
+    wait_until("the folder is marked", || mark.exists());
+    cluster.restart();
+    cluster.land("First", &[("a", "one")]);
 }
 
 #[test]

@@ -195,7 +195,7 @@ impl State {
     ///
     /// The applying thread tests the condition, so it must be quick. Waking each waiter after each
     /// batch to test for itself would cost more than applying a small batch does.
-    pub(crate) async fn reach(
+    pub async fn reach(
         &self,
         condition: impl Fn(&StateInfo) -> bool + Send + 'static,
     ) -> StateInfo {
