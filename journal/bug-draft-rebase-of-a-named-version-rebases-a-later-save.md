@@ -6,9 +6,9 @@ Tier 1. It has no case.
 
 **Cause.** The command used the version only to find the draft. A submit trusts any version that the user names.
 
-**Fix.** The command fails as `stale` if the draft has been saved since the named version. It checks again after the rebase, which covers a save that races it. Merging a later save of a parent is what a rebase is for, so there the command names that save and its author, unless the user made it.
+**Fix.** The command fails as `stale` if the draft has been saved since the named version. It checks again after the rebase, which covers a save that races it. Merging a later save of a parent is what a rebase is for, so there the command names that save and its author, unless the user made it. A rebase that names no version also says if somebody else has replaced the draft's first version.
 
-**Test.** `a_rebase_of_a_named_version_does_not_pass_off_later_saves_as_its_result` in `crates/cli/tests/e2e/review/names.rs`. It failed without the fix.
+**Test.** `a_rebase_of_a_named_version_does_not_pass_off_later_saves_as_its_result` and `a_rebase_by_id_names_a_strangers_save_that_its_result_holds` in `crates/cli/tests/e2e/review/names.rs`. Both failed without the fix.
 
 **Attempt to break it.** None yet.
 

@@ -31,16 +31,8 @@ pub fn run(context: &Context, args: Args) -> Result {
     refuse_later_save(&draft, known)?;
     let rebased = NamedDraft { draft, named_version: None };
     let DraftVersion { number: after, base, actor: rebaser, .. } = rebased.version();
-    // The user will name the new version in a submit or an approval, which then asks no questions.
-    let is_foreign = |it: &DraftVersion| *after == before || it.actor.person() != rebaser.person();
-    if let Some(amendment) = rebased.merged_amendment(context, known, is_foreign)? {
-        context.ui.note(format_args!(
-            "warning: {after} also has the changes of {}, which {} has saved beneath it; read them \
-             and `trunkline draft diff {after}` before you approve or submit it",
-            amendment.number,
-            actor_text(&amendment.actor)
-        ));
-    }
+    let user = (*after != before).then(|| rebaser.person());
+    warn_of_unseen_saves(context, &named, &rebased, user)?;
     let outcome = match *after == before {
         true => format!("{before} needs no rebase."),
         false => format!("Rebased {before} onto trunk {base} as {after}."),
@@ -56,4 +48,43 @@ fn refuse_later_save(draft: &Draft, known: &DraftVersion) -> Result {
     let message = format!("{saver} has saved {} since {}", save.number, known.number);
     Err(CommandError::from(Error::new(ErrorCode::Stale, message))
         .hint(format!("read `trunkline draft diff {newest}`, and rebase that version")))
+}
+
+/// The user will name the new version in a submit or an approval, which then asks no questions.
+/// `user` is known only if the rebase has made a version.
+fn warn_of_unseen_saves(
+    context: &Context,
+    named: &NamedDraft,
+    rebased: &NamedDraft,
+    user: Option<&str>,
+) -> Result {
+    let (versions, after) = (&named.draft.versions, rebased.version().number);
+    let is_foreign =
+        |it: &DraftVersion| it.actor.person() != user.unwrap_or(versions[0].actor.person());
+    let warn = |what: String| {
+        context.ui.note(format_args!(
+            "warning: {after} {what} `trunkline draft diff {after}` before you approve or submit it"
+        ));
+    };
+    let mut known = named.version();
+    if named.named_version.is_none() {
+        known = versions.iter().find(|it| it.number == known.saved_as()).unwrap_or(known);
+        if known.number != versions[0].number && is_foreign(known) {
+            warn(format!(
+                "has the files of {}, which {} has saved; read",
+                known.number,
+                actor_text(&known.actor)
+            ));
+        }
+    }
+    let is_unseen = |it: &DraftVersion| user.is_none() || is_foreign(it);
+    if let Some(DraftVersion { number, actor, .. }) =
+        rebased.merged_amendment(context, known, is_unseen)?
+    {
+        let saver = actor_text(&actor);
+        warn(format!(
+            "also has the changes of {number}, which {saver} has saved beneath it; read them and"
+        ));
+    }
+    Ok(())
 }

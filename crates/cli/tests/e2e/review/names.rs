@@ -210,3 +210,13 @@ fn a_rebase_of_a_named_version_does_not_pass_off_later_saves_as_its_result() {
     let said = cluster.shell(&format!("trunkline draft rebase {upper} 2>&1")).ok();
     assert!(said.contains(&format!("has the changes of {amended}, which mallory")), "{said}");
 }
+
+#[test]
+fn a_rebase_by_id_names_a_strangers_save_that_its_result_holds() {
+    let cluster = Cluster::small();
+    Person::admin(&cluster).save("work", &[("a", "mine")]);
+    let theirs = Person::named(&cluster, "mallory").save("work", &[("a", "evil")]);
+    cluster.land("Move on", &[("c", "1")]);
+    let said = cluster.shell("trunkline draft rebase work 2>&1").ok();
+    assert!(said.contains(&format!("has the files of {theirs}, which mallory")), "{said}");
+}
