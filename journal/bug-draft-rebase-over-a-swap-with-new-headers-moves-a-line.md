@@ -2,13 +2,13 @@
 
 Tier 1. It has no case.
 
-**How it showed.** A draft added a line to the first of two similar functions. The trunk swapped the functions, and made both public. One rebase then put the line into the other function, and kept the approvals.
+**How it showed.** A draft added a line to the first of two similar functions. The trunk swapped the functions, and made both public. One rebase then put the line into the other function, and kept the approvals. If the trunk had also added that line to the other function, the rebase took it out of the draft, and the rest could land without it.
 
-**Cause.** A line had to stay beneath the nearest line that occurs once in both bases. A header that the trunk has changed occurs in only one base, so the comparison skipped it.
+**Cause.** A line had to stay beneath the nearest line that occurs once in both bases. A header that the trunk has changed occurs in only one base, so the comparison skipped it. Lines that left the edit were not compared at all.
 
-**Fix.** The lines between that anchor and the edit must be the same in both bases, apart from blank lines. An edit that replaces an anchor is exempt, because that anchor fixes its place.
+**Fix.** The lines between that anchor and the edit must be the same in both bases, apart from blank lines. An edit that replaces an anchor is exempt, because that anchor fixes its place. A line may leave the edit only if the trunk has made the same edit in the same place.
 
-**Test.** `a_rebase_over_a_swap_that_also_changes_both_headers_does_not_carry_a_line_into_the_other` in `crates/cli/tests/e2e/review/evidence.rs`. It failed without the fix.
+**Test.** `a_rebase_over_a_swap_that_also_changes_both_headers_does_not_carry_a_line_into_the_other` and `a_rebase_does_not_drop_a_line_that_the_trunk_has_added_to_another_function` in `crates/cli/tests/e2e/review/evidence.rs`. Both failed without the fix.
 
 **Attempt to break it.** None yet.
 

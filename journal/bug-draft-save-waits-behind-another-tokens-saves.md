@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_small_save_does_not_wait_behind_the_many_saves_of_another_token` in `tools/simulation/tests/simulation/reviews.rs`. It failed when the groups took no turns.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran its test. A save that names the same contents as a flood joins the flood's write, and waits for it with a retryable error. It found no loss and no wrong answer.
 
 **Cost.** One token stages at most two large groups at once on each replica, also in a folder store.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_save_that_is_retried_in_the_next_week_waits_for_the_write_that_is_under_way` in `crates/cli/tests/e2e/garage.rs`. It failed with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix. A joined write of the week before gives a copy that lives as long as the version, and so does a copy under a later week. It found nothing.
 
 **Cost.** None.

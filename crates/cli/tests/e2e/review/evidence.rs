@@ -308,6 +308,19 @@ fn a_rebase_over_a_swap_that_also_changes_both_headers_does_not_carry_a_line_int
 }
 
 #[test]
+fn a_rebase_does_not_drop_a_line_that_the_trunk_has_added_to_another_function() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    let file = |[first, second]: [&str; 2], line, end| {
+        function(first, line) + &function(second, "") + "main() {\n" + end
+    };
+    cluster.land("Start", &[("a", &file(["serve", "test"], "", ""))]);
+    ada.save("work", &[("a", &file(["serve", "test"], "  login();\n", "  go_public();\n"))]);
+    ada.land("swap", &[("a", &file(["pub test", "pub serve"], "  login();\n", ""))]).ok();
+    ada.act("work", "rebase", Value::Null).refused(409, "conflict");
+}
+
+#[test]
 fn a_rebase_is_compared_with_the_approved_version_even_after_that_has_expired() {
     let cluster = Cluster::small();
     wait_for_strict_rules(&cluster);

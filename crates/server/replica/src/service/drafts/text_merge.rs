@@ -13,7 +13,8 @@ use gix_merge::blob::builtin_driver::text;
 ///
 /// It is also `None` if the merged edit adds or removes a line that our edit did not, or does so in
 /// another place. A move of one block can come to be read as a move of its neighbour, and a swap of
-/// two similar functions as a change of their names.
+/// two similar functions as a change of their names. For the same reason, a line may
+/// leave our edit only if their edit has it in the same place.
 pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
     if texts.iter().any(|text| text.contains(&0)) {
         return None;
@@ -25,8 +26,13 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
         return None;
     }
     let anchors = &unique_lines(ancestor) & &unique_lines(theirs);
-    let is_same_edit =
-        edited_lines(theirs, &merged, &anchors).is_subset(&edited_lines(ancestor, ours, &anchors));
+    let (old, new) =
+        (edited_lines(ancestor, ours, &anchors), edited_lines(theirs, &merged, &anchors));
+    let is_same_edit = new == old
+        || new.is_subset(&old) && {
+            let their_edit = edited_lines(ancestor, theirs, &anchors);
+            old.difference(&new).all(|dropped| their_edit.contains(dropped))
+        };
     is_same_edit.then_some(merged)
 }
 
