@@ -258,6 +258,11 @@ impl Budget {
         self.quota().into_iter().for_each(|it| it.record_later(self.caller(), amount));
     }
 
+    /// Whether the caller is a full administrator.
+    pub fn is_administrator(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| it.is_administrator)
+    }
+
     /// Administrators have no quota.
     fn quota(&self) -> Option<&DailyQuota> {
         self.0.as_ref().filter(|it| !it.is_administrator).map(|it| &it.node.upload_quota)

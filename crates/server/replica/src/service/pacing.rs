@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trunkline_admission::Budget;
 use trunkline_derived::DerivedData;
 use trunkline_model::LandCost;
@@ -41,12 +41,21 @@ pub(super) async fn propose_verdict(
     if cost.rows <= LARGE_LAND_ROWS {
         return replica.propose_for(budget, entry, work).await;
     }
-    let (state, deadline) = (&replica.state, Instant::now() + TURN_PATIENCE);
+    let state = &replica.state;
+    // An import does not pause.
+    let pause = || match budget.is_administrator() {
+        true => Duration::ZERO,
+        false => state.verdict_pause().time_left(),
+    };
+    let deadline = Instant::now() + pause() + TURN_PATIENCE;
     let mut next_turn = 0;
     loop {
         let is_ready = async {
             state.reach(move |info| info.turn >= next_turn).await;
             state.flush_caught_up().await;
+            while !pause().is_zero() {
+                sleep(pause()).await;
+            }
         };
         if Instant::now() >= deadline || timeout_at(deadline, is_ready).await.is_err() {
             return Err(refusal_error(Refusal::TurnTaken));

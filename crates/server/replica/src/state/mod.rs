@@ -15,19 +15,20 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 mod upload_shares;
+mod verdict_pause;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use metrics::histogram;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::Instant;
 use trunkline_consensus::{Chunks, Digest, Machine, Snapshot, StagedState};
 use trunkline_database::{Database, DiskFolder, Folder, TableOptions};
 use trunkline_derived::LandSource;
@@ -46,6 +47,7 @@ use limits::{
 use live::ApplyingTables;
 pub(crate) use live::{LiveState, PreloadingTables};
 use upload_shares::UploadShares;
+use verdict_pause::VerdictPause;
 
 use crate::threads::Threads;
 
@@ -89,6 +91,7 @@ struct Shared {
     progress: watch::Sender<Progress>,
     backlog_shares: Mutex<BacklogShares>,
     upload_shares: Mutex<UploadShares>,
+    verdict_pause: VerdictPause,
     waiters: Mutex<Vec<Waiter>>,
     flush_wanted: Notify,
     flush_ended: Notify,
@@ -112,10 +115,15 @@ impl State {
             progress: watch::Sender::default(),
             backlog_shares: Mutex::default(),
             upload_shares: Mutex::default(),
+            verdict_pause: VerdictPause::default(),
             waiters: Mutex::default(),
             flush_wanted: Notify::new(),
             flush_ended: Notify::new(),
         }))
+    }
+
+    pub(crate) fn verdict_pause(&self) -> &VerdictPause {
+        &self.0.verdict_pause
     }
 
     pub(crate) fn threads(&self) -> &Threads {
@@ -328,6 +336,9 @@ impl State {
         self.0.upload_shares.lock().update(applied.upload_events);
 
         let mut progress = self.progress();
+        if progress.info.turn != applied.info.turn {
+            self.0.verdict_pause.begin(start);
+        }
         if progress.info.revocations_version != applied.info.revocations_version {
             progress.revocations = Arc::new(Revocations(revocations(&*live)?));
         }
