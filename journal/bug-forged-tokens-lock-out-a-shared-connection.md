@@ -2,7 +2,7 @@
 
 Tier 2. It has no case.
 
-**How it showed.** One job sent forged tokens to a shared node cache from 1,000 threads. Another user's checkouts each had a new, good token. Six of the seven whose output we kept exited 75 with "many tokens from this address were not signed by this cluster".
+**How it showed.** One job sent forged tokens to a shared node cache from 1,000 threads. Another user's checkouts each had a new, good token. Seven of eight exited 75 with "many tokens from this address were not signed by this cluster".
 
 **Cause.** [The fix against forged tokens](bug-read-forged-tokens-are-never-slowed.md) refused every new token on a connection that had shown a forged one, for as long as the flood lasted. All jobs of a machine share the node cache's connections. The clients of a proxy do too.
 
