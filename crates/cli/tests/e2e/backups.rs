@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use insta::assert_snapshot;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+use trunkline_client::{Client, Config};
 use trunkline_model::{Mode, ObjectId, pack_content};
 use trunkline_store::BlobStore;
 
@@ -263,6 +265,27 @@ fn verify_names_a_lost_content_of_a_draft_and_is_not_fooled_by_a_staged_copy() {
         });
     }
     assert_eq!(cluster.run("restore safe --dir other").code(), 1);
+}
+
+#[test]
+fn verify_is_not_fooled_by_an_upload_that_no_land_has_named() {
+    let cluster = Cluster::small();
+    let text = "landed\n".repeat(1000);
+    cluster.land("First", &[("a", &text)]);
+    cluster.wait_until_stored(1);
+    let object = pack_content(text.as_bytes(), Mode::File).1.remove(0);
+    fs::remove_file(object_file(&cluster, "cluster/blobs", object.id())).unwrap();
+
+    let (manifest, runtime) = (cluster.manifest(), Runtime::new().unwrap());
+    let ca_file = manifest.ca.map(Into::into);
+    let client = Client::new(Config { ca_file, ..Config::new(&manifest.url, &manifest.token) });
+    runtime.block_on(client.unwrap().upload(vec![object.into()])).unwrap();
+    for replica in cluster.names("replica") {
+        let is_held = || cluster.metric(&replica, "trunkline_uploads_held_bytes") > 0;
+        wait_until("the replica holds the upload", is_held);
+    }
+    let report = cluster.run("verify --json").error_json(1);
+    assert!(report["damage"][0].as_str().unwrap().starts_with("\"a\" of land 1"), "{report}");
 }
 
 fn restored_seq(cluster: &Cluster, backup: &str) -> Value {

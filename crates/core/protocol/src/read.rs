@@ -174,8 +174,8 @@ pub enum ObjectRequester {
     /// and fetches nothing. A standby looks in its memory, and a replica on its disk.
     #[n(4)]
     LocalOnly,
-    /// A check of the landed contents. A replica leaves out the copies in staging, which would hide
-    /// the loss of a permanent copy until they are deleted.
+    /// A check of the landed contents. A replica leaves out the copies in staging and in held
+    /// uploads, which would hide the loss of a permanent copy until they are deleted.
     #[n(9)]
     Verifier,
 }

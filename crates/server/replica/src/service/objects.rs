@@ -7,9 +7,10 @@
 //! reports the id as missing.
 //!
 //! A regional cache reads the blob store itself, so it first asks only for the objects that this
-//! replica holds.
+//! replica holds. A verifier gets no copy that will expire, whether it is staged or a held upload.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::io;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -20,6 +21,7 @@ use trunkline_derived::DerivedData;
 use trunkline_model::{Object, ObjectId};
 use trunkline_protocol::{Error, ObjectRequester, PackedObject, Result, Stream};
 use trunkline_repo::RequestContext;
+use trunkline_state::{Upload, backlog_object};
 use trunkline_store::ReadResult;
 
 use super::views::still_deriving;
@@ -47,7 +49,7 @@ struct Search {
     /// The state's open count when the search began.
     open_count: u64,
     is_local_only: bool,
-    includes_staged: bool,
+    includes_expiring: bool,
     /// The memory reserved for the batch that was returned last.
     batch_memory: Option<Permit>,
     /// The ids still to look for on this replica.
@@ -73,7 +75,7 @@ pub(super) fn objects(
         replica,
         context,
         is_local_only: requester == ObjectRequester::LocalOnly,
-        includes_staged: requester != ObjectRequester::Verifier,
+        includes_expiring: requester != ObjectRequester::Verifier,
         batch_memory: None,
         unseen: ids.into(),
         not_here: Vec::new(),
@@ -123,16 +125,24 @@ impl Search {
 
     async fn look_here(&mut self) -> Result<Vec<Object>> {
         let mut unseen = std::mem::take(&mut self.unseen);
+        let includes_expiring = self.includes_expiring;
         let look = move |replica: &Replica, live: &LiveState| {
             let derived = replica.derived.current();
             let (mut found, mut not_here, mut bytes) = (Vec::new(), Vec::new(), 0);
+            let mut named = None;
             while bytes < BATCH_BYTES
                 && found.len() + not_here.len() < BATCH_LOOKUPS
                 && let Some(id) = unseen.pop_front()
             {
                 // An error from derived data is ignored, because that data is then being replaced.
                 // The second search waits for the replacement.
-                let unstored = live.unstored(id).map_err(disk_error)?;
+                let mut unstored = live.unstored(id).map_err(disk_error)?;
+                if unstored.is_some()
+                    && !includes_expiring
+                    && !will_be_stored(live, id, &mut named).map_err(disk_error)?
+                {
+                    unstored = None;
+                }
                 match unstored.or_else(|| derived.packed_node(id).ok().flatten()) {
                     Some(object) => {
                         bytes += object.packed().len();
@@ -152,7 +162,7 @@ impl Search {
     async fn ask_store(&mut self) -> Result<Vec<Object>> {
         let (ids, permit) = fetch_batch(&self.context.budget, &mut self.not_here).await;
         let mut answers = self.replica.store.get_all(ids).concat().await;
-        if self.includes_staged {
+        if self.includes_expiring {
             self.add_staged(&mut answers).await;
         }
         // A regional cache has already charged its own caller for missing objects. Do not charge
@@ -220,6 +230,25 @@ impl Search {
         self.is_second_look = true;
         Ok(())
     }
+}
+
+/// Whether write-behind is still to put this object in the blob store. `named` keeps the ids in all
+/// named uploads from one call to the next.
+fn will_be_stored(
+    live: &LiveState,
+    id: ObjectId,
+    named: &mut Option<HashSet<ObjectId>>,
+) -> io::Result<bool> {
+    if backlog_object(live, id)?.is_some() {
+        return Ok(true);
+    }
+    if named.is_none() {
+        let ids = named.insert(HashSet::new());
+        for upload in Upload::oldest_named(live, usize::MAX)? {
+            ids.extend(Upload::objects(live, upload)?.into_iter().flatten());
+        }
+    }
+    Ok(named.as_ref().is_some_and(|ids| ids.contains(&id)))
 }
 
 /// Waits for the right to read some of these ids from the blob store, and takes them off the list.
