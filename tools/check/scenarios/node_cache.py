@@ -65,12 +65,13 @@ def cache_disk_is_full(it):
         return
     it.put(files := {f"f{n}": it.rng.randbytes(300_000) for n in range(20)})
     (disk := Path(it.env["TRUNKLINE_CACHE_DIR"])).mkdir()
-    run("mount", "-t", "tmpfs", "-o", "size=64m,mode=700", "disk", disk)
+    # An overlay needs a cache on a block device.
+    run("sh", "-ec", 'truncate -s 64M "$0"; mkfs.ext4 -q -m 0 "$0"; mount -o loop "$0" "$1"; chmod 700 "$1"', it.rig.tmp / it.mark(), disk)
     it.env["TRUNKLINE_CACHE_MEMORY_BYTES"] = "0"
     it.do("checkout", it.rig.tmp / it.mark(), f"{it.folder}/f0")
     run("sh", "-c", 'cat /dev/zero >"$0"', disk / "filler", code=None)
     for is_full in True, False:
-        for method in "plain", "auto":  # An overlay needs a cache on a block device.
+        for method in "plain", "overlay", "auto":
             code = it.cli("checkout", root := it.rig.tmp / it.mark(), it.folder, "--method", method)[0]["code"]
             is_right = {path: data for path, (_, data) in files_in(root / it.folder).items()} == files
             if is_full:

@@ -214,14 +214,19 @@ def put_in_the_store(it, files):
     """Lands the files, and waits until only the blob store holds them. Returns the new objects there."""
     def objects():
         return set((it.rig.cluster.dir / "blobs").glob("[0-9a-f][0-9a-f]/*"))
+    def wait_for_zero(name):
+        """A replica's gauges may be a second old, so they count only once they show the newest land."""
+        head = it.newest()
+        until(lambda: all(metric(it, node, "trunkline_head") >= head and not metric(it, node, name) for node in it.rig.replicas), f"{name} to reach 0", 60)
+    wait_for_zero("trunkline_write_behind_backlog")
     before = objects()
     it.put(files)
-    until(lambda: len(objects() - before) >= len(files), "the contents to reach the blob store", 60)
-    new = objects() - before
+    wait_for_zero("trunkline_write_behind_backlog")
+    need(len(new := objects() - before) >= len(files), "the contents are not in the blob store")
     it.put({f"{it.mark()}/f": "" for _ in range(1100)})  # This many files make the replicas derive a checkpoint.
     it.rig.settle()
-    for name in "trunkline_write_behind_backlog", "trunkline_derivation_lag_lands":
-        until(lambda: not any(metric(it, node, name) for node in it.rig.replicas), f"{name} to reach 0", 60)
+    wait_for_zero("trunkline_write_behind_backlog")
+    wait_for_zero("trunkline_derivation_lag_lands")
     return new
 
 
