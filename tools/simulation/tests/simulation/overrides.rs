@@ -113,23 +113,38 @@ fn first_version(world: &mut World, host: usize, draft: &str) -> VersionNumber {
     }
 }
 
-#[test]
-fn a_save_that_only_a_cut_off_leader_held_does_not_take_a_lost_number() -> Outcome {
+/// A cut-off leader holds a save whose number the others give to another. `lose` then takes their logs.
+fn no_save_takes_a_lost_number(lose: impl FnOnce(&mut World, [usize; 2], Image)) -> Outcome {
     let (mut world, [leader, first, second]) = cluster()?;
     let raise = Command::RaiseFeatureLevel(FEATURE_LEVEL).encode();
     world.call(leader, |replica| async move { replica.propose(raise).await }).unwrap();
     let committed = first_version(&mut world, leader, "committed");
+    let older_disk = world.copy_disk(second);
     world.cut(&[leader], &[first, second]);
     let entry = first_save("cut-off");
     world.call(leader, |replica| async move { replica.propose(entry).await }).unwrap_err();
     let lost = first_version(&mut world, first, "lost");
-    world.kill(first);
-    world.kill(second);
+    lose(&mut world, [first, second], older_disk);
     world.forget_clients();
     needs_the_override(&mut world, leader);
     assert_eq!(first_version(&mut world, leader, "committed"), committed);
     assert!(first_version(&mut world, leader, "cut-off") > lost);
     Ok(())
+}
+
+#[test]
+fn a_save_that_only_a_cut_off_leader_held_does_not_take_a_lost_number() -> Outcome {
+    no_save_takes_a_lost_number(|world, others, _| others.into_iter().for_each(|it| world.kill(it)))
+}
+
+#[test]
+fn no_save_takes_a_lost_number_if_an_older_disk_completes_the_majority() -> Outcome {
+    no_save_takes_a_lost_number(|world, [dead, rolled_back], older_disk| {
+        world.kill(dead);
+        world.replace_disk(rolled_back, older_disk);
+        world.start(rolled_back);
+        world.heal();
+    })
 }
 
 /// It has checkpoints at 256 and 512 of a history that now ends before the first.

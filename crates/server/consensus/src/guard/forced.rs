@@ -2,23 +2,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use super::survey::gather;
 use super::{Record, report};
 use crate::disk::Disk;
 use crate::node::Node;
 use crate::peer::{Floor, Lane, Override, Report, Request, Response};
-use crate::types::{Command, Entry, Membership, is_quorum, log_id, spent_vote};
+use crate::types::{Command, Entry, Membership, is_quorum, log_id, spent_vote, term_of};
 use crate::{Error, Machine};
 
 /// Puts the new history beyond any term of the missing replicas, so that when they return they
 /// follow it, and notice where their own differs.
 const TERM_LEAP: u64 = 1 << 20;
+/// A replica ignores an override if it has just found a leader, so the wait for it must end.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
     node: &Node,
@@ -49,13 +54,56 @@ pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
     let term = reports.iter().map(|report| report.term).fold(recorded_term, u64::max) + TERM_LEAP;
     let term = term.max(choose_era(era(term), best.member.name.clone()).await? * TERM_LEAP);
     let as_sole_voter = !is_quorum(&best.membership, |id| reports.iter().any(|r| r.id == Some(id)));
-    let order = Override { floor: Floor { term, log: best.log }, as_sole_voter };
+    let order =
+        Override { floor: Floor { term, log: best.log }, as_sole_voter, follows_loss: None };
     tracing::warn!(from = best.member.name, as_sole_voter, "the operator accepts a loss of data");
 
+    if !as_sole_voter && best.can_follow_loss == Some(true) {
+        return begin_era_with_majority(node, &reports, best, term).await;
+    }
     for receiver in reports.iter().filter(|report| !as_sole_voter || report.id == best.id) {
         tell(node, receiver, Request::Override(order)).await?;
     }
     Ok(())
+}
+
+/// Lets `best` write the first entry of the new era, and lets nobody lead without that entry.
+///
+/// A majority may include an older disk, so the state machine must hear of the loss in this case too.
+/// That entry outranks every other log. So the majority is stopped first, because it could otherwise
+/// elect a leader meanwhile, and commit entries that `best` lacks.
+async fn begin_era_with_majority(
+    node: &Node,
+    reports: &[Report],
+    best: &Report,
+    term: u64,
+) -> Result<(), Error> {
+    let floor = Floor { term, log: Some(log_id(era(term) * TERM_LEAP, 0)) };
+    let stop = Override { floor, as_sole_voter: false, follows_loss: None };
+    let receivers = || reports.iter().filter(|report| report.id.is_some());
+    for receiver in receivers() {
+        tell(node, receiver, Request::Override(stop)).await?;
+    }
+    let changed = || Error::unavailable("the replicas have changed meanwhile; try again");
+    for receiver in receivers() {
+        let stopped = timeout(STOP_TIMEOUT, report_in_era(node, receiver, era(term))).await;
+        let stopped = stopped.map_err(|_| changed())??;
+        if stopped.id != receiver.id || stopped.log != receiver.log {
+            return Err(changed());
+        }
+    }
+    let begin = Override { follows_loss: Some(true), ..stop };
+    tell(node, best, Request::Override(begin)).await.map(drop)
+}
+
+/// Waits until the replica has reached this era, after which no earlier leader can add to its log.
+async fn report_in_era(node: &Node, receiver: &Report, wanted: u64) -> Result<Report, Error> {
+    loop {
+        match tell(node, receiver, Request::Report).await? {
+            Response::Report(report) if era(report.term) >= wanted => return Ok(report),
+            _ => sleep(STOP_CHECK_INTERVAL).await,
+        }
+    }
 }
 
 async fn tell(node: &Node, receiver: &Report, request: Request) -> Result<Response, Error> {
@@ -78,9 +126,12 @@ pub(crate) async fn next_override(
 ) -> Override {
     loop {
         overrides.changed().await.expect("the node outlives its supervisor");
-        if let Some(order) = *overrides.borrow_and_update()
-            && era(order.floor.term) > era(disk.log.term_and_committed().0)
-        {
+        let Some(order) = *overrides.borrow_and_update() else { continue };
+        let reached_term = match order.follows_loss {
+            Some(true) => disk.last_log_id().as_ref().map_or(0, term_of),
+            _ => disk.log.term_and_committed().0,
+        };
+        if era(order.floor.term) > era(reached_term) {
             return order;
         }
     }
@@ -89,27 +140,34 @@ pub(crate) async fn next_override(
 impl Override {
     /// Raft must not be running.
     pub async fn carry_out(self, disk: &Disk, machine: &dyn Machine) -> io::Result<Floor> {
+        if !self.as_sole_voter && self.follows_loss != Some(true) {
+            return Ok(self.floor);
+        }
+        let last = disk.last_log_id();
+        if let Some(applied) = last.filter(|_| last > disk.log.last()) {
+            disk.log.clone().purge(applied).await?;
+        }
+        let (term, committed) = disk.log.term_and_committed();
+        let unconfirmed = disk.log.commands_after(committed.max(disk.progress.applied())).await?;
+        let command = machine.command_after_loss(era(self.floor.term), &unconfirmed);
+        // The command comes first, because a change of members ends the batch that is applied.
+        let mut payloads = Vec::from_iter(command.map(|it| EntryPayload::Normal(Command(it))));
         if self.as_sole_voter {
-            let last = disk.last_log_id();
-            if let Some(applied) = last.filter(|_| last > disk.log.last()) {
-                disk.log.clone().purge(applied).await?;
-            }
             let members: BTreeMap<_, _> =
                 disk.membership().nodes().map(|(id, member)| (*id, member.clone())).collect();
             let membership = Membership::new(vec![BTreeSet::from([disk.id])], members);
-            let committed = disk.log.term_and_committed().1.max(disk.progress.applied());
-            let unconfirmed = disk.log.commands_after(committed).await?;
-            let command = machine.command_after_loss(era(self.floor.term), &unconfirmed);
-            // The command comes first, because a change of members ends the batch that is applied.
-            let payloads = (command.into_iter().map(|it| EntryPayload::Normal(Command(it))))
-                .chain([EntryPayload::Membership(membership.map_err(io::Error::other)?)]);
-            let entries = (last.next_index()..)
-                .zip(payloads)
-                .map(|(index, payload)| Entry { log_id: log_id(self.floor.term, index), payload });
-            disk.log.set_vote(spent_vote(self.floor.term)).await?;
-            disk.log.push(entries, IOFlushed::noop());
-            disk.log.flush().await?;
+            payloads.push(EntryPayload::Membership(membership.map_err(io::Error::other)?));
+        } else if payloads.is_empty() {
+            payloads.push(EntryPayload::Blank);
         }
+        let entries = (last.next_index()..)
+            .zip(payloads)
+            .map(|(index, payload)| Entry { log_id: log_id(self.floor.term, index), payload });
+        if term < self.floor.term {
+            disk.log.set_vote(spent_vote(self.floor.term)).await?;
+        }
+        disk.log.push(entries, IOFlushed::noop());
+        disk.log.flush().await?;
         Ok(self.floor)
     }
 }

@@ -59,6 +59,7 @@ fn report_on(node: &Node, disk: &Disk) -> Report {
         log: disk.last_log_id().filter(|_| may_lead),
         membership,
         has_leader: node.route.borrow().has_leader(),
+        can_follow_loss: Some(true),
     }
 }
 

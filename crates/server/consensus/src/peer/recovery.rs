@@ -38,6 +38,9 @@ pub(crate) struct Report {
     pub membership: Membership,
     #[n(5)]
     pub has_leader: bool,
+    /// Set by a version that understands [`Override::follows_loss`].
+    #[n(6)]
+    pub can_follow_loss: Option<bool>,
 }
 
 /// An operator's order to continue without the replicas that do not answer.
@@ -49,4 +52,7 @@ pub(crate) struct Override {
     /// members stay, and their replicas become voters again as they catch up.
     #[n(1)]
     pub as_sole_voter: bool,
+    /// The receiver writes the first entry of the new era, although all voters keep their votes.
+    #[n(2)]
+    pub follows_loss: Option<bool>,
 }

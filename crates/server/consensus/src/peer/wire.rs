@@ -261,8 +261,15 @@ mod tests {
         let purpose = Extensible::Known(Purpose::Snapshot { to: 3, vote });
         let (cluster_id, name) = (|| "x".to_owned(), || "a".to_owned());
         let stored = StoredMembership::new(id(0), membership.clone());
-        let report =
-            Report { member, id: Some(3), term: 2, log: id(4), membership, has_leader: true };
+        let report = Report {
+            member,
+            id: Some(3),
+            term: 2,
+            log: id(4),
+            membership,
+            has_leader: true,
+            can_follow_loss: None,
+        };
         let software = Software { version: "1".into(), feature_level: 1 };
         let actual = [
             hex(Hello { oldest_version: 2, newest_version: 2, cluster_id: cluster_id(), purpose }),
