@@ -68,7 +68,13 @@ pub fn run(context: &Context, args: Args) -> Result {
         override_reason: args.override_reason,
         ..SubmitRequest::new(id.clone())
     };
-    let submitted = context.block_on(context.client()?.submit_draft(request));
+    let client = context.client()?;
+    let mut submitted = context.block_on(client.submit_draft(request.clone()));
+    if submitted.as_ref().is_err_and(|error| error.needs_contents == Some(true))
+        && context.block_on(client.upload_draft_from_caches(version)).is_ok()
+    {
+        submitted = context.block_on(client.submit_draft(request));
+    }
     let submitted = submitted.map_err(|error| match error.code {
         ErrorCode::Policy
             if error

@@ -48,6 +48,20 @@ impl Client {
         Ok(submitted)
     }
 
+    /// Like [`Self::upload_from_caches`], for the files of a version and of the versions beneath it.
+    pub async fn upload_draft_from_caches(&self, version: VersionNumber) -> Result<()> {
+        let (mut files, mut next) = (Vec::new(), Some(version));
+        while let Some(number) = next {
+            let version = self.draft_version(number).await?;
+            if self.draft(version.draft).await?.seq.is_some() {
+                break;
+            }
+            files.extend(self.draft_changes(number).await?.iter().filter_map(|it| it.change.file));
+            next = version.parent;
+        }
+        self.upload_from_caches(&files).await
+    }
+
     /// One page of the drafts that match a query.
     pub async fn list_drafts(&self, query: DraftQuery) -> Result<DraftPage> {
         self.with_quorum().call(query).await

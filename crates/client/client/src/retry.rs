@@ -181,7 +181,8 @@ impl Client {
                         settled => return settled,
                     };
                     tracing::debug!(url = self.nodes[at].url(), %error, "an attempt failed");
-                    if error.is_retryable() && best_error.as_ref().is_none_or(|known| known.seq <= error.seq) {
+                    let rank = |it: &Error| (it.seq, it.needs_contents);
+                    if error.is_retryable() && best_error.as_ref().is_none_or(|known| rank(known) <= rank(&error)) {
                         best_error = Some(error.clone());
                     }
                     if at != newest {

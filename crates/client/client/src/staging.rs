@@ -2,7 +2,7 @@
 //! Before a batch is sent, the replicas say which of its contents they have already. A
 //! land that fits in one batch sends its contents inline instead, which saves a round trip.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
@@ -11,11 +11,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryStreamExt;
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep};
 use trunkline_model::{
-    Chunk, FileEntry, Mode, Object, ObjectId, ObjectKind, Seq, pack_content_from,
+    Chunk, Content, FileEntry, Mode, Object, ObjectId, ObjectKind, Seq, pack_content_from,
 };
 use trunkline_protocol::{Error, ErrorCode, LandRequest, NewChangeset, PackedObject, Result};
 
@@ -85,6 +86,31 @@ impl Client {
     /// Starts to gather the contents of a draft, or of a stack of drafts.
     pub fn stage_draft(&self) -> Staging {
         Staging { is_for_draft: true, ..self.stage() }
+    }
+
+    /// Fetches these files' contents from the caches, and uploads them. A land that has been answered
+    /// with [`Error::needs_contents`] can then name them without the blob store.
+    pub async fn upload_from_caches(&self, files: &[FileEntry]) -> Result<()> {
+        let mut staging = Staging { is_uploading: true, sends_known_blobs: true, ..self.stage() };
+        let mut wanted: HashSet<ObjectId> = files.iter().map(|it| it.content.into()).collect();
+        let lists: HashMap<ObjectId, _> =
+            files.iter().filter(|it| it.is_chunked()).map(|it| (it.content.into(), it)).collect();
+        while !wanted.is_empty() {
+            let mut batches = self.landed_objects(wanted.drain().collect());
+            while let Some(batch) = batches.try_next().await? {
+                for packed in batch {
+                    let damaged = |damage| Error::unavailable(format!("{damage}; try again"));
+                    let object = packed.verify().map_err(damaged)?;
+                    if let Some(file) = lists.get(&object.id())
+                        && let Content::Chunked(list) = file.open(object.unpack())?
+                    {
+                        wanted.extend(list.0.iter().map(|chunk| chunk.blob));
+                    }
+                    staging.add_object(object).await?;
+                }
+            }
+        }
+        staging.finish().await.map(drop)
     }
 }
 

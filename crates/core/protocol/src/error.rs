@@ -6,7 +6,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trunkline_admission::Refusal;
 use trunkline_model::{
-    InvalidChanges, InvalidId, InvalidPath, InvalidRevision, RepoPath, Seq, WrongContent, encode_as,
+    ContentId, InvalidChanges, InvalidId, InvalidPath, InvalidRevision, RepoPath, Seq,
+    WrongContent, encode_as,
 };
 
 use crate::Need;
@@ -124,6 +125,8 @@ impl ErrorCode {
 
 /// Part of a message that commands recognize, also in the answers of older node caches.
 const NAMED_BY_TRUNK: &str = "although the trunk names it";
+/// Likewise.
+const LOST_BY_STORE: &str = "the blob store has lost or damaged it";
 
 /// A refusal or a failure.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Encode, Decode)]
@@ -236,6 +239,20 @@ impl Error {
     /// Whether this comes from [`Self::of_landed_object`]: the cluster has answered, and lacks the object.
     pub fn is_missing_object(&self) -> bool {
         self.code == ErrorCode::Unavailable && self.message.contains(NAMED_BY_TRUNK)
+    }
+
+    /// A change names a stored content of which the blob store has no intact copy. Like a read of
+    /// that content, the change can succeed once the content has been repaired.
+    pub fn lost_content(content: ContentId) -> Self {
+        Error::unavailable(format!(
+            "the content {content} was not sent with the change, and {LOST_BY_STORE}; try again, \
+             and if this lasts, land a copy of the file with `--upload-all`"
+        ))
+    }
+
+    /// Whether this comes from [`Self::lost_content`].
+    pub fn is_lost_content(&self) -> bool {
+        self.code == ErrorCode::Unavailable && self.message.contains(LOST_BY_STORE)
     }
 
     /// The caller builds on a land that `cluster accept-data-loss` gave up.

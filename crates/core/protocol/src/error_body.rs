@@ -33,7 +33,7 @@ pub struct ErrorBody {
     /// Of `unavailable`: the request did a part of its work, and continues when it is sent again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub made_progress: Option<bool>,
-    /// Of `unavailable`: the blob store is down, and the change names contents without sending them.
+    /// Of `unavailable`: the blob store cannot confirm contents that the change names without sending them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub needs_contents: Option<bool>,
     /// Of a used upload quota: the seconds until it has refilled enough for the request.

@@ -6,6 +6,7 @@ mod libraries;
 mod like_upload_pack;
 mod node;
 mod pushing;
+mod reused_contents;
 mod review;
 mod traps;
 

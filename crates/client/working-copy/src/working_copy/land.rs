@@ -158,8 +158,8 @@ impl WorkingCopy<'_> {
         let answer = match self.host.land(request.clone()) {
             Err(Error::Trunk(refusal)) if refusal.needs_contents == Some(true) => {
                 // If this machine lacks a content too, the land must wait for the blob store.
-                let objects = self.stage_all_contents().map_err(|_| Error::Trunk(refusal))?;
-                self.host.land(LandRequest { objects, ..request })
+                let objects = self.stage_all_contents().map_err(|_| Error::Trunk(refusal));
+                objects.and_then(|objects| self.host.land(LandRequest { objects, ..request }))
             }
             answer => answer,
         };
@@ -167,7 +167,10 @@ impl WorkingCopy<'_> {
             // The trunk recognises the change ids, but later lands may have undone their changes.
             Ok(seq) if seq <= base => Err(landed_before_base(seq)),
             Ok(seq) => Ok(seq),
-            Err(Error::Trunk(refusal)) if !refusal.is_retryable() => self.confirm(refusal)?,
+            // A lost content may never be repaired, so it must not keep the stack frozen.
+            Err(Error::Trunk(refusal)) if !refusal.is_retryable() || refusal.is_lost_content() => {
+                self.confirm(refusal)?
+            }
             Err(unanswered) => return Err(unanswered),
         };
         self.state.land_status =

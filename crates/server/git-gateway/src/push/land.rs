@@ -164,7 +164,22 @@ impl PushInProgress<'_> {
         let stack = commits.iter().map(|it| it.changeset(self.change_id(it.id))).collect();
         let request =
             LandRequest { base, base_id: Some(base_id), stack, objects, ..Default::default() };
-        self.payer.client.land(request).await
+        match self.payer.client.land(request.clone()).await {
+            Err(refusal) if refusal.needs_contents == Some(true) => {
+                self.send_reused_contents(commits).await.map_err(|_| refusal)?;
+                self.payer.client.land(request).await
+            }
+            verdict => verdict,
+        }
+    }
+
+    /// Uploads the contents that did not come in the pack, such as that of a renamed file.
+    async fn send_reused_contents(&self, commits: &[PushedCommit]) -> Result<()> {
+        let files = commits.iter().flat_map(|it| it.changes.iter()).filter_map(|it| it.file);
+        let files =
+            Vec::from_iter(files.filter(|it| !self.chain.contents.contains_key(&it.content)));
+        let _memory = self.payer.reserve_for_reading(&files).await?;
+        self.payer.client.upload_from_caches(&files).await
     }
 
     /// The rest of a chain lands with the chain's last landed commit as its base. The pusher has not

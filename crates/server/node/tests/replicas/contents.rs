@@ -6,7 +6,8 @@ use futures::StreamExt;
 use trunkline_client::{Client, FileSource, Staging};
 use trunkline_model::{Change, Chunk, Content, FileEntry, Mode, ObjectId, Seq, pack_content};
 use trunkline_protocol::{
-    AdminReply, AdminRequest, ErrorCode, LandRequest, ObjectRequester, PackedObject, Result, Role,
+    AdminReply, AdminRequest, Error, ErrorCode, LandRequest, ObjectRequester, PackedObject, Result,
+    Role,
 };
 use trunkline_store::{BlobStore, Config};
 
@@ -451,9 +452,9 @@ async fn a_land_cannot_name_a_content_that_the_store_has_lost_or_damaged() {
     cluster.client.land(naming("intact", small)).await.unwrap();
     fs::write(cluster.store_folder().join(BlobStore::key(id)), "garbled").unwrap();
     for file in [large, small] {
-        let refusal = until(async || land_copy(&cluster, file).await.err()).await;
+        let refusal = refusal_of_copy(&cluster, file, Error::is_lost_content).await;
         assert!(refusal.message.contains("--upload-all"), "{refusal}");
-        assert_eq!(refusal.code, ErrorCode::Invalid);
+        assert_eq!((refusal.code, refusal.needs_contents), (ErrorCode::Unavailable, Some(true)));
     }
 }
 
@@ -462,8 +463,19 @@ async fn a_land_cannot_name_a_lost_content_while_the_store_is_down() {
     let cluster = Cluster::start(1).await;
     let file = lose_a_chunk(&cluster).await;
     fs::rename(cluster.store_folder(), cluster.store_folder().with_extension("away")).unwrap();
-    let refusal = land_copy(&cluster, file).await.unwrap_err();
-    assert_eq!((refusal.code, refusal.needs_contents), (ErrorCode::Unavailable, Some(true)));
+    let refusal = refusal_of_copy(&cluster, file, |it| it.needs_contents == Some(true)).await;
+    assert_eq!(refusal.code, ErrorCode::Unavailable);
+}
+
+/// Repeats a land until it gets the awaited error, because a slow machine can cause others first.
+async fn refusal_of_copy(
+    cluster: &Cluster,
+    file: FileEntry,
+    is_awaited: impl Fn(&Error) -> bool,
+) -> Error {
+    let client = cluster.client.with_deadline(std::time::Duration::ZERO);
+    until(async || Some(client.land(naming("copy", file)).await.unwrap_err()).filter(&is_awaited))
+        .await
 }
 
 /// This is how a draft that was saved with the file is submitted.

@@ -270,15 +270,13 @@ impl Contents {
             if let Some(FileEntry { content, .. }) = missing.first() {
                 permit.release_with_penalty(missing.len());
                 missing.iter().for_each(|file| forget_staged(replica, file.content.into()));
-                let cause = match self.lost.contains(&(*content).into()) {
-                    true => {
-                        "the blob store has lost it; land a copy of the file with `--upload-all`"
-                    }
-                    false => "was not uploaded in the last few hours; send it again",
-                };
-                return Err(Error::invalid(format!(
-                    "the content {content} was not sent with the change, and {cause}"
-                )));
+                return Err(match self.lost.contains(&(*content).into()) {
+                    true => Error::lost_content(*content),
+                    false => Error::invalid(format!(
+                        "the content {content} was not sent with the change, and was not uploaded \
+                         in the last few hours; send it again"
+                    )),
+                });
             }
         }
         self.sought.append(&mut files);

@@ -222,7 +222,10 @@ async fn find_in_store_or_refuse(
     // A land whose base is beyond the head must stay out of the log. A late duplicate of the entry
     // could be accepted once that base exists.
     match candidate.proposal.check_base(replica.state.info().head) {
-        Ok(()) => candidate.contents.find_in_store(replica, budget).await,
+        Ok(()) => candidate.contents.find_in_store(replica, budget).await.map_err(|error| Error {
+            needs_contents: error.is_retryable().then_some(true),
+            ..error
+        }),
         Err(_) if candidate.known_base.is_some() => Err(Error::lost_base(base)),
         Err(refusal) => Err(refusal_error(refusal)),
     }

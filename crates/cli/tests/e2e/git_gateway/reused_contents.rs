@@ -1,0 +1,69 @@
+//! Changes that name stored contents without sending them, while the blob store cannot confirm those.
+
+use std::path::PathBuf;
+
+use serde_json::json;
+use trunkline_model::{Mode, pack_content};
+use trunkline_store::BlobStore;
+
+use super::small_cluster;
+use crate::harness::{Cluster, wait_until};
+
+/// A clone `app` and a working copy `work`. The replica has stored all their files, and holds none.
+fn cluster_with_stored_files() -> Cluster {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster
+        .in_app("head -c 3000000 /dev/urandom > large; save c large; git push; git pull -r")
+        .ok();
+    cluster.land("Unread", &[("unread/a", "unread")]);
+    cluster.run("checkout work app other").ok();
+    // This many files make a checkpoint, after which the replica's records tell of the contents.
+    let many = (0..1100).map(|n| json!({"path": format!("many/{n}"), "text": ""}));
+    cluster.land_changes("Many", many.collect());
+    wait_until("the replica has stored and derived everything", || {
+        let metrics = String::from_utf8(cluster.get("replica-1", "/metrics").body).unwrap();
+        ["trunkline_write_behind_backlog", "trunkline_derivation_lag_lands"]
+            .iter()
+            .all(|name| trunkline_client::metric_value(&metrics, name) == Some(0.0))
+    });
+    cluster
+}
+
+fn stored_copy(cluster: &Cluster, text: &str) -> PathBuf {
+    let content = pack_content(text.as_bytes(), Mode::File).0.content;
+    cluster.path("cluster/blobs").join(BlobStore::key(content.into()))
+}
+
+#[test]
+fn a_rename_is_pushed_and_submitted_while_the_blob_store_is_down() {
+    let cluster = cluster_with_stored_files();
+    cluster.shell("cd work; mv other/c other/d; trunkline draft save -m Rename").ok();
+    cluster.shell("mv cluster/blobs away").ok();
+    cluster.run_in("work", "submit").ok();
+    cluster.in_app("git mv a small; git mv large moved; git commit -qm Rename; git push").ok();
+    assert_eq!([cluster.cat("other/d"), cluster.cat("app/small")], ["c\n", "a\n"]);
+}
+
+#[test]
+fn a_pushed_rename_repairs_a_damaged_content_from_the_cache() {
+    let cluster = cluster_with_stored_files();
+    let stored = stored_copy(&cluster, "a\n");
+    let intact = std::fs::read(&stored).unwrap();
+    std::fs::write(&stored, "garbled").unwrap();
+    cluster.in_app("git mv a moved; git commit -qm Rename; git push").ok();
+    wait_until("the content is repaired", || std::fs::read(&stored).is_ok_and(|it| it == intact));
+}
+
+#[test]
+fn a_land_of_a_content_that_nobody_has_may_be_retried_and_does_not_freeze_the_stack() {
+    let cluster = cluster_with_stored_files();
+    cluster.shell("trunkline checkout own unread; cd own; mv unread/a unread/b").ok();
+    cluster.shell("cd own; trunkline commit -m Rename").ok();
+    std::fs::write(stored_copy(&cluster, "unread"), "garbled").unwrap();
+    cluster.shell("trunkline daemon stop; rm -r $TRUNKLINE_CACHE_DIR").ok();
+    let direct = format!("--url {}", cluster.node("replica-1").url);
+    assert_eq!(cluster.run_in("own", &format!("land {direct}")).code(), 75);
+    cluster.shell(&format!("cd own; echo new > unread/b; trunkline commit --amend {direct}")).ok();
+    cluster.run_in("own", &format!("land {direct}")).ok();
+}

@@ -1,0 +1,24 @@
+#!/usr/bin/env python3
+"""P40: lands continue while the blob store is down. Here a draft that only renames a file is submitted through the HTTP API."""
+from log_lib import *
+
+
+def main(tmp):
+    cluster = small_cluster(tmp, replicas=1)
+    work, store = tmp / "work", cluster.dir / "blobs"
+    cluster.land({"first": "text"})
+    cluster.cli("checkout", work)
+    (work / "first").rename(work / "second")
+    cluster.cli("draft", "save", "-m", "Rename", cwd=work)
+    (draft,) = json.loads(cluster.get(cluster.replicas[0], "/v1/drafts"))["drafts"]
+    pass_a_checkpoint(cluster)
+    wait_until_stored(cluster)
+
+    store.rename(cluster.dir / "away")
+    reply = cluster.http(cluster.replicas[0], f"/v1/draft/{draft['id']}/submit", {"version": "d1"})
+    need(reply.status in (200, 503), f"the submit got {reply.status}: {reply.body}")
+    expect(reply.status == 200, "the rename waits for the blob store")
+    return "the rename has landed"
+
+
+case(main)
