@@ -8,10 +8,10 @@ Tier 2. Cases: `git-unused-node-folder-starts-a-second-history`.
 
 **Fix.** None is possible for the tokens that `init` wrote. The first deployment must accept them, and the second cannot be told from the first.
 
-For the tokens that the cluster creates later, a fix is possible and has not been tried. The first leader would add a random id to the log. Each new token would carry that id, and a node would refuse a token with another. The id must reach the caches with the revocations before the first token does, and must outlive an accepted loss of data.
+The tokens that a cluster creates are now bound to it. Before its first token, the cluster revokes a random name that no token can have, its mark. Each new token names the mark, and a node lets the token in only if it has that mark. As a revocation, the mark needs no feature level, reaches the caches, and has a copy in the blob store that outlives an accepted loss of data. A node without any mark may only lag, so it waits up to 3 s and then gives a retryable error. Tokens that an older version has created name no mark, and stay as they were.
 
-**Test.** The case.
+**Test.** `a_second_deployment_of_one_folder_accepts_no_token_that_the_first_has_created` in `crates/cli/tests/e2e/cluster_folder.rs`, which failed against a binary without the fix. The case now uses the token that `init` wrote.
 
 **Attempt to break it.** None yet.
 
-**Cost.** None.
+**Cost.** A token is about 25 characters longer. A node that is cut off from the replicas and the blob store before the cluster's first token cannot let that token in. If an accepted loss takes the mark, and the blob store was down when the tokens were created, those tokens are refused. An older node checks no mark.

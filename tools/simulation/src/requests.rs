@@ -30,7 +30,7 @@ pub(crate) static ADMIN: LazyLock<RequestContext> =
 /// The same name's token, with the serial of one that was created after every accepted loss of data.
 static ADMIN_AFTER_LOSSES: LazyLock<RequestContext> = LazyLock::new(|| {
     let caller = Caller { serial: u64::MAX, ..ADMIN.caller().clone() };
-    RequestContext { token: Arc::new(VerifiedToken { caller }), budget: Budget::unlimited() }
+    RequestContext { token: Arc::new(VerifiedToken::from(caller)), budget: Budget::unlimited() }
 });
 
 pub(crate) fn context_of(name: &str, role: Role, acts_for: Option<&str>) -> RequestContext {
@@ -38,7 +38,7 @@ pub(crate) fn context_of(name: &str, role: Role, acts_for: Option<&str>) -> Requ
         Grant { name: name.into(), role, paths: Vec::new(), acts_for: acts_for.map(Into::into) };
     let caller =
         Caller { grant, serial: 1, issuer: None, expires: Timestamp::MAX, token: String::new() };
-    RequestContext { token: Arc::new(VerifiedToken { caller }), budget: Budget::unlimited() }
+    RequestContext { token: Arc::new(VerifiedToken::from(caller)), budget: Budget::unlimited() }
 }
 
 /// `None` stands for a retryable error.

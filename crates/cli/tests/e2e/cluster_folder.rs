@@ -237,3 +237,31 @@ fn a_data_folder_that_cannot_be_renamed_does_not_block_later_commands() {
     cluster.run("cluster drain-cache cache-2 --dir cluster").ok();
     cluster.run("down --dir cluster").ok();
 }
+
+#[test]
+fn a_second_deployment_of_one_folder_accepts_no_token_that_the_first_has_created() {
+    let mut sandbox = Sandbox::new();
+    sandbox.write("cluster.toml", one_replica(&sandbox, "blobs"));
+    sandbox.run("init cluster.toml --dir admin").ok();
+    sandbox.set_variable("TRUNKLINE_CONFIG", sandbox.path("admin/client.toml").display());
+    let deploy = |machine: &str| {
+        sandbox.shell(&format!("rm -rf data blobs; cp -r admin/r {machine}")).ok();
+        let config = format!("--config {machine}/node.toml");
+        sandbox.run(&format!("cluster bootstrap {config}")).ok();
+        let replica = Running::start(&mut sandbox.trunkline(&format!("serve replica {config}")));
+        wait_until("it serves", || sandbox.run("head").code() == 0);
+        replica
+    };
+    let create = || sandbox.run("token create --name ada --role admin").ok().trim().to_owned();
+    let first = deploy("first");
+    let old = create();
+    drop(first);
+
+    let _second = deploy("second");
+    let create_with_old = format!("token create --name eve --role read --token {old}");
+    assert_eq!(sandbox.run(&format!("head --token {old}")).code(), 75);
+    assert_eq!(sandbox.run(&create_with_old).code(), 75);
+    sandbox.run(&format!("head --token {}", create())).ok();
+    let refusal = sandbox.run(&format!("head --json --token {old}")).error_json(1);
+    assert_eq!(refusal["error"], "unauthenticated");
+}

@@ -43,6 +43,9 @@ struct Claims {
     version_min: Option<u32>,
     #[n(4)]
     issuer: Option<Issuer>,
+    /// Absent from the tokens that `init` writes, and from those of older versions.
+    #[n(5)]
+    deployment_marks: Option<Vec<String>>,
 }
 
 /// This machine's clock, by which tokens expire.
@@ -59,18 +62,26 @@ impl SigningKey {
     /// A token that is good for `lifetime_s` from now, and for less than a second more.
     pub fn sign(&self, grant: &Grant, serial: u64, lifetime_s: u64) -> String {
         let (grant, expires) = (grant.clone(), expiry_after(lifetime_s));
-        self.sign_claims(grant, serial, expires, None)
+        self.sign_claims(grant, serial, expires, None, None)
     }
 
     /// A token that `issuer` has asked for. It expires no later than the issuer's own token.
     ///
     /// If the issuer is limited to paths, revoking the issuer also revokes the new token. That does
     /// not hold for a full administrator, who could otherwise never hand over to a successor.
-    pub fn sign_for(&self, issuer: &Caller, grant: &Grant, serial: u64, lifetime_s: u64) -> String {
+    /// The token is good only in a cluster that has one of these [marks](Revocations::deployment_marks).
+    pub fn sign_for(
+        &self,
+        issuer: &Caller,
+        grant: &Grant,
+        serial: u64,
+        lifetime_s: u64,
+        deployment_marks: Vec<String>,
+    ) -> String {
         let (grant, expires) = (grant.clone(), expiry_after(lifetime_s).min(issuer.expires));
         let issuer = (!issuer.grant.is_full_admin())
             .then(|| Issuer { name: issuer.grant.name.clone(), serial: issuer.serial });
-        self.sign_claims(grant, serial, expires, issuer)
+        self.sign_claims(grant, serial, expires, issuer, Some(deployment_marks))
     }
 
     fn sign_claims(
@@ -79,9 +90,10 @@ impl SigningKey {
         serial: u64,
         expires: Timestamp,
         issuer: Option<Issuer>,
+        deployment_marks: Option<Vec<String>>,
     ) -> String {
         let version_min = grant.acts_for.as_ref().map(|_| VersionRange::REVIEW);
-        self.sign_fields(&Claims { grant, serial, expires, version_min, issuer })
+        self.sign_fields(&Claims { grant, serial, expires, version_min, issuer, deployment_marks })
     }
 
     fn sign_fields(&self, claims: &impl Encode<()>) -> String {
@@ -145,6 +157,15 @@ impl<'a> Parts<'a> {
 pub struct VerifiedToken {
     /// Who holds the token.
     pub caller: Caller,
+    /// The [marks](Revocations::deployment_marks) of the cluster that created the token, if one did.
+    pub deployment_marks: Vec<String>,
+}
+
+impl From<Caller> for VerifiedToken {
+    /// A token that is not bound to one deployment.
+    fn from(caller: Caller) -> Self {
+        VerifiedToken { caller, deployment_marks: Vec::new() }
+    }
 }
 
 impl VerifiedToken {
@@ -155,12 +176,35 @@ impl VerifiedToken {
         size_of::<Self>() + 2 * token.len() + PATH_OVERHEAD_BYTES * grant.paths.len()
     }
 
-    /// Fails if the token has been revoked.
+    /// Fails if the token has been revoked, or is known to come from another deployment.
     pub fn check_revocation(&self, revocations: &Revocations) -> Result<()> {
         if revocations.voids_caller(&self.caller) {
             return Err(Error::unauthenticated("the token has been revoked; ask for a new one"));
         }
+        if !self.fits_deployment(revocations) && revocations.deployment_marks().next().is_some() {
+            return Err(Error::unauthenticated(
+                "the token is from another deployment of this cluster's folder; ask for a new one",
+            ));
+        }
         Ok(())
+    }
+
+    /// Like [`Self::check_revocation`], but also fails while the token's deployment cannot be told.
+    pub fn check_standing(&self, revocations: &Revocations) -> Result<()> {
+        self.check_revocation(revocations)?;
+        if !self.fits_deployment(revocations) {
+            return Err(Error::unavailable(
+                "this node does not know that its cluster has created any token; try again, and \
+                 if this lasts, the token is from another deployment, so ask for a new one",
+            ));
+        }
+        Ok(())
+    }
+
+    /// A token names all marks up to its creation, so one of them is the first that any node learns.
+    fn fits_deployment(&self, revocations: &Revocations) -> bool {
+        let marks = &self.deployment_marks;
+        marks.is_empty() || marks.iter().any(|mark| revocations.0.contains_key(mark))
     }
 
     /// Fails once the token has expired.
@@ -225,9 +269,10 @@ impl TokenVerifier {
         if !self.key.has_signed(parts.signed.as_bytes(), &parts.signature) {
             return Err(Error::unauthenticated("the token was not signed by this cluster"));
         }
-        let Claims { grant, serial, expires, issuer, .. } = parts.claims()?;
+        let Claims { grant, serial, expires, issuer, deployment_marks, .. } = parts.claims()?;
         let caller = Caller { grant, serial, issuer, expires, token: token.to_owned() };
-        let verified = Arc::new(VerifiedToken { caller });
+        let deployment_marks = deployment_marks.unwrap_or_default();
+        let verified = Arc::new(VerifiedToken { caller, deployment_marks });
         self.remembered.insert(token.to_owned(), verified.clone());
         Ok(verified)
     }
@@ -265,8 +310,9 @@ mod tests {
             TokenVerifier::new(key.public()).verify(&token).map(drop).map_err(|error| error.code)
         };
         let issuer = None::<Issuer>;
-        let needing =
-            |version: u32| key.sign_fields(&(&grant, 1, i64::MAX, version, &issuer, "new field"));
+        let needing = |version: u32| {
+            key.sign_fields(&(&grant, 1, i64::MAX, version, &issuer, None::<u8>, "new field"))
+        };
         let newest = VersionRange::SUPPORTED.newest;
         assert_eq!(verify(needing(newest)), Ok(()));
         assert_eq!(verify(needing(newest + 1)), Err(ErrorCode::Unsupported));

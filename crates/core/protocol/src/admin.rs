@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Bound;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -135,6 +136,16 @@ impl Revocations {
     /// How many losses of data the cluster has accepted and recovered from.
     pub fn era(&self) -> u64 {
         self.0.get(Self::ERA_MARK).copied().unwrap_or(0)
+    }
+
+    /// No token's name starts with this. Before a cluster creates its first token, it revokes a random
+    /// name that does, which tells it from any other deployment of the same folder.
+    pub const DEPLOYMENT_PREFIX: &str = "\n";
+
+    /// The random names of this deployment, each with its serial. Replicas that race add one each.
+    pub fn deployment_marks(&self) -> impl Iterator<Item = (&String, &u64)> {
+        let from = (Bound::Included(Self::DEPLOYMENT_PREFIX), Bound::Unbounded);
+        self.0.range::<str, _>(from).take_while(|it| it.0.starts_with(Self::DEPLOYMENT_PREFIX))
     }
 
     /// These revocations together with those already known. A node that lags may report fewer, and

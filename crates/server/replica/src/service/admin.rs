@@ -8,7 +8,7 @@ use trunkline_repo::{ReadService, RequestContext};
 use trunkline_state::{Command, Outcome};
 
 use super::validate::is_one_line;
-use super::{Replica, eras, log_error, stored_revocations, token_list, unexpected};
+use super::{Replica, deployment, eras, log_error, stored_revocations, token_list, unexpected};
 use crate::state::token_id;
 
 const NAME_BYTES_MAX: usize = 256;
@@ -30,14 +30,15 @@ pub(super) async fn admin(
     // the token against the revocations of each replica that it can reach.
     if request != AdminRequest::AcceptDataLoss {
         replica.confirm().await?;
-        replica.known_revocations()?;
+        context.token.check_standing(&*replica.known_revocations()?)?;
     }
     context.token.check_revocation(&replica.state.progress().revocations)?;
     let done = |outcome: Result<(), _>| outcome.map(|()| AdminReply::Done).map_err(log_error);
     match request {
         AdminRequest::CreateToken { grant, lifetime_s } => {
             let serial = take_serial(replica, caller).await?;
-            let token = replica.key.sign_for(caller, &grant, serial, lifetime_s);
+            let marks = deployment::marks(replica, serial).await?;
+            let token = replica.key.sign_for(caller, &grant, serial, lifetime_s, marks);
             token_list::record(replica, caller, &token).await?;
             Ok(AdminReply::Token(token))
         }
@@ -61,7 +62,9 @@ pub(super) async fn admin(
         }
         AdminRequest::RemoveReplica { name } => done(replica.log.remove_member(&name).await),
         AdminRequest::AcceptDataLoss => {
-            context.token.check_revocation(&stored_revocations::read_missing(replica).await?)?;
+            let stored = stored_revocations::read_missing(replica).await?;
+            let known = replica.state.progress().revocations;
+            context.token.check_revocation(&stored.merged_with(Some(&known)))?;
             let claim = |lowest, survivor| eras::claim(replica, lowest, survivor);
             done(replica.log.accept_data_loss_in(token_id(caller).encode(), claim).await)
         }

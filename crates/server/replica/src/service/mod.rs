@@ -4,6 +4,7 @@ mod admin;
 mod bare_base;
 mod check_batches;
 mod contents;
+mod deployment;
 mod drafts;
 mod eras;
 mod feed;
@@ -117,6 +118,7 @@ pub struct ReplicaInner {
     staged_blobs: Cache<ObjectId, staged_blobs::StagedBlob>,
     staging_writes: staging_writes::StagingWrites,
     paused_searches: lost_contents::PausedSearches,
+    stored_marks: deployment::StoredMarks,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
     upload_entries: Semaphore,
     check_queues: check_batches::CheckQueues,
@@ -189,6 +191,7 @@ impl Replica {
             staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             staging_writes: staging_writes::StagingWrites::default(),
             paused_searches: lost_contents::PausedSearches::default(),
+            stored_marks: deployment::StoredMarks::default(),
             upload_entries: Semaphore::new(uploads::ENTRIES_AT_ONCE),
             check_queues: check_batches::CheckQueues::default(),
             folder_pacer: large_folders::FolderPacer::default(),

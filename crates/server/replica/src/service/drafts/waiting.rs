@@ -187,5 +187,5 @@ fn token_of(
         token.issuer.as_ref().map(|it| Issuer { name: it.name.clone(), serial: it.serial });
     let caller =
         Caller { grant, serial: token.serial, issuer, expires: *expires, token: String::new() };
-    VerifiedToken { caller }
+    caller.into()
 }
