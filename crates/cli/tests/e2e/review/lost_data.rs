@@ -87,6 +87,19 @@ fn a_change_that_was_written_on_a_lost_land_does_not_overwrite_its_successor() {
 }
 
 #[test]
+fn a_file_that_only_a_lost_land_has_changed_does_not_pass_as_unchanged() {
+    let cluster = Cluster::with("--caches 1 --git-gateways 0");
+    let ada = Person::named(&cluster, "ada");
+    stop_the_survivor(&cluster);
+    let base = cluster.land("Lost", &[("schema", "lost")]);
+    let _survivor = accept_the_loss(&cluster);
+    assert_eq!(Person::admin(&cluster).land("new", &[("other", "new")]).ok()["seq"], base);
+    let condition = json!({"base": base, "unchanged": ["schema"]});
+    ada.land_with("code", &[("code", "for the lost schema")], condition)
+        .refused(409, "wrong_trunk");
+}
+
+#[test]
 fn a_second_loss_counts_as_later_although_its_survivor_has_not_heard_of_the_first() {
     let cluster = Cluster::with("--caches 1");
     stop_the_survivor(&cluster);

@@ -18,8 +18,9 @@ use crate::state::LiveState;
 pub(super) struct DoubtfulBase {
     base: Seq,
     kept_through: Seq,
-    /// The paths that the change writes or relies on.
-    paths: Vec<RepoPath>,
+    written: Vec<RepoPath>,
+    /// A lost land may have touched any path, so none is known to be as the writer read it.
+    asserts_unchanged: bool,
 }
 
 impl DoubtfulBase {
@@ -35,16 +36,17 @@ impl DoubtfulBase {
         let kept_through = replica.state.info().kept_through(era);
         (era_of_serial(caller.serial) < era && base > kept_through).then(|| {
             let written = stack.iter().flat_map(|it| it.changes.iter()).map(|it| &it.path);
-            DoubtfulBase { base, kept_through, paths: written.chain(unchanged).cloned().collect() }
+            let (written, asserts_unchanged) = (written.cloned().collect(), !unchanged.is_empty());
+            DoubtfulBase { base, kept_through, written, asserts_unchanged }
         })
     }
 
     /// Fails if a land that the writer may not have seen has touched one of the paths. The state must
     /// hold the base. The ordinary rule deals with the lands after the base.
     pub(super) fn check(&self, live: &LiveState) -> Result<()> {
-        let DoubtfulBase { base, kept_through, paths } = self;
-        let touched = touched_since(live, paths.iter(), *kept_through).map_err(disk_error)?;
-        if touched.iter().all(|it| it.touched_by > *base) && !paths.iter().any(RepoPath::is_root) {
+        let DoubtfulBase { base, kept_through, written, asserts_unchanged } = self;
+        let touched = touched_since(live, written.iter(), *kept_through).map_err(disk_error)?;
+        if touched.iter().all(|it| it.touched_by > *base) && !asserts_unchanged {
             return Ok(());
         }
         let message = format!(
