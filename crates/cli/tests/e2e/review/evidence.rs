@@ -189,6 +189,28 @@ fn a_revocation_after_a_restore_voids_the_restored_approvals_of_that_name() {
 }
 
 #[test]
+fn a_restored_result_of_an_issued_token_is_voided_by_revoking_its_name_or_its_issuer() {
+    let cluster = Cluster::small();
+    let policy = "[check.one]\nby = 'lead/one'\n[check.two]\nby = 'lead/two'\n";
+    cluster.land("Policy", &[("lib/POLICY", policy)]);
+    let version = Person::named(&cluster, "ada").save("fix", &[("lib/a", "1")]);
+    let lead = Person::named(&cluster, "lead --role admin --path lib");
+    for name in ["one", "two"] {
+        let reporter =
+            Person::named(&cluster, &format!("{name} --path lib --token {}", lead.token));
+        reporter.check("fix", name, &version, true).ok();
+    }
+    cluster.run("backup safe").ok();
+    let cluster = destroy_and_restore(cluster, "safe");
+    let ada = Person::named(&cluster, "ada");
+    assert_eq!(ada.own_needs("fix"), NONE);
+    for (revoked, need_count) in [("one", 1), ("lead", 2)] {
+        cluster.run(&format!("token revoke {revoked}")).ok();
+        assert_eq!(ada.own_needs("fix").len(), need_count, "{revoked}");
+    }
+}
+
+#[test]
 fn what_a_revocation_has_voided_stays_void_through_two_restores() {
     let mut cluster = Cluster::small();
     let policy = "owners = ['olga', 'pat']\n[check.test]\nby = 'ci'\n";

@@ -73,6 +73,21 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     Ok(Ok(Outcome::Drafted(receipt)))
 }
 
+/// A backup holds no tokens. This one is revoked with every name that the actor's token may have had.
+fn restored_token(actor: &Actor) -> TokenId {
+    // Every revocation of a name covers that name's serial 0.
+    let named = |name: &str, issuer: Option<TokenId>| TokenId {
+        issuer: issuer.map(Box::new),
+        ..TokenId::new(name.to_owned(), 0)
+    };
+    // A token that an admin token with paths has created acts as `ISSUER/NAME`.
+    let issued = actor.acts_for.as_deref().and_then(|issuer| {
+        let name = actor.name.strip_prefix(issuer)?.strip_prefix('/')?;
+        Some(named(name, Some(named(issuer, None))))
+    });
+    named(&actor.name, issued)
+}
+
 /// Repeats an event from a backup whose lands have been restored.
 ///
 /// A waiting submit is not restored, because a restored cluster accepts none of the old tokens.
@@ -102,8 +117,7 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
     if let (DraftEventKind::Landed { .. }, None) = (&kind, &new_version) {
         mark_landed(state, record)?;
     } else {
-        // A backup holds no tokens. Every revocation of a name covers that name's serial 0.
-        let token = Some(TokenId::new(actor.name.clone(), 0));
+        let token = Some(restored_token(&actor));
         let mut edit =
             Edit { token, notes_tokens: true, ..Edit::begin(state, record, actor, time) };
         let is_newest = edit.record.versions.last() == Some(&version);
