@@ -133,6 +133,10 @@ impl Revocations {
     /// new era once the log holds all the stored revocations. Every version of the program can apply that.
     pub const ERA_MARK: &str = "";
 
+    /// No token has this name either. After an accepted loss of data, it is revoked through the new era's
+    /// first serial. Unlike [`Self::ERA_MARK`], that has a copy in the blob store.
+    pub const LOSS_MARK: &str = "\t";
+
     /// How many losses of data the cluster has accepted and recovered from.
     pub fn era(&self) -> u64 {
         self.0.get(Self::ERA_MARK).copied().unwrap_or(0)

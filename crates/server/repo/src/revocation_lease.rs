@@ -80,6 +80,14 @@ impl RevocationLease {
         known.all.clone()
     }
 
+    /// Like [`Self::complete`], for letting callers in. Gives `None` if the lease has ended, or if the node
+    /// has learned of an accepted loss of data that its log lacks, and so may hold lost lands.
+    pub fn current(&self, from_log: Arc<Revocations>) -> Option<Arc<Revocations>> {
+        let last_loss = |list: &Revocations| list.0.get(Revocations::LOSS_MARK).copied();
+        let (followed, all) = (last_loss(&from_log), self.complete(from_log));
+        (!self.has_ended() && last_loss(&all) == followed).then_some(all)
+    }
+
     /// Waits until the node must ask for news, and returns that time. The lease ends here if it is due.
     pub async fn wait_until_news_is_due(&self) -> Instant {
         loop {

@@ -100,6 +100,19 @@ fn a_file_that_only_a_lost_land_has_changed_does_not_pass_as_unchanged() {
 }
 
 #[test]
+fn a_cache_that_cannot_reach_the_survivor_stops_serving_the_lost_lands() {
+    let cluster = Cluster::with("--caches 2 --git-gateways 0");
+    cluster.stop("cache-2", Signal::TERM);
+    cluster.configure("cache-2", "replicas", json!([cluster.node("replica-2").url]));
+    let _cache = start_alone(&cluster, "cache-2");
+    stop_the_survivor(&cluster);
+    let file = format!("/v1/file/{}/a", cluster.land("Lost", &[("a", "lost")]));
+    wait_until("the cache serves the land", || cluster.get("cache-2", &file).body == b"lost");
+    let _survivor = accept_the_loss(&cluster);
+    wait_until("the cache refuses", || cluster.get("cache-2", &file).status == 503);
+}
+
+#[test]
 fn a_second_loss_counts_as_later_although_its_survivor_has_not_heard_of_the_first() {
     let cluster = Cluster::with("--caches 1");
     stop_the_survivor(&cluster);

@@ -154,8 +154,7 @@ impl TrunkState {
     }
 
     pub(crate) fn revocations(&self) -> Option<Arc<Revocations>> {
-        let (from_log, lease) = (self.revocations_from_log()?, &self.revocation_lease);
-        (!lease.has_ended()).then(|| lease.complete(from_log))
+        self.revocation_lease.current(self.revocations_from_log()?)
     }
 
     /// Adds revocations that the feed has not brought, and tells this cache's followers.

@@ -89,6 +89,11 @@ async fn take_serial(replica: &Replica, caller: &Caller) -> Result<u64> {
     }
 }
 
+/// The lowest serial of this era, which no token or revocation takes.
+pub(super) fn first_serial_of(era: u64) -> u64 {
+    era << COUNT_BITS
+}
+
 /// The era in which the token with this serial was created.
 pub(super) fn era_of_serial(serial: u64) -> u64 {
     serial >> COUNT_BITS

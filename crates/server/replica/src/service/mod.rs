@@ -369,9 +369,8 @@ impl ReadService for Replica {
 
     fn revocations(&self) -> Option<Arc<Revocations>> {
         let is_ready = self.log.status().borrow().role.is_ready();
-        let lease = &self.revocation_lease;
         let from_log = stored_revocations::if_complete(self)?;
-        (is_ready && !lease.has_ended()).then(|| lease.complete(from_log))
+        self.revocation_lease.current(from_log).filter(|_| is_ready)
     }
 
     /// After a failure the walk asks for the node through [`Self::trees`], which reports the cause.

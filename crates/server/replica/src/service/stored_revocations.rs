@@ -12,6 +12,7 @@ use trunkline_protocol::{Error, Result, Revocations};
 use trunkline_state::Command;
 use trunkline_store::StoredRevocations;
 
+use super::admin::first_serial_of;
 use super::{Replica, log_error};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -85,6 +86,8 @@ pub(super) async fn keep_complete(replica: Replica) {
 
 async fn complete(replica: &Replica) -> Result<()> {
     let era = replica.log.era().await.map_err(log_error)?;
+    // This tells the nodes that cannot reach the survivors to stop serving what may have been lost.
+    store(replica, Revocations::LOSS_MARK.into(), first_serial_of(era)).await?;
     let missing = read_missing(replica).await?.0;
     for (name, through) in missing.into_iter().chain([(Revocations::ERA_MARK.into(), era)]) {
         replica.propose(Command::Revoke { name, through }.encode()).await?;
