@@ -218,7 +218,10 @@ fn the_head_never_goes_back_from_one_command_to_the_next() {
     while_down("cp -a cluster/replica-1/data old");
     cluster.land("Second", &[]);
     assert_eq!(cluster.run("head").ok(), "2\n");
-    while_down("rm -r cluster/replica-1/data; mv old cluster/replica-1/data");
+    // With the blob store's record of the log, the replica would notice its older disk by itself.
+    while_down(
+        "rm -r cluster/replica-1/data cluster/blobs/positions; mv old cluster/replica-1/data",
+    );
     assert_eq!(cluster.run("head --cache-dir cache-new").ok(), "1\n");
     assert_eq!(cluster.run("head --json").error_json(1)["error"], "wrong_trunk");
 }
