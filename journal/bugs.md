@@ -12,6 +12,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 ### Tier 1: lost work, wrong lands, false reports of success and ways in
 
 - [A backup that was continued after a renumbering could not be restored](bug-a-backup-continued-after-a-renumbering-cannot-be-restored.md)
+- [A version's number was used twice if a majority answered `accept-data-loss`](bug-a-majority-with-an-older-disk-reuses-a-version-number.md)
 - [A backup could not be restored once a voided check had been requested again](bug-a-repeated-check-request-breaks-the-restore.md)
 - [A version's number was still reused after a repeated loss, a loss during an upgrade, or the restore of an empty backup](bug-a-version-number-was-still-reused.md)
 - [Any token could land its own files under another person's name](bug-draft-any-token-lands-under-anothers-name.md)
@@ -23,6 +24,8 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A rebase could make a draft add lines that its author never wrote](bug-draft-rebase-adds-lines-that-the-author-never-wrote.md)
 - [A rebase brought back what a parent that had landed directly removed](bug-draft-rebase-brings-back-what-a-landed-parent-removed.md)
 - [A rebase dropped the drafts beneath a parent that had landed directly](bug-draft-rebase-drops-the-drafts-beneath-a-direct-land.md)
+- [A rebase of a named version rebased somebody's later save](bug-draft-rebase-of-a-named-version-rebases-a-later-save.md)
+- [A rebase over a swap of two functions with new headers moved an approved line](bug-draft-rebase-over-a-swap-with-new-headers-moves-a-line.md)
 - [Rebases carried an approved line into another function](bug-draft-rebases-move-an-approved-line.md)
 - [A stranger's draft could take the short id of a local commit](bug-draft-short-commit-id-names-a-strangers-draft.md)
 - [A draft counted as landed when other files landed under its id](bug-draft-stranger-marks-an-approved-fix-as-landed.md)
@@ -100,9 +103,11 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 ### Tier 2: other losses, wrong answers, security holes and starvation
 
 - [A backup that ran while a loss was accepted joined two histories](bug-a-backup-runs-across-an-accepted-loss.md)
+- [A cache that could not reach the survivors went on serving lost lands](bug-a-cut-off-cache-serves-lost-lands.md)
 - [A large fetch could wait for ever beside two busy callers](bug-a-large-fetch-waits-for-ever-beside-busy-callers.md)
 - [A watch of drafts that resumed with `from`, or after a second loss, still skipped events](bug-a-resumed-watch-of-drafts-missed-a-loss.md)
 - [After a restore, a revocation left the restored approvals in force](bug-a-revocation-misses-restored-approvals.md)
+- [After a restore, a revocation missed the results of tokens that a limited administrator had created](bug-a-revocation-misses-restored-results-of-issued-tokens.md)
 - [`accept-data-loss` undid revocations, and obeyed a revoked administrator](bug-accepted-data-loss-undoes-a-revocation.md)
 - [`accept-data-loss` undid revocations if the blob store's volume was unmounted](bug-an-unmounted-store-undoes-a-revocation.md)
 - [Approvals and check results stayed in force after their token was revoked](bug-approvals-outlive-their-token.md)
@@ -114,11 +119,13 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A blocked version landed directly](bug-draft-blocked-version-lands-directly.md)
 - [A version expired with a parent that had landed](bug-draft-expires-early-with-a-parent-that-has-landed.md)
 - [A submit conflicted with the land of its own parent](bug-draft-false-conflict-with-its-own-parent.md)
+- [A late copy of a save that had changed nothing replaced the next version](bug-draft-late-copy-of-an-unchanged-save-replaces-the-next-version.md)
 - [One lost content of a draft stopped the backup of all drafts](bug-draft-one-lost-content-stops-the-backup-of-all-drafts.md)
 - [One token could use up the room for all policies](bug-draft-one-token-uses-up-all-policies.md)
 - [An owner could edit a colleague's draft through its parent, and then approve it](bug-draft-owner-edits-through-a-parent.md)
 - [Reading a draft with very deep paths took gigabytes](bug-draft-read-of-a-deep-draft-takes-gigabytes.md)
 - [A refused vote or result took effect once the reason for its refusal had gone](bug-draft-refused-vote-takes-effect-after-a-reopening.md)
+- [A renewed draft expired in a second restore, and older programs restored what they could not run](bug-draft-renewal-breaks-backups-of-older-programs.md)
 - [A restore revived the approvals that a revocation had voided](bug-draft-restore-revives-a-revoked-approval.md)
 - [A review left out new code without a warning](bug-draft-review-page-hides-a-new-text-as-binary.md)
 - [A save was acknowledged although the blob store had damaged its contents](bug-draft-save-is-acknowledged-without-its-contents.md)
@@ -134,12 +141,14 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [An edit after a killed pull resolved a conflict that the user had never been told of](bug-edit-after-a-killed-pull-resolves-its-conflict.md)
 - [A landed file that was moved into a folder as its bypass ended became a symlink](bug-file-moved-in-as-a-bypass-ends-becomes-a-symlink.md)
 - [A file that the user had put back after a killed pull was deleted again](bug-file-put-back-after-a-killed-pull-is-deleted-again.md)
+- [One job's forged tokens locked the other jobs of a shared node cache out](bug-forged-tokens-lock-out-a-shared-connection.md)
 - [`scripts/garage` chose an engine that can lose acknowledged objects](bug-garage-script-defaults-to-an-engine-that-loses-writes.md)
 - [A backup into the cluster's own bucket copied nothing](bug-git-backup-into-the-live-bucket-copies-nothing.md)
 - [An empty commit landed again after every rebase](bug-git-empty-commit-lands-twice.md)
 - [`git fetch` exited 0 without the lands after an imported merge](bug-git-fetch-exits-0-without-the-lands.md)
 - [`git fetch` into an empty repository exited 0 without `main`](bug-git-fetch-into-an-empty-repository-exits-0.md)
-- [A fetch of both `HEAD` and `main` passed for a clone, and exited 0 without `main` (open)](bug-git-fetch-of-head-and-main-passes-for-a-clone.md)
+- [A fetch of both `HEAD` and `main` passed for a clone, and a clone of one branch passed for a fetch](bug-git-fetch-of-head-and-main-passes-for-a-clone.md)
+- [A lagging replica did not pace the edits in a folder that had just been filled (open)](bug-git-folder-filled-through-another-replica-is-not-paced.md)
 - [A forced push looked as if it had removed a commit](bug-git-forced-push-looks-like-a-removal.md)
 - [A Git gateway read a land's whole file list before it charged for the memory](bug-git-gateway-charges-file-lists-late.md)
 - [A Git gateway left out a file that Git cannot hold, and told nobody](bug-git-gateway-leaves-out-files-silently.md)
@@ -161,6 +170,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A container could double its share of a shared node cache](bug-job-container-takes-its-users-whole-share.md)
 - [A job could delay a fetch that other jobs had joined, for as long as it liked](bug-job-delays-a-fetch-that-others-have-joined.md)
 - [A job's FUSE file kept a shared node cache from exiting](bug-job-fuse-file-keeps-a-node-cache-from-exiting.md)
+- [A job's FUSE folder made a shared node cache wait, and covered a hidden file](bug-job-fuse-folder-makes-a-node-cache-wait.md)
 - [A job that could mount lifted `noexec` from its overlay](bug-job-lifts-noexec-from-its-overlay.md)
 - [One job filled a shared node cache's memory](bug-job-one-job-fills-the-caches-memory.md)
 - [One job could use up the descriptors of a shared node cache](bug-job-one-job-uses-up-the-descriptors.md)
@@ -201,6 +211,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A regional cache derived a tree of any size in one step](bug-read-cache-derives-a-tree-without-a-memory-bound.md)
 - [A cache whose own token was revoked kept serving revoked readers](bug-read-cache-with-a-revoked-token-serves-revoked-readers.md)
 - [A cache that was cut off from the replicas kept serving a revoked token](bug-read-cut-off-cache-serves-a-revoked-token.md)
+- [A node that was cut off from everything served a revoked token for a minute, and then served nobody (open)](bug-read-cut-off-node-must-break-one-of-two-promises.md)
 - [Very deep files made a recursive listing time out for ever](bug-read-deep-files-make-a-listing-hang.md)
 - [One token's watches of drafts delayed other tokens' lands](bug-read-draft-watches-stall-other-tokens-lands.md)
 - [A client without a valid token could keep a node checking signatures](bug-read-forged-tokens-are-never-slowed.md)
@@ -214,8 +225,10 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [Two tokens could take every connection of a node](bug-read-two-tokens-take-every-connection.md)
 - [A replica whose disk filled during a request said that an acknowledged base does not exist](bug-runs-full-disk-makes-a-valid-base-unknown.md)
 - [A landed symlink in a bypassed folder turned into another file](bug-symlink-in-a-bypassed-folder-becomes-another-file.md)
+- [After an accepted loss, `unchanged` held for a file that only a lost land had changed](bug-unchanged-holds-for-a-file-of-a-lost-land.md)
 - [In a mount, undoing a pulled change just after a killed pull was silently reversed](bug-undoing-a-change-after-a-killed-move-of-a-mount-is-lost.md)
 - [The local cluster's admin token replaced the token in the settings file](bug-use-token-in-the-configuration-file-is-ignored.md)
+- [`verify` missed a lost content while the replicas held an upload of the same bytes](bug-use-verify-takes-a-held-upload-for-a-lost-content.md)
 - [A vote or a check result was refused for good, and still took effect](bug-vote-is-refused-and-takes-effect.md)
 - [The command after a killed pull undid the user's edit of a pulled file](bug-wc-edit-after-a-killed-pull-is-undone.md)
 - [A landed symlink could block every command in a mount](bug-wc-landed-symlink-blocks-every-command-in-a-mount.md)
@@ -235,6 +248,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 
 ### Tier 3: other crashes, hangs and broken promises
 
+- [A push that reused a briefly damaged content was refused for good](bug-a-briefly-damaged-content-ends-a-push.md)
 - [Older trees and path history were never rebuilt while lands kept derivation busy](bug-backfill-starves-while-lands-arrive.md)
 - [A Git gateway refused the diff of 20 one-line files as too large](bug-check-gateway-refuses-ordinary-diff.md)
 - [Compaction read dead values, trusted their lengths, and failed on their damage again and again](bug-compaction-reads-damaged-dead-values.md)
@@ -248,14 +262,18 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A full cache of tree nodes dropped the nodes that the next checkpoint needed](bug-full-tree-cache-drops-new-nodes.md)
 - [`scripts/garage up` hung on a node whose port had been taken for a moment](bug-garage-node-hangs-if-its-port-was-taken.md)
 - [A change before the first start deleted the restored history](bug-git-change-before-first-start-wedges-cluster.md)
+- [A Git gateway's commit lacked a file that Git cannot hold (open)](bug-git-commit-lacks-a-file-that-git-cannot-hold.md)
 - [`export git` changed the id of a tree with the mode `100664`, and the import had not said so](bug-git-export-changes-trees-with-mode-100664.md)
+- [After a fetch with a filter, `git log` failed at an imported merge (open)](bug-git-filtered-fetch-lacks-the-end-of-the-history.md)
 - [A Git gateway with a full disk refused connections](bug-git-gateway-closes-its-port-on-a-full-disk.md)
 - [A Git gateway exited when its disk was full](bug-git-gateway-exits-on-a-full-disk.md)
 - [`import git --skip-invalid-files` stopped at a file over the size limit](bug-git-import-cannot-skip-a-large-file.md)
 - [`--skip-invalid-files` could not skip an invalid symlink](bug-git-import-cannot-skip-bad-symlink.md)
+- [An import was very slow on many edited moves, and could not finish an older program's split commit](bug-git-import-chooses-sources-again-in-huge-commits.md)
 - [An import gave a moved file another source than `git log --follow` does](bug-git-import-pairs-equal-files-otherwise-than-git.md)
 - [An interrupted bootstrap could not be repeated](bug-git-killed-bootstrap-cannot-be-repeated.md)
 - [`log` did not follow a file that a pushed commit moved and edited](bug-git-push-forgets-a-move-with-an-edit.md)
+- [A refused stack in a very large folder got its token's next lands refused](bug-git-refused-land-in-a-large-folder-delays-the-next.md)
 - [A push for review could swap two drafts, or choose an id that the replicas refuse](bug-git-review-push-picks-the-wrong-draft-id.md)
 - [A cluster without caches knew of no Git gateway](bug-git-show-denies-an-id-without-caches.md)
 - [After a loss, `git-url` printed a URL that an older gateway did not know](bug-git-url-fails-on-an-older-gateway-after-a-loss.md)
@@ -271,12 +289,18 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A checkout that was interrupted as it finished stayed, although its command ended by the signal](bug-job-late-signal-ends-a-finished-checkout.md)
 - [A command could fail while restricted jobs kept starting the node cache](bug-job-less-restricted-command-fails.md)
 - [A command aborted if the system refused it a thread](bug-job-plain-checkout-aborts-without-threads.md)
+- [A restart took a node cache that had been killed for one that was running](bug-job-restart-takes-a-killed-node-cache-for-running.md)
 - [A command without a network started a node cache that failed all later commands](bug-job-sandboxed-command-starts-a-useless-node-cache.md)
 - [`show` of a Git id failed as retryable for ever through a shared node cache](bug-job-show-of-a-git-id-is-retryable-for-ever.md)
+- [A stopped command made every other command of its user hang](bug-job-stopped-command-blocks-the-machine.md)
 - [A node cache that was stopped could leave its memory in use](bug-job-stopped-node-cache-keeps-its-memory.md)
+- [One token's large land cut the watches and downloads of other tokens](bug-large-land-cuts-another-tokens-responses.md)
 - [After accepted data loss, a machine that had seen a lost number was told to try again for ever](bug-log-checkout-fails-for-good-after-accepted-data-loss.md)
 - [After an accepted loss, a machine that had seen a lost number could not check out](bug-log-checkout-needs-help-after-accepted-data-loss.md)
 - [Damage that compaction found first was taken for a full disk, and never repaired](bug-log-damage-found-by-compaction-is-never-repaired.md)
+- [A message of exactly 1 MiB was refused](bug-log-largest-message-is-refused.md)
+- [An older program changed a data folder before it refused that folder](bug-log-refused-data-folder-is-changed.md)
+- [A rename could not land while the blob store was down (open)](bug-log-rename-waits-for-the-blob-store.md)
 - [With one replica dead, the restart of a second stops lands although a majority is up (open)](bug-log-restart-beside-a-dead-replica-stops-lands.md)
 - [A log with a gap between two files crashed the replica at every start](bug-log-short-log-file-crashes-the-replica-at-every-start.md)
 - [A land that a half-upgraded cluster could not judge froze its working copy](bug-mix-half-upgraded-cluster-freezes-a-working-copy.md)
@@ -299,6 +323,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [An edit after an interrupted `revert` left every command failing](bug-wc-edit-after-interrupted-revert-breaks-every-command.md)
 - [A land in a mount removed the folder that the user had emptied](bug-wc-land-in-a-mount-removes-an-emptied-folder.md)
 - [A mount went on serving a draft's version after it had expired](bug-wc-mount-serves-an-expired-draft.md)
+- [Starting a mount waited for a search of every open file on the machine](bug-wc-mount-waits-for-a-search-of-all-open-files.md)
 - [An obstacle after a killed pull blocked even the commands that only read](bug-wc-obstacle-after-a-killed-pull-blocks-every-command.md)
 - [Without the cluster, `status` waited for a file that it did not need](bug-wc-offline-status-waits-for-a-deleted-file.md)
 - [A power cut left a volatile checkout without its state](bug-wc-power-cut-empties-a-volatile-checkout.md)
