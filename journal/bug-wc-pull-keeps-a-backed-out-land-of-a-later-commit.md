@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-pull-keeps-a-backed-out-land-of-a-later-commit`.
 
 **Test.** `a_backed_out_land_of_a_later_commit_does_not_come_back_if_it_had_a_further_edit` and `a_backed_out_land_that_cannot_be_taken_out_of_the_stack_becomes_a_conflict` in `crates/cli/tests/e2e/working_copy/landed.rs`. They failed with the binary of 978f3a5.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Ran about 600 random histories in plain checkouts and mounts. They had stacks of up to three commits, amendments, partial and extended lands in any order, backouts and their backouts, renames on both sides, `pull --to` and `pull --abort`. No work was lost, and every abort restored the files. The backed-out change still came back if the commit and the land had different names for the file, [which is fixed too](bug-wc-pull-brings-back-a-land-of-a-renamed-file.md). Kills were only read: the second merge is saved in the same write as the rest of the pull.
 
 **Cost.** Such a pull can stop at a conflict that it did not have before, and a file that conflicts in both merges gets nested markers. The state has a new optional field, so an older binary refuses the working copy while a pull is stopped beneath such a commit.

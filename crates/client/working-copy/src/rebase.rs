@@ -232,29 +232,6 @@ impl Replayer<'_> {
         Ok(discovered)
     }
 
-    /// Notes how much the trunk has undone of these landed edits, each of which a waiting commit may
-    /// repeat. Call this before the first commit is replayed.
-    pub(crate) fn note_undone_lands(
-        &self,
-        rebase: &mut Rebase,
-        landed: Vec<(ChangeId, FileEdit)>,
-    ) -> Result<()> {
-        for (commit, FileEdit { path, old, new }) in landed {
-            let now = rebase.state(rebase.locate(&path)).rebased;
-            // Making the land's edit again leaves out what other lands have done to the file.
-            let versions = Versions { ancestor: old, ours: new, theirs: now };
-            let with_land = match self.merger.merge(versions, Labels::default)? {
-                Merged::Clean(file) => file,
-                Merged::Markers(_) | Merged::Impossible => new,
-            };
-            if with_land != now {
-                let undoing = FileEdit { path, old: with_land, new: now };
-                rebase.since_lands.get_or_insert_default().push((commit, undoing));
-            }
-        }
-        Ok(())
-    }
-
     /// Moves waiting commits to `stack`, up to and including the first that has conflicts. That
     /// commit holds only the files that did merge, since no commit ever holds markers.
     pub(crate) fn replay_commits(
@@ -449,6 +426,8 @@ impl Replayer<'_> {
         };
         (outcome.merged, outcome.proposed) = match outcome.merged {
             Merged::Clean(file) if file != unchanged => match merge(file)? {
+                // The old name is deleted in any case, so the file would be gone altogether.
+                Merged::Clean(None) if outcome.meanwhile.is_some() => (Merged::Impossible, file),
                 Merged::Clean(left) if left == file || left == unchanged => {
                     (Merged::Clean(left), left)
                 }

@@ -261,3 +261,64 @@ fn a_backed_out_land_that_cannot_be_taken_out_of_the_stack_becomes_a_conflict() 
         assert_eq!(cluster.shell("trunkline cat a | sed '/[0-9]/d'").ok(), "first\n", "{second}");
     }
 }
+
+/// Saves the commits of `mine` as drafts. A colleague runs `before`, lands the changes of `landed`
+/// under the change id of the newest commit, and runs `after`.
+fn another_version_lands(mine: &str, before: &str, landed: &str, after: &str) -> Cluster {
+    let cluster = Kind::Plain.in_new_cluster(TWO_FILES);
+    in_work(&cluster, &format!("{mine}; trunkline commit -m Mine"));
+    let saved = cluster.run_in("work", "draft save --json").json();
+    let id = saved["drafts"].as_array().unwrap().last().unwrap()["id"].as_str().unwrap();
+    cluster.shell(&format!("set -e; trunkline checkout other; cd other; {before}; {landed}")).ok();
+    let status = cluster.run_in("other", "status --json").json();
+    let change = |change: &serde_json::Value| {
+        let path = change["path"].as_str().unwrap();
+        match std::fs::read_to_string(cluster.path("other").join(path)) {
+            Ok(text) => json!({"path": path, "text": text}),
+            Err(_) => json!({"path": path, "delete": true}),
+        }
+    };
+    let changes = Vec::from_iter(status["changes"].as_array().unwrap().iter().map(change));
+    let draft = json!({"base": status["base"], "message": "Theirs", "changes": changes});
+    let flags = ["-X", "PUT", "-H", "Content-Type: application/json", "-d", &draft.to_string()];
+    let answer = cluster.curl(&cluster.leader(), &format!("/v1/draft/{id}"), &flags).json();
+    let version = answer["version"].as_str().unwrap();
+    let submit = format!("trunkline revert --all; trunkline submit {version}; trunkline pull");
+    cluster.shell(&format!("set -e; cd other; {submit}; {after}")).ok();
+    cluster
+}
+
+const BACK_OUT: &str = "trunkline backout head; trunkline land";
+
+/// Pulls and lands, and gives the trunk's files, each with its lines that are no numbers.
+fn trunk_after_landing(cluster: &Cluster) -> String {
+    let words = "for f in $(trunkline ls); do echo $f: $(trunkline cat $f | sed /[0-9]/d); done";
+    in_work(cluster, &format!("trunkline pull >&2; trunkline land >&2 || true; ({words}) | xargs"))
+}
+
+#[test]
+fn a_backed_out_land_does_not_come_back_if_it_has_another_name_for_the_file() {
+    let (edit_a, edit_c) = ("sed -i s/^5$/bad/ a", "sed -i s/^5$/bad/ c");
+    let move_and_land = "mv a c; trunkline land -m Move";
+    let move_again = "mv c d; trunkline land -m Again; trunkline backout 3; trunkline land";
+    let after_a_move = format!("mv a c; trunkline commit -m Move; {edit_c}");
+    let cases = [
+        (edit_a, move_and_land, edit_c, BACK_OUT, "b: b c:\n"),
+        (edit_a, move_and_land, edit_c, move_again, "b: b d:\n"),
+        (&after_a_move, "true", edit_a, BACK_OUT, "b: b c:\n"),
+        ("echo bad > new", "true", "echo bad > renamed", BACK_OUT, "a: b: b\n"),
+    ];
+    for (mine, before, landed, after, expected) in cases {
+        let cluster = another_version_lands(mine, before, landed, after);
+        assert_eq!(trunk_after_landing(&cluster), expected, "{mine}; {after}");
+    }
+}
+
+#[test]
+fn a_land_of_half_of_a_rename_neither_copies_nor_deletes_the_file() {
+    let edit = "sed -i s/^5$/five/ a";
+    let cluster = another_version_lands(&format!("{edit}; mv a c"), "true", edit, "true");
+    assert_eq!(trunk_after_landing(&cluster), "b: b c: five\n");
+    let cluster = another_version_lands("mv a c", "true", "cp a c", BACK_OUT);
+    assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["c"]));
+}

@@ -19,12 +19,14 @@ use trunkline_protocol::{Draft, NewChangeset};
 
 use super::WorkingCopy;
 use super::commit::new_change_id;
+use super::repeats::{DoubtfulEdit, LandOfCommit, follow_renames};
 use crate::contents::{REPLACED, displaced_folder};
 use crate::error::Result;
 use crate::files::FileEdit;
 use crate::host::edits_between;
 use crate::merge::{Labels, Merged, Versions};
 use crate::rebase::short_id;
+use crate::renames::renames_in_commit;
 
 /// The commits of the stack whose change ids have landed.
 pub(super) struct LandedCommits {
@@ -38,8 +40,9 @@ pub(super) struct LandedCommits {
     pub(super) remaining: Vec<NewChangeset>,
     /// The first of those, if it holds the part of the landed commits that has not landed.
     pub(super) unsaved_id: Option<ChangeId>,
-    /// The landed edits that may still be in one of the `remaining` commits, with its id.
-    pub(super) maybe_repeated: Vec<(ChangeId, FileEdit)>,
+    /// What the trunk has undone of the landed edits that may still be in one of the `remaining`
+    /// commits, with that commit's id.
+    pub(super) undoings: Vec<(ChangeId, FileEdit)>,
 }
 
 /// Where a commit's change id has landed.
@@ -57,15 +60,15 @@ type Outcomes = BTreeMap<RepoPath, Option<FileEntry>>;
 struct Split {
     landed: Outcomes,
     remaining: Vec<NewChangeset>,
-    maybe_repeated: Vec<(ChangeId, FileEdit)>,
+    maybe_repeated: Vec<(ChangeId, DoubtfulEdit)>,
 }
 
 impl Split {
     /// Adds the commit of what has not landed. `doubtful` holds landed edits that it may repeat.
-    fn push_rest(&mut self, rest: Option<NewChangeset>, doubtful: Vec<FileEdit>) {
+    fn push_rest(&mut self, rest: Option<NewChangeset>, doubtful: Vec<DoubtfulEdit>) {
         let Some(rest) = rest else { return };
         let changed = outcomes_of(&rest.changes);
-        let repeated = doubtful.into_iter().filter(|it| changed.contains_key(&it.path));
+        let repeated = doubtful.into_iter().filter(|it| changed.contains_key(&it.edit.path));
         self.maybe_repeated.extend(repeated.map(|it| (rest.change_id.clone(), it)));
         self.remaining.push(rest);
     }
@@ -81,8 +84,6 @@ struct Comparison {
     landed: Outcomes,
     /// The commit's files, at the paths where the land has something else.
     replaced: Vec<(RepoPath, FileEntry)>,
-    /// The land's own files, at the commit's paths.
-    of_land: Outcomes,
     /// Whether the land is exactly what this working copy has saved.
     is_own_land: bool,
 }
@@ -104,9 +105,10 @@ impl WorkingCopy<'_> {
         let oldest = stack.iter().take_while(|it| has_landed(it) || it.changes.is_empty());
         let (oldest_count, mut split) = (oldest.count(), Split::default());
         let mut doubtful = Vec::new();
-        for commit in &stack[..oldest_count] {
+        for (index, commit) in stack[..oldest_count].iter().enumerate() {
+            follow_renames(&mut doubtful, commit);
             if let Some(land) = lands.get(&commit.change_id) {
-                doubtful.extend(self.take_landed_part(commit, land, &mut split, to)?);
+                doubtful.extend(self.take_landed_part(&stack[..=index], land, &mut split, to)?);
             }
         }
         split.push_rest(self.commit_of_the_rest(&stack[..oldest_count], &split)?, doubtful);
@@ -117,7 +119,7 @@ impl WorkingCopy<'_> {
                 split.remaining.push(commit.clone());
                 continue;
             };
-            let doubtful = self.take_landed_part(commit, land, &mut split, to)?;
+            let doubtful = self.take_landed_part(&stack[..=index], land, &mut split, to)?;
             split.push_rest(self.commit_of_the_rest(&stack[..=index], &split)?, doubtful);
         }
         let draft_count = lands.values().filter(|land| land.draft.is_some()).count();
@@ -127,21 +129,24 @@ impl WorkingCopy<'_> {
             changes: as_changes(&split.landed).collect(),
             remaining: split.remaining,
             unsaved_id,
-            maybe_repeated: split.maybe_repeated,
+            undoings: self.undoings(split.maybe_repeated, to)?,
         }))
     }
 
-    /// Adds the part of `commit` that has landed to `split`, and keeps the files that the land replaced.
-    /// Gives the land's edits that may not have been taken out of the commit entirely.
+    /// Adds the part of the last of `commits` that has landed to `split`, and keeps the files that the
+    /// land replaced. Gives the land's edits that may not have been taken out of the commit entirely.
     fn take_landed_part(
         &mut self,
-        commit: &NewChangeset,
+        commits: &[NewChangeset],
         land: &Land,
         split: &mut Split,
         to: Seq,
-    ) -> Result<Vec<FileEdit>> {
-        let Comparison { landed, replaced, mut of_land, is_own_land } =
-            self.compare_with_land(commit, land, split, to)?;
+    ) -> Result<Vec<DoubtfulEdit>> {
+        let commit = commits.last().expect("the commit that has landed is there");
+        let changes = Changes::new(self.host.changes(land.seq)?)?;
+        let mut of_land = outcomes_of(&changes);
+        let Comparison { landed, replaced, is_own_land } =
+            self.compare_with_land(commit, land, &changes, split, to)?;
         let folder = format!("{}-{REPLACED}", short_id(commit));
         for (path, file) in replaced {
             self.just_displaced = Some(displaced_folder(&self.disk, to));
@@ -158,12 +163,8 @@ impl WorkingCopy<'_> {
             }
             split.landed.insert(path, file);
         }
-        if of_land.is_empty() {
-            return Ok(Vec::new());
-        }
-        let before = self.files_before(land.seq, &of_land.keys().cloned().collect())?;
-        let edit = |(path, new)| Some(FileEdit { old: *before.get(&path)?, path, new });
-        Ok(of_land.into_iter().filter_map(edit).collect())
+        let doubtful = of_land.into_keys().collect();
+        self.doubtful_edits(commits, &LandOfCommit { seq: land.seq, changes, doubtful })
     }
 
     /// The remaining commits of `split` as they would be on top of the `landed` file at `path`. Gives
@@ -223,17 +224,17 @@ impl WorkingCopy<'_> {
         &self,
         commit: &NewChangeset,
         Land { seq, draft }: &Land,
+        land: &Changes,
         beneath: &Split,
         to: Seq,
     ) -> Result<Comparison> {
-        let land = Changes::new(self.host.changes(*seq)?)?;
         let record = self.draft_record(&commit.change_id);
         let is_own_land = record.zip(draft.as_ref()).is_some_and(|(record, draft)| {
             record.owns_newest(draft) && draft.newest().digest == land.digest()
         });
         let version = record.and_then(|record| record.saved.as_ref());
         let saved = version.map(|it| outcomes_of(&it.commit.changes)).unwrap_or_default();
-        let (ours, theirs) = (outcomes_of(&commit.changes), outcomes_of(&land));
+        let (ours, theirs) = (outcomes_of(&commit.changes), outcomes_of(land));
         // An amendment may have taken a path out of the commit, which undoes the landed change.
         let undone = saved.keys().chain(theirs.keys().filter(|_| is_own_land));
         let undone = undone.filter(|path| self.state.origin.selection.covers(path));
@@ -254,8 +255,17 @@ impl WorkingCopy<'_> {
         };
 
         let mut comparison = Comparison { is_own_land, ..Comparison::default() };
-        for path in paths {
-            comparison.of_land.extend(theirs.get(&path).map(|file| (path.clone(), *file)));
+        // Half of a rename must not count as landed, or the rest would delete or copy the file.
+        let renames = renames_in_commit(&commit.changes).into_iter().filter(|_| !is_own_land);
+        let (mut lone_sources, mut lone_targets) = (BTreeSet::new(), BTreeSet::new());
+        for (source, target) in renames {
+            match (theirs.contains_key(&source), theirs.contains_key(&target)) {
+                (true, false) => drop(lone_sources.insert(source)),
+                (false, true) => drop(lone_targets.insert(target)),
+                _ => {}
+            }
+        }
+        for path in paths.into_iter().filter(|path| !lone_targets.contains(path)) {
             let (ancestor, our_file) = (parent.get(&path), ours.get(&path).copied());
             let (landed, is_replaced) = match (current.get(&path), theirs.get(&path).copied()) {
                 // The server's rebase leaves out a change that another land has made already.
@@ -281,6 +291,9 @@ impl WorkingCopy<'_> {
                     (landed, landed.is_none())
                 }
             };
+            if landed == Some(None) && lone_sources.contains(&path) {
+                continue;
+            }
             // If an undoing cannot be replayed, our version is the file that it went back to.
             let our_version = our_file.unwrap_or(ancestor.filter(|_| landed.is_none()));
             let replaced = our_version.filter(|it| is_replaced && it.mode != Mode::Gitlink);

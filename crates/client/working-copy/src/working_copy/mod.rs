@@ -13,6 +13,7 @@ mod overlay_copy;
 mod plan;
 mod power_cut;
 mod pull;
+mod repeats;
 mod tracking;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -262,7 +262,7 @@ impl WorkingCopy<'_> {
         changes: &[FileChange],
         mut landed: Option<LandedCommits>,
     ) -> Result<(Replay, LocalFindings)> {
-        let repeated = landed.as_mut().map(|it| std::mem::take(&mut it.maybe_repeated));
+        let undoings = landed.as_mut().map(|it| std::mem::take(&mut it.undoings));
         let unsaved_id = landed.as_ref().and_then(|it| it.unsaved_id.clone());
         let committed = self.state.stack_changes();
         let mut committed_paths = BTreeSet::from_iter(committed.iter().map(|it| it.path.clone()));
@@ -294,7 +294,7 @@ impl WorkingCopy<'_> {
         self.contents.prefetch(contested.flat_map(|edit| [edit.old, edit.new]).flatten())?;
         let mut replayer = self.replayer(changes.iter().map(|it| it.path.clone()).collect());
         let mut discovered = replayer.find_trunk_renames(&mut rebase, &committed_paths)?;
-        replayer.note_undone_lands(&mut rebase, repeated.unwrap_or_default())?;
+        rebase.since_lands = undoings.filter(|it| !it.is_empty());
         let mut stack = Vec::new();
         let unmerged = replayer.replay_commits(&mut rebase, &mut stack)?;
         if unmerged.is_empty() {
