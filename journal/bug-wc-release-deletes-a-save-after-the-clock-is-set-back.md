@@ -10,6 +10,6 @@ Tier 2. Cases: `wc-release-deletes-a-save-after-the-clock-is-set-back`.
 
 **Test.** `a_release_keeps_what_is_saved_after_the_clock_has_been_set_back` and `a_release_keeps_a_folder_that_another_release_has_entered_and_that_is_moved_in` in `crates/cli/tests/e2e/working_copy/releasing.rs`. They failed with the binary of 978f3a5.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Ran `release` in all three kinds of working copy after 23 kinds of harmless change, such as moved and restored files, old times, links, a bypass and odd names. It kept nothing needlessly. On a full disk it wrote no list and went by the times alone, [which is fixed too](bug-wc-release-on-a-full-disk-goes-by-times-alone.md).
 
-**Cost.** A release without `--force` makes one more `stat` for each file and two syncs, and writes about 9 bytes for each file. If the disk has no room for the list, the release goes by the times alone, as before, because it is then needed most. So does a removal that an older version or `--force` began.
+**Cost.** A release without `--force` makes one more `stat` for each file and two syncs, and writes about 9 bytes for each file. A removal that an older version or `--force` began has no list, and goes by the times alone.

@@ -153,6 +153,9 @@ impl From<Error> for CommandError {
             Error::HoldsSoleCopies(_) => {
                 "it may exist nowhere else; copy what you need and remove that folder, or pass --force"
             }
+            Error::NoRoomToRelease => {
+                "no unlanded work was found; free a little space, or pass --force if no program is saving files there"
+            }
             Error::HoldsWorkingCopy(_) => "release that one first, or pass --force",
             Error::HoldsGitRepository(_) => {
                 "it may hold commits that exist nowhere else; move or remove it, or pass --force"

@@ -5,14 +5,13 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::io::ErrorKind;
 use std::path::Path;
 
 use trunkline_model::{RepoPath, Selection};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::{Disk, DiskEntry, STATE_FOLDER, sync_path, write_durably};
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::lock::FileTime;
 use crate::state::Layout;
 use crate::state::file::{encode, read_cache};
@@ -29,7 +28,7 @@ pub struct CheckedFiles(Option<HashSet<u64>>);
 
 impl CheckedFiles {
     /// The list of the released working copy at `root`. A release that was forced, or begun by an
-    /// older version or on a full disk, has none, and every file then counts as listed.
+    /// older version, has none, and every file then counts as listed.
     pub fn of(root: &Path) -> Self {
         let path = root.join(STATE_FOLDER).join(LIST_FILE);
         let read = || HashSet::from_iter(read_cache::<Vec<u64>>(&path).unwrap_or_default());
@@ -67,16 +66,8 @@ pub(crate) fn record(disk: &Disk, roots: &Selection, layout: Layout) -> Result<(
         }
     }
     let folder = disk.state_folder();
-    match write_durably(&folder.join(LIST_FILE), &encode(&keys)) {
-        // Space is often the reason for a release.
-        Err(Error::Io { cause, .. })
-            if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
-        {
-            forget(disk);
-            Ok(())
-        }
-        other => other.and_then(|()| sync_path(&folder)),
-    }
+    write_durably(&folder.join(LIST_FILE), &encode(&keys))?;
+    sync_path(&folder)
 }
 
 /// Removes the list. One that stays only makes a later removal keep more than it must.

@@ -52,6 +52,9 @@ pub enum Error {
     /// Releasing would remove this folder of displaced files, which exist nowhere else.
     #[error("{} holds work that a command has set aside", .0.display())]
     HoldsSoleCopies(PathBuf),
+    /// Without its list of files, a release could not tell which files are saved while it runs.
+    #[error("the disk has no room for the list of the files that may be removed")]
+    NoRoomToRelease,
     /// Releasing would remove new files that no `.gitignore` names.
     #[error("these files have not landed, and only your global ignore file hides them")]
     GloballyIgnored(Vec<RepoPath>),

@@ -519,3 +519,18 @@ fn a_release_keeps_a_folder_that_another_release_has_entered_and_that_is_moved_i
     assert_eq!(release.finish().status.code(), Some(1));
     assert_eq!(cluster.read("work/kept/thesis"), "work\n");
 }
+
+#[test]
+fn a_release_removes_nothing_if_its_list_of_files_does_not_fit_on_the_disk() {
+    if !needs::root() || !needs::programs(&["unshare"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo old > file");
+    let script = "mkdir disk; mount -t tmpfs -o size=1m small disk
+        trunkline checkout disk/work --method plain > /dev/null; cat /dev/zero > disk/filler
+        release() { trunkline release disk/work 2>&1 | grep -o 'not landed\\|no room\\|Released'; }
+        touch disk/work/new; release; rm disk/work/new; release
+        cat disk/work/file; rm disk/filler; release";
+    let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-c", script]));
+    assert_eq!(shown.ok(), "not landed\nno room\nold\nReleased\n");
+}

@@ -17,6 +17,7 @@ mod repeats;
 mod tracking;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::{Path, PathBuf};
 
 use trunkline_model::{FileEntry, GIT_FOLDER, RepoPath, Selection, Seq, TrunkId};
@@ -457,7 +458,9 @@ impl<'a> WorkingCopy<'a> {
     /// removal that follows keeps whatever has changed since the check began.
     pub fn release(self) -> Result<()> {
         self.lock.mark_check_start()?;
-        self.list_files().and_then(|()| self.refuse_to_lose_work()).inspect_err(|_| {
+        let listed = self.list_files();
+        // Only a user who has no work here may be told that `--force` saves the room for the list.
+        self.refuse_to_lose_work().and(listed).inspect_err(|_| {
             self.lock.unmark_check_start();
             checked_files::forget(&self.disk);
         })?;
@@ -467,7 +470,14 @@ impl<'a> WorkingCopy<'a> {
     fn list_files(&self) -> Result<()> {
         let base = self.listed_base()?.unwrap_or_default();
         let roots = self.host.touched()?.roots(&self.disk, &base)?;
-        checked_files::record(&self.disk, &roots, self.state.origin.layout)
+        checked_files::record(&self.disk, &roots, self.state.origin.layout).map_err(|error| {
+            match error {
+                Error::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded) => {
+                    Error::NoRoomToRelease
+                }
+                other => other,
+            }
+        })
     }
 
     fn refuse_to_lose_work(&self) -> Result<()> {
