@@ -10,6 +10,6 @@ Tier 2. Cases: `wc-pull-loses-a-save-where-files-cannot-be-swapped`.
 
 **Test.** `a_save_at_any_moment_of_a_pull_is_kept_where_files_cannot_be_swapped` and `a_save_at_any_moment_of_a_pull_is_kept_in_a_folder_on_another_mount` in `crates/cli/tests/e2e/working_copy/plans.rs`. They failed with the binary of 978f3a5. `a_pull_that_is_killed_within_a_swap_of_several_steps_is_finished` covers the new steps.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Read each step for a kill or a save just after it, and ran the tests above. No save is lost. If a kill falls between the link and the last rename, and the user then removes the trunk's change from the file by a rename, the next command merges that change in again. A file system with neither hard links nor `RENAME_NOREPLACE` could still lose a save, [which is fixed too](bug-pull-loses-a-save-without-hard-links.md).
 
-**Cost.** Without `RENAME_EXCHANGE`, a reader can find a file missing for a moment, or until the next command if the pull is killed. A file on another mount is copied once more. A file system with neither hard links nor `RENAME_NOREPLACE` has no call that makes a whole file appear without replacing another, so there a save between the last look and the rename can still be lost.
+**Cost.** Without `RENAME_EXCHANGE`, a reader can find a file missing for a moment, or until the next command if the pull is killed. A file on another mount is copied once more.

@@ -220,6 +220,9 @@ impl From<Error> for CommandError {
             Error::MountInTheWay(_) => {
                 "unmount it, or run `trunkline bypass --undo` if it is a bypassed folder; nothing was changed"
             }
+            Error::UnsafeFileSystem(_) => {
+                "changing its files could lose a save, so nothing was changed; move the working copy to another disk"
+            }
             Error::KeepsChanging(_) => {
                 return CommandError::from(trunkline_protocol::Error::unavailable(message))
                     .hint("stop that program, and run the command again");

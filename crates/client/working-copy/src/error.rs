@@ -160,6 +160,9 @@ pub enum Error {
     /// A file must be written or removed where something is mounted.
     #[error("{} must be replaced, but it is a mount point", .0.display())]
     MountInTheWay(PathBuf),
+    /// Replacing a file in this folder could lose what a program saves at that moment.
+    #[error("the file system of {} has neither hard links nor RENAME_NOREPLACE", .0.display())]
+    UnsafeFileSystem(PathBuf),
     /// A program changed this file under every attempt to replace it.
     #[error("{0:?} cannot be replaced, because a program keeps writing to it")]
     KeepsChanging(RepoPath),

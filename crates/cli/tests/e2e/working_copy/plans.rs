@@ -299,6 +299,25 @@ fn a_pull_that_is_killed_within_a_swap_of_several_steps_is_finished() {
 }
 
 #[test]
+fn a_pull_is_refused_only_where_no_call_adds_a_file_without_replacing_another() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo old > a");
+    elsewhere(&cluster, "echo new > a");
+    let script = "pull() {
+            strace -f -qq -o /dev/null -e trace=linkat,renameat2 -e inject=linkat:error=EPERM $1 \\
+                trunkline pull > ../said 2>&1 || grep -c 'neither hard links' ../said
+            cat a; trunkline status
+        }
+        pull '-e inject=renameat2:error=EINVAL'; pull ''";
+    assert_eq!(
+        printed(&cluster, script),
+        "1\nold\nBased on trunk 1.\nNothing to commit.\nnew\nBased on trunk 2.\nNothing to commit.\n"
+    );
+}
+
+#[test]
 fn a_pull_that_does_not_fit_changes_nothing() {
     if !needs::root() || !needs::programs(&["unshare"]) {
         return;

@@ -11,9 +11,9 @@ use std::sync::Mutex;
 
 use rustix::fs::{self, AtFlags, CWD, OFlags, RenameFlags};
 use rustix::io::Errno;
-use trunkline_model::Name;
+use trunkline_model::{GIT_FOLDER, Name};
 
-use super::{Folder, STATE_FOLDER, needs_plain_way};
+use super::{FOLDER, Folder, STATE_FOLDER, needs_plain_way};
 use crate::error::DESCRIPTORS;
 
 /// A file on another mount passes through this name in its own folder. The name never counts as a
@@ -21,6 +21,34 @@ use crate::error::DESCRIPTORS;
 const PASSING: &str = STATE_FOLDER;
 /// Held while [`PASSING`] is in use.
 static PASSING_TURN: Mutex<()> = Mutex::new(());
+
+/// A folder for [`lacks_a_safe_way_in`]. It holds only reserved names, so it never counts as a change.
+const TRIAL_FOLDER: &str = ".trunkline-trial";
+const TRIAL_NAMES: [&str; 2] = [STATE_FOLDER, GIT_FOLDER];
+
+/// Whether the file system of `folder` has neither hard links nor `RENAME_NOREPLACE`. No other call
+/// makes a whole file appear without dropping one that a program has just saved under that name.
+pub(super) fn lacks_a_safe_way_in(folder: BorrowedFd) -> bool {
+    let [source, target] = TRIAL_NAMES;
+    let _ = fs::mkdirat(folder, TRIAL_FOLDER, fs::Mode::RWXU);
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let Ok(trial) = fs::openat(folder, TRIAL_FOLDER, FOLDER | OFlags::NOFOLLOW, fs::Mode::empty())
+    else {
+        return false;
+    };
+    let _ = fs::unlinkat(&trial, target, AtFlags::empty());
+    let _ = fs::openat(&trial, source, flags, fs::Mode::RUSR | fs::Mode::WUSR);
+    let is_missing = |outcome| {
+        matches!(outcome, Err(Errno::PERM | Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP))
+    };
+    let lacks_both = is_missing(fs::linkat(&trial, source, &trial, target, AtFlags::empty()))
+        && is_missing(fs::renameat_with(&trial, source, &trial, target, RenameFlags::NOREPLACE));
+    for name in TRIAL_NAMES {
+        let _ = fs::unlinkat(&trial, name, AtFlags::empty());
+    }
+    let _ = fs::unlinkat(folder, TRIAL_FOLDER, AtFlags::REMOVEDIR);
+    lacks_both
+}
 
 /// Where the old file is while it is being swapped with `staged`.
 pub(super) fn moved_away(staged: &Path) -> PathBuf {
@@ -38,6 +66,7 @@ impl Folder<'_> {
             }
             Err(_) => {
                 match fs::renameat_with(CWD, source, &self.fd, name, RenameFlags::NOREPLACE) {
+                    // Only a plan that an older version has saved can get here.
                     Err(cause) if needs_plain_way(cause) => {
                         fs::renameat(CWD, source, &self.fd, name)
                     }

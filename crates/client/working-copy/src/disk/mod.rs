@@ -24,8 +24,8 @@ use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, ResolveFlags, Sta
 use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, Name, RepoPath, identify_content};
 
-use self::in_steps::moved_away;
-use crate::error::{DESCRIPTORS, Result, WithPath};
+use self::in_steps::{lacks_a_safe_way_in, moved_away};
+use crate::error::{DESCRIPTORS, Error, Result, WithPath};
 use crate::{mapped_writes, mount_table, parallel};
 
 /// The folder at a working copy's root that holds its own state.
@@ -251,11 +251,16 @@ impl Disk {
     }
 
     /// Fails unless a file at each of these paths could be made, replaced or removed, as far as the
-    /// permissions of its folder tell.
+    /// permissions of its folder tell, and without losing a save that comes at the same moment.
     pub(crate) fn check_folders_writable<'a>(
         &self,
         paths: impl Iterator<Item = &'a RepoPath>,
+        is_mount: bool,
     ) -> Result<()> {
+        let device_of = |fd: &OwnedFd| fs::fstat(fd).map(|it| it.st_dev).at(&self.path);
+        let (own_device, mut tried_devices) = (device_of(&self.root)?, BTreeSet::new());
+        // An overlay has both calls, and so has a mount that Trunkline serves.
+        tried_devices.extend((is_mount || self.is_of_kind(OVERLAYFS_MAGIC)).then_some(own_device));
         for parent in BTreeSet::from_iter(paths.filter_map(RepoPath::parent)) {
             // A missing folder will be made in the nearest one that exists.
             let mut upward = std::iter::successors(Some(parent), RepoPath::parent);
@@ -265,6 +270,17 @@ impl Disk {
                 fs::accessat(&fd, ".", fs::Access::WRITE_OK, AtFlags::EACCESS)
             {
                 return Err(cause).at(self.display_path(&path));
+            }
+            let device = device_of(&fd)?;
+            if tried_devices.insert(device) {
+                // File watchers do not look into the state folder.
+                let place = match device == own_device {
+                    true => File::open(self.state_folder()).at(&self.path)?.into(),
+                    false => fd,
+                };
+                if lacks_a_safe_way_in(place.as_fd()) {
+                    return Err(Error::UnsafeFileSystem(self.display_path(&path)));
+                }
             }
         }
         Ok(())

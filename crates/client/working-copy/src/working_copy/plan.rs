@@ -66,7 +66,7 @@ impl WorkingCopy<'_> {
         let conflicts = self.state.conflicts.iter().filter(|it| it.commit.is_some());
         self.refuse_inside_other_working_copies(paths().chain(conflicts.map(|it| &it.path)))?;
         self.refuse_mount_points(&due, plan.mount_move.as_ref())?;
-        self.disk.check_folders_writable(paths())?;
+        self.disk.check_folders_writable(paths(), self.state.origin.layout == Layout::Mount)?;
         if let Some(mount_move) = &plan.mount_move {
             self.pin_steps(&plan.steps, &mount_move.changes)?;
         }
