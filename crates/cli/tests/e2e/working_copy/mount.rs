@@ -518,6 +518,20 @@ fn a_mount_shows_edits_from_beneath_before_any_command_has_run() {
 }
 
 #[test]
+fn a_mount_shows_an_edit_from_beneath_that_keeps_the_size_and_the_mtime() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = super::Kind::Mount.in_new_cluster("touch other");
+    let script = r#"echo old > work/file; trunkline daemon stop >&2; cd work; trunkline status >&2
+        for text in 1 2 3 4 5; do
+            echo $text > file; touch -d @1000 file; cat "$PWD/file"; stat -c %.9Y "$PWD/file"
+        done"#;
+    let expected = String::from_iter((1..=5).map(|text| format!("{text}\n1000.000000000\n")));
+    assert_eq!(cluster.shell(script).ok(), expected);
+}
+
+#[test]
 fn status_answers_without_the_cluster_although_a_deleted_file_is_not_cached() {
     if !needs::fuse() {
         return;

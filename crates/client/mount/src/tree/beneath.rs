@@ -103,23 +103,26 @@ impl MergedTree {
         }
     }
 
-    /// Drops the inode of a name that has been removed or replaced from beneath.
-    pub(super) fn recheck_name(&mut self, folder: INodeNo, name: &OsStr) {
+    /// Drops the inode of a name that has been removed or replaced from beneath. Gives whether the
+    /// inode stays, but its file has been edited from there since the last command.
+    pub(super) fn recheck_name(&mut self, folder: INodeNo, name: &OsStr) -> bool {
         self.recheck_folder(folder);
         let known = self.inodes.child(folder, name).filter(|_| self.is_occupied_beneath);
         let Some((number, Ok(path))) = known.map(|it| (it, self.inodes.path(folder))) else {
-            return;
+            return false;
         };
         let (mut changed, mut folders) = (BaseMove::default(), Vec::new());
         let stamp = self.inodes.get(number).ok().and_then(|inode| inode.stamp);
         if let Ok(false) = self.compare_inode(number, path.join(name), &mut changed, &mut folders) {
             self.inodes.unlink(folder, name);
         }
-        // The kernel overlooks an edit that keeps the size and the mtime, so the next command must
-        // still find it.
-        if !changed.stale_files.is_empty() {
+        // The kernel may drop an answer that another has overtaken, so the next command must still
+        // find the edit.
+        let is_edited = !changed.stale_files.is_empty();
+        if is_edited {
             self.inodes.get_mut(number).into_iter().for_each(|inode| inode.stamp = stamp);
         }
+        is_edited
     }
 
     /// Compares the inodes that the kernel knows with the upper layer, and drops those that are wrong.

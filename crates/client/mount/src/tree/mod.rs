@@ -20,7 +20,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use fuser::{FileAttr, INodeNo};
 use rustix::fs::{FileType, Stat};
@@ -150,9 +150,14 @@ impl MergedTree {
         folder: INodeNo,
         name: &OsStr,
     ) -> Attempt<Option<FileAttr>> {
-        self.recheck_name(folder, name);
+        let is_edited = self.recheck_name(folder, name);
         let Some(number) = self.child(fetched, folder, name)? else { return Ok(None) };
-        let attributes = self.attributes(number)?;
+        let mut attributes = self.attributes(number)?;
+        if is_edited {
+            // The kernel drops a file's pages only for another size or mtime, and the edit may have
+            // kept both. No program sees this time, because these attributes expire at once.
+            attributes.mtime += Duration::from_nanos(1);
+        }
         self.inodes.count_lookup(number);
         Ok(Some(attributes))
     }
