@@ -10,6 +10,6 @@ Tier 3. Cases: `wc-offline-status-waits-for-a-deleted-file`.
 
 **Test.** `status_answers_without_the_cluster_although_a_deleted_file_is_not_cached` in `crates/cli/tests/e2e/working_copy/mount.rs`. It failed with the binary of 978f3a5, which gave no warning. The test does not measure the wait, but the case did.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Ran both commands with every node stopped. `status` took 5 s and `commit` took 9 s, and both gave the right answer. The waits are still open, as `wc-offline-commands-wait-for-a-deleted-file`.
 
 **Cost.** Over a very slow link, `status` can show a deletion and an addition where `commit` records a rename.
