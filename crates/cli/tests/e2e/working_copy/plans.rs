@@ -4,7 +4,7 @@ use serde_json::json;
 
 use super::interrupted::{CALLS, killer};
 use super::{Kind, elsewhere, printed};
-use crate::harness::{Cluster, needs};
+use crate::harness::{Cluster, hide_mounts_from_other_tests, needs};
 
 /// Runs `script` with `$killer` set to kill at each point in turn, until the script prints nothing.
 /// Gives what it printed before.
@@ -335,6 +335,41 @@ fn a_pull_that_does_not_fit_changes_nothing() {
         shown.ok(),
         "1\n1\na\nBased on trunk 1.\nLanded as 3.\nBased on trunk 3.\nNothing to commit.\n"
     );
+}
+
+/// A plain rename or an `unlink` needs no room, but drops whatever has just been saved under the name.
+#[test]
+fn a_pull_drops_no_file_unseen_when_there_is_no_room_to_keep_it() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    for change in ["echo new > a", "rm a"] {
+        let cluster = Kind::Plain.in_new_cluster("echo old > a");
+        elsewhere(&cluster, change);
+        let script = "strace -f -qq -o /dev/null -e trace=renameat,renameat2 \\
+                -e inject=renameat,renameat2:error=ENOSPC:when=1 trunkline pull &> ../said || cat a
+            trunkline status";
+        let expected = "old\nBased on trunk 2.\nNothing to commit.\n";
+        assert_eq!(printed(&cluster, script), expected, "{change}");
+    }
+}
+
+#[test]
+fn a_pull_in_an_overlay_changes_nothing_if_the_files_that_it_replaces_do_not_fit() {
+    if !Kind::Overlay.is_possible() || !needs::programs(&["mkfs.ext4"]) {
+        return;
+    }
+    hide_mounts_from_other_tests();
+    let cluster = Kind::Plain.in_new_cluster("head -c 6M /dev/urandom > large");
+    elsewhere(&cluster, "rm large");
+    let script =
+        "cd ..; truncate -s 16M image; mkfs.ext4 -q image; mkdir disk; mount -o loop image disk
+        trap 'cd $top; quietly release --force disk/work; umount -l disk' EXIT
+        quietly checkout disk/work --at 1 --method overlay; cd disk/work
+        fallocate -l $(($(stat -f -c '%a * %S' .) - (4 << 20))) ../filler
+        code pull; grep -c 'No space' $top/said; ls; trunkline status
+        rm ../filler; quietly pull; ls";
+    assert_eq!(printed(&cluster, script), "1\n1\nlarge\nBased on trunk 1.\nNothing to commit.\n");
 }
 
 #[test]

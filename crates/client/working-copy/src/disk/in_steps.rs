@@ -83,10 +83,6 @@ impl Folder<'_> {
         let old = moved_away(staged);
         match fs::renameat(&self.fd, name.as_bytes(), CWD, &old) {
             Err(Errno::NOENT) => return Ok(false),
-            // An overlay has no room for a copy of the old file, which nobody has changed yet.
-            Err(Errno::NOSPC | Errno::DQUOT) => {
-                return Ok(fs::renameat(CWD, staged, &self.fd, name.as_bytes()).map(|()| true)?);
-            }
             other => other?,
         }
         let is_put = self.link_in(staged, name)?;

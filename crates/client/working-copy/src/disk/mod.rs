@@ -250,6 +250,12 @@ impl Disk {
         }
     }
 
+    /// How many bytes are free, if the root lies in an overlay.
+    pub(crate) fn room_in_overlay(&self) -> Option<u64> {
+        let system = fs::fstatvfs(&self.root).ok().filter(|_| self.is_of_kind(OVERLAYFS_MAGIC))?;
+        Some(system.f_bavail.saturating_mul(system.f_frsize))
+    }
+
     /// Fails unless a file at each of these paths could be made, replaced or removed, as far as the
     /// permissions of its folder tell, and without losing a save that comes at the same moment.
     pub(crate) fn check_folders_writable<'a>(
@@ -355,9 +361,6 @@ impl Disk {
             Err(Errno::NOENT) if folder.stat(&name)?.is_none() => Ok(()),
             Err(Errno::XDEV) => {
                 return folder.take_away_across(&name, kept).at(self.display_path(path));
-            }
-            Err(cause) if needs_plain_way(cause) => {
-                fs::unlinkat(&folder.fd, name.as_bytes(), AtFlags::empty())
             }
             other => other,
         }
@@ -563,10 +566,9 @@ fn remove_if_present(path: &Path) -> std::io::Result<()> {
     }
 }
 
-/// Whether a rename that keeps the old file has failed where one that drops it may work. The file
-/// system may lack the flag, or an overlay may have no room for a copy of a file of its lower layer.
+/// Whether a rename has failed because the file system lacks its flag.
 fn needs_plain_way(cause: Errno) -> bool {
-    matches!(cause, Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP | Errno::NOSPC | Errno::DQUOT)
+    matches!(cause, Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP)
 }
 
 /// How many bytes are waiting in this machine's page cache to be written to any disk.

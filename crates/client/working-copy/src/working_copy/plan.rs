@@ -10,12 +10,13 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
+use rustix::io::Errno;
 use trunkline_model::{FileChange, FileEntry, Mode, RepoPath, Selection};
 
 use super::WorkingCopy;
 use crate::contents::{OVERWRITTEN, displaced_folder, move_to_displaced};
 use crate::disk::{DiskEntry, Stat, SyncMethod, folders_above};
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, WithPath};
 use crate::files::{FileEdit, FileList};
 use crate::hash_cache::Rechunker;
 use crate::limits::FILE_ATTEMPTS_MAX;
@@ -24,6 +25,9 @@ use crate::parallel;
 use crate::rebase::{aside_name, moved_with};
 use crate::staging::{Slot, new_file};
 use crate::state::{Layout, MountMove, OpenWhile, Plan};
+
+/// Most file systems give a file its room in blocks of this size.
+const BLOCK_BYTES: u64 = 4096;
 
 /// What is at a path on disk, and what the file there holds.
 pub(super) type Found = (Option<DiskEntry>, Option<FileEntry>);
@@ -77,7 +81,28 @@ impl WorkingCopy<'_> {
         self.sync_checkout()?;
         let (staged, ()) =
             parallel::join(|| self.stage_anew(&due), || self.disk.copy_up_folders_of(paths()));
-        staged.map(|()| plan.is_staged = Some(true))
+        staged?;
+        self.check_room_for_old_files(&due).inspect_err(|_| drop(self.staging().clear()))?;
+        plan.is_staged = Some(true);
+        Ok(())
+    }
+
+    /// A step keeps the file that it replaces, and an overlay must copy that file out of its lower
+    /// layer to do so. Fails if those copies cannot fit.
+    fn check_room_for_old_files(&self, due: &[&FileEdit]) -> Result<()> {
+        let Some(room) = self.disk.room_in_overlay() else { return Ok(()) };
+        let size =
+            |step: &&FileEdit| step.old.map_or(0, |it| it.size.next_multiple_of(BLOCK_BYTES));
+        if due.iter().map(size).sum::<u64>() <= room {
+            return Ok(());
+        }
+        let base = self.listed_base()?.unwrap_or_default();
+        let in_upper = self.host.touched()?.roots(&self.disk, &base)?;
+        let in_lower = due.iter().filter(|step| !in_upper.covers(&step.path));
+        match in_lower.map(size).sum::<u64>() <= room {
+            true => Ok(()),
+            false => Err(Errno::NOSPC).at(self.disk.root_path()),
+        }
     }
 
     /// Gives slots to the steps of a plan that has none.
