@@ -10,6 +10,6 @@ Tier 2. Cases: `wc-status-in-a-mount-misses-an-open-memory-map`.
 
 **Test.** `a_land_takes_a_write_to_a_file_that_is_still_mapped` in `crates/cli/tests/e2e/working_copy/mapped.rs`. It failed with the binary of 978f3a5.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Read how a page can become changed, and found none that the mount has not first read or written. Ran a node cache without `openat2`, which wrote nothing back. [That is fixed too](bug-wc-mount-misses-a-mapped-write-without-openat2.md).
 
 **Cost.** Each command in a mount takes two system calls for each file that the kernel has cached. A watcher that asks for `IN_OPEN` or `IN_CLOSE_NOWRITE` hears them.

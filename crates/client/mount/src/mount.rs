@@ -9,7 +9,8 @@ use std::time::SystemTime;
 use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionUnmounter};
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
+use rustix::fs::{Mode, OFlags, ResolveFlags, openat, openat2};
+use rustix::io::Errno;
 use tokio::task::block_in_place;
 use trunkline_model::{
     ChangesetId, FileChange, FileEntry, RepoPath, Revision, Selection, Seq, TreeFetcher,
@@ -170,7 +171,11 @@ impl Mount {
             let rules = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
             for path in paths {
                 // A file that has gone or cannot be read is no file that a command could take.
-                let _ = openat2(&root, path, OFlags::NONBLOCK, Mode::empty(), rules);
+                let opened = openat2(&root, &path, OFlags::NONBLOCK, Mode::empty(), rules);
+                // Linux before 5.6 lacks that call, and so do some sandboxes.
+                if let Err(Errno::NOSYS | Errno::PERM) = opened {
+                    let _ = openat(&root, path, OFlags::NONBLOCK | OFlags::NOFOLLOW, Mode::empty());
+                }
             }
         };
         block_in_place(|| loopback::run_now(open_and_close))

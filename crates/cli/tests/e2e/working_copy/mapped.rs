@@ -108,3 +108,21 @@ fn a_land_takes_a_write_to_a_file_that_is_still_mapped() {
         assert_eq!(printed(&cluster, &script), "0\nX\n0\nY\n", "{kind:?}");
     }
 }
+
+#[test]
+fn a_mount_sees_a_mapped_write_on_a_kernel_without_openat2() {
+    if !(needs::fuse() && needs::programs(&["python3", "strace"])) {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster(LARGE_FILE);
+    // The node cache inherits the tracer, which ends with it.
+    let remount = "trunkline daemon stop; strace -DD -f --seccomp-bpf -qq -o /dev/null \\
+        -e trace=openat2 -e inject=openat2:error=ENOSYS trunkline mount work &> /dev/null";
+    cluster.shell(remount).ok();
+    let write = while_mapped("m[0] = ord('X'); print(flush=True); input()");
+    let script = format!(
+        "coproc {{ {write}; }}
+        read <&${{COPROC[0]}}; trunkline diff --name-only; echo >&${{COPROC[1]}}; wait"
+    );
+    assert_eq!(printed(&cluster, &script), "data\n");
+}
