@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_landed_file_that_is_moved_into_a_folder_as_its_bypass_ends_stays_a_file` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed with the binary of 978f3a5.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Read the change and ran its test. Both kinds of rename check the fence, and a hard link needs a real file, so no stub can enter. Nothing was found.
 
 **Cost.** The mount answers no request while `bypass --undo` searches the folder.

@@ -10,6 +10,6 @@ Tier 3. Cases: `wc-pull-in-a-mount-misses-an-inotify-event`.
 
 **Test.** `a_pull_in_a_mount_raises_an_event_for_a_deleted_file_that_a_program_keeps_looking_for` in `crates/cli/tests/e2e/working_copy/watching.rs`. It failed with the binary of 978f3a5.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Read the change and ran its test. The count of pending events is given back on every path, also after an error. Nothing was found.
 
 **Cost.** During a pull, each look for a missing name asks the node cache.

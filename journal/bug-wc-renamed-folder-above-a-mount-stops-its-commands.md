@@ -10,6 +10,6 @@ Tier 3. Cases: `wc-renamed-folder-above-a-mount-stops-its-commands`.
 
 **Test.** `a_mount_goes_on_working_after_a_folder_above_it_is_renamed` in `crates/cli/tests/e2e/working_copy/mount.rs`. It failed with the binary of 978f3a5. `a_mount_is_not_taken_for_the_one_whose_path_it_has_come_to` expected a refusal, and now expects `status` to list the edit, and `release` to refuse because of that edit.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Read the change for swapped paths, bind mounts and stopped mounts, and ran its tests. Nothing was found. The changed test is stricter than before, because it needs the right mount's answer where a refusal was enough.
 
 **Cost.** Each call about a mount reads the mount table once more.

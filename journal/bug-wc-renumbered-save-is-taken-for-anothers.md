@@ -10,6 +10,6 @@ Tier 3. Cases: `wc-renumbered-save-is-taken-for-anothers`.
 
 **Test.** `a_save_that_a_loss_has_renumbered_stays_the_working_copys_own` in `crates/client/working-copy/src/state/drafts.rs`. It failed with the call of `follow_renumbering` removed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Read the change. A version is adopted only if it has the same files and message, so replacing it loses nothing. Nothing was run besides its test.
 
 **Cost.** None.
