@@ -14,6 +14,6 @@ The argument does not cover a clean stop, because the stopping replica can leave
 
 **Test.** `one_replica_is_dead_and_another_restarts` in `tools/simulation/tests/simulation/overrides.rs` shows that lands stop, and that the override loses nothing here.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review read the argument, and found no fault in it. If the blob store witnessed every election, this restart could go on while the blob store is up. But no failover could then happen during an outage of the blob store.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ It misses a copy of its running disk if no record was stored between that copy a
 
 **Test.** `a_single_replica_on_an_older_disk_waits_for_the_newer_disk_or_the_operator` in `tools/simulation/tests/simulation/rollback.rs`. It failed with the record ignored. The first case can no longer tell, because it expects the head from a replica that now refuses to give one. The second case replaces it: its first half checks that refusal, and its second half shows the gap.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran the second case, with and without its trigger. Its first half has the steps of the first case, and fails on any land that the old disk acknowledges. The review also ran a single replica through [damaged records and upgrades](bug-former-only-voter-leads-alone.md). It read the argument above, which is sound, but only for as long as a single replica must take lands without the blob store. A replica that stored a record before every acknowledgement would have no gap. It would add a put to every land, and stop lands during an outage. That has not been tried.
 
 **Cost.** A busy single replica makes one put, one listing and one deletion in the blob store each second, and writes one blank log entry. It cannot start while the blob store is down.

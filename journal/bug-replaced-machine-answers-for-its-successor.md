@@ -10,6 +10,6 @@ Tier 1. Cases: `log-emptied-old-machine-answers-for-its-successor`.
 
 **Test.** `a_replaced_machine_with_an_empty_disk_does_not_answer_for_its_successor`, `a_learner_does_not_answer_for_the_voter_that_it_is_to_replace` and `an_emptied_machine_does_not_hide_that_it_was_replaced` in `tools/simulation/tests/simulation/rollback.rs`. Each failed with the old rule. `a_replaced_machine_does_not_answer_a_survey_for_its_successor` failed without the first fix.
 
-**Attempt to break it.** An independent review of the first fix found the empty disk. The present rule has had no review yet. A retired machine that starts on its own old disk is [a bug of its own](bug-log-removed-machine-helps-older-disks-lead.md).
+**Attempt to break it.** An independent review of the first fix found the empty disk. A second review read the present rule, ran its tests, and found no fault. A retired machine that starts on its own old disk is [a bug of its own](bug-log-removed-machine-helps-older-disks-lead.md).
 
 **Cost.** If a member is dead and another replica restarts, a replacement at a new address no longer ends the wait. It must start at the member's address, or the operator must run `accept-data-loss`. If one disk is empty or damaged and the others have no leader, a replica that restarts also waits for the blob store.

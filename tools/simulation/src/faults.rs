@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use trunkline_consensus::MemberStatus;
 
 use crate::host::Host;
 use crate::{Image, StoreHealth, Violation, World};
@@ -140,15 +141,9 @@ pub(crate) fn inject(world: &mut World) -> Result<BTreeMap<Fault, u64>, Violatio
 
 fn retire(world: &mut World, spare: usize) -> Result<(), Violation> {
     world.calm();
-    // A survey that an empty or replaced disk answers needs the blob store.
-    if world.hosts.iter().any(|host| host.has_forgotten) {
-        world.set_store(StoreHealth::Up);
-    }
     world.start(spare);
     for _ in 0..10 {
-        world.run_until("the members are ready", |world| {
-            world.hosts[..spare].iter().all(Host::is_ready)
-        })?;
+        wait_for_members(world, spare)?;
         if world.call(0, |replica| async move { replica.remove_member(SPARE).await }).is_ok() {
             world.kill(spare);
             return Ok(());
@@ -156,6 +151,41 @@ fn retire(world: &mut World, spare: usize) -> Result<(), Violation> {
         world.run_for_ms(1000);
     }
     Err(Violation::Stuck("the spare member cannot be removed".into()))
+}
+
+/// The members must become ready whatever the blob store does, unless too few have passed the guard
+/// to elect a leader. Their disks could then be from before the cluster grew, so they must wait for
+/// the blob store, and become ready once it is back.
+fn wait_for_members(world: &mut World, spare: usize) -> Result<(), Violation> {
+    let wait = |world: &mut World| {
+        let are_ready = |world: &World| world.hosts[..spare].iter().all(Host::is_ready);
+        world.run_until("the members are ready", are_ready)
+    };
+    if !matches!(*world.store.health.lock(), StoreHealth::Down | StoreHealth::Silent) {
+        return wait(world);
+    }
+    let must_wait = !world.hosts.iter().any(Host::has_passed_guard);
+    match wait(world) {
+        Ok(()) if must_wait => {
+            Err(Violation::LostLand("restarted replicas went on without the blob store".into()))
+        }
+        Err(_) if world.leader().is_none() && guard_holds_back_a_majority(world) => {
+            world.set_store(StoreHealth::Up);
+            wait(world)
+        }
+        outcome => outcome,
+    }
+}
+
+/// Whether the voters that have passed the guard are no majority, by some host's list of voters.
+fn guard_holds_back_a_majority(world: &World) -> bool {
+    let has_passed = |voter: &MemberStatus| {
+        world.hosts.iter().any(|host| host.config.me == voter.member && host.has_passed_guard())
+    };
+    (0..world.hosts.len()).any(|host| {
+        let voters = Vec::from_iter(world.members(host).into_iter().filter(|it| it.is_voter));
+        !voters.is_empty() && voters.iter().filter(|it| has_passed(it)).count() * 2 <= voters.len()
+    })
 }
 
 fn change_membership(world: &mut World, host: usize, is_addition: bool) {

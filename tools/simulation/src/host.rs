@@ -159,6 +159,15 @@ impl Host {
         self.process.as_ref().is_some_and(|p| p.consensus.status().borrow().role.is_ready())
     }
 
+    /// A replica reports a term only once it takes part in Raft. Before the first election there is
+    /// no term, but it then waits for nothing but a leader.
+    pub fn has_passed_guard(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| {
+            let status = process.consensus.status().borrow().clone();
+            status.term > 0 || status.waiting_for.as_deref() == Some("a leader")
+        })
+    }
+
     pub fn step(&mut self, tick: Duration) {
         let Some(process) = &mut self.process else { return };
         if process.is_paused {

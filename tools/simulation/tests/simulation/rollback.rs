@@ -2,6 +2,7 @@
 //! that it does lose a land.
 
 use trunkline_consensus::{Config, Consensus};
+use trunkline_model::TrunkId;
 use trunkline_simulation::{Image, Options, StoreHealth, Violation, World};
 
 use crate::{
@@ -314,13 +315,15 @@ fn the_first_replica_of_a_cluster_that_has_grown_does_not_lead_alone() -> Outcom
     Ok(())
 }
 
-/// They are a minority of the five, but a majority of the three that their disks name. With the blob
-/// store down, only their seeds show that the cluster has grown.
+/// They are a minority of the five, but a majority of the three that their disks name. Their seeds
+/// may or may not show that the cluster has grown.
 #[test]
 fn two_disks_from_before_the_cluster_grew_do_not_form_the_old_cluster() -> Outcome {
     let name_all = |config: &mut Config| config.seeds = ["0", "3", "4"].map(String::from).into();
     for (health, options) in [
         (StoreHealth::Up, Options::new(3)),
+        (StoreHealth::Down, Options::new(3)),
+        (StoreHealth::Silent, Options::new(3)),
         (StoreHealth::Down, Options { configure: name_all, ..Options::new(3) }),
     ] {
         let (mut world, old @ [leader, follower, behind]) = busy_cluster(1, options)?;
@@ -342,6 +345,54 @@ fn two_disks_from_before_the_cluster_grew_do_not_form_the_old_cluster() -> Outco
         world.finish()?;
     }
     Ok(())
+}
+
+fn wait_with(world: &World, hosts: &[usize], advice: &str) -> bool {
+    let awaited = |host: &usize| world.status(*host)?.waiting_for;
+    hosts.iter().all(|host| awaited(host).is_some_and(|awaited| awaited.contains(advice)))
+}
+
+#[test]
+fn without_the_blob_store_replicas_restart_in_turn_but_not_together() -> Outcome {
+    for health in [StoreHealth::Down, StoreHealth::Silent] {
+        let (mut world, hosts) = cluster::<3>()?;
+        world.set_store(health);
+        for host in hosts {
+            world.kill(host);
+            world.start(host);
+            world.settle()?;
+        }
+        assert_lands(&mut world);
+        hosts.into_iter().for_each(|host| world.kill(host));
+        hosts.into_iter().for_each(|host| world.start(host));
+        assert_no_lands(&mut world);
+        assert!(wait_with(&world, &hosts, "bring the blob store back"));
+        world.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_override_gets_past_a_damaged_record_and_loses_nothing() -> Outcome {
+    let (mut world, hosts) = cluster::<3>()?;
+    let damage = world.send(0, |_, _, store| async move {
+        let folder = format!("positions/{}", TrunkId([0; 16]));
+        for name in store.list_named(&folder).await.unwrap() {
+            store.put_named(&format!("{folder}/{name}"), "garbled".into()).await.unwrap();
+        }
+    });
+    world.wait_for(damage);
+    hosts.into_iter().for_each(|host| world.kill(host));
+    hosts.into_iter().for_each(|host| world.start(host));
+    assert_no_lands(&mut world);
+    assert!(wait_with(&world, &hosts, "accept-data-loss"));
+    let order = |it: Consensus| async move { it.accept_data_loss(Default::default()).await };
+    world.call(0, order).unwrap();
+    world.settle()?;
+    assert_lands(&mut world);
+    hosts.into_iter().for_each(|host| world.kill(host));
+    hosts.into_iter().for_each(|host| world.start(host));
+    world.finish()
 }
 
 #[test]

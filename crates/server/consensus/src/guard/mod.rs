@@ -55,9 +55,7 @@ pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
         loop {
             match floor_from_survey(node, disk).await {
                 Ok(floor) => return floor,
-                Err(awaited) => {
-                    node.wait_as(Role::Recovering, format!("a leader, or else {awaited}"))
-                }
+                Err(awaited) => report_wait(node, &awaited),
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -67,6 +65,10 @@ pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
         floor = floor_from_marker(node) => floor,
         floor = surveys => floor,
     }
+}
+
+fn report_wait(node: &Node, awaited: &str) {
+    node.wait_as(Role::Recovering, format!("a leader, or else {awaited}"));
 }
 
 /// Keeps asking every peer, since any of them may lead. The answer comes on a connection of this

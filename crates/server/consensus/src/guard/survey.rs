@@ -9,10 +9,8 @@
 //! best log must reach that record, and the record's newcomers must answer. No other machine can have
 //! got a vote since.
 //!
-//! The replicas must be able to restart while the witness is down. They go on without it only if
-//! nothing suggests a later list: there are several voters, each answers from its own disk, and the
-//! seeds name no other machine. A later list is then missed only if a majority of those disks has
-//! gone back.
+//! A survey never does without the witness. Disks that are a minority of today's voters can be a
+//! majority of an earlier list, and nothing that they hold or hear shows that the list has changed.
 //!
 //! An older version of the program leaves no records. So a disk that names one voter also waits for
 //! every peer that it can reach. After an override, the members that lost their vote must all answer.
@@ -23,6 +21,8 @@
 //! round finds it on any member of that quorum whose disk is intact.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -30,14 +30,18 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-use super::{Record, era};
+use super::{Record, era, report_wait};
 use crate::disk::Disk;
 use crate::node::{Node, Stage};
 use crate::peer::{Floor, Lane, Report, Request, Response, unexpected};
-use crate::types::{LogId, ReplicaId, has_sole_voter, is_voter};
+use crate::types::{LogId, ReplicaId, is_voter};
 use crate::{Error, Member};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const WORKING_STORE: &str = "the blob store, whose folder `positions/` tells whether this disk is \
+    an older copy; bring the blob store back, and let the replicas list and read that folder";
+const INTACT_RECORD: &str = "an intact record under `positions/` in the blob store, where the \
+    newest is damaged; start every replica, and run `trunkline cluster accept-data-loss`";
 
 pub(crate) fn report(node: &Node) -> Result<Report, Error> {
     match node.stage() {
@@ -74,7 +78,7 @@ async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
     let own = report_on(node, disk);
     let mut round = Round { best: own.clone(), reports: vec![own], outcomes: BTreeMap::new() };
     round.hear_everyone(node, None, &Record::default()).await?;
-    if let Some((marker, record)) = round.read_record(node).await? {
+    if let Some((marker, record)) = read_record(node).await? {
         node.hear_of(node.peer_addresses().into_iter().chain(record.addresses.clone()).collect());
         round.hear_everyone(node, Some(marker), &record).await?;
         if round.best.log < Some(marker) {
@@ -86,6 +90,24 @@ async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
         }
     }
     Ok(Floor { term: round.term(), log: round.best.log })
+}
+
+async fn read_record(node: &Node) -> Result<Option<(LogId, Record)>, String> {
+    let mut newest = pin!(Record::newest(node));
+    let newest = match timeout(ANSWER_TIMEOUT, &mut newest).await {
+        Ok(newest) => newest,
+        Err(_) => {
+            // The witness may stay silent for long, and the operator needs to know meanwhile.
+            if !node.status.borrow().role.is_ready() {
+                report_wait(node, WORKING_STORE);
+            }
+            newest.await
+        }
+    };
+    newest.map_err(|cause| {
+        tracing::debug!(%cause, "the witness's record cannot be read");
+        if cause.kind() == ErrorKind::InvalidData { INTACT_RECORD } else { WORKING_STORE }.into()
+    })
 }
 
 /// The answers of one round, this replica's own among them.
@@ -100,27 +122,6 @@ struct Round {
 impl Round {
     fn term(&self) -> u64 {
         self.reports.iter().map(|report| report.term).max().unwrap_or(0)
-    }
-
-    async fn read_record(&self, node: &Node) -> Result<Option<(LogId, Record)>, String> {
-        if !self.needs_witness(node) {
-            let newest = timeout(ANSWER_TIMEOUT, Record::newest(node)).await;
-            return Ok(newest.ok().and_then(Result::ok).flatten());
-        }
-        Record::newest(node).await.map_err(|cause| {
-            tracing::debug!(%cause, "the witness did not answer");
-            "the blob store to list `positions/`, which tells whether this disk is an older copy"
-                .into()
-        })
-    }
-
-    fn needs_witness(&self, node: &Node) -> bool {
-        let membership = &self.best.membership;
-        let has_answered = |id| self.reports.iter().any(|report| report.id == Some(id));
-        let is_member = |seed: &String| membership.nodes().any(|(_, it)| it.address == *seed);
-        has_sole_voter(membership)
-            || !membership.voter_ids().all(has_answered)
-            || !node.config.seeds.iter().all(is_member)
     }
 
     /// While the best log lacks `marker`, every peer within reach is asked for a better one.

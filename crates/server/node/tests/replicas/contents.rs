@@ -91,9 +91,8 @@ async fn an_unknown_id_fails_a_request_only_after_the_others_have_arrived() {
 #[tokio::test]
 async fn with_the_store_down_contents_fill_a_backlog_that_outlives_every_disk_that_took_it() {
     let mut cluster = Cluster::create(3, &[]).await;
-    cluster.set_store_down(true);
     cluster.configs.iter_mut().for_each(|config| config.limits.backlog_bytes_max = 20);
-    cluster.start_all().await;
+    cluster.start_all_without_store().await;
     let first = request("1", 0, &[("a", "more than twenty bytes of text")]);
     let (file, id) = (first.stack[0].changes[0].file.unwrap(), first.objects[0].id);
     assert_eq!(cluster.client.land(first.clone()).await, Ok(Seq(1)));
@@ -274,8 +273,7 @@ pub async fn assert_file_reaches_the_store(cluster: &Cluster, file: FileEntry) {
 #[tokio::test]
 async fn a_large_file_lands_while_the_store_is_down_and_outlives_every_disk_that_took_it() {
     let mut cluster = Cluster::create(3, &[]).await;
-    cluster.set_store_down(true);
-    cluster.start_all().await;
+    cluster.start_all_without_store().await;
     let (_, file) = land_large_file(&cluster.client, "large").await.unwrap();
     for at in 0..3 {
         cluster.stop(at).await;
@@ -300,9 +298,8 @@ async fn a_file_may_be_larger_than_the_room_for_uploads() {
 #[tokio::test]
 async fn uploads_that_fill_their_room_wait_for_the_store_and_small_lands_do_not() {
     let mut cluster = Cluster::create(3, &[]).await;
-    cluster.set_store_down(true);
     cluster.configs.iter_mut().for_each(|config| config.limits.upload_backlog_bytes_max = 1000);
-    cluster.start_all().await;
+    cluster.start_all_without_store().await;
     let node = cluster.only(cluster.leader().await);
     let objects = |seed| request("unused", 0, &incompressible("a", seed)).objects;
     node.upload(objects(1)).await.unwrap();
@@ -366,9 +363,8 @@ async fn attempts_without_a_majority_cost_no_quota() {
 #[tokio::test]
 async fn one_token_cannot_fill_the_backlog_through_any_number_of_replicas() {
     let mut cluster = Cluster::create(3, &[]).await;
-    cluster.set_store_down(true);
     cluster.configs.iter_mut().for_each(|config| config.limits.backlog_bytes_max = 100_000);
-    cluster.start_all().await;
+    cluster.start_all_without_store().await;
     let greedy = create_token(&cluster.client, "greedy").await.unwrap();
     let noise = &incompressible("unused", 0)[0].1;
     for (number, bytes) in noise.chunks(10_000).enumerate().take(12) {
@@ -388,9 +384,8 @@ async fn one_token_cannot_fill_the_backlog_through_any_number_of_replicas() {
 #[tokio::test]
 async fn one_token_cannot_fill_the_room_for_uploads_through_any_number_of_replicas() {
     let mut cluster = Cluster::create(3, &[]).await;
-    cluster.set_store_down(true);
     cluster.configs.iter_mut().for_each(|config| config.limits.upload_backlog_bytes_max = 100_000);
-    cluster.start_all().await;
+    cluster.start_all_without_store().await;
     let greedy = create_token(&cluster.client, "greedy").await.unwrap();
     let noise = &incompressible("unused", 0)[0].1;
     let objects =

@@ -102,6 +102,17 @@ impl Cluster {
         }
     }
 
+    /// Leaves every replica running with a store that is down. Replicas that start together need the
+    /// store, so they first start with it, and are then restarted in turn.
+    pub async fn start_all_without_store(&mut self) {
+        self.start_all().await;
+        self.set_store_down(true);
+        for at in 0..self.configs.len() {
+            self.stop(at).await;
+            self.start_all().await;
+        }
+    }
+
     pub fn launch(&mut self, at: usize) {
         let (config, shutdown) = (self.configs[at].clone(), CancellationToken::new());
         self.running[at].get_or_insert_with(|| {
