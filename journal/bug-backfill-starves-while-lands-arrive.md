@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `the_gap_is_filled_although_a_new_checkpoint_is_always_due` in `crates/server/derived/src/tests.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review read the change, including its turns during a fast-forward and after the state has gone back, and found no fault. A deriver that fast-forwards again and again still widens its gap. Only [an administrator's lands](bug-an-administrators-lands-outrun-derivation.md) could cause that, which the review ran.
 
 **Cost.** Until the gap is filled, a replica that is saturated with lands derives new checkpoints about a fifth more slowly.

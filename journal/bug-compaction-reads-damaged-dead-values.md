@@ -6,10 +6,10 @@ Tier 3. It has no case.
 
 **Cause.** The engine keeps large values in files of their own. When a quarter of such a file is dead, compaction may copy the live values out of it. It then reads the whole file by its stored lengths.
 
-**Fix.** That copying is switched off, so compaction never reads a file of values. The file is deleted once all of its values are dead. Contents leave the state in about the order in which they came, and tree nodes are never deleted, so the copying gained little. The engine stores this setting when it creates a table. A database from an earlier version therefore keeps the old behaviour until a snapshot or a rebuild replaces it.
+**Fix.** That copying is switched off, so compaction never reads a file of values. The file is deleted once all of its values are dead. Contents leave the state in about the order in which they came, and tree nodes are never deleted, so the copying gained little. The engine stores this setting when it creates a table. So before a database from an earlier version is opened, its stored setting is changed.
 
-**Test.** `compaction_reads_no_dead_value_and_deletes_files_of_dead_values` in `crates/server/database/src/disk/mod.rs`. It failed without the fix.
+**Test.** `compaction_reads_no_dead_value_and_deletes_files_of_dead_values` in `crates/server/database/src/disk/mod.rs`. It failed without the fix. `compaction_reads_no_dead_value_in_a_database_from_an_earlier_version` failed while the stored setting was left as it was.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran the test on a database with the earlier setting, where the fault remained. That is fixed, and the change of the stored setting has had no review yet. The review also read which tables keep values apart, and found one that mixes lasting values with dead ones. A Git gateway overwrites its short list of the commits that a token has fetched, and the space of the old lists now stays in use.
 
 **Cost.** A file of values keeps its disk space until its last value is dead. That was not measured.

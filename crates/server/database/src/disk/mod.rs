@@ -1,6 +1,7 @@
 //! Databases on a real disk. Each is a `fjall` database in a folder that is named by its generation.
 
 mod preflight;
+mod stored_settings;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write as _};
@@ -197,9 +198,7 @@ impl TableOptions {
         // By default a value under 1 KiB stays with its key, and most packed source files are smaller.
         let separation = KvSeparationOptions::default().separation_threshold(256);
         let separation = separation.compression(CompressionType::None);
-        // Compaction never rewrites a file of values, which is deleted once all of them are dead. A
-        // rewrite would trust each stored length, and would fail for ever on a damaged dead value.
-        let separation = separation.age_cutoff(0.0);
+        let separation = separation.age_cutoff(stored_settings::AGE_CUTOFF);
         // By default a table's filter and index are single blocks. Those grow until the cache
         // rejects them, and every lookup then reads them from disk. Partitioned blocks always fit.
         // Every lookup meets the blocks of the first level, which are few, so they stay in memory.
@@ -329,8 +328,31 @@ mod tests {
     /// The engine would trust a dead value's length, and fail on its checksum at every attempt.
     #[test]
     fn compaction_reads_no_dead_value_and_deletes_files_of_dead_values() {
+        compact_damaged_dead_values(tempfile::tempdir().unwrap().path());
+    }
+
+    #[test]
+    fn compaction_reads_no_dead_value_in_a_database_from_an_earlier_version() {
         let root = tempfile::tempdir().unwrap();
-        let database = fjall::Database::builder(root.path()).open().unwrap();
+        let path = root.path().join("0");
+        let separation = KvSeparationOptions::default().separation_threshold(256);
+        let separation = separation.compression(CompressionType::None);
+        let options = || KeyspaceCreateOptions::default().with_kv_separation(Some(separation));
+        let database = fjall::Database::builder(&path).open().unwrap();
+        database.keyspace("rows", options).unwrap().insert("kept", [7; 999]).unwrap();
+        drop(database);
+        for _ in 0..2 {
+            let engine = one_table(root.path()).open(0).unwrap();
+            assert_eq!(engine.get(0, b"kept").unwrap().unwrap(), [7; 999][..]);
+        }
+        let engine = one_table(root.path()).open(0).unwrap();
+        engine.commit(&mut [(0, &b"kept"[..], None)].into_iter(), Durability::Synced).unwrap();
+        drop(engine);
+        compact_damaged_dead_values(&path);
+    }
+
+    fn compact_damaged_dead_values(path: &Path) {
+        let database = fjall::Database::builder(path).open().unwrap();
         let table = TableOptions { name: "rows".into(), has_large_values: true };
         let keyspace = database.keyspace(&table.name, || table.for_fjall()).unwrap();
         let files = || fs::read_dir(keyspace.path().join("blobs")).unwrap().flatten();

@@ -4,6 +4,7 @@
 //!   A damaged length would end the process at every start.
 //! - It panics or fails on a stray file or folder whose name is not a number.
 //! - It never compares the checksum of a table's list of files.
+//! - With the settings that an earlier version stored, its compaction trusts damaged lengths.
 //!
 //! A crash leaves torn files too, so an impossible length does not prove damage. Such a file is cut
 //! or set aside, and `fjall` and the state's flush marker then judge the rest as usual. So a start
@@ -20,7 +21,7 @@ use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::io_error;
+use super::{io_error, stored_settings};
 use crate::damaged;
 
 /// The kinds of entry in a journal.
@@ -44,6 +45,8 @@ pub(super) fn run(database: &Path) -> io::Result<()> {
     }
     let steps = [set_strays_aside, verify_file_lists, cut_journals, set_tables_aside];
     let outcome = steps.into_iter().try_for_each(|step| step(database));
+    let outcome = outcome
+        .and_then(|()| stored_settings::update(database).map_err(|cause| io_error(cause.into())));
     // Closing the file would not unlock it while a child process that is just starting shares it.
     outcome.and(lock.unlock())
 }
