@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt};
 use trunkline_model::{Change, Checkpoint, Seq, Timestamp};
@@ -83,6 +84,29 @@ async fn derived_data_that_is_deleted_under_a_running_replica_comes_back() {
     until(async || folder.exists().then_some(())).await;
     assert_eq!(second_checkpoint(&cluster, 0).await, checkpoint);
     assert_all(&cluster, 0, &trees).await;
+}
+
+/// Otherwise an import could get so far ahead that nobody can read the head.
+#[tokio::test]
+async fn even_an_administrators_lands_slow_down_while_derivation_is_far_behind() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].admission.land_rows = 64;
+    cluster.start_all().await;
+    // Derivation cannot start over while a dangling link is in its folder's place.
+    let folder = cluster.data(0, "derived");
+    until(async || {
+        fs::remove_dir_all(&folder).ok();
+        std::os::unix::fs::symlink("nowhere/derived", &folder).ok()
+    })
+    .await;
+    let files = |name: &str, count| Vec::from_iter((0..count).map(|n| (format!("{name}/{n}"), "")));
+    cluster.client.land(request("far", 0, &files("far", 33_000))).await.unwrap();
+    let began = Instant::now();
+    for name in ["first", "second"] {
+        cluster.client.land(request(name, 0, &files(name, 64))).await.unwrap();
+    }
+    // The first of the two stays charged for 10 s, and the second has no room beside it.
+    assert!(began.elapsed() >= Duration::from_secs(10), "{:?}", began.elapsed());
 }
 
 #[tokio::test]

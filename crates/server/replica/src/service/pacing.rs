@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trunkline_admission::Budget;
 use trunkline_derived::DerivedData;
 use trunkline_model::LandCost;
-use trunkline_protocol::{Result, Role};
+use trunkline_protocol::Result;
 use trunkline_repo::RequestContext;
 use trunkline_state::{EntryHeader, Refusal, Reply, StateInfo};
 
@@ -73,10 +73,8 @@ pub(super) async fn propose_verdict(
 /// whose share is used up then has to wait, and other callers do not.
 pub(super) fn charge_until_caught_up(replica: &Replica, context: &RequestContext) {
     let StateInfo { head, total_weight, .. } = replica.state.info();
-    // An import gains from running ahead of derivation, which can then skip to the import's end.
-    let may_run_ahead = context.caller().grant.role == Role::Admin;
     let is_derived = move |derived: &DerivedData| {
-        may_run_ahead || derived.newest_tree().distance_to(head, total_weight) <= DERIVATION_LAG_MAX
+        derived.newest_tree().distance_to(head, total_weight) <= DERIVATION_LAG_MAX
     };
     if is_derived(&replica.derived.current()) && !replica.state.is_flush_behind() {
         return;

@@ -1,0 +1,15 @@
+# An administrator's lands ran so far ahead of derivation that nobody could read the head
+
+Tier 3. It has no case.
+
+**How it showed.** An administrator landed 1.5 million files in lands of 1,000, eight at a time, on a release build with one replica. Derivation fell 468 lands behind. Another token's reads of the head took up to 2.8 s, and one of 16 failed with "still deriving".
+
+**Cause.** A land stays charged to its caller while derivation is far behind, which slows that caller down. Administrators were exempt, so that an import could finish sooner.
+
+**Fix.** The exemption is gone.
+
+**Test.** `even_an_administrators_lands_slow_down_while_derivation_is_far_behind` in `crates/server/node/tests/replicas/derived.rs`. It failed without the fix.
+
+**Attempt to break it.** None yet.
+
+**Cost.** A large import goes no faster than derivation. On a busy machine, a million files in lands of 900 took 18 s with the exemption, and 39 s with a token that did not have it.
