@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
@@ -116,6 +117,18 @@ impl Folder {
         .await
     }
 
+    /// Whether this is a node's folder, which may be a volume that comes and goes.
+    pub(super) fn is_marked(&self) -> bool {
+        self.mark.0.is_some()
+    }
+
+    pub(super) async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        let write = |path: &Path, named: &[(PathBuf, Bytes)]| {
+            named.iter().try_for_each(|(name, bytes)| write_named(path, name, bytes))
+        };
+        self.run_on_threads(vec![vec![(name.into(), bytes)]], write).await
+    }
+
     /// Deletes the staging folders of the weeks before `first_kept`, and returns those weeks.
     pub(super) async fn delete_weeks_before(&self, first_kept: u64) -> Result<Vec<u64>, Error> {
         let (path, mark) = (self.path.clone(), self.mark.clone());
@@ -188,14 +201,31 @@ fn week_folder(path: &Path, week: u64) -> PathBuf {
 }
 
 fn make_week_folder(path: &Path, week: u64) -> io::Result<()> {
+    make_inside(path, &Path::new(staging::PREFIX).join(week.to_string()))
+}
+
+fn make_inside(path: &Path, subfolders: &Path) -> io::Result<()> {
     // `create_dir_all` would also make the store's own folder, which may be an unmounted volume.
-    for folder in [path.join(staging::PREFIX), week_folder(path, week)] {
+    let mut folder = path.to_owned();
+    for name in subfolders {
+        folder.push(name);
         match fs::create_dir(&folder) {
             Err(cause) if cause.kind() != io::ErrorKind::AlreadyExists => return Err(cause),
             _ => sync(folder.parent().expect("it is inside the store"))?,
         }
     }
     Ok(())
+}
+
+fn write_named(path: &Path, name: &Path, bytes: &[u8]) -> io::Result<()> {
+    let subfolders = name.parent().expect("a name is not empty");
+    make_inside(path, subfolders)?;
+    let temporary = temporary_folder(path, 0);
+    let mut file = tempfile::Builder::new().make_in(temporary, |name| File::create_new(name))?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path.join(name))?;
+    sync(&path.join(subfolders))
 }
 
 fn sync(folder: &Path) -> io::Result<()> {

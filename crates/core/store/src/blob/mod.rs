@@ -198,7 +198,11 @@ impl BlobStore {
     /// A request that was repeated or given up can still arrive after a later put. So a name whose
     /// value changes may go back to any earlier value.
     pub async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        self.while_mounted(self.write(Area::Permanent, name, &bytes)).await
+        match &self.folder {
+            // The general client would make the store's own folder again, if that has just gone.
+            Some(folder) if folder.is_marked() => folder.put_named(name, bytes).await,
+            _ => self.write(Area::Permanent, name, &bytes).await,
+        }
     }
 
     /// The names of the values and subfolders directly inside a folder, without the folder's name.

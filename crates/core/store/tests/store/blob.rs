@@ -2,7 +2,9 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use trunkline_store::{BlobStore, Config, Error, S3Config};
@@ -109,6 +111,24 @@ async fn a_node_starts_before_its_folder_is_mounted_and_creates_nothing() {
         fs::create_dir(folder.join(trunkline_store::FOUNDERS)).unwrap();
         assert!(store.get(object(1).id()).await.unwrap().is_some());
     }
+}
+
+#[tokio::test]
+async fn named_values_that_are_on_their_way_do_not_make_a_vanished_folder_again() {
+    let root = tempfile::tempdir().unwrap();
+    let (folder, away) = (root.path().join("blobs"), root.path().join("away"));
+    fs::create_dir_all(folder.join("founders")).unwrap();
+    let store = &BlobStore::open_for_node(&Config::Folder(folder.clone())).unwrap();
+    let put = |number| async move {
+        store.put_named(&format!("notes/all/{number}"), "text".into()).await.map(|()| number)
+    };
+    let mut puts = FuturesUnordered::from_iter((0..64).map(put));
+    let first = puts.next().await.unwrap().unwrap();
+    fs::rename(&folder, &away).unwrap();
+    puts.count().await;
+    assert!(!folder.exists());
+    fs::rename(&away, &folder).unwrap();
+    assert_eq!(store.get_named(&format!("notes/all/{first}")).await.unwrap().unwrap(), "text");
 }
 
 #[tokio::test]
