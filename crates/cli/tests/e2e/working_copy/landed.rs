@@ -306,12 +306,20 @@ fn a_backed_out_land_does_not_come_back_if_it_has_another_name_for_the_file() {
         (edit_a, move_and_land, edit_c, BACK_OUT, "b: b c:\n"),
         (edit_a, move_and_land, edit_c, move_again, "b: b d:\n"),
         (&after_a_move, "true", edit_a, BACK_OUT, "b: b c:\n"),
+        ("mv a c; trunkline commit -m Move; rm c", "true", "rm a", BACK_OUT, "b: b c:\n"),
         ("echo bad > new", "true", "echo bad > renamed", BACK_OUT, "a: b: b\n"),
     ];
     for (mine, before, landed, after, expected) in cases {
         let cluster = another_version_lands(mine, before, landed, after);
         assert_eq!(trunk_after_landing(&cluster), expected, "{mine}; {after}");
     }
+}
+
+#[test]
+fn a_backed_out_rename_of_a_file_that_an_older_commit_has_renamed_becomes_a_conflict() {
+    let mine = "mv a c; trunkline commit -m Move; mv c d";
+    let cluster = another_version_lands(mine, "true", "mv a d", BACK_OUT);
+    assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["d"]));
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use trunkline_model::{ChangeId, Changes, RepoPath, Seq};
+use trunkline_model::{Change, ChangeId, Changes, RepoPath, Seq};
 use trunkline_protocol::NewChangeset;
 
 use super::WorkingCopy;
@@ -69,6 +69,11 @@ impl WorkingCopy<'_> {
         for path in touched.into_iter().map(|change| &change.path) {
             names.entry(path.clone()).and_modify(|it| it.1 = name_after(path));
         }
+        // The old name of a renamed file is matched through its new name.
+        let renamed = HashMap::<_, _>::from_iter(renames_in_commit(&commit.changes));
+        unmatched.extend(commit.changes.iter().filter(|Change { path, file, .. }| {
+            file.is_none() && !after.contains_key(path) && !renamed.contains_key(path)
+        }));
         let paths = unmatched.iter().map(|change| &change.path);
         let former_names = self.former_names(paths, commits, land.seq)?;
         unmatched.retain(|change| {
@@ -134,8 +139,14 @@ impl WorkingCopy<'_> {
             let mut now = files.get(&name_in_land);
             if now.is_none() {
                 let moved = later_names(self.host, [&name_in_land].into_iter(), (seq, to), &[])?;
+                let file_at = |at, name: &RepoPath| -> Result<_> {
+                    Ok(self.files_at(at, vec![name.clone()])?.get(name))
+                };
                 if let Some(name) = moved.get(&name_in_land) {
-                    now = self.files_at(to, vec![name.clone()])?.get(name);
+                    // A move back to a name from before the land undoes the land's own rename.
+                    let is_moved_back = edit.old.is_none()
+                        && file_at(Seq(seq.0.saturating_sub(1)), name)?.is_some();
+                    now = file_at(to, name)?.filter(|_| !is_moved_back);
                 }
             }
             // Making the land's edit again leaves out what other lands have done to the file.
