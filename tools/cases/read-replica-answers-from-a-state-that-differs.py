@@ -1,5 +1,6 @@
 """P46: a replica whose state differs from the others' gives no answer from it.
-One bit of the newest changeset's id is flipped in a follower's memory, so it computes another id for the next land."""
+One bit of the newest changeset's id is flipped in a follower's memory, so it computes another id for the next land,
+and gives the wrong id for the land that the replicas have already compared."""
 from log_lib import *
 
 
@@ -25,8 +26,9 @@ def main(tmp):
             flip_in_memory(follower["pid"], bytes.fromhex(newest))
             cluster.signal(follower, signal.SIGCONT)
         seq = until(lambda: json.loads(try_land(cluster, leader, {os.urandom(4).hex(): "x"}).body or "{}").get("seq"), "a land")
-        answer, agreed = id_on(follower, seq), id_on(leader, seq)
-        expect(answer == agreed, f"the follower gave {answer:.12} as the id of land {seq}, and the leader {agreed:.12}")
+        for asked in seq, seq - 1:
+            answer, agreed = id_on(follower, asked), id_on(leader, asked)
+            expect(answer == agreed, f"the follower gave {answer:.12} as the id of land {asked}, and the leader {agreed:.12}")
     return "the follower gave no wrong id"
 
 
