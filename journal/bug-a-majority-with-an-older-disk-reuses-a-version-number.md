@@ -8,7 +8,7 @@ Tier 1. It has no case.
 
 **Fix.** The override first stops every replica that answers, and lets none vote for a log without an entry of the new era. It checks that no log has changed meanwhile. The replica with the best log then writes that command as the era's first entry, so it alone can be elected.
 
-**Test.** `no_save_takes_a_lost_number_if_an_older_disk_completes_the_majority` in `tools/simulation/tests/simulation/overrides.rs`. It failed before the fix was written.
+**Test.** `no_save_takes_a_lost_number_if_an_older_disk_completes_the_majority` in `tools/simulation/tests/simulation/overrides.rs`. It failed before the fix was written. The first form of the fix sent each order once, and overrides that ran at the same time could then leave every replica stopped. Each order is now repeated until it has taken effect. `overrides_that_overlap_leave_a_majority_with_a_leader` failed without that.
 
 **Attempt to break it.** None yet.
 

@@ -1,7 +1,9 @@
 //! The cases that need the operator: each stays stopped without the override, and goes on with it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use trunkline_consensus::Role;
+use trunkline_consensus::{Error, Role};
 use trunkline_model::{
     Actor, ChangeId, ChangesDigest, DraftVersion, RetryId, Seq, Timestamp, VersionNumber,
 };
@@ -195,6 +197,34 @@ fn two_overrides_at_once(seed: u64) -> Outcome {
     let leads = |host| world.status(host).is_some_and(|status| status.role == Role::Leader);
     assert!(leads(first) != leads(second));
     world.finish()
+}
+
+/// Each override is repeated while it fails, as the command does.
+#[test]
+fn overrides_that_overlap_leave_a_majority_with_a_leader() -> Outcome {
+    for seed in 0..40 {
+        let (mut world, [leader, restarted, dead]) = busy_cluster(seed, Options::new(3))?;
+        world.kill(dead);
+        world.kill(restarted);
+        world.start(restarted);
+        world.run_for_ms(3000);
+        [leader, restarted].into_iter().for_each(|host| world.slow_disk(host, 40));
+        let orders = [leader, restarted, leader].map(|host| {
+            let order = world.start_call(host, |replica| async move {
+                let accept = || replica.accept_data_loss(Default::default());
+                // The command gives up after this long.
+                let deadline = tokio::time::Instant::now() + Duration::from_secs(8);
+                while matches!(accept().await, Err(Error::Unavailable(_)))
+                    && tokio::time::Instant::now() < deadline
+                {}
+            });
+            world.run_for_ms(3 * seed);
+            order
+        });
+        orders.into_iter().for_each(|order| world.wait_for(order));
+        assert!(lands_within_ms(&mut world, 3000) > 0, "seed {seed}");
+    }
+    Ok(())
 }
 
 /// The leader first finds the entries that both histories share, and only then those that differ.

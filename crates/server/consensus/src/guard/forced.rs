@@ -15,15 +15,15 @@ use super::{Record, report};
 use crate::disk::Disk;
 use crate::node::Node;
 use crate::peer::{Floor, Lane, Override, Report, Request, Response};
-use crate::types::{Command, Entry, Membership, is_quorum, log_id, spent_vote, term_of};
+use crate::types::{Command, Entry, Membership, is_quorum, log_id, spent_vote};
 use crate::{Error, Machine};
 
 /// Puts the new history beyond any term of the missing replicas, so that when they return they
 /// follow it, and notice where their own differs.
 const TERM_LEAP: u64 = 1 << 20;
-/// A replica ignores an override if it has just found a leader, so the wait for it must end.
-const STOP_TIMEOUT: Duration = Duration::from_secs(10);
-const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A replica that has just found a leader may never obey, so the wait for it must end.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
+const ORDER_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
     node: &Node,
@@ -84,26 +84,40 @@ async fn begin_era_with_majority(
     for receiver in receivers() {
         tell(node, receiver, Request::Override(stop)).await?;
     }
-    let changed = || Error::unavailable("the replicas have changed meanwhile; try again");
+    let wanted = era(term);
     for receiver in receivers() {
-        let stopped = timeout(STOP_TIMEOUT, report_in_era(node, receiver, era(term))).await;
-        let stopped = stopped.map_err(|_| changed())??;
+        let stopped = order_until(node, receiver, stop, |it| era(it.term) >= wanted).await?;
         if stopped.id != receiver.id || stopped.log != receiver.log {
-            return Err(changed());
+            return Err(changed_meanwhile());
         }
     }
+    // An override that overlaps with this one may have reached a later era. It then takes over.
     let begin = Override { follows_loss: Some(true), ..stop };
-    tell(node, best, Request::Override(begin)).await.map(drop)
+    let has_begun = |it: &Report| it.log >= floor.log || era(it.term) > wanted;
+    order_until(node, best, begin, has_begun).await.map(drop)
 }
 
-/// Waits until the replica has reached this era, after which no earlier leader can add to its log.
-async fn report_in_era(node: &Node, receiver: &Report, wanted: u64) -> Result<Report, Error> {
-    loop {
-        match tell(node, receiver, Request::Report).await? {
-            Response::Report(report) if era(report.term) >= wanted => return Ok(report),
-            _ => sleep(STOP_CHECK_INTERVAL).await,
+/// Repeats an order, because a replica ignores it while it believes that it has a leader.
+async fn order_until(
+    node: &Node,
+    receiver: &Report,
+    order: Override,
+    is_done: impl Fn(&Report) -> bool,
+) -> Result<Report, Error> {
+    let repeat = async {
+        loop {
+            tell(node, receiver, Request::Override(order)).await?;
+            match tell(node, receiver, Request::Report).await? {
+                Response::Report(report) if is_done(&report) => return Ok(report),
+                _ => sleep(ORDER_INTERVAL).await,
+            }
         }
-    }
+    };
+    timeout(ORDER_TIMEOUT, repeat).await.map_err(|_| changed_meanwhile())?
+}
+
+fn changed_meanwhile() -> Error {
+    Error::unavailable("the replicas have changed meanwhile; try again")
 }
 
 async fn tell(node: &Node, receiver: &Report, request: Request) -> Result<Response, Error> {
@@ -127,11 +141,12 @@ pub(crate) async fn next_override(
     loop {
         overrides.changed().await.expect("the node outlives its supervisor");
         let Some(order) = *overrides.borrow_and_update() else { continue };
-        let reached_term = match order.follows_loss {
-            Some(true) => disk.last_log_id().as_ref().map_or(0, term_of),
-            _ => disk.log.term_and_committed().0,
+        let (wanted, reached) = (era(order.floor.term), era(disk.log.term_and_committed().0));
+        let is_due = match order.follows_loss {
+            Some(true) => wanted == reached && disk.last_log_id() < order.floor.log,
+            _ => wanted > reached,
         };
-        if era(order.floor.term) > era(reached_term) {
+        if is_due {
             return order;
         }
     }
