@@ -10,6 +10,6 @@ Tier 2. Cases: `git-older-backup-program-forgets-an-author`.
 
 **Test.** `a_program_that_would_drop_an_author_from_its_backup_is_refused_that_version` in `crates/cli/tests/e2e/review/evidence.rs`, which failed against a binary without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found no fault. It ran backups by this program and by those of a0f6f1e and 978f3a5 into one place, in clusters of mixed versions whose drafts had no further authors, and none was refused.
 
 **Cost.** The call has a new field. The programs of a0f6f1e and 978f3a5 cannot be told apart, so both are refused such a version: in a backup, in `draft take`, and where a command names it by its number. A backup that an older program has already written stays as it is.

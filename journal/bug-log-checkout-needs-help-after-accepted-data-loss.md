@@ -10,6 +10,6 @@ Tier 3. Cases: `log-checkout-needs-help-after-accepted-data-loss`.
 
 **Test.** `a_machine_follows_an_accepted_loss_but_not_a_disk_that_has_gone_back_since` in `crates/cli/tests/e2e/working_copy/lost_lands.rs`, which failed against a binary without the fix. It replaces the test that expected the refusal. A test in `floor.rs` covers several processes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read how a client could be made to go back. A disk that has gone back reports no higher era, and a restored cluster has another trunk id. Only a node that has accepted the token sends the header, and no caller can revoke the name that holds the era. A stale cache can only raise the number, but it [served lost lands](bug-a-cut-off-cache-serves-lost-lands.md), which is fixed. The test in `floor.rs` failed when a number of an earlier era was kept.
 
 **Cost.** A new header, and 16 more bytes in each file under `heads`. The first checkout after a loss can take a few seconds longer. On a cluster that has had a loss, a machine starts again from a confirmed head once when it is upgraded. A number that a machine takes from a cut-off node after it has heard of the loss still needs the old remedy.
