@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_backup_that_runs_while_a_loss_is_accepted_fails_and_keeps_nothing_that_was_lost` in `crates/cli/tests/e2e/review/lost_data.rs`, which failed against a binary without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix. A backup that began after the loss could still have read lost lands from [a cache that was cut off](bug-a-cut-off-cache-serves-lost-lands.md), which is fixed.
 
 **Cost.** One more confirmed read for each index, so a backup that loses its quorum now fails. A node of commit a0f6f1e tells no era, so a backup through it is not protected.

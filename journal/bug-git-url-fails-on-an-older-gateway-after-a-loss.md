@@ -10,6 +10,6 @@ Tier 3. Cases: `git-url-fails-on-an-older-gateway-after-a-loss`.
 
 **Test.** `git_url_names_the_history_unless_the_gateway_says_that_it_knows_no_such_path` in `crates/cli/tests/e2e/git_gateway/node.rs`, which failed against a binary without the fix. The case held with a real older gateway.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and found no fault. A false 404 only yields the plain path, which an upgraded gateway refuses to serve.
 
 **Cost.** After a loss or a restore, `git-url` makes one more request, and waits up to 5 s for a silent gateway. A clone with the plain path needs a new URL once its gateway is upgraded, as all older clones do.
