@@ -155,7 +155,7 @@ pub struct Error {
     /// The next attempt continues from there, so the caller should not give up.
     #[n(9)]
     pub made_progress: Option<bool>,
-    /// Of a used upload quota: how long this node will go on refusing the request.
+    /// Of a used upload quota or a very costly stack: how long this node will go on refusing it.
     #[n(10)]
     pub retry_after_s: Option<u32>,
     /// Set if a land can go on without the blob store once it sends all the contents that it names.

@@ -1,7 +1,9 @@
 //! A replica believes nothing in a land, an upload or an administrator's request without checking it.
 
 use std::process::Command;
+use std::time::Duration;
 
+use futures::future::join_all;
 use trunkline_client::Client;
 use trunkline_git::{GitError, ImportOptions};
 use trunkline_model::{
@@ -13,7 +15,7 @@ use trunkline_protocol::{
     AdminReply, AdminRequest, Authorship, Grant, LandRequest, LogRequest, PackedObject, Role,
 };
 
-use crate::harness::{Cluster, draft, grant, path, request, until};
+use crate::harness::{Cluster, draft, grant, path, request, settled, until};
 
 const MIB: usize = 1 << 20;
 
@@ -426,7 +428,10 @@ async fn a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_fo
     let token = async |name| delegate(&admin, grant(name, Role::Land, &[]), 600).await.unwrap();
     let (ada, bo) = (token("ada").await, token("bo").await);
 
-    assert_eq!(verdict(&ada, edits("long", "team/big", 1200)).await, Err(TooLarge));
+    // A replica that knows less of the folder might accept a copy, so this refusal is no verdict.
+    let refusal = ada.land(edits("long", "team/big", 1200)).await.unwrap_err();
+    assert_eq!((refusal.code, refusal.retry_after_s), (ErrorCode::Overloaded, Some(30)));
+    assert!(refusal.message.contains("land fewer commits"), "{refusal}");
     // A stack that is refused costs a gateway nothing, so the next attempt need not wait.
     let stale = edits("taken", "team/big", 1000);
     admin.land(land_of("first", 1, vec![write("team/big/taken".into())], vec![])).await.unwrap();
@@ -441,4 +446,24 @@ async fn a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_fo
     let mut filling = edits("own", "new", 1200);
     filling.stack.insert(0, draft("own", fill("new")));
     assert_eq!(verdict(&bo, filling).await, Err(TooLarge));
+}
+
+/// The replica counts the names that the first copy adds when it estimates the later ones.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_copy_of_a_long_stack_gets_a_final_refusal_while_another_copy_lands() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].git_gateways = vec!["https://gateway".into()];
+    let cluster = cluster.started().await;
+    let (file, objects) = pack_content(b"", Mode::File);
+    let write = |n: usize| Change::write(path(&format!("big/{n:0248}")), file);
+    // These commits change 1.5 GiB of Git's trees, or twice as much if the folder is full already.
+    let mut land = land_of("fill", 0, (0..5000).map(write).collect(), objects);
+    land.stack.extend((0..1150).map(|n| draft(&format!("edit-{n}"), vec![write(5000 + n)])));
+    let ada = delegate(&cluster.only(0), grant("ada", Role::Land, &[]), 600).await.unwrap();
+
+    let copy = async |number: u32| {
+        tokio::time::sleep(number * Duration::from_millis(20)).await;
+        settled(async || ada.land(land.clone()).await).await.map_err(|refusal| refusal.code)
+    };
+    assert_eq!(join_all((0..30).map(copy)).await, [Ok(Seq(1151)); 30]);
 }

@@ -55,6 +55,8 @@ struct Account {
 #[derive(Default)]
 pub(super) struct GatewayCost {
     bytes: u64,
+    /// The cost if every folder were empty before. Only this is the same for each copy of a request.
+    own_bytes: u64,
     changeset_count: usize,
     /// The most that the land adds to each folder that it changes much.
     growth: Vec<(PathHash, u64)>,
@@ -128,7 +130,7 @@ pub(super) fn estimate(
         Folder { tree, bytes_before, added_bytes: 0 }
     };
     let mut folders = HashMap::from([(0, open(0, derived.newest_tree().checkpoint.root))]);
-    let (mut seen, mut bytes) = (HashSet::new(), 0);
+    let (mut seen, mut bytes, mut own_bytes) = (HashSet::new(), 0, 0);
     for changeset in stack {
         let mut touched = HashSet::new();
         for change in changeset.changes.iter() {
@@ -147,12 +149,14 @@ pub(super) fn estimate(
                 parent = hash;
             }
         }
-        let sizes = touched.iter().map(|it| folders[it].bytes_before + folders[it].added_bytes);
-        bytes += sizes.sum::<u64>().saturating_sub(FREE_BYTES);
+        let before: u64 = touched.iter().map(|it| folders[it].bytes_before).sum();
+        let added: u64 = touched.iter().map(|it| folders[it].added_bytes).sum();
+        bytes += (before + added).saturating_sub(FREE_BYTES);
+        own_bytes += added.saturating_sub(FREE_BYTES);
     }
     let growth = folders.into_iter().map(|(hash, folder)| (hash, folder.added_bytes));
     let growth = growth.filter(|(_, bytes)| *bytes >= REMEMBERED_GROWTH_BYTES_MIN).collect();
-    GatewayCost { bytes, changeset_count: stack.len(), growth }
+    GatewayCost { bytes, own_bytes, changeset_count: stack.len(), growth }
 }
 
 fn subfolder(
@@ -199,10 +203,14 @@ impl FolderPacer {
             return Ok(PaceCharge { account: None, cost, is_kept: false });
         }
         if cost.bytes > STACK_BYTES_MAX && cost.changeset_count > 1 {
-            return Err(Error::too_large(
-                "these commits change very large folders too often for the Git gateways to follow; \
-                 land fewer commits at a time",
-            ));
+            let message = "these commits change very large folders too often for the Git gateways \
+                           to follow; land fewer commits at a time";
+            if cost.own_bytes > STACK_BYTES_MAX {
+                return Err(Error::too_large(message));
+            }
+            // An earlier copy may have met smaller folders and may still land, so this is no verdict.
+            let retry_after_s = Some(GROWTH_REMEMBERED_FOR.as_secs() as u32);
+            return Err(Error { retry_after_s, ..Error::overloaded(message) });
         }
         let now = Instant::now();
         let new = || {
