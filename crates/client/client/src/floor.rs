@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
@@ -179,8 +179,11 @@ impl FloorState {
         } else {
             return Ok(());
         }
-        // Another process may have removed a number already.
-        pending.into_iter().for_each(|it| _ = fs::remove_file(file.pending_path(it)));
+        // If this file has been deleted, the numbers belong to the file that has taken its place.
+        if !pending.is_empty() && file.file.metadata()?.nlink() > 0 {
+            // Another process may have removed a number already.
+            pending.into_iter().for_each(|it| _ = fs::remove_file(file.pending_path(it)));
+        }
         Ok(())
     }
 }
@@ -304,6 +307,19 @@ mod tests {
             fs::remove_dir(path.with_extension("pending")).unwrap();
             assert_eq!(open().get(), Seq(first + 1));
         }
+    }
+
+    #[test]
+    fn a_process_whose_file_was_deleted_leaves_the_pending_numbers_of_the_new_file_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || HeadFloor::open(folder.path(), TRUNK).unwrap();
+        let (path, earlier) = (folder.path().join(format!("{TRUNK}.head")), open());
+        fs::remove_file(&path).unwrap();
+        let (command, stopped) = (open(), File::open(&path).unwrap());
+        stopped.lock().unwrap();
+        command.raise(Seq(7));
+        earlier.get();
+        assert_eq!(open().get(), Seq(7));
     }
 
     #[test]
