@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_rebase_over_a_swap_that_also_changes_both_headers_does_not_carry_a_line_into_the_other` and `a_rebase_does_not_drop_a_line_that_the_trunk_has_added_to_another_function` in `crates/cli/tests/e2e/review/evidence.rs`. Both failed without the fix. A run by hand merged 150,000 random edits of similar functions with trunks that swapped, added and removed functions and changed their headers. The result was wrong in 11,358 merges before the fix, and in none after it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran deletions and replacements in a function's body, which held. It also ran edits at a file's start and above the line that names their block, and [those moved](bug-draft-rebase-moves-an-edit-whose-name-comes-beneath-it.md). It read that an edit of a file which the trunk has renamed is a conflict.
 
 **Cost.** More rebases are conflicts, for example if the trunk renames a function in which only repeated lines precede the edit. Of 970 real edits from this repository's history that a plain merge accepts, 8 are conflicts, against 1 before.

@@ -343,6 +343,32 @@ fn a_rebase_does_not_drop_a_line_that_the_trunk_has_added_to_another_function() 
 }
 
 #[test]
+fn a_rebase_does_not_carry_an_edit_to_another_rule_whose_name_comes_beneath_it() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    let rule = |path: &str, effect: &str| format!("- {effect}\n  audited\n  path: {path}\n");
+    let [docs, code, keys] = ["docs", "code", "keys"].map(|path| rule(path, "deny"));
+    let (open_docs, logged_keys) = (rule("docs", "allow"), rule("keys", "log"));
+    let texts_by_id = [
+        (
+            "prepended",
+            [docs.clone() + &code, open_docs.clone() + &code, keys.clone() + &docs + &code],
+        ),
+        (
+            "renamed",
+            [docs.clone() + &code, open_docs.clone() + &code, keys.clone() + &rule("d", "deny")],
+        ),
+        ("swapped", [docs + &logged_keys, open_docs + &logged_keys, keys + &rule("docs", "log")]),
+    ];
+    for (id, [base, ours, theirs]) in texts_by_id {
+        cluster.land("Start", &[(id, &base)]);
+        ada.save(id, &[(id, &ours)]);
+        cluster.land("Move on", &[(id, &theirs)]);
+        ada.act(id, "rebase", Value::Null).refused(409, "conflict");
+    }
+}
+
+#[test]
 fn a_rebase_is_compared_with_the_approved_version_even_after_that_has_expired() {
     let cluster = Cluster::small();
     wait_for_strict_rules(&cluster);

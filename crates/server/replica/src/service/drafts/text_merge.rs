@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use gix_imara_diff::{Algorithm, Diff, InternedInput};
+use gix_imara_diff::{Algorithm, Diff, InternedInput, Token};
 use gix_merge::blob::Resolution;
 use gix_merge::blob::builtin_driver::text;
 
@@ -40,12 +40,20 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
 struct EditedLine<'a> {
     text: &'a [u8],
     is_added: bool,
-    /// The nearest anchor above, which is a line that is unique both before and after their edit.
-    beneath: Option<&'a [u8]>,
+    /// What lies above the edit and below it. A function's name comes before its body, but after
+    /// its attributes, so neither side alone tells to what an edit belongs.
+    sides: [Side<'a>; 2],
+}
+
+/// The surroundings of an edit in one direction.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Side<'a> {
+    /// The nearest line that is unique both before and after their edit.
+    anchor: Option<&'a [u8]>,
     /// A hash of the lines between that anchor and the edit, unless the edit replaces an anchor.
     /// Their edit may have swapped two similar functions and changed both headers, which leaves
     /// neither header an anchor.
-    approach: Option<blake3::Hash>,
+    between: Option<blake3::Hash>,
 }
 
 /// Blank lines are left out everywhere, because equally good diffs often differ in them.
@@ -67,28 +75,48 @@ fn edited_lines<'a>(
     anchors: &HashSet<&[u8]>,
 ) -> HashSet<EditedLine<'a>> {
     let input = InternedInput::new(before, after);
-    let (diff, mut lines) = (Diff::compute(Algorithm::Myers, &input), HashSet::new());
-    let text_of = |token: &_| input.interner[*token];
-    let (mut beneath, mut between, mut kept_from) = (None, blake3::Hasher::new(), 0);
-    for hunk in diff.hunks() {
-        let (start, end) = (hunk.before.start as usize, hunk.before.end as usize);
-        for line in input.before[kept_from..start].iter().map(text_of).filter(has_text) {
+    let hunks = Vec::from_iter(Diff::compute(Algorithm::Myers, &input).hunks());
+    let texts = |tokens: &[Token], start: u32, end: u32| {
+        let texts = tokens[start as usize..end as usize].iter().map(|it| input.interner[*it]);
+        Vec::from_iter(texts.filter(has_text))
+    };
+    let starts = [0].into_iter().chain(hunks.iter().map(|hunk| hunk.before.end));
+    let ends = hunks.iter().map(|hunk| hunk.before.start).chain([input.before.len() as u32]);
+    let kept =
+        Vec::from_iter(starts.zip(ends).map(|(start, end)| texts(&input.before, start, end)));
+    let above = sides_after(kept.iter().map(|run| run.iter()), anchors);
+    let below = sides_after(kept[1..].iter().rev().map(|run| run.iter().rev()), anchors);
+
+    let mut lines = HashSet::new();
+    for ((hunk, above), below) in hunks.iter().zip(above).zip(below.into_iter().rev()) {
+        let removed = texts(&input.before, hunk.before.start, hunk.before.end);
+        let added = texts(&input.after, hunk.after.start, hunk.after.end);
+        let replaces_anchor = removed.iter().any(|line| anchors.contains(line));
+        let sides = [above, below]
+            .map(|it| Side { between: it.between.filter(|_| !replaces_anchor), ..it });
+        for (texts, is_added) in [(removed, false), (added, true)] {
+            lines.extend(texts.into_iter().map(|text| EditedLine { text, is_added, sides }));
+        }
+    }
+    lines
+}
+
+/// Walks the runs of unedited lines, and gives what an edit after each run has behind it.
+fn sides_after<'a: 'b, 'b>(
+    runs: impl Iterator<Item = impl Iterator<Item = &'b &'a [u8]>>,
+    anchors: &HashSet<&[u8]>,
+) -> Vec<Side<'a>> {
+    let (mut anchor, mut between, mut sides) = (None, blake3::Hasher::new(), Vec::new());
+    for run in runs {
+        for &line in run {
             if anchors.contains(line) {
-                beneath = Some(line);
+                anchor = Some(line);
                 between.reset();
             } else {
                 between.update(line);
             }
         }
-        kept_from = end;
-        let removed = &input.before[start..end];
-        let replaces_anchor = removed.iter().any(|token| anchors.contains(text_of(token)));
-        let approach = (!replaces_anchor).then(|| between.finalize());
-        let added = &input.after[hunk.after.start as usize..hunk.after.end as usize];
-        for (tokens, is_added) in [(removed, false), (added, true)] {
-            let texts = tokens.iter().map(text_of).filter(has_text);
-            lines.extend(texts.map(|text| EditedLine { text, is_added, beneath, approach }));
-        }
+        sides.push(Side { anchor, between: Some(between.finalize()) });
     }
-    lines
+    sides
 }
