@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_rebase_of_a_named_version_does_not_pass_off_later_saves_as_its_result` and `a_rebase_by_id_names_a_strangers_save_that_its_result_holds` in `crates/cli/tests/e2e/review/names.rs`. Both failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran the refusal, which held. It raced the command with a stranger's rebase, and the warning was missing in 3 of 15 rounds. The web view's button had no check at all. [Both are fixed](bug-draft-users-are-led-to-submit-an-unread-version.md).
 
 **Cost.** The command reads the drafts beneath the rebased one.

@@ -1,10 +1,10 @@
 //! Finds the draft that a user names, and says how drafts look.
 
-use std::collections::BTreeSet;
-
 use console::style;
 use trunkline_model::{Actor, ChangeId, DraftState, DraftVersion, VersionNumber};
-use trunkline_protocol::{Draft, DraftAction, Error, ErrorCode, Need, NewChangeset};
+use trunkline_protocol::{
+    Draft, DraftAction, Error, ErrorCode, Need, NewChangeset, merged_amendment,
+};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
@@ -137,34 +137,16 @@ impl NamedDraft {
     }
 
     /// An untrusted save of a parent, which a rebase may have merged into this draft since `known`.
-    ///
-    /// A rebase merges the newest versions of the parents into a draft, and so can edit its files.
-    /// Those parents may have landed, or have left the stack, since.
     pub fn merged_amendment(
         &self,
         context: &Context,
         known: &DraftVersion,
         is_untrusted: impl Fn(&DraftVersion) -> bool,
     ) -> Result<Option<DraftVersion>> {
-        let top = self.version().number;
-        if known.number == top {
-            return Ok(None);
-        }
-        let mut unread = BTreeSet::from_iter(known.parent);
-        let mut seen = unread.clone();
-        while let Some(number) = unread.pop_last() {
-            let lower = Self::of_version(context, number)?;
-            let amendments = lower.draft.versions.iter();
-            let amendments = amendments
-                .filter(|it| it.rebase_of.is_none() && number < it.number && it.number < top);
-            if let Some(amendment) = amendments.clone().rfind(|it| is_untrusted(it)) {
-                return Ok(Some(amendment.clone()));
-            }
-            // A trusted amendment can put other drafts beneath the stack, which others amend in turn.
-            let parents = amendments.chain([lower.version()]).filter_map(|it| it.parent);
-            unread.extend(parents.filter(|parent| seen.insert(*parent)));
-        }
-        Ok(None)
+        let (client, top) = (&context.client()?, self.version().number);
+        let draft_of =
+            |number| async move { client.draft(client.draft_version(number).await?.draft).await };
+        Ok(context.block_on(merged_amendment(known, top, draft_of, is_untrusted))?)
     }
 
     /// Like [`Self::require_known_version`], and also for the drafts that would land beneath this
@@ -277,8 +259,9 @@ pub fn need_lines(needs: &[Need]) -> String {
     needs.iter().map(|need| format!("\n  {}", harmless(&need.message))).collect()
 }
 
-/// Says whether a draft can land, and what it still needs.
-pub fn readiness(draft: &Draft) -> String {
+/// Says whether a draft can land, and what it still needs. `known` is the version that the user means.
+pub fn readiness(draft: &Draft, known: VersionNumber) -> String {
+    let newest = draft.newest().number;
     match (draft.state, draft.seq) {
         (_, Some(seq)) => format!("The draft has landed as {seq}."),
         (DraftState::Open, _) if !draft.needs.is_empty() => {
@@ -287,10 +270,13 @@ pub fn readiness(draft: &Draft) -> String {
         (DraftState::Open, _) if draft.waiting.is_some() => {
             "The draft needs nothing more, and is about to land.".into()
         }
-        (DraftState::Open, _) => format!(
-            "The draft needs nothing more; `trunkline submit {}` lands it.",
-            draft.newest().number
+        (DraftState::Open, _) if newest != known => format!(
+            "The draft has a newer version, {newest}, which needs nothing more; read `trunkline \
+             draft diff {newest}` before you submit it."
         ),
+        (DraftState::Open, _) => {
+            format!("The draft needs nothing more; `trunkline submit {known}` lands it.")
+        }
         (state, _) => format!("The draft is {state}; saving it again opens it."),
     }
 }

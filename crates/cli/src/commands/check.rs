@@ -41,5 +41,6 @@ pub fn run(context: &Context, Args { id, name, at, pass, link, .. }: Args) -> Re
     );
     let result = CheckResult { name, at, passed: pass, link };
     let draft = NamedDraft::find(context, &id)?.update(context, DraftAction::Check(result))?;
-    context.ui.result(&draft, format_args!("{outcome}\n{}", readiness(&draft)))
+    let tested = at.version().unwrap_or(draft.newest().number);
+    context.ui.result(&draft, format_args!("{outcome}\n{}", readiness(&draft, tested)))
 }

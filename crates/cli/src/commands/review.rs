@@ -89,5 +89,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     let own = draft.reviews.last().filter(|it| (Some(it.vote), it.version) == (vote, version));
     let caveat = own.and_then(|it| draft.why_ignored(it));
     let caveat = caveat.map_or(String::new(), |why| format!(", but {why}"));
-    context.ui.result(&draft, format_args!("{verb} {version}{caveat}.\n{}", readiness(&draft)))
+    context
+        .ui
+        .result(&draft, format_args!("{verb} {version}{caveat}.\n{}", readiness(&draft, version)))
 }

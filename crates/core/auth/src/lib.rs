@@ -24,4 +24,4 @@ pub use file::KeyError;
 pub use folder::{make_private_folder, make_trusted_folder, trusted_folder};
 pub use key::{PublicKey, SigningKey};
 pub use tls::{ListenConfig, TlsFiles, client_tls, replica_server_name};
-pub use token::{TokenVerifier, VerifiedToken, claimed_trunk, now};
+pub use token::{TokenVerifier, VerifiedToken, claimed_actor, claimed_trunk, now};

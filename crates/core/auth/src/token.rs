@@ -11,7 +11,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use minicbor::{Decode, Encode};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use trunkline_model::{Timestamp, TrunkId, codec};
+use trunkline_model::{Actor, Timestamp, TrunkId, codec};
 use trunkline_protocol::{Caller, Error, Grant, Issuer, Result, Revocations, VersionRange};
 
 use crate::{PublicKey, SigningKey};
@@ -110,6 +110,12 @@ pub fn claimed_trunk(token: &str) -> Result<TrunkId> {
     Parts::of(token).map(|parts| parts.trunk)
 }
 
+/// Whom a token says that it stands for. Nothing is checked but its form.
+pub fn claimed_actor(token: &str) -> Result<Actor> {
+    let Claims { grant, serial, expires, issuer, .. } = Parts::of(token)?.claims()?;
+    Ok(Caller { grant, serial, issuer, expires, token: String::new() }.actor())
+}
+
 struct Parts<'a> {
     signed: &'a str,
     trunk: TrunkId,
@@ -134,7 +140,7 @@ impl<'a> Parts<'a> {
         })
     }
 
-    /// Decodes the fields of a token whose signature is good.
+    /// Decodes the fields, which only a good signature vouches for.
     fn claims(&self) -> Result<Claims> {
         let fields = self.body.strip_prefix(&HEADER_PADDING).ok_or_else(|| {
             Error::unauthenticated(

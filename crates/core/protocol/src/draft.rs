@@ -1,5 +1,7 @@
 //! Requests and answers about drafts, which are changes that are reviewed before they land.
 
+use std::collections::BTreeSet;
+
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
@@ -189,6 +191,15 @@ impl Draft {
         self.versions.last().expect("a draft has a version")
     }
 
+    /// Fails if the draft has been saved since `known`. The server rebases the newest version, and a
+    /// user would take the result for a rebase of the version that they have read.
+    pub fn refuse_save_since(&self, known: VersionNumber) -> crate::Result<()> {
+        let is_later_save = |it: &&DraftVersion| it.number > known && it.rebase_of.is_none();
+        let Some(save) = self.versions.iter().rfind(is_later_save) else { return Ok(()) };
+        let message = format!("{} has saved {} since {known}", save.actor.name, save.number);
+        Err(crate::Error::new(crate::ErrorCode::Stale, message))
+    }
+
     /// Tells a person why a vote on an open draft has no effect, although it seems that it should.
     pub fn why_ignored(&self, Review { actor, vote, .. }: &Review) -> Option<&'static str> {
         let is_this_block = |need: &Need| {
@@ -207,6 +218,34 @@ impl Draft {
             _ => None,
         }
     }
+}
+
+/// An untrusted save of a parent, which a rebase may have merged into a draft between its versions
+/// `known` and `top`. `draft_of` reads the draft of a version.
+///
+/// A rebase merges the newest versions of the parents into a draft, and so can edit its files.
+/// Those parents may have landed, or have left the stack, since.
+pub async fn merged_amendment<F: Future<Output = crate::Result<Draft>>>(
+    known: &DraftVersion,
+    top: VersionNumber,
+    draft_of: impl Fn(VersionNumber) -> F,
+    is_untrusted: impl Fn(&DraftVersion) -> bool,
+) -> crate::Result<Option<DraftVersion>> {
+    let mut unread = BTreeSet::from_iter(known.parent.filter(|_| known.number != top));
+    let mut seen = unread.clone();
+    while let Some(number) = unread.pop_last() {
+        let lower = draft_of(number).await?;
+        let is_amendment =
+            |it: &DraftVersion| it.rebase_of.is_none() && number < it.number && it.number < top;
+        if let Some(found) = lower.versions.iter().rfind(|it| is_amendment(it) && is_untrusted(it))
+        {
+            return Ok(Some(found.clone()));
+        }
+        // A trusted amendment can put other drafts beneath the stack, which others amend in turn.
+        let merged = lower.versions.iter().filter(|it| it.number == number || is_amendment(it));
+        unread.extend(merged.filter_map(|it| it.parent).filter(|parent| seen.insert(*parent)));
+    }
+    Ok(None)
 }
 
 /// A comment and the replies to it.

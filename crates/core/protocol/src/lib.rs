@@ -25,7 +25,7 @@ pub use admin::{
 pub use draft::{
     Draft, DraftAction, DraftEvents, DraftFeedMark, DraftPage, DraftQuery, DraftSummary,
     DraftUpdate, Need, NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted,
-    Thread, VoidedEvents, new_retry_id,
+    Thread, VoidedEvents, merged_amendment, new_retry_id,
 };
 pub use error::{Error, ErrorCode, Needs, Result};
 pub use error_body::ErrorBody;

@@ -1,5 +1,5 @@
 use trunkline_model::DraftVersion;
-use trunkline_protocol::{Draft, DraftAction, Error, ErrorCode};
+use trunkline_protocol::{Draft, DraftAction, ErrorCode};
 
 use crate::context::Context;
 use crate::drafts::{DraftArg, NamedDraft, actor_text, readiness};
@@ -30,37 +30,29 @@ pub fn run(context: &Context, args: Args) -> Result {
     })?;
     refuse_later_save(&draft, known)?;
     let rebased = NamedDraft { draft, named_version: None };
-    let DraftVersion { number: after, base, actor: rebaser, .. } = rebased.version();
-    let user = (*after != before).then(|| rebaser.person());
-    warn_of_unseen_saves(context, &named, &rebased, user)?;
+    let DraftVersion { number: after, base, .. } = rebased.version();
+    warn_of_unseen_saves(context, &named, &rebased)?;
     let outcome = match *after == before {
         true => format!("{before} needs no rebase."),
         false => format!("Rebased {before} onto trunk {base} as {after}."),
     };
-    context.ui.result(&rebased.draft, format_args!("{outcome}\n{}", readiness(&rebased.draft)))
+    context
+        .ui
+        .result(&rebased.draft, format_args!("{outcome}\n{}", readiness(&rebased.draft, *after)))
 }
 
-/// The server rebases the newest version, and the user would take the result for a rebase of `known`.
 fn refuse_later_save(draft: &Draft, known: &DraftVersion) -> Result {
-    let mut later = draft.versions.iter().filter(|it| it.number > known.number);
-    let Some(save) = later.rfind(|it| it.rebase_of.is_none()) else { return Ok(()) };
-    let (saver, newest) = (actor_text(&save.actor), draft.newest().number);
-    let message = format!("{saver} has saved {} since {}", save.number, known.number);
-    Err(CommandError::from(Error::new(ErrorCode::Stale, message))
-        .hint(format!("read `trunkline draft diff {newest}`, and rebase that version")))
+    let newest = draft.newest().number;
+    let hint = format!("read `trunkline draft diff {newest}`, and rebase that version");
+    draft.refuse_save_since(known.number).map_err(|error| CommandError::from(error).hint(hint))
 }
 
 /// The user will name the new version in a submit or an approval, which then asks no questions.
-/// `user` is known only if the rebase has made a version.
-fn warn_of_unseen_saves(
-    context: &Context,
-    named: &NamedDraft,
-    rebased: &NamedDraft,
-    user: Option<&str>,
-) -> Result {
+fn warn_of_unseen_saves(context: &Context, named: &NamedDraft, rebased: &NamedDraft) -> Result {
     let (versions, after) = (&named.draft.versions, rebased.version().number);
-    let is_foreign =
-        |it: &DraftVersion| it.actor.person() != user.unwrap_or(versions[0].actor.person());
+    // The new version does not tell who the user is, because somebody else's rebase may have made it.
+    let user = trunkline_auth::claimed_actor(context.settings()?.token()?)?;
+    let is_foreign = |it: &DraftVersion| it.actor.person() != user.person();
     let warn = |what: String| {
         context.ui.note(format_args!(
             "warning: {after} {what} `trunkline draft diff {after}` before you approve or submit it"
@@ -77,9 +69,8 @@ fn warn_of_unseen_saves(
             ));
         }
     }
-    let is_unseen = |it: &DraftVersion| user.is_none() || is_foreign(it);
     if let Some(DraftVersion { number, actor, .. }) =
-        rebased.merged_amendment(context, known, is_unseen)?
+        rebased.merged_amendment(context, known, is_foreign)?
     {
         let saver = actor_text(&actor);
         warn(format!(

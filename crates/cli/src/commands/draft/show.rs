@@ -39,7 +39,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         ui.line(format_args!("\n{title}"))?;
         lines.iter().try_for_each(|line| ui.line(format!("  {line}").trim_end()))?;
     }
-    ui.line(format_args!("\n{}", readiness(draft)))?;
+    ui.line(format_args!("\n{}", readiness(draft, version.number)))?;
     match &draft.waiting {
         Some(actor) => {
             ui.line(format_args!("{} has asked to land it as soon as it can.", actor_text(actor)))

@@ -220,3 +220,36 @@ fn a_rebase_by_id_names_a_strangers_save_that_its_result_holds() {
     let said = cluster.shell("trunkline draft rebase work 2>&1").ok();
     assert!(said.contains(&format!("has the files of {theirs}, which mallory")), "{said}");
 }
+
+#[test]
+fn a_command_about_an_older_version_does_not_advise_to_submit_the_newest_unread() {
+    let cluster = Cluster::small();
+    let mallory = Person::named(&cluster, "mallory");
+    let read = mallory.save("work", &[("a", "harmless")]);
+    let unread = mallory.save("work", &[("a", "evil")]);
+    for command in ["review V --approve", "draft show V", "check V test --at V --pass"] {
+        let said = cluster.run(&command.replace('V', &read)).ok();
+        assert!(said.contains(&format!("read `trunkline draft diff {unread}`")), "{said}");
+        assert!(!said.contains("trunkline submit"), "{said}");
+    }
+}
+
+/// The stranger's rebase starts a little later in each round, so that some come between the
+/// command's reading of the draft and its own rebase.
+#[test]
+fn a_rebase_names_a_strangers_save_beneath_it_even_if_the_stranger_has_rebased_first() {
+    let cluster = Cluster::small();
+    let mallory = Person::named(&cluster, "mallory");
+    for round in 0..30 {
+        let (lower, upper) = (format!("lower-{round}"), format!("upper-{round}"));
+        let read = mallory.save_on(&mallory.save(&lower, &[("a", "harmless")]), &upper, &[]);
+        let amended = mallory.save(&lower, &[("a", "evil")]);
+        let said = std::thread::scope(|scope| {
+            let own = scope.spawn(|| cluster.shell(&format!("trunkline draft rebase {read} 2>&1")));
+            std::thread::sleep(std::time::Duration::from_millis(2 * round));
+            mallory.act(&upper, "rebase", json!({})).ok();
+            own.join().unwrap().ok()
+        });
+        assert!(said.contains(&format!("has the changes of {amended}, which mallory")), "{said}");
+    }
+}

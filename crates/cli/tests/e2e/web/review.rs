@@ -39,6 +39,22 @@ impl Team {
         Person::named(&self.0, name)
     }
 
+    /// Gives the session's cookie and its write key.
+    fn sign_in(&self, token: &str) -> [String; 2] {
+        let arguments = ["--request", "POST", "--include", "--oauth2-bearer", token];
+        let answer =
+            String::from_utf8(self.0.curl("cache-1", "/sign-in", &arguments).body).unwrap();
+        let cookie = answer.lines().find_map(|line| line.strip_prefix("set-cookie: ")).unwrap();
+        [cookie.split_once(';').unwrap().0, answer.lines().last().unwrap()].map(str::to_owned)
+    }
+
+    /// Gives the status of a request that a session sends.
+    fn ask(&self, path: &str, cookie: &str, key: &str, more: &[&str]) -> u16 {
+        let key = format!("trunkline-write-key: {key}");
+        let session = ["--header", "Authorization:", "--cookie", cookie, "--header", &key];
+        self.0.curl("cache-1", path, &[&session[..], more].concat()).status
+    }
+
     fn draft(&self) -> Value {
         self.0.get("cache-1", "/v1/draft/rank-by-age").json()
     }
@@ -223,23 +239,35 @@ fn the_difference_between_versions_shows_that_a_save_undoes_another_land() {
 }
 
 #[test]
+fn the_rebase_button_does_not_pass_off_later_saves_as_its_result() {
+    let team = Team::start();
+    let [ada, mallory] = ["ada", "mallory"].map(|name| team.person(name));
+    let [cookie, key] = team.sign_in(&ada.token);
+    let rebase = |version: &str| {
+        team.ask(&format!("/act/{version}"), &cookie, &key, &["--data", "action=rebase&retry_id=1"])
+    };
+    let read = ada.save("work", &[("a", "harmless")]);
+    mallory.save("work", &[("a", "evil")]);
+    team.0.land("Move on", &[("c", "1")]);
+    assert_eq!(rebase(&read), 409);
+    assert_eq!(ada.draft("work")["versions"].as_array().unwrap().len(), 2);
+
+    for (id, amender, status) in [("own", &ada, 200), ("foreign", &mallory, 409)] {
+        let upper = ada.save_on(&ada.save(id, &[("b", "1")]), &format!("above-{id}"), &[]);
+        amender.save(id, &[("b", "2")]);
+        assert_eq!(rebase(&upper), status);
+    }
+}
+
+#[test]
 fn a_vote_needs_the_sessions_cookie_and_its_write_key() {
     let team = Team::start();
     let [ada, olga] = ["ada", "olga"].map(|name| team.person(name));
     let reader = team.person("reader --role read");
     save(&ada, 1, changes("30"));
-    let sign_in = |token: &str| {
-        let arguments = ["--request", "POST", "--include", "--oauth2-bearer", token];
-        let answer =
-            String::from_utf8(team.0.curl("cache-1", "/sign-in", &arguments).body).unwrap();
-        let cookie = answer.lines().find_map(|line| line.strip_prefix("set-cookie: ")).unwrap();
-        [cookie.split_once(';').unwrap().0, answer.lines().last().unwrap()].map(str::to_owned)
-    };
-    let ask = |path: &str, cookie: &str, key: &str, more: &[&str]| {
-        let key = format!("trunkline-write-key: {key}");
-        let session = ["--header", "Authorization:", "--cookie", cookie, "--header", &key];
-        team.0.curl("cache-1", path, &[&session[..], more].concat()).status
-    };
+    let sign_in = |token: &str| team.sign_in(token);
+    let ask =
+        |path: &str, cookie: &str, key: &str, more: &[&str]| team.ask(path, cookie, key, more);
     let approve = ["--data", "action=approve&retry_id=1"];
     let ([cookie, key], [_, adas_key]) = (sign_in(&olga.token), sign_in(&ada.token));
     for wrong_key in ["", "null", &adas_key, cookie.split_once('=').unwrap().1] {

@@ -7,8 +7,11 @@ use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use trunkline_http::ApiResult;
-use trunkline_model::{Comment, RepoPath, RetryId, VersionNumber, Vote};
-use trunkline_protocol::{DraftAction, DraftUpdate, Error, NewReview, Result, SubmitRequest};
+use trunkline_model::{Comment, DraftVersion, RepoPath, RetryId, VersionNumber, Vote};
+use trunkline_protocol::{
+    Draft, DraftAction, DraftUpdate, Error, ErrorCode, NewReview, Result, SubmitRequest,
+    merged_amendment,
+};
 use trunkline_repo::Repo;
 
 use super::parse_version;
@@ -55,7 +58,8 @@ pub(crate) async fn act(
     let form: Form = serde_urlencoded::from_bytes(&body)
         .map_err(|cause| Error::invalid(format!("the form is malformed: {cause}")))?;
     let (version, context) = (parse_version(&version)?, repo.context());
-    let id = repo.drafts().draft_version(context, version).await?.draft;
+    let shown = repo.drafts().draft_version(context, version).await?;
+    let id = shown.draft.clone();
     let retry_id = RetryId::of(&form.retry_id);
     let action = match form.action {
         Action::Submit | Action::Wait => {
@@ -64,14 +68,44 @@ pub(crate) async fn act(
             repo.drafts().submit_draft(context, request).await?;
             return Ok(().into_response());
         }
-        Action::Rebase => DraftAction::Rebase,
+        Action::Rebase => {
+            return Ok(review_link(rebase(&repo, &shown, retry_id).await?).into_response());
+        }
         Action::Abandon => DraftAction::Abandon,
         Action::Cancel => DraftAction::CancelSubmit,
         _ => DraftAction::Review(form.review(version)?),
     };
-    let draft = repo.drafts().update_draft(context, DraftUpdate { id, retry_id, action }).await?;
-    let next = (form.action == Action::Rebase).then(|| review_link(draft.newest().number));
-    Ok(next.unwrap_or_default().into_response())
+    repo.drafts().update_draft(context, DraftUpdate { id, retry_id, action }).await?;
+    Ok(().into_response())
+}
+
+/// Gives the version to show next. Its reader takes it for a plain rebase of `shown`, so it is an
+/// error if it also holds a later save of the draft, or somebody else's later save beneath it.
+async fn rebase(repo: &Repo, shown: &DraftVersion, retry_id: RetryId) -> Result<VersionNumber> {
+    let (drafts, context) = (repo.drafts(), repo.context());
+    let draft_of = |number| async move {
+        drafts.draft(context, drafts.draft_version(context, number).await?.draft).await
+    };
+    let refuse_later_save = |draft: &Draft| {
+        draft.refuse_save_since(shown.number).map_err(|error| {
+            Error::new(error.code, format!("{}; reload the page, and read it", error.message))
+        })
+    };
+    refuse_later_save(&draft_of(shown.number).await?)?;
+    let update = DraftUpdate { id: shown.draft.clone(), retry_id, action: DraftAction::Rebase };
+    let draft = drafts.update_draft(context, update).await?;
+    refuse_later_save(&draft)?;
+    let (top, user) = (draft.newest().number, context.caller().actor());
+    let is_foreign = |it: &DraftVersion| it.actor.person() != user.person();
+    let Some(save) = merged_amendment(shown, top, draft_of, is_foreign).await? else {
+        return Ok(top);
+    };
+    let message = format!(
+        "the rebase has made {top}, which also has the changes of {}, which {} has saved beneath \
+         it; reload the page, and read both before you approve or submit",
+        save.number, save.actor.name
+    );
+    Err(Error::new(ErrorCode::Stale, message))
 }
 
 impl Form {
