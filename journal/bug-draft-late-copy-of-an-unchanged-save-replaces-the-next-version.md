@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_late_copy_of_a_save_or_a_rebase_that_changed_nothing_changes_nothing_later` in `crates/cli/tests/e2e/review/waiting.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran four clients that sent unchanged saves and rebases of a stack, each twice, to three replicas while weeks passed. No new version appeared, and `verify` found the replicas equal. It also ran such rebases until the upload quota refused them. It read that the receipt depends only on the replicated state. A backup holds no receipts, but a restored cluster refuses the old tokens.
 
 **Cost.** Each unchanged draft of a save takes a log entry and a row, and counts 4 KiB against the upload quota.

@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_renewal_that_an_older_backup_records_as_a_save_is_restored_as_a_renewal` in `crates/server/state/tests/rule/drafts.rs`, and the formats in `a_version_that_is_saved_again_each_week_keeps_its_review_and_its_contents_even_in_a_backup` in `crates/cli/tests/e2e/review/waiting.rs`. Both failed without the fix. The two restores were run by hand, before and after it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review extended a backup eight times while a stack was being renewed, restored it twice in a row, and submitted the stack. The programs of commits a0f6f1e and 978f3a5 both refused to extend or restore that backup. Nothing broke.
 
 **Cost.** Older programs cannot extend a backup of format 4. A backup that an older program makes keeps format 3, so the case `draft-older-program-restores-its-own-backup-of-a-renewal` stays open. Only refusing that program a renewed version could close it. That would stop its backups, which a newer program restores in full.
