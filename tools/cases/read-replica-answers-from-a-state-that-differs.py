@@ -1,6 +1,6 @@
 """P46: a replica whose state differs from the others' gives no answer from it.
-One bit of the newest changeset's id is flipped in a follower's memory, so it computes another id for the next land,
-and gives the wrong id for the land that the replicas have already compared."""
+One bit of the newest changeset's id is flipped in a follower's memory, so it gives the wrong id for that land,
+and computes another id for the next."""
 from log_lib import *
 
 
@@ -17,18 +17,22 @@ def main(tmp):
     cluster = small_cluster(tmp)
     leader, follower, _ = cluster.settled()
     id_on = lambda node, seq: json.loads(cluster.get(node, f"/v1/changeset/{seq}"))["id"]
+
+    def expect_same_id(seq):
+        answer, agreed = id_on(follower, seq), id_on(leader, seq)
+        expect(answer == agreed, f"the follower gave {answer:.12} as the id of land {seq}, and the leader {agreed:.12}")
+
     for _ in range(3):
-        newest = id_on(follower, cluster.land({os.urandom(4).hex(): "x"}))
+        landed = cluster.land({os.urandom(4).hex(): "x"})
+        newest = id_on(follower, landed)
         # Let the storage engine write its copies first.
         time.sleep(1)
         if not os.environ.get("CONTROL"):
             cluster.signal(follower, signal.SIGSTOP)
             flip_in_memory(follower["pid"], bytes.fromhex(newest))
             cluster.signal(follower, signal.SIGCONT)
-        seq = until(lambda: json.loads(try_land(cluster, leader, {os.urandom(4).hex(): "x"}).body or "{}").get("seq"), "a land")
-        for asked in seq, seq - 1:
-            answer, agreed = id_on(follower, asked), id_on(leader, asked)
-            expect(answer == agreed, f"the follower gave {answer:.12} as the id of land {asked}, and the leader {agreed:.12}")
+        expect_same_id(landed)
+        expect_same_id(until(lambda: json.loads(try_land(cluster, leader, {os.urandom(4).hex(): "x"}).body or "{}").get("seq"), "a land"))
     return "the follower gave no wrong id"
 
 
