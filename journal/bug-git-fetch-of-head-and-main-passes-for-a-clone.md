@@ -10,6 +10,6 @@ Tier 2. Cases: `git-fetch-of-head-and-main-passes-for-a-clone`.
 
 **Test.** `a_fetch_of_an_imported_merge_into_an_empty_or_unrelated_repository_fails_and_a_clone_works` in `crates/cli/tests/e2e/git_gateway/traps.rs` has these commands now. The new steps were not run without the fix, but the case shows the bug without it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran full, shallow and partial clones of a history with merges, and pulled, deepened and pushed from them. Each gave a right answer or failed. With the program of 978f3a5, `git clone --filter=blob:none --no-checkout` of such a history never ended, because Git 2.47 started one fetch inside another. That clone works now. With the fix switched off, the test failed at its first fetch. The review also found [one more way to the open bug with filters](bug-git-filtered-fetch-lacks-the-end-of-the-history.md).
 
-**Cost.** The first request of each fetch of `/trunk.git` now waits for the quorum's head. So a partial clone cannot fetch files while there is no quorum. If the history has a merge, `push.negotiate` only warns, because it needs version 2. A fetch of a commit from before the newest merge then needs `--depth`, unless the first-parent history of that commit has no merge.
+**Cost.** The first request of each fetch of `/trunk.git` now waits until the gateway has derived the quorum's head, also when a partial clone fetches files. That request needed a quorum before too, to check the URL. If the history has a merge, `push.negotiate` only warns, because it needs version 2. A fetch of a commit from before the newest merge then needs `--depth`, unless the first-parent history of that commit has no merge.

@@ -2,7 +2,7 @@
 
 Tier 3. Cases: `git-filtered-fetch-lacks-the-end-of-the-history`.
 
-**How it showed.** The trunk's history had an imported merge. `git fetch --filter=blob:none` into an empty repository exited 0, and brought the right `main`. `git log` then failed at the merge.
+**How it showed.** The trunk's history had an imported merge. `git fetch --filter=blob:none` into an empty repository exited 0, and brought the right `main`. `git log` then failed at the merge. A partial clone from before the merge sends the same request if a command names a later commit by its id. `git fetch` then fails in that clone until it is given `--depth`.
 
 **Cause.** Git does not record a shallow boundary that it did not ask for, and it does not check the history of a fetch with a filter. So [protocol version 0](bug-git-fetch-of-head-and-main-passes-for-a-clone.md) does not make this fetch fail.
 

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** The two tests in `crates/admin/git/src/import/tests.rs` whose names end in `keeps_the_sources_that_git_gives_it_as_a_whole`. Both failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review killed the imports of commits a0f6f1e and 978f3a5 after the first of four parts of a commit that moves two equal files. This program finished both imports. By reading, 7,000 files with the longest paths and sources fit in one land, beside the longest message.
 
 **Cost.** In such a commit, a file that has several equal or similar sources gets the one that `git log -C` shows. `git log --follow` may choose another.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_follows` in `crates/server/node/tests/replicas/validation.rs` has a new step, which failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review saw the test fail without the refund. It sent one stack many times at once, and found that [a copy could get a final refusal](bug-git-copy-of-a-long-stack-is-refused-while-it-lands.md), which is fixed. By reading, a charge is given back at most once, and never while its land may still be accepted.
 
 **Cost.** A land that is refused for its pace may already have stored its large contents.

@@ -13,6 +13,6 @@ an overlay it uses only the kernel's cache. A FUSE mount no longer counts as a c
 **Test.** `a_fuse_folder_that_admits_all_users_is_asked_nothing_by_the_daemon` and `fuse_over_a_hidden_file_is_not_searched_and_gets_the_job_no_overlay` in `crates/cli/tests/e2e/containers/hostile.rs`.
 Both counted requests without the fix. The second got an overlay with only the rule about covers left out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran a node cache whose `statmount` failed as on a kernel without that call. A job's checkout got plain files and could be released, and `--method overlay` was refused with the usual hint. Overlays already need a kernel that has the call. The rest was only read, and nothing was found.
 
 **Cost.** An unmount on the shared socket starts one more thread. The search makes three system calls for each name in the path of each mount on the job's file system. Neither was measured.

@@ -11,6 +11,6 @@ sockets accept connections until that child has had a core.
 
 **Test.** `a_daemon_starts_although_the_sockets_of_the_last_one_close_late` in `crates/cli/tests/e2e/containers/mod.rs`. It failed before the fix was written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran the test and read the code, and found nothing. A socket is still replaced only after a connection to it has failed, so the wait cannot oust a running node cache.
 
 **Cost.** Starting a second shared node cache by mistake fails after 3 s instead of at once.

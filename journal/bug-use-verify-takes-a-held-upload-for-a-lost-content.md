@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `verify_is_not_fooled_by_an_upload_that_no_land_has_named` in `crates/cli/tests/e2e/backups.rs`. It failed with the program from before the fix.
 
-**Attempt to break it.** The replicas keep their copy for about 0.5 s after its put. An object that was deleted at once after its put passed `verify` three times out of three, and failed it a second later. The content is still readable during that time, so this is like a loss just after `verify` has read the object. It explains run 2611, whose scenario trusted an outdated gauge of the backlog.
+**Attempt to break it.** The replicas keep their copy for about 0.5 s after its put. An object that was deleted at once after its put passed `verify` three times out of three, and failed it a second later. The content is still readable during that time, so this is like a loss just after `verify` has read the object. It explains run 2611, whose scenario trusted an outdated gauge of the backlog. An independent review ran `verify` 23 times beside lands of small and 4 MB files and a paused replica, and got no false alarm.
 
 **Cost.** For each batch in which `verify` meets an uploaded copy, the replica reads the ids in all named uploads.
