@@ -113,7 +113,7 @@ impl NamedDraft {
         if self.named_version.is_some() {
             return Ok(());
         }
-        refuse_replaced(&self.draft, self.version().number, trusted)?;
+        refuse_replaced(&self.draft, self.version(), trusted)?;
         let saved = self.version().saved_as();
         self.refuse_merged_amendments(context, saved, trusted)
     }
@@ -133,7 +133,7 @@ impl NamedDraft {
             TrustedVersions::FirstOnly => true,
         };
         let amendment = self.merged_amendment(context, known, is_untrusted)?;
-        amendment.map_or(Ok(()), |it| Err(id_is_unclear(&it, self.version().number)))
+        amendment.map_or(Ok(()), |it| Err(id_is_unclear(&it, self.version())))
     }
 
     /// An untrusted save of a parent, which a rebase may have merged into this draft since `known`.
@@ -155,7 +155,7 @@ impl NamedDraft {
         self.require_known_version(context, trusted)?;
         if self.named_version.is_none() {
             for lower in self.open_drafts_beneath(context)? {
-                refuse_replaced(&lower, self.version().number, trusted)?;
+                refuse_replaced(&lower, self.version(), trusted)?;
             }
         }
         Ok(())
@@ -180,7 +180,7 @@ impl NamedDraft {
 }
 
 /// `top` is the version that the user would have to name.
-fn refuse_replaced(draft: &Draft, top: VersionNumber, trusted: TrustedVersions) -> Result {
+fn refuse_replaced(draft: &Draft, top: &DraftVersion, trusted: TrustedVersions) -> Result {
     let mut saved = draft.versions.iter().filter(|version| version.rebase_of.is_none());
     let first_author = saved.next().map(|version| version.actor.person());
     let replacement = saved.rfind(|version| match trusted {
@@ -190,15 +190,23 @@ fn refuse_replaced(draft: &Draft, top: VersionNumber, trusted: TrustedVersions) 
     replacement.map_or(Ok(()), |version| Err(id_is_unclear(version, top)))
 }
 
-fn id_is_unclear(replacement: &DraftVersion, top: VersionNumber) -> CommandError {
+fn id_is_unclear(replacement: &DraftVersion, top: &DraftVersion) -> CommandError {
     let DraftVersion { number, actor, draft, .. } = replacement;
     let message = format!(
         "{} has saved {number} of the draft {:?}, so the id does not say which files you mean",
         actor_text(actor),
         draft.as_str()
     );
-    CommandError::from(Error::new(ErrorCode::Stale, message))
-        .hint(format!("read `trunkline draft diff {top}`, and give {top} in place of the id"))
+    // A version's diff leaves out the drafts beneath it, which land with it.
+    let beneath = match *draft == top.draft && top.parent.is_none() {
+        true => String::new(),
+        false if *draft == top.draft => " and each draft beneath it".into(),
+        false => format!(" and each draft beneath it, as with `trunkline draft diff {number}`"),
+    };
+    let top = top.number;
+    CommandError::from(Error::new(ErrorCode::Stale, message)).hint(format!(
+        "read `trunkline draft diff {top}`{beneath}, and give {top} in place of the id"
+    ))
 }
 
 fn local_commit_id(context: &Context, start: &str) -> Result<Option<ChangeId>> {

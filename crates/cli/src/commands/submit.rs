@@ -1,7 +1,9 @@
 use std::time::Duration;
 
 use trunkline_model::{ChangeId, DraftEventKind, Selection, Seq, VersionNumber};
-use trunkline_protocol::{Draft, DraftAction, ErrorCode, NeedKind, SubmitRequest, Submitted};
+use trunkline_protocol::{
+    Draft, DraftAction, Error, ErrorCode, NeedKind, SubmitRequest, Submitted,
+};
 
 use crate::context::Context;
 use crate::drafts::{DraftArg, NamedDraft, TrustedVersions, need_lines};
@@ -75,16 +77,15 @@ pub fn run(context: &Context, args: Args) -> Result {
     {
         submitted = context.block_on(client.submit_draft(request));
     }
+    let needs = |error: &Error, kind| {
+        error.needs.iter().flat_map(|needs| &needs.0).any(|need| need.kind == kind)
+    };
     let submitted = submitted.map_err(|error| match error.code {
-        ErrorCode::Policy
-            if error
-                .needs
-                .iter()
-                .flat_map(|needs| &needs.0)
-                .any(|need| need.kind == NeedKind::Rebase) =>
-        {
+        ErrorCode::Policy if needs(&error, NeedKind::Rebase) => {
             CommandError::from(error).hint(rebase_hint)
         }
+        // No submit can wait for that, because a reopened parent has a new version.
+        ErrorCode::Policy if needs(&error, NeedKind::Reopen) => error.into(),
         ErrorCode::Policy if !wait => CommandError::from(error).hint(format!(
             "`trunkline submit {version} --wait` lands it once nothing more is needed"
         )),

@@ -253,3 +253,18 @@ fn a_rebase_names_a_strangers_save_beneath_it_even_if_the_stranger_has_rebased_f
         assert!(said.contains(&format!("has the changes of {amended}, which mallory")), "{said}");
     }
 }
+
+#[test]
+fn the_hints_of_a_refused_submit_take_the_drafts_beneath_into_account() {
+    let cluster = Cluster::small();
+    let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
+    ada.save_on(&ada.save("parent", &[("a", "harmless")]), "work", &[("b", "1")]);
+    let amended = mallory.save("parent", &[("a", "evil")]);
+    let rebased = mallory.act("work", "rebase", json!({})).ok()["versions"][1]["version"].take();
+    let said = cluster.shell("trunkline submit work 2>&1 || true").ok();
+    assert!(said.contains(&format!("`trunkline draft diff {amended}`")), "{said}");
+
+    ada.act("parent", "abandon", json!({})).ok();
+    let said = cluster.shell(&format!("trunkline submit {rebased} 2>&1 || true")).ok();
+    assert!(said.contains("abandoned") && !said.contains("--wait"), "{said}");
+}
