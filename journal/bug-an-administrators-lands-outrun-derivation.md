@@ -8,8 +8,8 @@ Tier 3. It has no case.
 
 **Fix.** The exemption is gone.
 
-**Test.** `even_an_administrators_lands_slow_down_while_derivation_is_far_behind` in `crates/server/node/tests/replicas/derived.rs`. It failed without the fix.
+**Test.** `even_an_administrators_lands_slow_down_while_derivation_is_far_behind` in `crates/server/node/tests/replicas/derived.rs`. It failed without the fix. With the fix, the same load kept derivation within 97 lands, and none of 60 reads failed.
 
 **Attempt to break it.** None yet.
 
-**Cost.** A large import goes no faster than derivation. On a busy machine, a million files in lands of 900 took 18 s with the exemption, and 39 s with a token that did not have it.
+**Cost.** A large import goes no faster than derivation. On a busy machine, a million files in lands of 900 took 18 s with the exemption, and 39 s with a token that did not have it. The load above took 27 s before the fix. After it, 1.3 million files had landed in 80 s. Each figure is from one run.

@@ -8,7 +8,7 @@ Tier 1. Cases: `log-removed-machine-helps-older-disks-lead`, `log-older-disks-le
 
 **Fix.** Every survey must read [the record in the blob store](bug-former-only-voter-leads-alone.md), and the old disks do not reach it. A replica that cannot read the record waits. Its status says whether to bring the blob store back, or to run `accept-data-loss` because the record is damaged. A replica that finds a leader makes no survey, so replicas can still restart in turn during an outage of the blob store.
 
-**Test.** `two_disks_from_before_the_cluster_grew_do_not_form_the_old_cluster` in `tools/simulation/tests/simulation/rollback.rs`. We ran it with each of the two earlier rules, and it failed with both. The first did not read the record in such a survey. The second went on if the blob store failed and the settings named no other machine. `the_override_gets_past_a_damaged_record_and_loses_nothing` covers the override. Both cases hold.
+**Test.** `two_disks_from_before_the_cluster_grew_do_not_form_the_old_cluster` in `tools/simulation/tests/simulation/rollback.rs`. We ran it with each of the two earlier rules, and it failed with both. The first did not read the record in such a survey. The second went on if the blob store failed and the settings named no other machine. `the_override_gets_past_a_damaged_record_and_loses_nothing` covers the override. Both cases hold, and so do 1,100 new seeds of the simulation.
 
 Seven tests failed with the fix, because they expected replicas that start together to elect a leader without the blob store. [No replica can do that safely](bug-log-restart-without-the-blob-store-stops-lands.md), so that expectation was replaced:
 
