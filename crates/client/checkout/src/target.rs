@@ -67,6 +67,15 @@ pub(crate) fn clear_abandoned(root: &Path) -> Result<()> {
 }
 
 impl Target {
+    /// Waits while another checkout is being made, undone or removed in the folder. It creates
+    /// nothing, so the process may be ended meanwhile.
+    pub fn wait_for_others(path: &Path) -> Result<()> {
+        if path.join(STATE_FOLDER).join(UNFINISHED).exists() || remove::has_begun(path) {
+            WorkingCopyLock::acquire(path)?;
+        }
+        Ok(())
+    }
+
     /// Makes the folder if it is missing. If several commands claim one folder, only one succeeds.
     ///
     /// This blocks while another checkout is being made, undone or removed there.

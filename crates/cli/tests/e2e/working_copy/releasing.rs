@@ -314,6 +314,19 @@ fn a_file_that_a_killed_checkout_has_half_written_is_removed() {
 }
 
 #[test]
+fn a_checkout_that_is_interrupted_as_it_claims_its_folder_leaves_nothing() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("touch file");
+    let calls = "mkdir -P $top/early/.trunkline";
+    let checkout = Paused::at(&cluster, calls, 1, ".", "checkout $top/early").unwrap();
+    cluster.shell("kill -TERM $(cat pid)").ok();
+    assert!(!checkout.finish().status.success());
+    assert!(!cluster.path("early").exists());
+}
+
+#[test]
 fn a_checkout_that_is_interrupted_as_it_finishes_succeeds() {
     if !needs::programs(&["strace"]) {
         return;

@@ -66,10 +66,11 @@ impl DaemonClient {
             let connection = this.connection()?;
             let call = begin(at, draft, selection, method, offer(), umask);
             connection.send(&call, &[])?;
+            // The claim would wait as well, but no signal could end that wait.
+            Target::wait_for_others(folder)?;
             // Declared before the target, so that a signal takes effect once the target is undone.
-            let signals;
+            let signals = DeferredSignals::new()?;
             let target = Target::claim(folder)?;
-            signals = DeferredSignals::new()?;
             let mut session = Session::new(connection, Some(signals.pending.as_fd()));
             let (origin, files, is_overlay) = session.listing(call)?;
             if method == Method::Overlay && !is_overlay {
