@@ -13,6 +13,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 
 - [A backup that was continued after a renumbering could not be restored](bug-a-backup-continued-after-a-renumbering-cannot-be-restored.md)
 - [A version's number was used twice if a majority answered `accept-data-loss`](bug-a-majority-with-an-older-disk-reuses-a-version-number.md)
+- [A record that was on its way made the blob store's folder again, after that folder had gone](bug-a-record-makes-a-vanished-store-folder-again.md)
 - [A backup could not be restored once a voided check had been requested again](bug-a-repeated-check-request-breaks-the-restore.md)
 - [A version's number was still reused after a repeated loss, a loss during an upgrade, or the restore of an empty backup](bug-a-version-number-was-still-reused.md)
 - [Any token could land its own files under another person's name](bug-draft-any-token-lands-under-anothers-name.md)
@@ -24,6 +25,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A rebase could make a draft add lines that its author never wrote](bug-draft-rebase-adds-lines-that-the-author-never-wrote.md)
 - [A rebase brought back what a parent that had landed directly removed](bug-draft-rebase-brings-back-what-a-landed-parent-removed.md)
 - [A rebase dropped the drafts beneath a parent that had landed directly](bug-draft-rebase-drops-the-drafts-beneath-a-direct-land.md)
+- [A rebase moved an approved edit to another function or rule whose name came beneath it](bug-draft-rebase-moves-an-edit-whose-name-comes-beneath-it.md)
 - [A rebase of a named version rebased somebody's later save](bug-draft-rebase-of-a-named-version-rebases-a-later-save.md)
 - [A rebase over a swap of two functions with new headers moved an approved line](bug-draft-rebase-over-a-swap-with-new-headers-moves-a-line.md)
 - [Rebases carried an approved line into another function](bug-draft-rebases-move-an-approved-line.md)
@@ -36,6 +38,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A submit trusted amendments of a parent that the user had never seen](bug-draft-submit-trusts-amendments-that-the-user-never-saw.md)
 - [A submit silently undid the land of a draft from the middle of its stack](bug-draft-submit-undoes-a-land-from-the-middle-of-its-stack.md)
 - [A submit with no name landed files that were edited through a parent](bug-draft-submit-without-a-name-lands-files-edited-through-a-parent.md)
+- [The Rebase button and three commands led users to a version that they had not read](bug-draft-users-are-led-to-submit-an-unread-version.md)
 - [Judging by nested policies had no bound on its cost](bug-draft-waiting-submit-takes-each-leaders-memory.md)
 - [A replica whose disk went back to when it was the only voter led alone, beside the real cluster](bug-former-only-voter-leads-alone.md)
 - [A backup's index could be overwritten by an older one, and had no checksum](bug-git-late-write-rolls-a-backup-back.md)
@@ -51,7 +54,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A resumed overlay hid a saved file, and `release` deleted it](bug-job-resume-hides-a-file-and-release-deletes-it.md)
 - [Nodes took a bare mount point for the blob store](bug-log-cache-restart-lets-contents-go-to-a-bare-mount-point.md)
 - [One replica's stale table of contents made every replica drop acknowledged contents](bug-log-one-stale-table-loses-acknowledged-contents.md)
-- [Two older disks and a removed machine formed the cluster of an earlier time, and used numbers again (open)](bug-log-removed-machine-helps-older-disks-lead.md)
+- [Two older disks and a removed machine formed the cluster of an earlier time, and used numbers again](bug-log-removed-machine-helps-older-disks-lead.md)
 - [`land --upload-all` reported success and did not repair a large file](bug-log-upload-all-does-not-repair-a-large-file.md)
 - [After a loss, a save that only a cut-off leader held took the number of a lost version](bug-mix-a-leaders-uncommitted-save-takes-a-lost-number.md)
 - [A backup through an old regional cache left out the drafts](bug-mix-backup-through-an-old-cache-leaves-out-the-drafts.md)
@@ -85,6 +88,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [The trunk's ignore rules did not apply outside a checkout's paths](bug-wc-paths-remove-makes-ignored-files-land.md)
 - [A power cut during a checkout's first pull let damaged files land](bug-wc-power-cut-during-a-pull-lets-damaged-files-land.md)
 - [Moving a mount guessed afterwards what the mount had shown](bug-wc-pull-abort-in-a-mount-deletes-committed-files.md)
+- [`pull` brought back a backed-out change if its land had another name for the file](bug-wc-pull-brings-back-a-land-of-a-renamed-file.md)
 - [`pull` made a commit of a colleague's backed-out line](bug-wc-pull-brings-back-a-land-that-was-backed-out.md)
 - [A pull dropped a commit's change to a submodule link that the trunk had changed too](bug-wc-pull-drops-a-conflicting-submodule-change.md)
 - [`pull` dropped committed work that another version of its draft had not landed](bug-wc-pull-drops-work-that-a-replaced-draft-did-not-land.md)
@@ -119,6 +123,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A blocked version landed directly](bug-draft-blocked-version-lands-directly.md)
 - [A version expired with a parent that had landed](bug-draft-expires-early-with-a-parent-that-has-landed.md)
 - [A submit conflicted with the land of its own parent](bug-draft-false-conflict-with-its-own-parent.md)
+- [The hint of a refused submit advised to read a diff that left out the stranger's files](bug-draft-hint-leaves-out-a-replaced-parent.md)
 - [A late copy of a save that had changed nothing replaced the next version](bug-draft-late-copy-of-an-unchanged-save-replaces-the-next-version.md)
 - [One lost content of a draft stopped the backup of all drafts](bug-draft-one-lost-content-stops-the-backup-of-all-drafts.md)
 - [One token could use up the room for all policies](bug-draft-one-token-uses-up-all-policies.md)
@@ -144,6 +149,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [One job's forged tokens locked the other jobs of a shared node cache out](bug-forged-tokens-lock-out-a-shared-connection.md)
 - [`scripts/garage` chose an engine that can lose acknowledged objects](bug-garage-script-defaults-to-an-engine-that-loses-writes.md)
 - [A backup into the cluster's own bucket copied nothing](bug-git-backup-into-the-live-bucket-copies-nothing.md)
+- [A copy of a long stack was refused as too large while another copy landed](bug-git-copy-of-a-long-stack-is-refused-while-it-lands.md)
 - [An empty commit landed again after every rebase](bug-git-empty-commit-lands-twice.md)
 - [`git fetch` exited 0 without the lands after an imported merge](bug-git-fetch-exits-0-without-the-lands.md)
 - [`git fetch` into an empty repository exited 0 without `main`](bug-git-fetch-into-an-empty-repository-exits-0.md)
@@ -177,6 +183,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [One user in many containers starved everybody's fetches](bug-job-one-user-starves-all-fetches.md)
 - [An overlay ignored the job's umask](bug-job-overlay-ignores-the-umask.md)
 - [New overlays showed bytes that the cache's disk had damaged](bug-job-overlay-serves-bytes-that-the-disk-damaged.md)
+- [A process whose head file had been deleted removed the pending numbers of the new file](bug-job-process-with-a-deleted-head-file-removes-pending-numbers.md)
 - [A job read a file that a mount hid, through its overlay](bug-job-reads-a-file-that-a-mount-hides.md)
 - [A job that ran as root without capabilities had a file created in another user's folder](bug-job-root-creates-a-file-in-another-users-folder.md)
 - [One user with subordinate ids used up a whole quota of a shared node cache](bug-job-subordinate-ids-use-up-a-whole-quota.md)
@@ -205,6 +212,8 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [Nothing told an administrator that a POLICY file had no effect](bug-nothing-names-a-policy-without-effect.md)
 - [A power cut brought back files that a plan had deleted in a mount](bug-power-cut-brings-back-what-a-plan-deleted-in-a-mount.md)
 - [A power cut just after a checkout could empty its state](bug-power-cut-empties-the-state-of-a-new-checkout.md)
+- [On a full disk, a pull could drop a file that had just been saved](bug-pull-drops-a-save-on-a-full-disk.md)
+- [A pull could lose a save on a file system with neither hard links nor `RENAME_NOREPLACE`](bug-pull-loses-a-save-without-hard-links.md)
 - [Without `RENAME_EXCHANGE`, a pull lost a write to a file that it was replacing](bug-pull-loses-a-write-where-files-cannot-be-swapped.md)
 - [Invisible direction marks could reorder what a reviewer saw](bug-read-a-direction-mark-reorders-a-diff-unseen.md)
 - [A deeply nested README kept its readers' threads busy](bug-read-a-readme-keeps-its-readers-threads-busy.md)
@@ -222,6 +231,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [One token's connections could hold any amount of unfinished input](bug-read-one-tokens-connections-pass-its-memory-bound.md)
 - [`git apply` reported success for a patch that lacked a large or binary file](bug-read-patch-of-a-large-file-applies-as-an-empty-file.md)
 - [Tokens with many paths filled a node's memory](bug-read-remembered-tokens-take-gigabytes.md)
+- [A replica whose state differed from the others' gave wrong answers until the next comparison (open)](bug-read-replica-answers-from-a-state-that-differs.md)
 - [Two tokens could take every connection of a node](bug-read-two-tokens-take-every-connection.md)
 - [A replica whose disk filled during a request said that an acknowledged base does not exist](bug-runs-full-disk-makes-a-valid-base-unknown.md)
 - [A landed symlink in a bypassed folder turned into another file](bug-symlink-in-a-bypassed-folder-becomes-another-file.md)
@@ -232,6 +242,8 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A vote or a check result was refused for good, and still took effect](bug-vote-is-refused-and-takes-effect.md)
 - [The command after a killed pull undid the user's edit of a pulled file](bug-wc-edit-after-a-killed-pull-is-undone.md)
 - [A landed symlink could block every command in a mount](bug-wc-landed-symlink-blocks-every-command-in-a-mount.md)
+- [On a kernel without `openat2`, a mount still missed a write to a file that was mapped](bug-wc-mount-misses-a-mapped-write-without-openat2.md)
+- [A mount showed old bytes after an edit from beneath that kept the size and the mtime](bug-wc-mount-misses-an-edit-that-keeps-the-size-and-the-mtime.md)
 - [A mount showed a file's old bytes after an edit from beneath it](bug-wc-mount-shows-old-bytes-after-an-edit-from-beneath.md)
 - [A pull in a mount lost a write through a memory map](bug-wc-pull-in-a-mount-loses-a-mapped-write.md)
 - [A pull lost a write to a file that it was replacing](bug-wc-pull-loses-a-write-to-a-file-that-it-replaces.md)
@@ -242,6 +254,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`release` deleted the only copy of work that an abort or a drop had set aside](bug-wc-release-deletes-displaced-work.md)
 - [`release` emptied a folder that was moved into the working copy after its check](bug-wc-release-enters-a-folder-that-was-moved-in.md)
 - [Three kinds of edit from beneath a mount were still lost](bug-wc-release-misses-an-edit-from-beneath-a-mount.md)
+- [On a full disk, `release` removed files without a list of those that it had checked](bug-wc-release-on-a-full-disk-goes-by-times-alone.md)
 - [In a mount, `status` missed a write to a file that was still mapped](bug-wc-status-in-a-mount-misses-an-open-memory-map.md)
 - [A cached hash hid a write through a memory map for good](bug-wc-status-misses-mapped-write-for-good.md)
 - [The node cache took one mount for another after their folders were swapped](bug-wc-swapped-folders-mix-up-two-mounts.md)
@@ -249,6 +262,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 ### Tier 3: other crashes, hangs and broken promises
 
 - [A push that reused a briefly damaged content was refused for good](bug-a-briefly-damaged-content-ends-a-push.md)
+- [An administrator's lands ran so far ahead of derivation that nobody could read the head](bug-an-administrators-lands-outrun-derivation.md)
 - [Older trees and path history were never rebuilt while lands kept derivation busy](bug-backfill-starves-while-lands-arrive.md)
 - [A Git gateway refused the diff of 20 one-line files as too large](bug-check-gateway-refuses-ordinary-diff.md)
 - [Compaction read dead values, trusted their lengths, and failed on their damage again and again](bug-compaction-reads-damaged-dead-values.md)
@@ -280,6 +294,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A node cache that had filled its disk never recovered](bug-job-cache-fills-its-disk-and-never-evicts.md)
 - [A command exited 1 instead of 75 if the node cache of its mount was killed](bug-job-checkout-into-a-dead-mount-exits-1.md)
 - [A very deep path used up the descriptors of a plain checkout](bug-job-deep-path-fails-plain-checkouts.md)
+- [A checkout that was interrupted as it began left its folder behind](bug-job-early-interrupt-leaves-a-state-folder.md)
 - [A plain checkout could miss the last reply of the node cache](bug-job-fetched-bytes-misses-the-contents.md)
 - [`release --force` failed on a read-only checkout](bug-job-forced-release-fails-on-read-only-files.md)
 - [A nearly full disk gave a read-only overlay that could not be released](bug-job-full-disk-gives-an-overlay-that-cannot-be-released.md)
@@ -302,6 +317,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [An older program changed a data folder before it refused that folder](bug-log-refused-data-folder-is-changed.md)
 - [A rename could not land while the blob store was down (open)](bug-log-rename-waits-for-the-blob-store.md)
 - [With one replica dead, the restart of a second stops lands although a majority is up (open)](bug-log-restart-beside-a-dead-replica-stops-lands.md)
+- [A majority of the replicas restarted while the blob store was down, and took no lands until it was back (open)](bug-log-restart-without-the-blob-store-stops-lands.md)
 - [A log with a gap between two files crashed the replica at every start](bug-log-short-log-file-crashes-the-replica-at-every-start.md)
 - [A land that a half-upgraded cluster could not judge froze its working copy](bug-mix-half-upgraded-cluster-freezes-a-working-copy.md)
 - [A cache that restarted while all replicas were down served nothing (open)](bug-read-cache-cannot-start-without-a-replica.md)
