@@ -16,7 +16,7 @@ use trunkline_repo::RequestContext;
 use trunkline_state::{EntryHeader, Refusal, Reply, StateInfo};
 
 use super::{Replica, disk_error};
-use crate::state::refusal_error;
+use crate::state::{State, refusal_error};
 
 /// A land with more rows takes turns with other such lands. Its verdict takes about 40 ms or more.
 const LARGE_LAND_ROWS: u64 = 32_768;
@@ -41,22 +41,11 @@ pub(super) async fn propose_verdict(
     if cost.rows <= LARGE_LAND_ROWS {
         return replica.propose_for(budget, entry, work).await;
     }
-    let state = &replica.state;
-    // An import does not pause.
-    let pause = || match budget.is_administrator() {
-        true => Duration::ZERO,
-        false => state.verdict_pause().time_left(),
-    };
-    let deadline = Instant::now() + pause() + TURN_PATIENCE;
+    let (state, is_administrator) = (&replica.state, budget.is_administrator());
+    let deadline = Instant::now() + pause_left(state, is_administrator) + TURN_PATIENCE;
     let mut next_turn = 0;
     loop {
-        let is_ready = async {
-            state.reach(move |info| info.turn >= next_turn).await;
-            state.flush_caught_up().await;
-            while !pause().is_zero() {
-                sleep(pause()).await;
-            }
-        };
+        let is_ready = wait_for_turn(state, next_turn, is_administrator);
         if Instant::now() >= deadline || timeout_at(deadline, is_ready).await.is_err() {
             return Err(refusal_error(Refusal::TurnTaken));
         }
@@ -66,6 +55,22 @@ pub(super) async fn propose_verdict(
             Err(Refusal::TurnTaken) => next_turn = turn + 1,
             reply => return Ok(reply),
         }
+    }
+}
+
+async fn wait_for_turn(state: &State, turn: u64, is_administrator: bool) {
+    state.reach(move |info| info.turn >= turn).await;
+    state.flush_caught_up().await;
+    while !pause_left(state, is_administrator).is_zero() {
+        sleep(pause_left(state, is_administrator)).await;
+    }
+}
+
+/// An import does not pause.
+fn pause_left(state: &State, is_administrator: bool) -> Duration {
+    match is_administrator {
+        true => Duration::ZERO,
+        false => state.verdict_pause().time_left(),
     }
 }
 
@@ -86,4 +91,37 @@ pub(super) fn charge_until_caught_up(replica: &Replica, context: &RequestContext
             tokio::join!(flushed, replica.derived.wait_until(CHARGE_AFTER_VERDICT_MAX, is_derived));
         drop(budget);
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use trunkline_consensus::Machine;
+    use trunkline_state::Command;
+
+    use super::*;
+    use crate::state::state_folder;
+    use crate::threads::Threads;
+
+    #[tokio::test]
+    async fn after_a_large_verdict_the_next_one_waits_unless_an_administrator_sends_it() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let state = State::new(state_folder(folder.path().into()), Threads::pool());
+        state.meta().await.unwrap();
+        let small = Command::Revoke { name: "ada".into(), through: 1 }.encode();
+        let large = EntryHeader::for_turn(&small, 0).unwrap();
+        for (entry, is_large) in [(small, false), (large, true)] {
+            state.apply(vec![entry], "position".into()).await.unwrap();
+            assert_eq!(state.verdict_pause().has_ever_begun(), is_large);
+        }
+
+        tokio::time::pause();
+        let began = Instant::now();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        state.verdict_pause().begin(began);
+        for (is_administrator, waited_s) in [(true, 0), (false, 3)] {
+            let asked = Instant::now();
+            wait_for_turn(&state, 1, is_administrator).await;
+            assert_eq!(asked.elapsed().as_secs(), waited_s);
+        }
+    }
 }

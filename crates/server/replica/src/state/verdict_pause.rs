@@ -18,9 +18,14 @@ pub(crate) struct VerdictPause(Mutex<Option<Instant>>);
 
 impl VerdictPause {
     /// Begins the pause after a large verdict that began at this time, and has just ended.
-    pub(super) fn begin(&self, verdict_began: Instant) {
+    pub(crate) fn begin(&self, verdict_began: Instant) {
         let pause = (PAUSE_PARTS * verdict_began.elapsed()).min(PAUSE_MAX);
         *self.0.lock() = Some(Instant::now() + pause);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn has_ever_begun(&self) -> bool {
+        self.0.lock().is_some()
     }
 
     /// How long the next large verdict must still wait.
