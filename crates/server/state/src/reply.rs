@@ -15,7 +15,8 @@ pub type Reply = Result<Outcome, Refusal>;
 /// The result of a command that was not refused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
 pub enum Outcome {
-    /// The stack has landed, now or earlier, and this is its last number.
+    /// The stack has landed, and this is its last number. Below feature level 4, it may have landed
+    /// earlier.
     #[n(0)]
     Landed(#[n(0)] Seq),
     /// The token serial that was given out.
@@ -30,6 +31,9 @@ pub enum Outcome {
     /// A command about a draft has taken effect, now or earlier.
     #[n(4)]
     Drafted(#[n(0)] DraftReceipt),
+    /// Another copy of the stack has landed, and this is its last number.
+    #[n(5)]
+    LandedEarlier(#[n(0)] Seq),
 }
 
 /// Why a command was refused. A refused land takes no number and leaves its change ids unused.

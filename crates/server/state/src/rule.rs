@@ -9,6 +9,7 @@ use std::io;
 
 use trunkline_model::{RepoPath, Seq};
 
+use crate::command::LANDED_EARLIER_FEATURE_LEVEL;
 use crate::index::{IndexUpdate, touched_since};
 use crate::transaction::Transaction;
 use crate::{
@@ -81,6 +82,9 @@ pub(crate) fn land(
 ) -> io::Result<Reply> {
     let head = state.info.head;
     let drafts = match judge(state, &land, &state.info)? {
+        Verdict::AlreadyLanded(seq) if state.info.feature_level >= LANDED_EARLIER_FEATURE_LEVEL => {
+            return Ok(Ok(Outcome::LandedEarlier(seq)));
+        }
         Verdict::AlreadyLanded(seq) => return Ok(Ok(Outcome::Landed(seq))),
         Verdict::Refused(refusal) => return Ok(Err(refusal)),
         Verdict::Accepted(update, drafts) => {

@@ -3,6 +3,7 @@
 use std::fs;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use trunkline_client::{Client, FileSource, Staging};
 use trunkline_model::{Change, Chunk, Content, FileEntry, Mode, ObjectId, Seq, pack_content};
 use trunkline_protocol::{
@@ -215,14 +216,64 @@ async fn small_lands_count_against_the_quota_unless_they_are_refused() {
     assert_eq!(land(4, "file-4").await, Ok(Seq(5)), "a retry still gets its number");
 }
 
-#[tokio::test]
-async fn all_replicas_share_the_count_of_a_quota_and_keep_it_over_a_restart() {
+/// Three replicas at feature level 4, and the token of a writer with this quota.
+async fn cluster_with_quota(bytes_per_day: u64) -> (Cluster, String) {
     let mut cluster = Cluster::create(3, &[]).await;
-    cluster.configs.iter_mut().for_each(|it| it.admission.upload_bytes_per_day = 1_000_000);
+    cluster.configs.iter_mut().for_each(|it| it.admission.upload_bytes_per_day = bytes_per_day);
     cluster.start_all().await;
     let level = async || Some(cluster.only(0).status().await.ok()?.feature_levels?.cluster);
     until(async || level().await.filter(|level| *level >= 4)).await;
     let token = create_token(&cluster.client, "ada").await.unwrap();
+    (cluster, token)
+}
+
+/// A land that carries a new file of this size in its own log entry.
+fn carrying(seed: u8, bytes: usize) -> LandRequest {
+    let name = format!("file-{seed}");
+    request(&name, 0, &[(&name, &incompressible(&name, seed)[0].1[..bytes])])
+}
+
+#[tokio::test]
+async fn copies_of_a_land_that_are_sent_at_once_count_once_against_the_quota() {
+    // The quota has room for nine such lands.
+    let (cluster, token) = cluster_with_quota(1_700_000).await;
+    for seed in 0..6 {
+        let land = &carrying(seed, 200_000);
+        let nodes = (0..3).map(|at| cluster.only(at).with_token(&token).unwrap());
+        let copies = nodes.map(async |node| node.land(land.clone()).await);
+        for refusal in join_all(copies).await.into_iter().filter_map(Result::err) {
+            assert!(!refusal.message.contains("upload_bytes_per_day"), "land {seed}: {refusal}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_land_with_an_unknown_verdict_counts_against_the_quota_unless_there_was_no_leader() {
+    // The quota has room for two such lands.
+    let (mut cluster, token) = cluster_with_quota(1_000_000).await;
+    let (leader, lands) = (cluster.leader().await, [0, 1, 2].map(|seed| carrying(seed, 400_000)));
+    let ada = cluster.only(leader).with_token(&token).unwrap();
+    for step in 1..3 {
+        cluster.stop((leader + step) % 3).await;
+    }
+    // The leader usually appends this land before it misses its followers.
+    assert_eq!(ada.land(lands[0].clone()).await.unwrap_err().code, ErrorCode::Unavailable);
+    let node = cluster.only(leader);
+    let is_cut_off = |error: &Error| error.message.contains("cannot reach a majority");
+    until(async || node.quorum_head().await.err().filter(is_cut_off)).await;
+    for _ in 0..3 {
+        assert_eq!(ada.land(lands[1].clone()).await.unwrap_err().code, ErrorCode::Unavailable);
+    }
+    cluster.start_all().await;
+    settled(async || node.quorum_head().await).await.unwrap();
+    settled(async || ada.land(lands[1].clone()).await).await.unwrap();
+    let verdict = ada.land(lands[2].clone()).await;
+    assert_ne!(verdict, Ok(Seq(3)), "three lands were accepted");
+}
+
+#[tokio::test]
+async fn all_replicas_share_the_count_of_a_quota_and_keep_it_over_a_restart() {
+    let (mut cluster, token) = cluster_with_quota(1_000_000).await;
     let upload = async |cluster: &Cluster, at, seed| {
         let objects = request("unused", 0, &incompressible("a", seed)).objects;
         cluster.only(at).with_token(&token).unwrap().upload(objects).await

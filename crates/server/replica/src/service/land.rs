@@ -78,6 +78,13 @@ impl Ready {
     }
 }
 
+/// The log's verdict on a land that is on the trunk.
+struct Accepted {
+    seq: Seq,
+    /// False if the log says that another copy of the land came first.
+    is_first_copy: bool,
+}
+
 /// What to do next with a land, judging by this replica's state.
 enum Step {
     /// The land was accepted earlier, with this number.
@@ -163,11 +170,20 @@ async fn decide(
                 // A writer that hangs up stays charged, because its land may still be accepted.
                 charge.keep(bytes);
                 pace.is_kept = true;
+                let had_leader = replica.knows_leader();
                 let verdict = propose_judged(replica, budget, &gate, judgement, entry, cost).await;
-                // After `unavailable`, the land may still be accepted.
-                pace.is_kept =
-                    verdict.as_ref().err().is_none_or(|it| it.code == ErrorCode::Unavailable);
-                return verdict.inspect_err(|_| charge.refund(bytes));
+                // After `unavailable`, the land may still be accepted, unless no leader was there
+                // to get it.
+                let is_unknown = |error: &Error| error.code == ErrorCode::Unavailable;
+                pace.is_kept = verdict.as_ref().err().is_none_or(is_unknown);
+                let is_charged = match &verdict {
+                    Ok(accepted) => accepted.is_first_copy,
+                    Err(error) => is_unknown(error) && (had_leader || replica.knows_leader()),
+                };
+                if !is_charged {
+                    charge.refund(bytes);
+                }
+                return verdict.map(|accepted| accepted.seq);
             }
             Step::Unchecked(mut candidate) => {
                 candidate.contents.check_reused(replica, budget).await?;
@@ -386,10 +402,11 @@ async fn propose_judged(
     mut judgement: Judgement,
     entry: Bytes,
     cost: LandCost,
-) -> Result<Seq> {
+) -> Result<Accepted> {
     for _ in 0..JUDGEMENTS_MAX {
         match propose_verdict(replica, budget, judgement.mark(&entry)?, cost).await? {
-            Ok(Outcome::Landed(seq)) => return Ok(seq),
+            Ok(Outcome::Landed(seq)) => return Ok(Accepted { seq, is_first_copy: true }),
+            Ok(Outcome::LandedEarlier(seq)) => return Ok(Accepted { seq, is_first_copy: false }),
             Ok(other) => return Err(unexpected(other)),
             Err(Refusal::PolicyChanged) => {
                 judgement = Box::pin(gate.judge_again(replica, budget)).await?

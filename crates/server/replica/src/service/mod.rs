@@ -295,6 +295,10 @@ impl Replica {
         proposal.await.map_err(|_| Error::unavailable("this replica is stopping; try another"))?
     }
 
+    fn knows_leader(&self) -> bool {
+        self.log.status().borrow().leader.is_some()
+    }
+
     /// Proposes a command that may take as long as `work` to apply. A refusal is in the reply.
     async fn propose_slow(&self, command: Bytes, work: Duration) -> Result<Reply> {
         // Boxed, because the nested futures of a land would otherwise exceed the compiler's limit.

@@ -41,6 +41,9 @@ pub const DRAFTS_FEATURE_LEVEL: u32 = 2;
 /// From this level on, the state counts how much of its daily quota each token has used.
 pub const SHARED_QUOTA_FEATURE_LEVEL: u32 = 4;
 
+/// From this level on, a land's reply says whether another copy had landed before it.
+pub(crate) const LANDED_EARLIER_FEATURE_LEVEL: u32 = 4;
+
 /// From this level on, the state lists the tokens that are created.
 pub const TOKEN_LIST_FEATURE_LEVEL: u32 = 2;
 

@@ -63,7 +63,7 @@ impl Trunk {
             assert_eq!(self.command(entry), Ok(Outcome::Done));
         }
         match self.apply(commands.verdict)? {
-            Outcome::Landed(seq) => Ok(seq.0),
+            Outcome::Landed(seq) | Outcome::LandedEarlier(seq) => Ok(seq.0),
             other => panic!("a land was answered with {other:?}"),
         }
     }
