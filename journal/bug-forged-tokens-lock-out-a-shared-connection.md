@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_new_good_token_gets_in_on_the_connection_that_carries_a_flood_of_forged_ones` in `crates/server/http/tests/server/connections.rs` failed before the fix. `one_job_has_only_a_few_unknown_tokens_before_the_cluster_at_a_time` in `crates/cli/tests/e2e/containers/hostile.rs` failed with the node cache's check switched off.
 
-**Attempt to break it.** None yet. A job with a valid token can also send forged ones through tunnels, which are connections of their own. We have not run that together with the flood above.
+**Attempt to break it.** We ran checkouts with new tokens through a shared node cache without a majority, without any replica, and without any node. Each ended as at commit 978f3a5, and took as long. A checkout of a cached number also worked as the node cache's very first call, after all replicas had died. Revoked tokens were refused, whether the node cache had seen them before or not. One user's 80 checkouts at once, each with a new token, all succeeded. We read that a token which was accepted once is still checked again before it gets cached bytes. A job with a valid token can also send forged ones through tunnels, which are connections of their own. We have not run that together with the flood above.
 
 **Cost.** A token's first call through a shared node cache takes one more round trip. Behind a proxy that shares its connections, a new token waits 1 to 2 ms for each forged one that is ahead of it.

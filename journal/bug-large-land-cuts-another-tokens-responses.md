@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_large_land_does_not_cut_a_connection_that_carries_another_tokens_watch` in `crates/server/http/tests/server/connections.rs`, which failed before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We read the other reasons for which a node closes a connection, and ran one of them: [a revocation cut the other tokens too](bug-a-revocation-cuts-another-tokens-responses.md), which is now fixed. We read that a token which has used up its open requests still has a shared connection closed, so the others get a retryable error. We read that a token gains no memory by making its connection a shared one. The test `a_large_land_gets_the_memory_that_its_tokens_watches_hold` has the same limits, steps and assertions as before its body moved into a helper.
 
 **Cost.** A token whose memory is held by responses on such a connection must end them itself before its large land fits.

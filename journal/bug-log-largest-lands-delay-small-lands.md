@@ -10,6 +10,6 @@ Tier 2. Cases: `log-largest-lands-delay-small-lands`, `log-one-large-land-passes
 
 **Test.** The two cases. A unit test in `verdict_pause.rs` covers the length of the pause. `after_a_large_verdict_the_next_one_waits_unless_an_administrator_sends_it` in `pacing.rs` checks that a large verdict begins the pause, and that the next one waits for it. It failed with the wait switched off.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We read that the pause changes no entry of the log, and that a land's patience grows by the pause that is left. Large lands that wait for the same pause race for the next turn, and the losers get a retryable error. We ran the simulation's tests with the pause, and they passed.
 
 **Cost.** A land of over 32,768 files and folders may wait up to 5 s longer, unless an administrator sends it.

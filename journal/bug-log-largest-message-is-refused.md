@@ -10,6 +10,6 @@ Tier 3. Cases: `log-largest-message-is-refused`.
 
 **Test.** `the_author_does_not_count_against_the_size_of_a_message` in `crates/server/state/tests/rule/fine_points.rs`, which failed before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran lands over HTTP with messages of 1 MiB and of one byte more, made of letters and of characters that JSON escapes. The former landed, and the latter got 413. `log`, `backup`, `git clone` and `git fsck` then worked. So did `log` and `backup` of commit 978f3a5.
 
 **Cost.** During an upgrade, an older replica still refuses such a message.

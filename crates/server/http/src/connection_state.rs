@@ -44,6 +44,8 @@ pub(crate) enum Owner {
     /// A connection `is_shared` once it has shown the tokens of several callers.
     Caller {
         token: ShownToken,
+        /// The last other token that it has shown.
+        previous: Option<Box<ShownToken>>,
         is_shared: bool,
         _connection: Option<Permit>,
     },

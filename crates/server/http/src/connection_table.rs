@@ -158,10 +158,11 @@ impl ConnectionTable {
             Owner::RegionalCache => return,
             // A cache forwards the requests of many callers, and has admitted each of them itself.
             _ if token.caller.grant.is_regional_cache() => *owner = Owner::RegionalCache,
-            Owner::Caller { token: known, is_shared, .. } => {
+            Owner::Caller { token: known, previous, is_shared, .. } => {
                 if !known.is(&token.caller) {
                     *is_shared |= *known.account != *token.caller.account();
-                    *known = ShownToken::of(&token.caller);
+                    *previous =
+                        Some(std::mem::replace(known, ShownToken::of(&token.caller)).into());
                 }
                 return;
             }
@@ -175,7 +176,8 @@ impl ConnectionTable {
                 }
                 is_paid = permit.is_some() && connection.extra_bytes() == 0;
                 let token = ShownToken::of(&token.caller);
-                *owner = Owner::Caller { token, is_shared: false, _connection: permit };
+                *owner =
+                    Owner::Caller { token, previous: None, is_shared: false, _connection: permit };
             }
         }
         drop(owner);
@@ -299,10 +301,12 @@ impl ConnectionTable {
     }
 
     /// Closes the connections of revoked tokens, which frees the responses that they left unread.
+    /// A connection that has shown several tokens stays open unless the last two are both revoked.
     pub(crate) fn close_revoked(&self, revocations: &Revocations) {
         for connection in self.attributed() {
             let is_revoked = matches!(&*connection.owner.lock(),
-                Owner::Caller { token, .. } if token.is_revoked(revocations));
+                Owner::Caller { token, previous, .. } if token.is_revoked(revocations)
+                    && previous.as_ref().is_none_or(|it| it.is_revoked(revocations)));
             if is_revoked {
                 close(&connection, CLOSE_GRACE, "revoked");
             }

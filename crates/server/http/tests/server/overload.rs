@@ -199,6 +199,26 @@ async fn unread_responses_stay_charged_until_their_token_is_revoked() {
     assert!(unread.swap_remove(0).into_body().collect().await.is_err());
 }
 
+/// A shared node cache and a proxy send the tokens of many callers on one connection.
+#[tokio::test]
+async fn a_revocation_does_not_cut_a_connection_that_another_token_uses() {
+    let [node] = start().await;
+    let unread = async |sender: &mut http2::SendRequest<String>, name| {
+        sender.send_request(get(&node, "/large", Some(name))).await.unwrap().into_body()
+    };
+    let mut shared = stalled_connection(&node).await;
+    let responses = (unread(&mut shared, "bob").await, unread(&mut shared, "ada").await);
+    let adas_own = unread(&mut stalled_connection(&node).await, "ada").await;
+    revoke(&node, "ada");
+    assert!(adas_own.collect().await.is_err());
+    let answer = shared.send_request(get(&node, "/healthz", Some("bob"))).await;
+    assert_eq!(answer.unwrap().status(), StatusCode::OK);
+
+    let both = ["ada", "bob"].map(|name| (name.to_owned(), 1));
+    node.script.lock().revocations = Arc::new(Revocations(both.into()));
+    assert!(responses.0.collect().await.is_err());
+}
+
 #[tokio::test]
 async fn a_connection_without_a_token_cannot_hold_more_than_a_few_responses() {
     let [node] = start().await;
