@@ -6,7 +6,7 @@ Tier 3. It has no case.
 
 **Cause.** A node closed each connection whose last token was revoked. A shared node cache and a proxy send many callers' requests on one connection. [A large land](bug-large-land-cuts-another-tokens-responses.md) had the same fault.
 
-**Fix.** A connection remembers the last two tokens that it has shown, and is closed only if both are revoked. The revoked token's own responses still end, because each of them checks its token.
+**Fix.** A connection remembers the last two tokens that it has shown, and is closed only if both are revoked. The revoked token's own watches and downloads still end, because each stream checks its token before every item.
 
 **Test.** `a_revocation_does_not_cut_a_connection_that_another_token_uses` in `crates/server/http/tests/server/overload.rs`, which failed before the fix.
 
