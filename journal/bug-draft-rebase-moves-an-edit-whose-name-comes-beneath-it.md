@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_rebase_does_not_carry_an_edit_to_another_rule_whose_name_comes_beneath_it` in `crates/cli/tests/e2e/review/evidence.rs`, which failed with the binary from before the fix. A run by hand merged 50,000 random edits of similar blocks that end in their names. The result was wrong in 10,034 merges before the fix, and in none after it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran random edits against a stated invariant. An edit of a unique line, or of blank lines, [could still move](bug-draft-rebase-follows-a-line-into-another-function.md), and that invariant has replaced these rules.
 
 **Cost.** More rebases are conflicts, for example if the trunk adds a function right after one whose end the draft extends. Of 944 real edits from this repository's history that merged before, 937 still do.

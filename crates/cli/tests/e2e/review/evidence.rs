@@ -369,6 +369,18 @@ fn a_rebase_does_not_carry_an_edit_to_another_rule_whose_name_comes_beneath_it()
 }
 
 #[test]
+fn a_rebase_does_not_follow_a_unique_line_that_the_trunk_has_moved_to_another_function() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    let (public_help, home) = ("help() {\n  open();\n  run();\n}\n", function("home", ""));
+    cluster.land("Start", &[("a", &(function("help", "  login();\n") + &home))]);
+    ada.save("work", &[("a", &(function("help", "") + &home))]);
+    let admin = function("admin", "  login();\n");
+    cluster.land("Move on", &[("a", &format!("{public_help}{admin}{home}"))]);
+    ada.act("work", "rebase", Value::Null).refused(409, "conflict");
+}
+
+#[test]
 fn a_rebase_is_compared_with_the_approved_version_even_after_that_has_expired() {
     let cluster = Cluster::small();
     wait_for_strict_rules(&cluster);

@@ -1,20 +1,26 @@
 //! Merges the text of one file for the server's rebase.
 //!
 //! Nobody reads the result before it lands under the author's name and on the old approvals. So the
-//! merge is stricter than that of a working copy: the edit must keep its lines and its place.
+//! merge is stricter than that of a working copy, and keeps one invariant.
+//!
+//! An *anchor* is a line that occurs once in the old base and once in the new base, and that the
+//! edit keeps. The anchors and the ends of the file cut the old base into *passages*. **Each passage
+//! that the edit changes has the same bytes between the same anchors in the new base, and these
+//! passages are in the same order. The result replaces exactly those passages, as the edit did.**
+//! A passage that already has the edit's result in the new base stays as it is.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
+use std::ops::Range;
 
-use gix_imara_diff::{Algorithm, Diff, InternedInput, Token};
+use gix_imara_diff::{Algorithm, Diff, InternedInput};
 use gix_merge::blob::Resolution;
 use gix_merge::blob::builtin_driver::text;
 
-/// Merges the ancestor, our text and their text. The result is `None` for a conflict or a binary file.
-///
-/// It is also `None` if the merged edit adds or removes a line that our edit did not, or does so in
-/// another place. A move of one block can come to be read as a move of its neighbour, and a swap of
-/// two similar functions as a change of their names. For the same reason, a line may
-/// leave our edit only if their edit has it in the same place.
+/// Lines, each with its offset in one text.
+type LineOffsets<'a> = HashMap<&'a [u8], usize>;
+
+/// Merges the ancestor, our text and their text. The result is `None` for a conflict, for a binary
+/// file, and if it would break the invariant.
 pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
     if texts.iter().any(|text| text.contains(&0)) {
         return None;
@@ -25,98 +31,181 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
     if merge.run(&mut merged, Default::default(), Default::default()) != Resolution::Complete {
         return None;
     }
-    let anchors = &unique_lines(ancestor) & &unique_lines(theirs);
-    let (old, new) =
-        (edited_lines(ancestor, ours, &anchors), edited_lines(theirs, &merged, &anchors));
-    let is_same_edit = new == old
-        || new.is_subset(&old) && {
-            let their_edit = edited_lines(ancestor, theirs, &anchors);
-            old.difference(&new).all(|dropped| their_edit.contains(dropped))
-        };
+    let (mut anchors, unique_in_ancestor) = (unique_lines(theirs), unique_lines(ancestor));
+    anchors.retain(|line, _| unique_in_ancestor.contains_key(line));
+
+    let (mut remaining, mut previous_end) = (Vec::new(), 0);
+    for passage in changed_passages([ancestor, ours], &anchors, theirs.len()) {
+        let found = theirs.get(passage.place.clone())?;
+        if passage.place.start < previous_end || ![passage.before, passage.after].contains(&found) {
+            return None;
+        }
+        previous_end = passage.place.end;
+        if found == passage.before {
+            remaining.push(passage);
+        }
+    }
+    // The next rebase starts from the new diff, which may take a block's move for its neighbour's.
+    let is_same_edit = remaining == changed_passages([theirs, &merged], &anchors, theirs.len());
     is_same_edit.then_some(merged)
 }
 
-#[derive(PartialEq, Eq, Hash)]
-struct EditedLine<'a> {
-    text: &'a [u8],
-    is_added: bool,
-    /// What lies above the edit and below it. A function's name comes before its body, but after
-    /// its attributes, so neither side alone tells to what an edit belongs.
-    sides: [Side<'a>; 2],
-}
-
-/// The surroundings of an edit in one direction.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Side<'a> {
-    /// The nearest line that is unique both before and after their edit.
-    anchor: Option<&'a [u8]>,
-    /// A hash of the lines between that anchor and the edit, unless the edit replaces an anchor.
-    /// Their edit may have swapped two similar functions and changed both headers, which leaves
-    /// neither header an anchor.
-    between: Option<blake3::Hash>,
-}
-
-/// Blank lines are left out everywhere, because equally good diffs often differ in them.
-fn has_text(line: &&[u8]) -> bool {
-    !line.trim_ascii().is_empty()
-}
-
-fn unique_lines(text: &[u8]) -> HashSet<&[u8]> {
-    let mut counts = HashMap::<&[u8], usize>::new();
-    for line in text.split_inclusive(|byte| *byte == b'\n').filter(has_text) {
-        *counts.entry(line).or_default() += 1;
-    }
-    counts.into_iter().filter(|(_, count)| *count == 1).map(|(line, _)| line).collect()
-}
-
-fn edited_lines<'a>(
+/// The text between two neighbouring anchors.
+#[derive(PartialEq)]
+struct Passage<'a> {
+    /// What lies between those anchors in the new base.
+    place: Range<usize>,
     before: &'a [u8],
     after: &'a [u8],
-    anchors: &HashSet<&[u8]>,
-) -> HashSet<EditedLine<'a>> {
-    let input = InternedInput::new(before, after);
-    let hunks = Vec::from_iter(Diff::compute(Algorithm::Myers, &input).hunks());
-    let texts = |tokens: &[Token], start: u32, end: u32| {
-        let texts = tokens[start as usize..end as usize].iter().map(|it| input.interner[*it]);
-        Vec::from_iter(texts.filter(has_text))
-    };
-    let starts = [0].into_iter().chain(hunks.iter().map(|hunk| hunk.before.end));
-    let ends = hunks.iter().map(|hunk| hunk.before.start).chain([input.before.len() as u32]);
-    let kept =
-        Vec::from_iter(starts.zip(ends).map(|(start, end)| texts(&input.before, start, end)));
-    let above = sides_after(kept.iter().map(|run| run.iter()), anchors);
-    let below = sides_after(kept[1..].iter().rev().map(|run| run.iter().rev()), anchors);
-
-    let mut lines = HashSet::new();
-    for ((hunk, above), below) in hunks.iter().zip(above).zip(below.into_iter().rev()) {
-        let removed = texts(&input.before, hunk.before.start, hunk.before.end);
-        let added = texts(&input.after, hunk.after.start, hunk.after.end);
-        let replaces_anchor = removed.iter().any(|line| anchors.contains(line));
-        let sides = [above, below]
-            .map(|it| Side { between: it.between.filter(|_| !replaces_anchor), ..it });
-        for (texts, is_added) in [(removed, false), (added, true)] {
-            lines.extend(texts.into_iter().map(|text| EditedLine { text, is_added, sides }));
-        }
-    }
-    lines
 }
 
-/// Walks the runs of unedited lines, and gives what an edit after each run has behind it.
-fn sides_after<'a: 'b, 'b>(
-    runs: impl Iterator<Item = impl Iterator<Item = &'b &'a [u8]>>,
-    anchors: &HashSet<&[u8]>,
-) -> Vec<Side<'a>> {
-    let (mut anchor, mut between, mut sides) = (None, blake3::Hasher::new(), Vec::new());
-    for run in runs {
-        for &line in run {
-            if anchors.contains(line) {
-                anchor = Some(line);
-                between.reset();
-            } else {
-                between.update(line);
+/// Blank lines are left out, because they say nothing about a place.
+fn unique_lines(text: &[u8]) -> LineOffsets<'_> {
+    let (mut offsets, mut offset) = (HashMap::new(), 0);
+    for line in text.split_inclusive(|byte| *byte == b'\n') {
+        if !line.trim_ascii().is_empty() {
+            offsets.entry(line).and_modify(|it| *it = None).or_insert(Some(offset));
+        }
+        offset += line.len();
+    }
+    offsets.into_iter().filter_map(|(line, offset)| Some((line, offset?))).collect()
+}
+
+/// The offsets of `anchors` are those in the new base, which has `new_base_bytes` bytes.
+fn changed_passages<'a>(
+    [before, after]: [&'a [u8]; 2],
+    anchors: &LineOffsets,
+    new_base_bytes: usize,
+) -> Vec<Passage<'a>> {
+    let input = InternedInput::new(before, after);
+    let diff = Diff::compute(Algorithm::Myers, &input);
+    let kept_anchors = kept_lines(before, |number| diff.is_removed(number))
+        .zip(kept_lines(after, |number| diff.is_added(number)))
+        .filter_map(|((line, old), (_, new))| Some((line.len(), [old, new, *anchors.get(line)?])));
+    let end_of_file = (0, [before.len(), after.len(), new_base_bytes]);
+
+    let (mut passages, mut starts) = (Vec::new(), [0; 3]);
+    for (anchor_bytes, ends) in kept_anchors.chain([end_of_file]) {
+        let [old, new, place] = std::array::from_fn(|at| starts[at]..ends[at]);
+        let passage = Passage { place, before: &before[old], after: &after[new] };
+        if passage.before != passage.after {
+            passages.push(passage);
+        }
+        starts = ends.map(|end| end + anchor_bytes);
+    }
+    passages
+}
+
+/// The lines that a diff leaves alone, each with its offset.
+fn kept_lines(
+    text: &[u8],
+    is_edited: impl Fn(u32) -> bool,
+) -> impl Iterator<Item = (&[u8], usize)> {
+    let mut end = 0;
+    text.split_inclusive(|byte| *byte == b'\n').zip(0..).filter_map(move |(line, number)| {
+        end += line.len();
+        (!is_edited(number)).then_some((line, end - line.len()))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Each line is one byte here. Lines may be blank, often repeated, or mostly unique.
+    fn lines(count: Range<usize>) -> impl Strategy<Value = Vec<u8>> {
+        vec(prop_oneof![1 => Just(b' '), 4 => b'0'..b'3', 4 => b'a'..=b'z'], count)
+    }
+
+    /// Where an edit starts, how many lines it removes, and which it adds.
+    type Edit = (usize, usize, Vec<u8>);
+
+    fn edits() -> impl Strategy<Value = Vec<Edit>> {
+        vec((0..64_usize, 0..3_usize, lines(0..3)), 1..3)
+    }
+
+    fn edited(text: &[u8], edits: &[Edit]) -> Vec<u8> {
+        let mut text = text.to_vec();
+        for (start, removed, added) in edits {
+            let start = start % (text.len() + 1);
+            text.splice(start..text.len().min(start + removed), added.iter().copied());
+        }
+        text
+    }
+
+    /// Searches, without any diff, for passages that make the invariant true.
+    fn keeps_invariant([old, ours, theirs, merged]: [&[u8]; 4], anchors: &[u8]) -> bool {
+        if old == ours {
+            return theirs == merged;
+        }
+        let is_anchor = |at: &usize| anchors.contains(&old[*at]);
+        let shared = old.iter().zip(ours).take_while(|(old, ours)| old == ours).count();
+        for top in (0..shared).filter(is_anchor) {
+            let Some(place) = theirs.iter().position(|line| *line == old[top]) else { continue };
+            for old_end in (top + 1..old.len()).filter(is_anchor) {
+                for our_end in (top + 1..ours.len()).filter(|at| ours[*at] == old[old_end]) {
+                    let (before, after) = (&old[top..=old_end], &ours[top..=our_end]);
+                    let expected = [&theirs[..place], after].concat();
+                    let found =
+                        [before, after].into_iter().find(|it| theirs[place..].starts_with(it));
+                    let Some(found) = found.filter(|_| merged.starts_with(&expected)) else {
+                        continue;
+                    };
+                    let (theirs, merged) =
+                        (&theirs[place + found.len() - 1..], &merged[expected.len() - 1..]);
+                    if keeps_invariant([&old[old_end..], &ours[our_end..], theirs, merged], anchors)
+                    {
+                        return true;
+                    }
+                }
             }
         }
-        sides.push(Side { anchor, between: Some(between.finalize()) });
+        false
     }
-    sides
+
+    fn merge_lines(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
+        let texts = texts.map(|text| Vec::from_iter(text.iter().flat_map(|line| [*line, b'\n'])));
+        let merged = merge_texts(texts.each_ref().map(|text| &text[..]))?;
+        Some(merged.into_iter().step_by(2).collect())
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn a_merge_replaces_the_same_passages_between_the_same_anchors(
+            old in lines(0..16),
+            our_edits in edits(),
+            their_edits in edits(),
+            shares_an_edit: bool,
+            rotation in prop_oneof![3 => Just(0), 1 => 0..16_usize],
+        ) {
+            let ours = edited(&old, &our_edits);
+            let shared = &our_edits[..shares_an_edit.into()];
+            let mut theirs = edited(&edited(&old, shared), &their_edits);
+            let rotation = rotation.min(theirs.len());
+            theirs.rotate_left(rotation);
+            let Some(merged) = merge_lines([&old, &ours, &theirs]) else { return Ok(()) };
+
+            let texts = [old, ours, theirs, merged].map(|text| [b"^", &text[..], b"$"].concat());
+            let [old, _, theirs, _] = &texts;
+            let is_unique = |line, text: &[u8]| text.iter().filter(|it| **it == line).count() == 1;
+            let is_anchor = |line: &u8| is_unique(*line, old) && is_unique(*line, theirs);
+            let anchors = Vec::from_iter(old.iter().copied().filter(is_anchor));
+            prop_assert!(
+                keeps_invariant(texts.each_ref().map(|text| &text[..]), &anchors),
+                "{:?}",
+                texts.each_ref().map(|text| String::from_utf8_lossy(text))
+            );
+        }
+    }
+
+    #[test]
+    fn edits_with_one_unique_line_between_them_merge() {
+        assert_eq!(merge_lines([b"0a0b0c", b"1a0b0c", b"0a1b0c"]).unwrap(), b"1a1b0c");
+        assert_eq!(merge_lines([b"0a0b0c", b"1a0b0c1", b"1a1b0c"]).unwrap(), b"1a1b0c1");
+    }
 }
