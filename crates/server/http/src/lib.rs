@@ -40,7 +40,7 @@ mod socket;
 mod telemetry;
 
 pub use admission::AuthLayer;
-pub use api::parse_json_land;
+pub use api::{parse_json_land, rebase_version};
 pub use api_error::{ApiError, ApiResult};
 pub use listener::{OpenPort, Server, StartError};
 pub use previous_process::wait_for_previous_process;

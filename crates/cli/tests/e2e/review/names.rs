@@ -268,3 +268,24 @@ fn the_hints_of_a_refused_submit_take_the_drafts_beneath_into_account() {
     let said = cluster.shell(&format!("trunkline submit {rebased} 2>&1 || true")).ok();
     assert!(said.contains("abandoned") && !said.contains("--wait"), "{said}");
 }
+
+#[test]
+fn a_rebase_over_http_does_not_pass_off_later_saves_as_the_result_for_a_named_version() {
+    let cluster = Cluster::small();
+    let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
+    let rebase = |id: &str, version: &str| ada.act(id, "rebase", json!({"version": version}));
+    let read = ada.save("work", &[("a", "harmless")]);
+    for step in ["1", "2"] {
+        cluster.land(step, &[("c", step)]);
+        rebase("work", &read).ok();
+    }
+    mallory.save("work", &[("a", "evil")]);
+    cluster.land("3", &[("c", "3")]);
+    rebase("work", &read).refused(409, "stale");
+    assert_eq!(ada.draft("work")["versions"].as_array().unwrap().len(), 4);
+
+    let upper = ada.save_on(&ada.save("lower", &[("b", "harmless")]), "upper", &[]);
+    rebase("work", &upper).refused(400, "invalid");
+    mallory.save("lower", &[("b", "evil")]);
+    rebase("upper", &upper).refused(409, "stale");
+}

@@ -27,7 +27,7 @@ use super::land::{
     BODY_BYTES_MAX, CheckedChange, FileChange, pack_changeset, parse_base_id, parse_body,
 };
 use super::strict_json::{Name, Object};
-use super::{to_json, url, watch};
+use super::{rebase_version, to_json, url, watch};
 use crate::api_error::ApiResult;
 use crate::app::App;
 use crate::route_policy::RoutePolicy;
@@ -290,11 +290,22 @@ struct Retry {
     retry_id: Option<String>,
 }
 
+/// What to rebase. The body may be left out.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct RebaseBody {
+    /// The version that you have read. The answer is `stale` if the draft has been saved since, or
+    /// if the rebase has taken in somebody else's later save of a draft beneath it.
+    version: Option<String>,
+    /// Any text. If the same request is sent again with the same text, it takes effect once.
+    retry_id: Option<String>,
+}
+
 /// Rebase a draft onto the head
 ///
 /// The server merges each file of the draft, and of the drafts beneath it. Approvals and check
 /// results are kept. If a file does not merge cleanly, the answer is `conflict` and nothing changes.
-#[utoipa::path(post, path = "/v1/draft/{id}/rebase", params(DraftPath), request_body = Option<Retry>,
+#[utoipa::path(post, path = "/v1/draft/{id}/rebase", params(DraftPath), request_body = Option<RebaseBody>,
     responses((status = 200, description = "The draft after the rebase", body = Draft)))]
 pub(super) async fn rebase(
     State(app): State<Arc<App>>,
@@ -302,7 +313,16 @@ pub(super) async fn rebase(
     uri: Uri,
     body: Bytes,
 ) -> ApiResult<Json<Draft>> {
-    update(&app, &repo, &uri, parse::<Retry>(&body)?.retry_id, DraftAction::Rebase).await
+    let body: RebaseBody = parse(&body)?;
+    let Some(number) = version(body.version)? else {
+        return update(&app, &repo, &uri, body.retry_id, DraftAction::Rebase).await;
+    };
+    let (id, known) = (draft_id(&uri)?, app.service.draft_version(repo.context(), number).await?);
+    if known.draft != id {
+        let message = format!("{number} is a version of another draft; name one of this draft");
+        return Err(Error::invalid(message).into());
+    }
+    Ok(Json(rebase_version(&repo, &known, retry_id(body.retry_id)).await?))
 }
 
 /// Give a draft up

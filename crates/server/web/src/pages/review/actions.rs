@@ -6,12 +6,9 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
-use trunkline_http::ApiResult;
-use trunkline_model::{Comment, DraftVersion, RepoPath, RetryId, VersionNumber, Vote};
-use trunkline_protocol::{
-    Draft, DraftAction, DraftUpdate, Error, ErrorCode, NewReview, Result, SubmitRequest,
-    merged_amendment,
-};
+use trunkline_http::{ApiResult, rebase_version};
+use trunkline_model::{Comment, RepoPath, RetryId, VersionNumber, Vote};
+use trunkline_protocol::{DraftAction, DraftUpdate, Error, NewReview, Result, SubmitRequest};
 use trunkline_repo::Repo;
 
 use super::parse_version;
@@ -69,7 +66,8 @@ pub(crate) async fn act(
             return Ok(().into_response());
         }
         Action::Rebase => {
-            return Ok(review_link(rebase(&repo, &shown, retry_id).await?).into_response());
+            let draft = rebase_version(&repo, &shown, retry_id).await?;
+            return Ok(review_link(draft.newest().number).into_response());
         }
         Action::Abandon => DraftAction::Abandon,
         Action::Cancel => DraftAction::CancelSubmit,
@@ -77,35 +75,6 @@ pub(crate) async fn act(
     };
     repo.drafts().update_draft(context, DraftUpdate { id, retry_id, action }).await?;
     Ok(().into_response())
-}
-
-/// Gives the version to show next. Its reader takes it for a plain rebase of `shown`, so it is an
-/// error if it also holds a later save of the draft, or somebody else's later save beneath it.
-async fn rebase(repo: &Repo, shown: &DraftVersion, retry_id: RetryId) -> Result<VersionNumber> {
-    let (drafts, context) = (repo.drafts(), repo.context());
-    let draft_of = |number| async move {
-        drafts.draft(context, drafts.draft_version(context, number).await?.draft).await
-    };
-    let refuse_later_save = |draft: &Draft| {
-        draft.refuse_save_since(shown.number).map_err(|error| {
-            Error::new(error.code, format!("{}; reload the page, and read it", error.message))
-        })
-    };
-    refuse_later_save(&draft_of(shown.number).await?)?;
-    let update = DraftUpdate { id: shown.draft.clone(), retry_id, action: DraftAction::Rebase };
-    let draft = drafts.update_draft(context, update).await?;
-    refuse_later_save(&draft)?;
-    let (top, user) = (draft.newest().number, context.caller().actor());
-    let is_foreign = |it: &DraftVersion| it.actor.person() != user.person();
-    let Some(save) = merged_amendment(shown, top, draft_of, is_foreign).await? else {
-        return Ok(top);
-    };
-    let message = format!(
-        "the rebase has made {top}, which also has the changes of {}, which {} has saved beneath \
-         it; reload the page, and read both before you approve or submit",
-        save.number, save.actor.name
-    );
-    Err(Error::new(ErrorCode::Stale, message))
 }
 
 impl Form {
