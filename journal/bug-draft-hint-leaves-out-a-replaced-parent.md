@@ -8,8 +8,8 @@ Tier 2. It has no case.
 
 **Fix.** The first hint also asks the user to read each draft beneath, and names the replaced one. The second is left out if a lower draft must be reopened.
 
-**Test.** `the_hints_of_a_refused_submit_take_the_drafts_beneath_into_account` in `crates/cli/tests/e2e/review/names.rs`. It was not run without the fix, but its steps gave both wrong hints by hand.
+**Test.** `the_hints_of_a_refused_submit_take_the_drafts_beneath_into_account` in `crates/cli/tests/e2e/review/names.rs`. Without the fix it failed at the first hint. Its steps gave the second wrong hint by hand.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran a stack of three whose lowest draft a stranger had replaced, before and after a rebase, and the hint held. [Three other hints had the same gap](bug-draft-advice-to-read-a-version-leaves-out-its-stack.md).
 
 **Cost.** None.

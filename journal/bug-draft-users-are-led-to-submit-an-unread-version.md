@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `the_rebase_button_does_not_pass_off_later_saves_as_its_result` in `crates/cli/tests/e2e/web/review.rs`. `a_command_about_an_older_version_does_not_advise_to_submit_the_newest_unread` and `a_rebase_names_a_strangers_save_beneath_it_even_if_the_stranger_has_rebased_first` in `crates/cli/tests/e2e/review/names.rs`. All three failed with the binary from before the fix. The last one tries a race 30 times, so it may miss the bug, but timing cannot make it fail.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran the commands on a stack of three whose lowest draft a stranger had replaced. The refusals and warnings held, but [the new hint left out the drafts beneath](bug-draft-advice-to-read-a-version-leaves-out-its-stack.md). It only read the button's code.
 
-**Cost.** The button reads the draft and those beneath it. The HTTP API's rebase still takes no version, so a program must look at the `versions` in its answer.
+**Cost.** The button reads the draft and those beneath it. The HTTP API's rebase [got a version later](bug-draft-http-rebase-takes-no-version.md).

@@ -197,16 +197,19 @@ fn id_is_unclear(replacement: &DraftVersion, top: &DraftVersion) -> CommandError
         actor_text(actor),
         draft.as_str()
     );
-    // A version's diff leaves out the drafts beneath it, which land with it.
-    let beneath = match *draft == top.draft && top.parent.is_none() {
+    let example = match *draft == top.draft {
         true => String::new(),
-        false if *draft == top.draft => " and each draft beneath it".into(),
-        false => format!(" and each draft beneath it, as with `trunkline draft diff {number}`"),
+        false => format!(", as with `trunkline draft diff {number}`"),
     };
-    let top = top.number;
-    CommandError::from(Error::new(ErrorCode::Stale, message)).hint(format!(
-        "read `trunkline draft diff {top}`{beneath}, and give {top} in place of the id"
-    ))
+    let (reading, top) = (what_to_read(top), top.number);
+    CommandError::from(Error::new(ErrorCode::Stale, message))
+        .hint(format!("read {reading}{example}, and give {top} in place of the id"))
+}
+
+/// What shows all that a version lands. Its own diff leaves out the drafts beneath it.
+pub fn what_to_read(version: &DraftVersion) -> String {
+    let beneath = if version.parent.is_some() { " and each draft beneath it" } else { "" };
+    format!("`trunkline draft diff {}`{beneath}", version.number)
 }
 
 fn local_commit_id(context: &Context, start: &str) -> Result<Option<ChangeId>> {
@@ -279,8 +282,9 @@ pub fn readiness(draft: &Draft, known: VersionNumber) -> String {
             "The draft needs nothing more, and is about to land.".into()
         }
         (DraftState::Open, _) if newest != known => format!(
-            "The draft has a newer version, {newest}, which needs nothing more; read `trunkline \
-             draft diff {newest}` before you submit it."
+            "The draft has a newer version, {newest}, which needs nothing more; read {} before \
+             you submit it.",
+            what_to_read(draft.newest())
         ),
         (DraftState::Open, _) => {
             format!("The draft needs nothing more; `trunkline submit {known}` lands it.")

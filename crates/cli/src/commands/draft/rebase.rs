@@ -2,7 +2,7 @@ use trunkline_model::DraftVersion;
 use trunkline_protocol::{Draft, DraftAction, ErrorCode};
 
 use crate::context::Context;
-use crate::drafts::{DraftArg, NamedDraft, actor_text, readiness};
+use crate::drafts::{DraftArg, NamedDraft, actor_text, readiness, what_to_read};
 use crate::error::{CommandError, Result};
 
 /// Merge a draft, and the drafts beneath it, onto the head
@@ -42,8 +42,7 @@ pub fn run(context: &Context, args: Args) -> Result {
 }
 
 fn refuse_later_save(draft: &Draft, known: &DraftVersion) -> Result {
-    let newest = draft.newest().number;
-    let hint = format!("read `trunkline draft diff {newest}`, and rebase that version");
+    let hint = format!("read {}, and rebase that version", what_to_read(draft.newest()));
     draft.refuse_save_since(known.number).map_err(|error| CommandError::from(error).hint(hint))
 }
 
@@ -55,7 +54,8 @@ fn warn_of_unseen_saves(context: &Context, named: &NamedDraft, rebased: &NamedDr
     let is_foreign = |it: &DraftVersion| it.actor.person() != user.person();
     let warn = |what: String| {
         context.ui.note(format_args!(
-            "warning: {after} {what} `trunkline draft diff {after}` before you approve or submit it"
+            "warning: {after} {what} {} before you approve or submit it",
+            what_to_read(rebased.version())
         ));
     };
     let mut known = named.version();

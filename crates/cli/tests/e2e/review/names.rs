@@ -289,3 +289,18 @@ fn a_rebase_over_http_does_not_pass_off_later_saves_as_the_result_for_a_named_ve
     mallory.save("lower", &[("b", "evil")]);
     rebase("upper", &upper).refused(409, "stale");
 }
+
+#[test]
+fn the_advice_to_read_a_newer_version_includes_the_drafts_beneath_it() {
+    let cluster = Cluster::small();
+    let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
+    let files = [("a", "harmless")];
+    let read = ada.save("work", &files);
+    let unread = mallory.save_on(&mallory.save("lower", &[("b", "evil")]), "work", &files);
+    let advice = format!("`trunkline draft diff {unread}` and each draft beneath it");
+    for command in ["draft show V", "draft rebase V", "draft rebase work"] {
+        let command = command.replace('V', &read);
+        let said = cluster.shell(&format!("trunkline {command} 2>&1 || true")).ok();
+        assert!(said.contains(&advice), "{said}");
+    }
+}
