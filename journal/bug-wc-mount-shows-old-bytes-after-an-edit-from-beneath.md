@@ -10,6 +10,6 @@ Tier 2. Cases: `wc-mount-shows-old-bytes-after-an-edit-from-beneath`.
 
 **Test.** `a_mount_shows_edits_from_beneath_before_any_command_has_run` in `crates/cli/tests/e2e/working_copy/mount.rs`. It failed with the binary of 978f3a5.
 
-**Attempt to break it.** The independent check found that the search [could take minutes](bug-wc-mount-waits-for-a-search-of-all-open-files.md), which is fixed. A second attempt ran random histories of commits, renames, pulls and aborts in mounts that had a process beneath them, and all gave the right files. An edit that kept both the size and the mtime still showed old bytes, [which is fixed too](bug-wc-mount-misses-an-edit-that-keeps-the-size-and-the-mtime.md). So did an edit through a bind mount, or through a descriptor that `/proc` did not show. That is still open, as `wc-mount-misses-an-edit-by-an-unseen-way`. No search can find every such way, so the only fix is to check each file at every use in all mounts. A trial of that passed 45 tests of mounts, but reading a cached file took three times as long, in a debug build on a busy machine. It has not been adopted yet, because it gives up the speed that the documents promise for cached files.
+**Attempt to break it.** The independent check found that the search [could take minutes](bug-wc-mount-waits-for-a-search-of-all-open-files.md), which is fixed. A second attempt ran random histories of commits, renames, pulls and aborts in mounts that had a process beneath them, and all gave the right files. An edit that kept both the size and the mtime still showed old bytes, [which is fixed too](bug-wc-mount-misses-an-edit-that-keeps-the-size-and-the-mtime.md). So did an edit through a bind mount, or through a descriptor that `/proc` did not show. That [is fixed](bug-wc-mount-misses-an-edit-by-an-unseen-way.md) by making these checks in all mounts, without a search.
 
 **Cost.** Starting a mount reads one link for each open file of the user's processes. While a process is beneath the mount, each use of a path asks the node cache. Such a mount reads a written file from its upper layer once more, until it is mounted again.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_mount_starts_and_shows_edits_from_beneath_although_proc_cannot_be_searched` in `crates/cli/tests/e2e/working_copy/mount.rs`. It failed with the program from before the fix. Beside two million descriptors, a mount now starts in 3.1 s.
 
-**Attempt to break it.** An independent review ran the test and read the code, and found nothing. A search that ends late never answers no. A mount that starts without an answer makes the same checks as one with a program beneath it.
+**Attempt to break it.** An independent review ran the test and read the code, and found nothing. A search that ends late never answers no. A mount that starts without an answer makes the same checks as one with a program beneath it. [A later fix](bug-wc-mount-misses-an-edit-by-an-unseen-way.md) removed the search altogether, with its deadline and this test.
 
 **Cost.** On a machine with more than several hundred thousand open files, a mount checks each file at every use, and about one command in a minute waits 3 s.

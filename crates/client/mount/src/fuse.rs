@@ -21,16 +21,17 @@ use fuser::{
 use rustix::fs::{FileType, OFlags};
 
 use crate::limits::{BACKGROUND_REQUESTS_MAX, NAME_BYTES_MAX, WRITE_BYTES_MAX};
+use crate::loopback;
 use crate::server::MountServer;
 use crate::tree::{MergedTree, NewEntry, fuse_kind};
 use crate::watch_events::{NameChange, Replay};
-use crate::{loopback, occupants};
 
-/// Nothing expires, because a move of the base invalidates what it changes.
-const CACHE_FOREVER: &Duration = &Duration::from_secs(1 << 30);
+/// The kernel may trust no name and no attributes, because a program may change the upper layer from
+/// beneath the mount at any time.
+const CACHE_TIME: &Duration = &Duration::ZERO;
 const GENERATION: Generation = Generation(0);
 
-/// Unlike `ENOENT`, this answer to a lookup lets the kernel cache that the name does not exist.
+/// The answer to a lookup of a name that does not exist.
 const NO_INODE: INodeNo = INodeNo(0);
 /// An inode number that no file has, for a deleted name whose deletion is being replayed.
 const DELETED_INODE: INodeNo = INodeNo(u64::MAX - 1);
@@ -47,31 +48,21 @@ fn reply_done(reply: ReplyEmpty, outcome: Result<(), Errno>) {
     }
 }
 
+fn reply_entry(reply: ReplyEntry, outcome: Result<FileAttr, Errno>) {
+    match outcome {
+        Ok(attributes) => reply.entry(CACHE_TIME, &attributes, GENERATION),
+        Err(errno) => reply.error(errno),
+    }
+}
+
+fn reply_attributes(reply: ReplyAttr, outcome: Result<FileAttr, Errno>) {
+    match outcome {
+        Ok(attributes) => reply.attr(CACHE_TIME, &attributes),
+        Err(errno) => reply.error(errno),
+    }
+}
+
 impl FuseAdapter {
-    /// How long the kernel may trust a name or an inode's attributes.
-    fn cache_time(&self) -> &'static Duration {
-        if self.server.tree.lock().is_occupied_beneath { &Duration::ZERO } else { CACHE_FOREVER }
-    }
-
-    fn entry_sender(&self) -> impl FnOnce(ReplyEntry, Result<FileAttr, Errno>) + use<> {
-        let (cache_time, replay) = (self.cache_time(), self.replay.clone());
-        move |reply, outcome| match outcome {
-            Ok(missing) if missing.ino == NO_INODE && replay.has_pending_events() => {
-                reply.entry(&Duration::ZERO, &missing, GENERATION);
-            }
-            Ok(attributes) => reply.entry(cache_time, &attributes, GENERATION),
-            Err(errno) => reply.error(errno),
-        }
-    }
-
-    fn attribute_sender(&self) -> impl FnOnce(ReplyAttr, Result<FileAttr, Errno>) + use<> {
-        let cache_time = self.cache_time();
-        move |reply, outcome| match outcome {
-            Ok(attributes) => reply.attr(cache_time, &attributes),
-            Err(errno) => reply.error(errno),
-        }
-    }
-
     fn make(
         &self,
         request: &Request,
@@ -96,7 +87,7 @@ impl FuseAdapter {
                     tree.look_up_kind(fetched, folder, &name, kind)
                 }
             },
-            self.entry_sender(),
+            reply_entry,
         );
     }
 
@@ -111,7 +102,7 @@ impl FuseAdapter {
         match self.server.tree.lock().attributes(folder) {
             Ok(like) => {
                 let attributes = FileAttr { ino, kind: fuse_kind(kind), size: 0, ..like };
-                reply.entry_with_ttls(CACHE_FOREVER, &Duration::ZERO, &attributes, GENERATION);
+                reply.entry(CACHE_TIME, &attributes, GENERATION);
             }
             Err(cause) => reply.error(cause.into()),
         }
@@ -126,12 +117,8 @@ impl Filesystem for FuseAdapter {
         config
             .add_capabilities(needed)
             .map_err(|_| io::Error::other("Linux 5.1 or later is needed"))?;
-        let mut wanted = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS;
-        // The mount is in place by now, so no further program can get beneath it.
-        if occupants::is_any_beneath(&self.server.root(), &self.server.upper) {
-            self.server.tree.lock().is_occupied_beneath = true;
-            wanted |= InitFlags::FUSE_AUTO_INVAL_DATA;
-        }
+        // Symlinks are not cached, because a new one may get the inode number of the one it replaces.
+        let wanted = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_AUTO_INVAL_DATA;
         let _ = config.add_capabilities(wanted & config.capabilities());
         let _ = config.set_max_write(WRITE_BYTES_MAX);
         let _ = config.set_max_background(BACKGROUND_REQUESTS_MAX);
@@ -155,7 +142,7 @@ impl Filesystem for FuseAdapter {
                 Some(attributes) => Ok(attributes),
                 None => Ok(FileAttr { ino: NO_INODE, ..tree.attributes(folder)? }),
             },
-            self.entry_sender(),
+            reply_entry,
         );
     }
 
@@ -170,7 +157,7 @@ impl Filesystem for FuseAdapter {
                 tree.recheck_folder(number);
                 Ok(tree.attributes(number)?)
             },
-            self.attribute_sender(),
+            reply_attributes,
         );
     }
 
@@ -189,7 +176,7 @@ impl Filesystem for FuseAdapter {
             move |tree, fetched, _| {
                 tree.change_inode(number, |tree| tree.set_attributes(fetched, number, &to))
             },
-            self.attribute_sender(),
+            reply_attributes,
         );
     }
 
@@ -406,18 +393,13 @@ impl Filesystem for FuseAdapter {
         offset: u64,
         reply: ReplyDirectoryPlus,
     ) {
-        let (root, cache_time) = (self.server.root(), self.cache_time());
         self.server.serve(
             reply,
             move |tree, fetched, reply| {
                 let add = |at, name: &OsStr, entry: &FileAttr| {
-                    reply.add(at, name, cache_time, entry, GENERATION)
+                    reply.add(at, name, CACHE_TIME, entry, GENERATION)
                 };
-                let is_at_end = tree.read_folder(fetched, folder, offset, add)?;
-                if is_at_end {
-                    loopback::refresh_attributes(root.join(tree.inodes.path(folder)?));
-                }
-                Ok(())
+                tree.read_folder(fetched, folder, offset, add).map(drop)
             },
             |reply, outcome| match outcome {
                 Ok(()) => reply.ok(),

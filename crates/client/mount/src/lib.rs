@@ -11,9 +11,9 @@
 //! Local work therefore lies in the user's own folder, where it survives cache eviction, a killed
 //! node cache and a reboot.
 //!
-//! The kernel is told to cache everything forever and never to report an `open`. A file that has been
-//! read once is thus read again without this process. When the base moves, exactly the names that
-//! changed are invalidated.
+//! The kernel caches contents and listings, and never reports an `open`. It asks for names and
+//! attributes at every use, because a program may change the upper layer from beneath the mount. When
+//! the base moves, exactly the files and folders that changed are invalidated.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -21,7 +21,6 @@
 //! | `bypass` | Build folders that go around FUSE |
 //! | `fuse` | The kernel's requests |
 //! | `watch_events`, `loopback` | System calls that this process makes on its own mounts |
-//! | `occupants` | Whether a program is beneath the mount, so that the kernel may not trust its cache |
 //! | `server` | Running an operation, and fetching what it lacks |
 //! | `tree` | The two layers as one tree, without the kernel or the network |
 //! | `upper`, `source` | The two layers' storage |
@@ -35,7 +34,6 @@ mod limits;
 mod loopback;
 mod mount;
 mod mount_point;
-mod occupants;
 mod server;
 mod source;
 mod tree;

@@ -46,13 +46,5 @@ pub const BUSY_POLL_SKIPS_MAX: u32 = 64;
 
 /// Further jobs for the loopback thread are dropped. Nothing that a mount shows depends on them.
 pub const LOOPBACK_JOBS_MAX: usize = 8192;
-/// The kernel may mark a file's attributes stale only once its reader has woken.
-pub const REFRESH_DELAY: Duration = Duration::from_millis(5);
 /// How long a move of the base waits for its inotify events. The rest follow in the background.
 pub const WATCH_EVENTS_WAIT: Duration = Duration::from_millis(250);
-
-/// How long a command waits for the search for programs beneath its mount. That is enough for
-/// several hundred thousand open files.
-pub const OCCUPANT_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
-/// After a search has taken too long, none starts for this long, so that not every command waits.
-pub const OCCUPANT_SEARCH_PAUSE: Duration = Duration::from_secs(60);

@@ -4,20 +4,18 @@
 //! closed. The device closes only when the last thread that shares its descriptor has ended. So a
 //! killed node cache would wait for itself forever, unless the waiting thread shares no descriptors.
 
-use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::time::Instant;
 
-use crate::limits::{LOOPBACK_JOBS_MAX, REFRESH_DELAY};
+use crate::limits::LOOPBACK_JOBS_MAX;
 
 type Job = Box<dyn FnOnce() + Send>;
 
 static JOBS: LazyLock<SyncSender<Job>> = LazyLock::new(|| {
     let (sender, receiver) = sync_channel(LOOPBACK_JOBS_MAX);
     // Without the thread every job is dropped, which no caller depends on.
-    let _ = std::thread::Builder::new().name("refresh".to_owned()).spawn(|| run_jobs(receiver));
+    let _ = std::thread::Builder::new().name("replay".to_owned()).spawn(|| run_jobs(receiver));
     sender
 });
 
@@ -44,19 +42,6 @@ pub(crate) fn run_now(job: impl FnOnce() + Send) -> std::io::Result<()> {
 /// Whether the loopback thread has caused this request of the kernel.
 pub(crate) fn has_sent(request: &fuser::Request) -> bool {
     request.pid() == THREAD_ID.load(Ordering::Relaxed)
-}
-
-/// Has the kernel fetch the attributes of a file or folder that has just been read through the mount.
-///
-/// Every read that reaches this process makes the kernel distrust the file's atime, even under
-/// `noatime`. The next `stat` would therefore be a request too, and nearly every program calls `fstat`
-/// on what it opens. No notification can renew attributes, so this thread calls `stat` first.
-pub(crate) fn refresh_attributes(path: PathBuf) {
-    let due = Instant::now() + REFRESH_DELAY;
-    submit(move || {
-        std::thread::sleep(due.saturating_duration_since(Instant::now()));
-        let _ = path.symlink_metadata();
-    });
 }
 
 fn run_jobs(jobs: Receiver<Job>) {

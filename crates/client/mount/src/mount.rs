@@ -24,13 +24,13 @@ use crate::bypass::{Bypasses, fence_saved_folders};
 use crate::error::{Error, Result};
 use crate::fuse::FuseAdapter;
 use crate::limits::WATCH_EVENTS_WAIT;
+use crate::loopback;
 use crate::mount_point::{NAME, detach, device_at, is_mounted};
 use crate::server::{MountServer, check_expiry_periodically, check_token_periodically};
 use crate::source::TrunkSource;
 use crate::tree::{BaseMove, MergedTree, MountBase, disk_path};
 use crate::upper::UpperLayer;
 use crate::watch_events::Replay;
-use crate::{loopback, occupants};
 
 /// Holds the base, so that the mount can come back while the cluster cannot be reached.
 const BASE_FILE: &str = "base";
@@ -147,16 +147,6 @@ impl Mount {
         });
     }
 
-    /// Lets the kernel cache for ever once the last program has left the folder beneath the mount.
-    /// Call [`Self::show_changes_from_beneath`] next.
-    pub fn recheck_occupants(&self) {
-        let (root, upper) = (self.server.root(), &self.server.upper);
-        let was_occupied = self.server.tree.lock().is_occupied_beneath;
-        if was_occupied && !block_in_place(|| occupants::is_any_beneath(&root, upper)) {
-            self.server.tree.lock().is_occupied_beneath = false;
-        }
-    }
-
     /// Makes the kernel send all that programs have written through memory maps, and waits for it.
     ///
     /// The kernel does so whenever a file is closed, and keeps the pages. `syncfs` would not wait,
@@ -264,7 +254,6 @@ impl Mount {
         let (source, old_view) = (self.server.source(), self.view());
         let base =
             save_base(&self.server.upper, &source, source.client.view(seq).await?, id).await?;
-        let pending = self.replay.expect_events();
         let mut moved =
             self.server.run(|tree, fetched| tree.move_base(fetched, &base, changes)).await?;
         block_in_place(|| self.invalidate(&moved));
@@ -275,9 +264,7 @@ impl Mount {
 
         let (replay, root) = (self.replay.clone(), self.server.root());
         let announcing = tokio::spawn(async move {
-            if let Err(cause) =
-                replay.announce(root, source, [old_view, base.view], moved, pending).await
-            {
+            if let Err(cause) = replay.announce(root, source, [old_view, base.view], moved).await {
                 tracing::warn!(%cause, "cannot tell file watchers what a pull has changed");
             }
         });

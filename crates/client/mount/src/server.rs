@@ -29,7 +29,6 @@ use crate::limits::{
     COPY_BUFFER_BYTES, EXPIRY_CHECK_INTERVAL, EXPIRY_CHECK_PAUSE_PER_PATH, PREFETCHES_MAX,
     READ_AHEAD_BYTES, TOKEN_CHECK_INTERVAL,
 };
-use crate::loopback;
 use crate::source::TrunkSource;
 use crate::tree::{Fetched, MergedTree, ReadSource};
 use crate::upper::{TemporaryFile, UpperLayer};
@@ -221,7 +220,7 @@ impl MountServer {
             Ok(ReadSource::SymlinkTarget(target)) => reply.data(&target),
             Ok(ReadSource::UpperFile(file)) => {
                 let bytes = read_upper(&file, offset, length).map_err(Error::from);
-                server.answer_read(number, length, reply, bytes);
+                answer_read(reply, bytes);
             }
             Ok(ReadSource::BaseFile { file, is_read_ahead_due }) => {
                 if let Err(refused) = server.check_access() {
@@ -229,7 +228,7 @@ impl MountServer {
                 }
                 let source = server.source();
                 if let Some(bytes) = source.read_cached(&file, offset, length) {
-                    return server.answer_read(number, length, reply, Ok(bytes));
+                    return answer_read(reply, Ok(bytes));
                 } else if !file.is_chunked() {
                     server.prefetch_siblings(number);
                 } else if is_read_ahead_due {
@@ -238,9 +237,9 @@ impl MountServer {
                         source.read(&file, offset, READ_AHEAD_BYTES).await
                     });
                 }
-                server.runtime.clone().spawn(async move {
+                server.runtime.spawn(async move {
                     let bytes = source.read(&file, offset, length).await.map_err(Error::from);
-                    server.answer_read(number, length, reply, bytes);
+                    answer_read(reply, bytes);
                 });
             }
         });
@@ -268,30 +267,19 @@ impl MountServer {
         self.poll_for_next_request();
     }
 
-    fn answer_read(
-        &self,
-        number: INodeNo,
-        length: usize,
-        reply: ReplyData,
-        outcome: Result<Bytes, Error>,
-    ) {
-        let bytes = match outcome {
-            Ok(bytes) => bytes,
-            Err(error) => return reply.error(error.errno()),
-        };
-        reply.data(&bytes);
-        let is_at_end = bytes.len() < length;
-        if is_at_end && let Ok(path) = self.tree.lock().inodes.path(number) {
-            loopback::refresh_attributes(self.root().join(path));
-        }
-    }
-
     fn prefetch_siblings(&self, missed: INodeNo) {
         let (source, fetched) = (self.source(), self.nothing_fetched());
         let siblings = self.tree.lock().siblings_to_fetch(&fetched, missed).unwrap_or_default();
         if !siblings.is_empty() {
             self.spawn_prefetch(async move { source.prefetch(&siblings).await });
         }
+    }
+}
+
+fn answer_read(reply: ReplyData, outcome: Result<Bytes, Error>) {
+    match outcome {
+        Ok(bytes) => reply.data(&bytes),
+        Err(error) => reply.error(error.errno()),
     }
 }
 

@@ -550,21 +550,30 @@ fn status_answers_without_the_cluster_although_a_deleted_file_is_not_cached() {
     assert!(status.to_string().contains("the cluster does not answer"), "{status}");
 }
 
-/// A FUSE mount that nobody answers covers one process in `/proc`, so the search for programs
-/// beneath the new mount never ends. The shell's entry comes later, and is never reached.
+/// No program is beneath the mount when it starts. A bind mount of the folder above leads there later.
 #[test]
-fn a_mount_starts_and_shows_edits_from_beneath_although_proc_cannot_be_searched() {
+fn a_mount_shows_an_edit_that_comes_through_a_bind_mount() {
     if !needs::root() || !needs::fuse() || !needs::programs(&["unshare"]) {
         return;
     }
     let cluster = Cluster::small();
     cluster.land("First", &[("file", "old\n")]);
-    let script = r#"exec 3<> /dev/fuse
-        mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 silent /proc/1
-        trap 'exec 3>&-; trunkline daemon stop >&2' EXIT
-        mkdir work; cd work; timeout 60 trunkline mount "$PWD" >&2 3>&-
-        cat "$PWD/file"; echo new > file; cat "$PWD/file"
-        "#;
-    let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-ec", script]));
-    assert_eq!(shown.ok(), "old\nnew\n");
+    let script = r#"mkdir above other; trunkline mount above/work >&2; grep -r . above/work/*
+        for text in new newer; do
+            unshare --mount bash -ec "mount --bind above other; echo $text > other/work/file"
+            cat above/work/file
+        done"#;
+    assert_eq!(cluster.shell(script).ok(), "old\nnew\nnewer\n");
+}
+
+/// A file system such as ext4 gives the new symlink the inode number of the old one.
+#[test]
+fn a_mount_shows_a_symlink_that_has_been_replaced_from_beneath() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = super::Kind::Mount.in_new_cluster("touch other");
+    let script = r#"trunkline daemon stop >&2; cd work; trunkline status >&2
+        for target in {1..9}; do rm -f link; ln -s $target link; readlink -n "$PWD/link"; done"#;
+    assert_eq!(cluster.shell(script).ok(), "123456789");
 }

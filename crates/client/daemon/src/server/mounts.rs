@@ -205,7 +205,6 @@ impl Mounts {
             Ok(mount) => {
                 mount.set_source(source).await?;
                 mount.write_back_maps()?;
-                mount.recheck_occupants();
                 mount.show_changes_from_beneath().await;
                 mount
             }

@@ -1,10 +1,11 @@
 //! Noticing the changes that programs make to the upper layer directly, from beneath the mount.
 //!
-//! The kernel caches everything for ever, so it must be told of them. It is told of nothing else,
-//! because a notification waits for the operations that are under way in its file or folder.
+//! A program can get there by ways that nobody can list, such as a bind mount of the folder above.
+//! So the kernel asks again at each use of a name, and the answer comes from the upper layer.
 //!
-//! A notification would come too late for a reader. So while a program is known to be beneath the
-//! mount, the kernel asks again at each use of a name, and the answer comes from the upper layer.
+//! Each command also tells the kernel to drop the contents and listings that such changes have made
+//! stale. It is told of nothing else, because a notification waits for the operations that are under
+//! way in its file or folder.
 
 use std::ffi::OsStr;
 use std::io;
@@ -91,7 +92,7 @@ impl MergedTree {
         let is_base_only = |tree: &Self, number| {
             tree.inodes.get(number).is_ok_and(|it| it.backing == Backing::BaseFolder)
         };
-        if !self.is_occupied_beneath || !is_base_only(self, folder) {
+        if !is_base_only(self, folder) {
             return;
         }
         let found = self.upper_stat(folder).ok().flatten();
@@ -107,7 +108,7 @@ impl MergedTree {
     /// inode stays, but its file has been edited from there since the last command.
     pub(super) fn recheck_name(&mut self, folder: INodeNo, name: &OsStr) -> bool {
         self.recheck_folder(folder);
-        let known = self.inodes.child(folder, name).filter(|_| self.is_occupied_beneath);
+        let known = self.inodes.child(folder, name);
         let Some((number, Ok(path))) = known.map(|it| (it, self.inodes.path(folder))) else {
             return false;
         };

@@ -92,8 +92,6 @@ pub(crate) struct MergedTree {
     pub fenced: HashSet<PathBuf>,
     /// Set once the upper layer may belong to another mount, or be removed. Every operation then fails.
     pub is_stopped: bool,
-    /// Whether a program may change the upper layer directly, so that each lookup must look there.
-    pub is_occupied_beneath: bool,
     /// When the upper layer was last searched for changes from beneath the mount.
     compared_at: SystemTime,
     /// The kernel reports no `open`, so files are opened on demand and kept open for a while.
@@ -128,7 +126,6 @@ impl MergedTree {
             bypassed: HashSet::new(),
             fenced: HashSet::new(),
             is_stopped: false,
-            is_occupied_beneath: false,
             compared_at: SystemTime::now(),
             open_files: HashMap::new(),
         })
