@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `named_values_that_are_on_their_way_do_not_make_a_vanished_folder_again` in `crates/core/store/tests/store/blob.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review read the new writer, and ran clusters of one and three replicas whose blob store was deleted and made anew. It found [that the writer needed a subfolder which such a store lacks](bug-a-new-store-folder-takes-no-writes.md).
 
 **Cost.** Such a put also syncs each folder above its file, and shares its threads with the contents.

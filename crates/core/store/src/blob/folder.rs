@@ -163,6 +163,9 @@ impl Folder {
                 let _permit = permit;
                 // What is written beneath a mount point goes out of sight when the volume is back.
                 mark.check()?;
+                if mark.0.is_some() {
+                    make_missing_subfolders(&path)?;
+                }
                 work(&path, &batch)?;
                 mark.check()
             };
@@ -198,6 +201,17 @@ fn temporary_folder(path: &Path, number: usize) -> PathBuf {
 
 fn week_folder(path: &Path, week: u64) -> PathBuf {
     path.join(staging::PREFIX).join(week.to_string())
+}
+
+/// An operator may replace a lost store under a running node with a folder that has only its mark.
+fn make_missing_subfolders(path: &Path) -> io::Result<()> {
+    // The temporary folders come last, so the others are durable before any thread uses them.
+    if temporary_folder(path, THREADS - 1).is_dir() {
+        return Ok(());
+    }
+    let here = Path::new("");
+    (0..=u8::MAX).try_for_each(|first_byte| make_inside(path, &subfolder(here, first_byte)))?;
+    (0..THREADS).try_for_each(|number| make_inside(path, &temporary_folder(here, number)))
 }
 
 fn make_week_folder(path: &Path, week: u64) -> io::Result<()> {

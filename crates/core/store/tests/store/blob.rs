@@ -132,6 +132,20 @@ async fn named_values_that_are_on_their_way_do_not_make_a_vanished_folder_again(
 }
 
 #[tokio::test]
+async fn a_running_node_writes_to_a_folder_that_was_made_anew_with_only_its_mark() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = root.path().join("blobs");
+    let store = BlobStore::open_for_node(&Config::Folder(folder.clone())).unwrap();
+    fs::create_dir_all(folder.join("founders")).unwrap();
+    store.put_named("notes/first", "text".into()).await.unwrap();
+
+    fs::remove_dir_all(&folder).unwrap();
+    fs::create_dir_all(folder.join("founders")).unwrap();
+    store.put_all((0..300).map(object).collect()).await.unwrap();
+    assert!(store.get(object(0).id()).await.unwrap().is_some());
+}
+
+#[tokio::test]
 async fn a_node_neither_reads_nor_writes_named_values_beneath_a_bare_mount_point() {
     let mount_point = tempfile::tempdir().unwrap();
     let store = BlobStore::open_for_node(&Config::Folder(mount_point.path().into())).unwrap();
