@@ -24,8 +24,12 @@ pub trait Witness: Send + Sync + 'static {
     /// positions may be dropped, and one that arrives late must not hide a higher one.
     async fn add(&self, position: Position, record: Bytes) -> io::Result<()>;
 
-    /// The record with the highest position, if there is any.
+    /// The record with the highest position, if there is any. The error's kind is `InvalidData` if
+    /// that record is known to be lost.
     async fn newest(&self) -> io::Result<Option<(Position, Bytes)>>;
+
+    /// The highest position, even if its record cannot be read.
+    async fn newest_position(&self) -> io::Result<Option<Position>>;
 }
 
 /// A witness for replicas that run in one process, as in a test.
@@ -42,5 +46,9 @@ impl Witness for MemoryWitness {
 
     async fn newest(&self) -> io::Result<Option<(Position, Bytes)>> {
         Ok(self.0.lock().clone())
+    }
+
+    async fn newest_position(&self) -> io::Result<Option<Position>> {
+        Ok(self.0.lock().as_ref().map(|(position, _)| *position))
     }
 }

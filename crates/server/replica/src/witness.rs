@@ -60,8 +60,13 @@ impl StoreWitness {
     async fn get_newest(self) -> io::Result<Option<(Position, Bytes)>> {
         let Some(&position) = self.positions().await?.first() else { return Ok(None) };
         let record = self.store.get_named(&self.name(position)).await.map_err(io::Error::other)?;
-        let record = record.ok_or_else(|| io::Error::other("a newer record has just come"))?;
-        Ok(Some((position, record)))
+        match record {
+            Some(record) => Ok(Some((position, record))),
+            None if self.positions().await?.first() == Some(&position) => {
+                Err(io::Error::new(io::ErrorKind::InvalidData, "a listed record is missing"))
+            }
+            None => Err(io::Error::other("a newer record has just come")),
+        }
     }
 }
 
@@ -73,5 +78,11 @@ impl Witness for StoreWitness {
 
     async fn newest(&self) -> io::Result<Option<(Position, Bytes)>> {
         AbortOnDropHandle::new(self.runtime.spawn(self.clone().get_newest())).await?
+    }
+
+    async fn newest_position(&self) -> io::Result<Option<Position>> {
+        let this = self.clone();
+        let list = async move { Ok(this.positions().await?.first().copied()) };
+        AbortOnDropHandle::new(self.runtime.spawn(list)).await?
     }
 }

@@ -37,9 +37,9 @@ impl Record {
         newest.map(|(at, record)| Ok((log_id(at.term, at.index), decode(&record)?))).transpose()
     }
 
-    /// It does not decode the record, so an override can get past a damaged one.
+    /// It does not read the record, so an override can get past a damaged one.
     pub(super) async fn newest_term(node: &Node) -> io::Result<u64> {
-        let newest = timeout(WITNESS_TIMEOUT, node.witness.newest()).await??;
-        Ok(newest.map_or(0, |(position, _)| position.term))
+        let newest = timeout(WITNESS_TIMEOUT, node.witness.newest_position()).await??;
+        Ok(newest.map_or(0, |position| position.term))
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 
 use futures::future::try_join_all;
 use trunkline_model::{ChangeId, Changeset, ChangesetId, Header, RepoPath, Seq, Timestamp};
-use trunkline_protocol::{ErrorCode, Freshness, LogRequest, NodeRole};
+use trunkline_protocol::{AdminRequest, ErrorCode, Freshness, LogRequest, NodeRole};
 
 use crate::harness::{Cluster, assert_tree, cat, garble, many_files, request, settled, until};
 
@@ -208,4 +208,21 @@ async fn a_replica_whose_disk_is_lost_cannot_bootstrap_the_same_trunk_again() {
     fs::remove_dir_all(&cluster.configs[0].data_dir).unwrap();
     let refusal = trunkline_node::create_replica(&cluster.configs[0], [], 2).await.unwrap_err();
     assert!(refusal.to_string().contains("has bootstrapped this trunk before"), "{refusal}");
+}
+
+#[tokio::test]
+async fn the_override_gets_past_a_record_that_is_listed_but_cannot_be_read() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.client.land(request("before", 0, &[("a", "1")])).await.unwrap();
+    cluster.stop_all().await;
+    let mut trunks = fs::read_dir(cluster.store_folder().join("positions")).unwrap();
+    fs::create_dir(trunks.next().unwrap().unwrap().path().join("999-1")).unwrap();
+
+    cluster.launch(0);
+    let node = cluster.only(0);
+    let awaited = async || node.status().await.ok()?.waiting_for;
+    until(async || awaited().await.filter(|it| it.contains("is damaged"))).await;
+    settled(async || node.admin(AdminRequest::AcceptDataLoss).await).await.unwrap();
+    cluster.start_all().await;
+    assert_eq!(cluster.client.quorum_head().await, Ok(Seq(1)));
 }
