@@ -6,10 +6,10 @@ Tier 2. It has no case.
 
 **Cause.** The process found the pending numbers by their path, and moved them into the deleted file that it still had open.
 
-**Fix.** A process removes pending numbers only while its file has a name.
+**Fix.** A process removes pending numbers only while its file is the one beside their folder.
 
 **Test.** `a_process_whose_file_was_deleted_leaves_the_pending_numbers_of_the_new_file_alone` in `crates/client/client/src/floor.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran the test with the file moved aside instead of deleted, and the number was lost again. The first fix had only checked that the file still had a name. `a_process_whose_file_was_moved_leaves_the_pending_numbers_of_the_new_file_alone` failed with that fix. The present check has had no review.
 
-**Cost.** There is one more system call while numbers are pending.
+**Cost.** There are two more system calls while numbers are pending.

@@ -179,8 +179,8 @@ impl FloorState {
         } else {
             return Ok(());
         }
-        // If this file has been deleted, the numbers belong to the file that has taken its place.
-        if !pending.is_empty() && file.file.metadata()?.nlink() > 0 {
+        // If this file was deleted or moved, the numbers belong to the file that has taken its place.
+        if !pending.is_empty() && file.is_in_place() {
             // Another process may have removed a number already.
             pending.into_iter().for_each(|it| _ = fs::remove_file(file.pending_path(it)));
         }
@@ -213,6 +213,13 @@ impl FloorFile {
                 return Ok(bytes);
             }
         }
+    }
+
+    /// Whether this is still the file beside the pending folder.
+    fn is_in_place(&self) -> bool {
+        let identity = |it: io::Result<fs::Metadata>| it.ok().map(|it| (it.dev(), it.ino()));
+        let at_path = identity(self.pending_folder.with_extension("head").symlink_metadata());
+        at_path.is_some() && at_path == identity(self.file.metadata())
     }
 
     /// Each pending number, after its era.
@@ -311,10 +318,19 @@ mod tests {
 
     #[test]
     fn a_process_whose_file_was_deleted_leaves_the_pending_numbers_of_the_new_file_alone() {
+        assert_pending_numbers_stay(|path| fs::remove_file(path));
+    }
+
+    #[test]
+    fn a_process_whose_file_was_moved_leaves_the_pending_numbers_of_the_new_file_alone() {
+        assert_pending_numbers_stay(|path| fs::rename(path, path.with_extension("old")));
+    }
+
+    fn assert_pending_numbers_stay(take_away: impl Fn(&Path) -> io::Result<()>) {
         let folder = tempfile::tempdir().unwrap();
         let open = || HeadFloor::open(folder.path(), TRUNK).unwrap();
         let (path, earlier) = (folder.path().join(format!("{TRUNK}.head")), open());
-        fs::remove_file(&path).unwrap();
+        take_away(&path).unwrap();
         let (command, stopped) = (open(), File::open(&path).unwrap());
         stopped.lock().unwrap();
         command.raise(Seq(7));
