@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `no_copy_of_a_long_stack_gets_a_final_refusal_while_another_copy_lands` in `crates/server/node/tests/replicas/validation.rs`. It failed without the fix, although it needs a race to do so. The test before it checks the new refusal without a race.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review read the change, and ran a stack that can never fit. The command gave up at once, and nothing landed. But the refusal asks for a retry, which [is a bug of its own](bug-git-too-long-stack-is-told-to-retry.md). The fix stays, because a final refusal of a stack that lands is worse.
 
 **Cost.** A stack that is too long for an existing folder now exits 75, although it will be refused again. The message still says to land fewer commits at a time.

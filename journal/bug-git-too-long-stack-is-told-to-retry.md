@@ -1,0 +1,15 @@
+# A stack that could never land was told to retry (open)
+
+Tier 3. Cases: `git-too-long-stack-is-told-to-retry`.
+
+**How it showed.** A stack changed a folder of 20,000 long names in 420 commits, which passes the limit on Git trees. `land` asked for fewer commits, but exited 75. A script that retries on that code never ends. P130 promises `too_large`.
+
+**Cause.** One replica [cannot know that no other copy of the request will land](bug-git-copy-of-a-long-stack-is-refused-while-it-lands.md), so it gives no verdict.
+
+**Fix.** None has been built. Only the log can give the same verdict to every copy, and [it does not know the sizes of folders](bug-git-folder-filled-through-another-replica-is-not-paced.md).
+
+**Test.** The case shows the bug, and is expected to fail. `a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_follows` once demanded `too_large` for such a stack, and the case now holds that demand.
+
+**Attempt to break it.** None yet.
+
+**Cost.** None.
