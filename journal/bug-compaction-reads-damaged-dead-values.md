@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `compaction_reads_no_dead_value_and_deletes_files_of_dead_values` in `crates/server/database/src/disk/mod.rs`. It failed without the fix. `compaction_reads_no_dead_value_in_a_database_from_an_earlier_version` failed while the stored setting was left as it was.
 
-**Attempt to break it.** A review ran the test on a database with the earlier setting, where the fault remained. That is fixed, and the change of the stored setting has had no review yet. The review also read which tables keep values apart, and found one that mixes lasting values with dead ones. A Git gateway overwrites its short list of the commits that a token has fetched, and the space of the old lists now stays in use.
+**Attempt to break it.** A review ran the test on a database with the earlier setting, where the fault remained. That is fixed. A second review upgraded replicas from a0f6f1e and 978f3a5, killed each 25 times as it started, and took it back to the older program. `verify` found no damage, and no replica logged an error. The review also read which tables keep values apart, and found one that mixes lasting values with dead ones. A Git gateway overwrites its short list of the commits that a token has fetched, and the space of the old lists now stays in use.
 
 **Cost.** A file of values keeps its disk space until its last value is dead. That was not measured.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_checkout_that_is_interrupted_as_it_claims_its_folder_leaves_nothing` in `working_copy/releasing.rs` pauses the command after it has made `.trunkline`. It failed before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review sent SIGINT, SIGTERM or SIGHUP to 600 plain checkouts at random moments. Each of the 189 that failed left nothing, and the others succeeded. It also read the new wait, and found no fault.
 
 **Cost.** If a second checkout claims the folder at the same moment, a signal takes effect only when that one has ended.

@@ -15,6 +15,12 @@ Seven tests failed with the fix, because they expected replicas that start toget
 - Five tests in `crates/server/node/tests/replicas/contents.rs` now start their cluster with the blob store, and then restart each replica in turn without it. The rest of each test is unchanged.
 - In the two sweeps of the simulation, seeds 34 and 102 were stuck before the spare replica was retired. That step still leaves the blob store as it is, and gives the members the same time. It ends the outage only if that time has passed, there is no leader, and the guard holds back a majority. The members must then become ready. The step now also fails if replicas that have all restarted go on without the blob store. The seeds and their faults are unchanged.
 
-**Attempt to break it.** The second case broke a first fix, which did without a blob store that was down. The present rule has had no review yet, and neither have the replaced expectations.
+**Attempt to break it.** The second case broke a first fix, which did without a blob store that was down. An independent review then checked the present rule and the replaced expectations:
+
+- The old expectation was wrong. The review ran the second case on 8451a30e, which met that expectation, and number 2 was acknowledged twice. It holds with the fix. The three machines in that case see what three restarted replicas see in the old tests, so no rule can pass both.
+- The five tests keep every limit, request and assertion. Each process that they test still starts with the blob store down. One had already gone from one replica to three, because a single replica cannot start in that way.
+- The sweeps keep their seeds, faults and time limit. Four of their 340 runs end the outage, and in each of them no replica had passed the guard. But the exception was too wide, because an old list of voters on a replica that could not campaign was enough for it. Now only the lists of replicas that have passed the guard count. That change has had no review.
+- The review flipped a bit at six places in a record, garbled it, and changed its name. The replicas either went on or said what to run, and `accept-data-loss` got past a garbled record and a raised name. It did not get past [a record that could not be read](bug-an-unreadable-record-blocks-the-override.md).
+- A record has no checksum. By reading, one changed byte in it cannot lose a land. A changed length makes it invalid. A newcomer is recognised by its id or by its name and address, and one byte changes only one of those. A changed address can at most cause a wait. A name that is changed to a lower position has the effect of a deleted record, which is not noticed.
 
 **Cost.** If so many replicas restart that the rest have no leader, [lands stop until the blob store answers](bug-log-restart-without-the-blob-store-stops-lands.md). That includes a cluster's first start, and each restart in a cluster of two. If the newest record is damaged, such a restart needs `accept-data-loss`.

@@ -12,6 +12,6 @@ Tier 3. Cases: `log-restart-without-the-blob-store-stops-lands`.
 
 **Test.** `without_the_blob_store_replicas_restart_in_turn_but_not_together` in `tools/simulation/tests/simulation/rollback.rs` shows the wait, its message and its end.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review checked the argument, and [ran the loss that it describes](bug-log-removed-machine-helps-older-disks-lead.md). The argument is sound for an odd number of voters, and also covers a first start, because the disks that `init` wrote are older copies too. The review ran the remedy for a lost blob store, and found [a fault in it](bug-a-new-store-folder-takes-no-writes.md).
 
 **Cost.** None.

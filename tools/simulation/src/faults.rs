@@ -177,15 +177,20 @@ fn wait_for_members(world: &mut World, spare: usize) -> Result<(), Violation> {
     }
 }
 
-/// Whether the voters that have passed the guard are no majority, by some host's list of voters.
+/// Whether the voters that have passed the guard are no majority. Only a host that has passed it can
+/// campaign, so the other hosts' lists of voters, which may be old, excuse nothing.
 fn guard_holds_back_a_majority(world: &World) -> bool {
     let has_passed = |voter: &MemberStatus| {
         world.hosts.iter().any(|host| host.config.me == voter.member && host.has_passed_guard())
     };
-    (0..world.hosts.len()).any(|host| {
-        let voters = Vec::from_iter(world.members(host).into_iter().filter(|it| it.is_voter));
-        !voters.is_empty() && voters.iter().filter(|it| has_passed(it)).count() * 2 <= voters.len()
-    })
+    let lists: Vec<_> = (0..world.hosts.len())
+        .filter(|host| world.hosts[*host].has_passed_guard())
+        .map(|host| Vec::from_iter(world.members(host).into_iter().filter(|it| it.is_voter)))
+        .filter(|voters| !voters.is_empty())
+        .collect();
+    let is_short =
+        |voters: &Vec<_>| voters.iter().filter(|it| has_passed(it)).count() * 2 <= voters.len();
+    lists.is_empty() || lists.iter().any(is_short)
 }
 
 fn change_membership(world: &mut World, host: usize, is_addition: bool) {
