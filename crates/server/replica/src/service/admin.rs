@@ -64,7 +64,7 @@ pub(super) async fn admin(
         AdminRequest::AcceptDataLoss => {
             let stored = stored_revocations::read_missing(replica).await?;
             let known = replica.state.progress().revocations;
-            context.token.check_revocation(&stored.merged_with(Some(&known)))?;
+            context.token.check_standing(&stored.merged_with(Some(&known)))?;
             let claim = |lowest, survivor| eras::claim(replica, lowest, survivor);
             done(replica.log.accept_data_loss_in(token_id(caller).encode(), claim).await)
         }
