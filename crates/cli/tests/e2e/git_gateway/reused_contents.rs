@@ -8,6 +8,7 @@ use trunkline_store::BlobStore;
 
 use super::small_cluster;
 use crate::harness::{Cluster, wait_until};
+use crate::review::Person;
 
 /// A clone `app` and a working copy `work`. The replica has stored all their files, and holds none.
 fn cluster_with_stored_files() -> Cluster {
@@ -66,4 +67,19 @@ fn a_land_of_a_content_that_nobody_has_may_be_retried_and_does_not_freeze_the_st
     assert_eq!(cluster.run_in("own", &format!("land {direct}")).code(), 75);
     cluster.shell(&format!("cd own; echo new > unread/b; trunkline commit --amend {direct}")).ok();
     cluster.run_in("own", &format!("land {direct}")).ok();
+}
+
+#[test]
+fn a_waiting_submit_of_a_lost_content_is_cancelled_with_advice() {
+    let cluster = cluster_with_stored_files();
+    cluster.land("Policy", &[("other/POLICY", "owners = ['olga']")]);
+    cluster.shell("cd work; trunkline pull; mv other/c other/d").ok();
+    cluster.shell("cd work; trunkline draft save -m Rename && trunkline submit --wait").ok();
+    std::fs::write(stored_copy(&cluster, "c\n"), "garbled").unwrap();
+    let olga = Person::named(&cluster, "olga");
+    let id = olga.get("/v1/drafts").ok()["drafts"][0]["id"].as_str().unwrap().to_owned();
+    olga.vote(&id, "d1", "approve");
+    wait_until("an event tells what to do", || {
+        olga.get(&format!("/v1/draft/{id}")).ok()["events"].to_string().contains("--upload-all")
+    });
 }

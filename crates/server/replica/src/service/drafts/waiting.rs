@@ -3,6 +3,7 @@
 //! The waiting submits are in the replicated state, so a new leader finds all of them. Two replicas
 //! that both believe that they lead do no harm, because a change id lands at most once.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ const POLICY_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Conflicts, expiry and revocations cause no event, so every draft is also looked at this often.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// Damage in the blob store may pass. After this long the submit is cancelled, which tells the submitter.
+const LOST_CONTENT_WAIT: Duration = Duration::from_secs(20);
 const EVENTS_AT_ONCE: u64 = 1024;
 
 /// Runs for as long as the replica does.
@@ -55,6 +58,7 @@ async fn lead(replica: &Replica) -> Result<()> {
     let (mut seen, mut swept_policies) = (start.last_draft_event(), start.policy_version);
     let (mut agenda, mut running) = (Agenda::default(), FuturesUnordered::new());
     let (mut swept_at, mut next_sweep) = (Instant::now(), Instant::now());
+    let mut lost_since = BTreeMap::<ChangeId, Instant>::new();
     loop {
         let info = replica.state.info();
         if info.policy_version != swept_policies {
@@ -78,8 +82,10 @@ async fn lead(replica: &Replica) -> Result<()> {
             seen = through;
         }
         while let Some(id) = agenda.start_next() {
+            let awaits_repair =
+                lost_since.get(&id).is_none_or(|it| it.elapsed() < LOST_CONTENT_WAIT);
             running.push(async move {
-                let outcome = try_to_land(replica, &id).await;
+                let outcome = try_to_land(replica, &id, awaits_repair).await;
                 if outcome.is_err() {
                     sleep(RETRY_PAUSE).await;
                 }
@@ -91,7 +97,16 @@ async fn lead(replica: &Replica) -> Result<()> {
         });
         tokio::select! {
             biased;
-            Some((id, outcome)) = running.next() => agenda.finish(id, outcome.ok()),
+            Some((id, outcome)) = running.next() => {
+                match &outcome {
+                    Ok(_) => drop(lost_since.remove(&id)),
+                    Err(error) if error.is_lost_content() => {
+                        lost_since.entry(id.clone()).or_insert_with(Instant::now);
+                    }
+                    Err(_) => {}
+                }
+                agenda.finish(id, outcome.ok());
+            }
             _ = news => {}
             () = sleep_until(next_sweep) => {}
         }
@@ -131,7 +146,11 @@ async fn read_events(
 
 /// Lands a waiting draft, or cancels its submit if the draft can never land as it is. If the draft
 /// goes on waiting, the result lists the drafts of its stack.
-async fn try_to_land(replica: &Replica, id: &ChangeId) -> Result<Vec<ChangeId>> {
+async fn try_to_land(
+    replica: &Replica,
+    id: &ChangeId,
+    awaits_repair: bool,
+) -> Result<Vec<ChangeId>> {
     let (own_id, open_count) = (id.clone(), replica.state.open_count());
     let record =
         replica.compute(&Budget::unlimited(), move |_, live| read_record(live, &own_id)).await?;
@@ -155,7 +174,9 @@ async fn try_to_land(replica: &Replica, id: &ChangeId) -> Result<Vec<ChangeId>> 
     let reason = match land.await {
         Ok(Attempt::Landed(_)) => return Ok(Vec::new()),
         Ok(Attempt::Unmet(unmet)) => return Ok(unmet.drafts),
-        Err(error) if error.is_retryable() => return Err(error),
+        Err(error) if error.is_retryable() && (awaits_repair || !error.is_lost_content()) => {
+            return Err(error);
+        }
         Err(error) => format!("{:.1000}", error.message),
     };
     replica.check_not_reopened(open_count)?;
