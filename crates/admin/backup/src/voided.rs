@@ -26,8 +26,9 @@ pub(crate) async fn update(
     era: u64,
 ) -> Result<(), BackupError> {
     let mut page = match client.voided_events(None).await {
-        // The first backup after the upgrade of that node makes up for this.
-        Err(error) if error.code == ErrorCode::Unsupported => return Ok(()),
+        Err(error) if error.code == ErrorCode::Unsupported => {
+            return update_through_older_node(store, client, era).await;
+        }
         answer => answer?,
     };
     let prefix = format!("{}-{era}-{}-", client.trunk(), page.revocations_version);
@@ -42,6 +43,28 @@ pub(crate) async fn update(
         let Some(after) = page.next else { break };
         page = client.voided_events(Some(after)).await?;
     }
+    write(store, &prefix, hashes).await
+}
+
+/// An older node does not count the revocations, so each run must search the drafts.
+async fn update_through_older_node(
+    store: &BlobStore,
+    client: &Client,
+    era: u64,
+) -> Result<(), BackupError> {
+    let events = match client.search_voided_events().await {
+        // The node knows no drafts. The backup then fails later, unless the cluster has none.
+        Err(error) if error.code == ErrorCode::Unsupported => Vec::new(),
+        answer => answer?,
+    };
+    if events.is_empty() {
+        return Ok(());
+    }
+    let hashes = events.iter().flat_map(|event| event_hash(event).0).collect();
+    write(store, &format!("{}-{era}-unknown-", client.trunk()), hashes).await
+}
+
+async fn write(store: &BlobStore, prefix: &str, hashes: Vec<u8>) -> Result<(), BackupError> {
     Ok(store.put_named(&format!("{FOLDER}/{prefix}{}", hash_of(&hashes)), hashes.into()).await?)
 }
 

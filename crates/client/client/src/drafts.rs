@@ -1,9 +1,11 @@
 //! The calls about drafts and their review.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{
-    ChangeId, DraftChange, DraftEvent, DraftOverlay, DraftVersion, EventNumber, Page, RepoPath,
-    Seq, VersionNumber,
+    ChangeId, DraftChange, DraftEvent, DraftOverlay, DraftState, DraftVersion, EventNumber, Page,
+    RepoPath, Seq, VersionNumber,
 };
 use trunkline_protocol::wire::{
     DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftOverlayCall,
@@ -17,6 +19,8 @@ use trunkline_protocol::{
 
 use crate::Client;
 use crate::node::ConnectionKind;
+
+const DRAFT_READS_AT_ONCE: usize = 4;
 
 impl Client {
     /// Saves a stack of drafts, and gives the newest version of each, in the order of the stack.
@@ -111,6 +115,35 @@ impl Client {
     /// One page of the votes and check results that a revocation has voided.
     pub async fn voided_events(&self, after: Option<ChangeId>) -> Result<VoidedEvents> {
         self.with_quorum().call(VoidedEventsCall(after)).await
+    }
+
+    /// Finds what [`Self::voided_events`] lists, also through an older node that lacks that call. It
+    /// reads every draft that has not landed.
+    pub async fn search_voided_events(&self) -> Result<Vec<DraftEvent>> {
+        let (mut ids, mut next) = (BTreeSet::new(), self.draft_events(None).await?.next);
+        // A draft expires without an event, so the expired ones come last.
+        for state in [DraftState::Open, DraftState::Abandoned, DraftState::Expired] {
+            let mut query = DraftQuery { state: Some(state), ..DraftQuery::default() };
+            loop {
+                let page = self.list_drafts(query.clone()).await?;
+                ids.extend(page.drafts.into_iter().map(|it| it.newest.draft));
+                let Some(after) = page.next else { break };
+                query.after = Some(after);
+            }
+        }
+        // The lists can miss a draft that has changed meanwhile.
+        let end = self.draft_events(None).await?.next;
+        while next < end {
+            let page = self.draft_events(Some(next)).await?;
+            ids.extend(page.events.into_iter().map(|event| event.draft));
+            next = page.next;
+        }
+        let read = async |id| {
+            let Draft { events, reviews, checks, seq, .. } = self.draft(id).await?;
+            let is_void = |event: &DraftEvent| seq.is_none() && event.is_void(&reviews, &checks);
+            Ok(Vec::from_iter(events.into_iter().filter(is_void)))
+        };
+        stream::iter(ids).map(read).buffered(DRAFT_READS_AT_ONCE).try_concat().await
     }
 
     /// The name of the present history as a quorum confirms it, if a restore or an accepted loss of

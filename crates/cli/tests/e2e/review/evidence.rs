@@ -1,6 +1,7 @@
 //! An approval or a check result must not outlive the change that it was given for.
 
 use serde_json::{Value, json};
+use trunkline_client::{Client, Config};
 
 use super::{NONE, Person, needs};
 use crate::backups::destroy_and_restore;
@@ -238,6 +239,31 @@ fn what_a_revocation_has_voided_stays_void_through_two_restores() {
     }
     cluster.shell("for list in second/voided/*; do echo >> $list; done").ok();
     assert_eq!(cluster.run("verify --backup second").code(), 1);
+}
+
+/// A backup through an older node relies on this search.
+#[test]
+fn reading_the_drafts_finds_the_voided_events_that_the_replicas_list() {
+    let cluster = Cluster::small();
+    cluster.land("Policy", &[("lib/POLICY", "owners = ['olga']\n[check.test]\nby = 'ci'\n")]);
+    wait_for_strict_rules(&cluster);
+    let [ada, olga, ci] = ["ada", "olga", "ci"].map(|name| Person::named(&cluster, name));
+    let [_, _, _, again] = ["abandoned", "landed", "open", "again"].map(|id| {
+        let version = ada.save(id, &[(&format!("lib/{id}"), id)]);
+        olga.vote(id, &version, "approve");
+        ci.check(id, "test", &version, true).ok();
+        version
+    });
+    ada.act("abandoned", "abandon", json!({})).ok();
+    ada.submit("landed").ok();
+    cluster.shell("trunkline token revoke olga && trunkline token revoke ci").ok();
+    Person::named(&cluster, "olga").vote("again", &again, "approve");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Config::new(&cluster.manifest().url, &ada.token)).unwrap();
+        let listed = client.voided_events(None).await.unwrap().events;
+        assert_eq!(listed.len(), 5);
+        assert_eq!(client.search_voided_events().await.unwrap(), listed);
+    });
 }
 
 #[test]

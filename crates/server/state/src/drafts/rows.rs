@@ -5,12 +5,10 @@ use std::io;
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Actor, ChangeId, ChangesDigest, CheckReport, DraftChange, DraftEvent, DraftEventKind,
-    DraftState, DraftVersion, EventNumber, Page, RepoPath, RetryId, Review, Seq, VersionNumber,
-    Vote,
+    Actor, ChangeId, ChangesDigest, CheckReport, DraftChange, DraftEvent, DraftState, DraftVersion,
+    EventNumber, Page, RepoPath, RetryId, Review, Seq, VersionNumber, Vote,
 };
 
-use super::apply::is_same_check;
 use crate::tables::{damaged, decode, read};
 use crate::{DraftReceipt, KeyRange, Table, Tables, TokenId, WaitingSubmit, tokens};
 
@@ -191,15 +189,7 @@ impl DraftRecord {
     /// The votes and results that would count if the draft's events were repeated, but that a
     /// revocation has voided, here or in the cluster that this one was restored from.
     pub fn voided_events(&self, tables: &dyn Tables) -> io::Result<Vec<DraftEvent>> {
-        let is_void = |event: &DraftEvent| match &event.kind {
-            DraftEventKind::Voted { .. } => {
-                self.reviews.iter().all(|review| review.actor.name != event.actor.name)
-            }
-            DraftEventKind::Checked(result) => !self.checks.iter().any(|it| {
-                is_same_check(it, &event.actor, &result.name) && it.version >= event.version
-            }),
-            _ => false,
-        };
+        let is_void = |event: &DraftEvent| event.is_void(&self.reviews, &self.checks);
         let events = self.events.iter().map(|number| read_draft_event(tables, *number));
         events.filter(|event| event.as_ref().map_or(true, is_void)).collect()
     }
