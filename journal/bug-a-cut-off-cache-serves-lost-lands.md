@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_cache_that_cannot_reach_the_survivor_stops_serving_the_lost_lands` in `crates/cli/tests/e2e/review/lost_data.rs`, which failed against a binary without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran a Git gateway behind the cut-off cache, and restarted a lost replica while the survivor was frozen. All three refused, and served the new land once they reached the survivor. By the code, an older replica can finish the recovery while a newer one has stored the revocation but not yet proposed it. If the newer one fails just then, a node that later reads the blob store answers 503 until it restarts. That was not tried.
 
 **Cost.** Such a node also stops serving the numbers that the loss has kept. It needs about 2 s to notice, and up to 60 s if it cannot reach the blob store either.

@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_restored_result_of_an_issued_token_is_voided_by_revoking_its_name_or_its_issuer` in `crates/cli/tests/e2e/review/evidence.rs`, which failed against a binary without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix and ran its test, and found no result that stays. A token that a full administrator has named `lead/ci` and created with `--for lead` looks the same, so revoking `ci` or `lead` voids its restored results too.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ The tokens that a cluster creates are now bound to it. Before its first token, t
 
 **Test.** `a_second_deployment_of_one_folder_accepts_no_token_that_the_first_has_created` in `crates/cli/tests/e2e/cluster_folder.rs`, which failed against a binary without the fix. The case now uses the token that `init` wrote.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review created the first tokens at three replicas at once, and used each at every node. It also used such tokens with nodes and commands of a0f6f1e and 978f3a5, after a restart, after a restore, and after a loss that took the mark from the log. All of that held. It found that [such a token could still accept a loss of data](bug-another-deployments-token-accepts-a-loss.md) in a second deployment.
 
 **Cost.** A token is about 25 characters longer. A node that is cut off from the replicas and the blob store before the cluster's first token cannot let that token in. If an accepted loss takes the mark, and the blob store was down when the tokens were created, those tokens are refused. An older node checks no mark.

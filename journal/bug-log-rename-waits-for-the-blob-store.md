@@ -12,6 +12,6 @@ Three kinds of change still wait for the blob store. The first names a content t
 
 **Test.** `a_rename_is_pushed_and_submitted_while_the_blob_store_is_down` in `crates/cli/tests/e2e/git_gateway/reused_contents.rs`, which failed against a binary without the fix. The case shows what remains.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the fix, and ran its test and the case. Each content from a cache is checked against its id before it is sent. The review found no fault.
 
 **Cost.** Such a push takes over 15 s, because the gateway first retries for that long. The uploads count against the token's quota.

@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_file_that_only_a_lost_land_has_changed_does_not_pass_as_unchanged` in `crates/cli/tests/e2e/review/lost_data.rs`, which failed against a binary without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the check and ran its test, and found no way around it.
 
 **Cost.** After a loss, a token from before the loss needs `base_id` for every land with `unchanged`.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use trunkline_consensus::{Error, Role};
+use trunkline_consensus::{Consensus, Error, Role};
 use trunkline_model::{
     Actor, ChangeId, ChangesDigest, DraftVersion, RetryId, Seq, Timestamp, VersionNumber,
 };
@@ -254,6 +254,39 @@ fn a_replica_with_lands_that_were_given_up_gets_no_vote_before_it_is_rebuilt() -
             world.start(host);
         }
         world.settle()?;
+        world.finish()?;
+    }
+    Ok(())
+}
+
+/// Wherever a power cut ends an override, another override finishes the work, and no land is lost.
+#[test]
+fn an_interrupted_override_with_a_majority_can_be_repeated() -> Outcome {
+    for seed in 0..24 {
+        let (mut world, [leader, restarted, dead]) = busy_cluster(seed, Options::new(3))?;
+        world.kill(dead);
+        world.run_for_ms(100);
+        world.kill(restarted);
+        world.start(restarted);
+        world.run_for_ms(3000);
+        let hosts = [leader, restarted];
+        hosts.into_iter().for_each(|host| world.slow_disk(host, 20));
+        let [asker, victim] = [seed % 2, seed / 2 % 2].map(|it| hosts[it as usize]);
+        let accept =
+            |replica: Consensus| async move { replica.accept_data_loss(Default::default()).await };
+        let _interrupted = world.start_call(asker, accept);
+        world.run_for_ms(seed * 7);
+        world.cut_power(victim);
+        world.start(victim);
+        world.run_for_ms(1000);
+        if seed / 4 % 2 == 1 {
+            world.start(dead);
+        }
+        if lands_within_ms(&mut world, 5000) == 0 {
+            world.call(asker, accept).unwrap();
+        }
+        assert!(lands_within_ms(&mut world, 5000) > 0, "seed {seed}");
+        world.start(dead);
         world.finish()?;
     }
     Ok(())
