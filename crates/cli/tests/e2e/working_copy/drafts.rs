@@ -727,7 +727,7 @@ fn a_submit_without_a_name_lands_only_versions_that_this_working_copy_has_held()
     $ trunkline draft save --force; bob d1 a; trunkline draft rebase; trunkline submit --wait
     Saved d1 Lower
     Saved d4 Upper
-    warning: d6 also has the changes of d5, which bob has saved beneath it; read them and `trunkline draft diff d6` before you approve or submit it
+    warning: d6 also has the changes of d5, which bob has saved beneath it; read them and `trunkline draft diff d6` and each draft beneath it before you approve or submit it
     Rebased d4 onto trunk 1 as d6.
     The draft needs nothing more; `trunkline submit d6` lands it.
     Error: bob has saved d5 of this draft from another working copy
