@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_backed_out_land_does_not_come_back_if_it_has_another_name_for_the_file` and `a_land_of_half_of_a_rename_neither_copies_nor_deletes_the_file` in `crates/cli/tests/e2e/working_copy/landed.rs`. Both failed with the sources from before the fix. `a_backed_out_rename_of_a_file_that_an_older_commit_has_renamed_becomes_a_conflict` was added later, with a case for a deletion. The same steps went wrong in a script, with the binary from before that addition.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran 160 random histories of renames on both sides, amendments, pulls and backouts in plain checkouts. No edit of an existing file came back without a conflict. A new file did, if it had been rewritten or if a pull came before the backout. That [is fixed](bug-wc-pull-keeps-a-new-file-that-landed-under-another-name.md).
 
-**Cost.** If a land differs from its commit, `pull` asks for the history of each of the commit's files that the land lacks. A new file that landed under another name and was also mostly rewritten counts as another file, and stays in the commit.
+**Cost.** If a land differs from its commit, `pull` asks for the history of each of the commit's files that the land lacks.

@@ -425,6 +425,10 @@ impl Replayer<'_> {
             self.merger.merge(versions, || self.labels(rebase, label, &outcome.path))
         };
         (outcome.merged, outcome.proposed) = match outcome.merged {
+            // The land may have this new file under another name, and may be backed out later.
+            Merged::Clean(file) if file != unchanged && edit.old == edit.new => {
+                (Merged::Impossible, file)
+            }
             Merged::Clean(file) if file != unchanged => match merge(file)? {
                 // The old name is deleted in any case, so the file would be gone altogether.
                 Merged::Clean(None) if outcome.meanwhile.is_some() => (Merged::Impossible, file),

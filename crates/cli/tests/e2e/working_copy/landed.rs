@@ -323,6 +323,18 @@ fn a_backed_out_rename_of_a_file_that_an_older_commit_has_renamed_becomes_a_conf
 }
 
 #[test]
+fn a_new_file_that_may_have_landed_under_another_name_becomes_a_conflict() {
+    let (same, rewritten) = ("cp ../work/new renamed", "(echo bad; seq 50 60) > renamed");
+    for (landed, after) in [(same, "true"), (rewritten, "true"), (rewritten, BACK_OUT)] {
+        let cluster = another_version_lands("(echo bad; seq 5) > new", "true", landed, after);
+        assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["new"]));
+        assert!(cluster.read("work/new").contains("bad\n1\n2\n3\n4\n5\n"));
+        in_work(&cluster, "echo kept > new; trunkline resolve new; trunkline pull; trunkline land");
+        assert_eq!(cluster.shell("trunkline cat new").ok(), "kept\n");
+    }
+}
+
+#[test]
 fn a_land_of_half_of_a_rename_neither_copies_nor_deletes_the_file() {
     let edit = "sed -i s/^5$/five/ a";
     let cluster = another_version_lands(&format!("{edit}; mv a c"), "true", edit, "true");

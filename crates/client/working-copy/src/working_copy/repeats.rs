@@ -21,6 +21,8 @@ pub(super) struct DoubtfulEdit {
     pub(super) edit: FileEdit,
     seq: Seq,
     name_in_land: RepoPath,
+    /// Whether both files are new, so that no history shows them to be one.
+    is_guess: bool,
 }
 
 /// The land of a commit's change id.
@@ -91,13 +93,29 @@ impl WorkingCopy<'_> {
             unmatched.iter().map(|it| FileEdit { path: it.path.clone(), old: it.file, new: None });
         let added = land.doubtful.iter().filter(|path| before.get(path).is_none());
         let added = added.map(|path| FileEdit { path: path.clone(), old: None, new: after[path] });
-        for (ours, name) in stored_renames(&Vec::from_iter(gone.chain(added)), &self.contents) {
-            names.insert(ours, (name.clone(), name));
+        let edits = Vec::from_iter(gone.chain(added.clone()));
+        let mut guesses = BTreeMap::from_iter(stored_renames(&edits, &self.contents));
+        // Any other new file of the land may be one of ours that has been rewritten.
+        let explained = names.iter().filter(|(path, it)| **path != it.1).map(|(_, it)| &it.1);
+        let explained = explained.chain(guesses.values()).chain(moves.values());
+        let explained =
+            BTreeSet::from_iter(explained.chain(commit.changes.iter().map(|it| &it.path)));
+        if let Some(other) = added.clone().find(|it| !explained.contains(&it.path)) {
+            let former = unmatched.iter().flat_map(|it| &former_names[&it.path]).cloned();
+            let on_trunk = self.files_at(Seq(land.seq.0.saturating_sub(1)), former.collect())?;
+            for Change { path, file, .. } in unmatched {
+                if file.is_some() && former_names[path].iter().all(|it| on_trunk.get(it).is_none())
+                {
+                    guesses.entry(path.clone()).or_insert_with(|| other.path.clone());
+                }
+            }
         }
+        names.extend(guesses.iter().map(|(ours, it)| (ours.clone(), (it.clone(), it.clone()))));
 
         let doubtful = names.into_iter().map(|(path, (old_name, name_in_land))| {
+            let is_guess = guesses.contains_key(&path);
             let edit = FileEdit { path, old: before.get(&old_name), new: after[&name_in_land] };
-            DoubtfulEdit { edit, seq: land.seq, name_in_land }
+            DoubtfulEdit { edit, seq: land.seq, name_in_land, is_guess }
         });
         Ok(doubtful.collect())
     }
@@ -127,6 +145,7 @@ impl WorkingCopy<'_> {
     }
 
     /// What the lands up to `to` have undone of each edit, which the commit with that id may repeat.
+    /// An undoing that changes nothing stands for a new file that the trunk may have under another name.
     pub(super) fn undoings(
         &self,
         doubtful: Vec<(ChangeId, DoubtfulEdit)>,
@@ -135,7 +154,7 @@ impl WorkingCopy<'_> {
         let files =
             self.files_at(to, doubtful.iter().map(|it| it.1.name_in_land.clone()).collect())?;
         let mut undoings = Vec::new();
-        for (commit, DoubtfulEdit { edit, seq, name_in_land }) in doubtful {
+        for (commit, DoubtfulEdit { edit, seq, name_in_land, is_guess }) in doubtful {
             let mut now = files.get(&name_in_land);
             if now.is_none() {
                 let moved = later_names(self.host, [&name_in_land].into_iter(), (seq, to), &[])?;
@@ -155,7 +174,7 @@ impl WorkingCopy<'_> {
                 Merged::Clean(file) => file,
                 Merged::Markers(_) | Merged::Impossible => edit.new,
             };
-            if with_land != now {
+            if with_land != now || is_guess {
                 undoings.push((commit, FileEdit { path: edit.path, old: with_land, new: now }));
             }
         }
