@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_pull_drops_no_file_unseen_when_there_is_no_room_to_keep_it` and `a_pull_in_an_overlay_changes_nothing_if_the_files_that_it_replaces_do_not_fit` in `crates/cli/tests/e2e/working_copy/plans.rs`. Both failed with the sources from before the fix. They show that the fallback is not taken, and do not race a save against it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran `pull` in all three kinds of working copy, on a tmpfs without blocks, and on a tmpfs and an ext4 without inodes. It failed and kept the local edit, `status` still worked, and the next `pull` with room gave the right files. No save was raced against it.
 
 **Cost.** A pull in an overlay needs room for the old files that it replaces or deletes, until it ends. If the disk fills during a plan, only the commands that read work until there is room.

@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_pull_is_refused_only_where_no_call_adds_a_file_without_replacing_another` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed with the sources from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review read the change and ran its test, and found nothing. It did not try a real file system of that kind.
 
 **Cost.** On such a file system, `pull`, `revert` and the other commands that change files refuse, so the working copy must be moved. Local file systems and NFS have at least one of the calls. Each plan in a plain checkout makes about ten more system calls.

@@ -12,4 +12,4 @@ Tier 2. Cases: `wc-mount-misses-an-edit-by-an-unseen-way`.
 
 **Attempt to break it.** None yet.
 
-**Cost.** Each use of a path asks the node cache about every name in it. So a mount's cached files can no longer be opened while its node cache is stopped or dead. They can still be read while the cluster is unreachable.
+**Cost.** Each use of a path asks the node cache about every name in it. Reading 1,000 cached files at a depth of four names took 157 ms instead of 9 ms, and `stat` of them took 128 ms instead of 5 ms. Creating and deleting them took 564 ms instead of 296 ms, and `status` afterwards took 126 ms instead of 24 ms. These are medians of seven passes with release builds, at a load average of 137 on 32 cores. A mount's cached files can no longer be opened while its node cache is stopped or dead. They can still be read while the cluster is unreachable.

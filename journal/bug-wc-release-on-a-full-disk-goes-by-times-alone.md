@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_release_removes_nothing_if_its_list_of_files_does_not_fit_on_the_disk` in `crates/cli/tests/e2e/working_copy/releasing.rs`. It failed with the sources from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran `release` in all three kinds of working copy, on a tmpfs without blocks, and on a tmpfs and an ext4 without inodes. `release --force` removed the folder every time. Without `--force`, it refused and kept the edits.
 
 **Cost.** A release without `--force` needs about 9 bytes of free space for each file.
