@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_mount_sees_a_mapped_write_on_a_kernel_without_openat2` in `crates/cli/tests/e2e/working_copy/mapped.rs`. It failed with the sources from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found that the fix did nothing on a real kernel of that age, which lacks `close_range` too. That [is fixed](bug-wc-mount-misses-a-mapped-write-without-close-range.md).
 
 **Cost.** None.

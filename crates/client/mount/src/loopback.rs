@@ -35,7 +35,8 @@ pub(crate) fn submit(job: impl FnOnce() + Send + 'static) {
 pub(crate) fn run_now(job: impl FnOnce() + Send) -> std::io::Result<()> {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name("loopback".to_owned());
-        thread.spawn_scoped(scope, || give_up_descriptors().then(job)).map(drop)
+        let running = thread.spawn_scoped(scope, || give_up_descriptors().map(|()| job()))?;
+        running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
 }
 
@@ -45,15 +46,30 @@ pub(crate) fn has_sent(request: &fuser::Request) -> bool {
 }
 
 fn run_jobs(jobs: Receiver<Job>) {
-    if give_up_descriptors() {
+    if give_up_descriptors().is_ok() {
         THREAD_ID.store(rustix::thread::gettid().as_raw_nonzero().get() as u32, Ordering::Relaxed);
         jobs.into_iter().for_each(|job| job());
     }
 }
 
 #[expect(unsafe_code, reason = "no safe wrapper gives one thread an empty descriptor table")]
-fn give_up_descriptors() -> bool {
+fn give_up_descriptors() -> std::io::Result<()> {
     // SAFETY: the table is unshared first, so other threads keep every descriptor. This thread owns
     // none, and its jobs use only the descriptors that they open themselves.
-    unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) == 0 }
+    unsafe {
+        if libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) == 0 {
+            return Ok(());
+        }
+        // Linux before 5.9 lacks that call, and so do some sandboxes.
+        if libc::unshare(libc::CLONE_FILES) != 0 {
+            return Err(std::io::Error::last_os_error());
+        }
+        let names = std::fs::read_dir("/proc/thread-self/fd")?.map(|it| Ok(it?.file_name()));
+        for name in names.collect::<std::io::Result<Vec<_>>>()? {
+            if let Some(descriptor) = name.to_str().and_then(|it| it.parse().ok()) {
+                libc::close(descriptor);
+            }
+        }
+    }
+    Ok(())
 }

@@ -115,9 +115,10 @@ fn a_mount_sees_a_mapped_write_on_a_kernel_without_openat2() {
         return;
     }
     let cluster = Kind::Mount.in_new_cluster(LARGE_FILE);
-    // The node cache inherits the tracer, which ends with it.
+    // Such a kernel lacks `close_range` too. The node cache inherits the tracer, which ends with it.
     let remount = "trunkline daemon stop; strace -DD -f --seccomp-bpf -qq -o /dev/null \\
-        -e trace=openat2 -e inject=openat2:error=ENOSYS trunkline mount work &> /dev/null";
+        -e trace=openat2,close_range -e inject=openat2,close_range:error=ENOSYS \
+        trunkline mount work &> /dev/null";
     cluster.shell(remount).ok();
     let write = while_mapped("m[0] = ord('X'); print(flush=True); input()");
     let script = format!(
