@@ -5,8 +5,8 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt};
-use trunkline_model::{Change, Checkpoint, Seq, Timestamp};
-use trunkline_protocol::{Authorship, FeedEvent, LogRequest, NewChangeset, ObjectRequester};
+use trunkline_model::{Change, Checkpoint, RepoPath, Seq, Timestamp};
+use trunkline_protocol::{Authorship, Error, FeedEvent, LogRequest, NewChangeset, ObjectRequester};
 
 use crate::harness::{
     Cluster, assert_tree, draft, garble, many_files, path, request, settled, until,
@@ -86,12 +86,7 @@ async fn derived_data_that_is_deleted_under_a_running_replica_comes_back() {
     assert_all(&cluster, 0, &trees).await;
 }
 
-/// Otherwise an import could get so far ahead that nobody can read the head.
-#[tokio::test]
-async fn even_an_administrators_lands_slow_down_while_derivation_is_far_behind() {
-    let mut cluster = Cluster::create(1, &[]).await;
-    cluster.configs[0].admission.land_rows = 64;
-    cluster.start_all().await;
+async fn stop_derivation(cluster: &Cluster) {
     // Derivation cannot start over while a dangling link is in its folder's place.
     let folder = cluster.data(0, "derived");
     until(async || {
@@ -99,6 +94,30 @@ async fn even_an_administrators_lands_slow_down_while_derivation_is_far_behind()
         std::os::unix::fs::symlink("nowhere/derived", &folder).ok()
     })
     .await;
+}
+
+/// An import reads that log before each of its lands.
+#[tokio::test]
+async fn the_log_of_the_whole_trunk_needs_no_derived_data() {
+    let cluster = Cluster::start(1).await;
+    stop_derivation(&cluster).await;
+    let files = Vec::from_iter((0..2000).map(|n| (format!("a/{n}"), "")));
+    cluster.client.land(request("first", 0, &files)).await.unwrap();
+    let node = cluster.only(0);
+    let log = |path| node.log(LogRequest { from: Seq(1), path, limit: 1 });
+    let is_stopped = |error: &Error| error.message.contains("still deriving");
+    until(async || log(path("a")).await.err().filter(is_stopped)).await;
+    let lands = settled(async || log(RepoPath::root()).await).await;
+    assert_eq!(lands.unwrap().len(), 1);
+}
+
+/// Otherwise an import could get so far ahead that nobody can read the head.
+#[tokio::test]
+async fn even_an_administrators_lands_slow_down_while_derivation_is_far_behind() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].admission.land_rows = 64;
+    cluster.start_all().await;
+    stop_derivation(&cluster).await;
     let files = |name: &str, count| Vec::from_iter((0..count).map(|n| (format!("{name}/{n}"), "")));
     cluster.client.land(request("far", 0, &files("far", 33_000))).await.unwrap();
     let began = Instant::now();

@@ -25,9 +25,14 @@ pub(super) async fn log(
     let LogRequest { from, path, limit } = request;
     let limit = LOG_ENTRIES_MAX.min(limit as usize);
     replica.reach(from).await?;
-    let near = |derived: &DerivedData| {
-        path.is_root() || derived.path_history().newest().0 + UNINDEXED_LANDS_MAX >= from.0
-    };
+    if path.is_root() {
+        let numbers = (1..=from.0).rev().take(limit).map(Seq).collect();
+        let read =
+            move |_: &Replica, live: &LiveState| summaries(live, numbers).map_err(disk_error);
+        return replica.compute(budget, read).await;
+    }
+    let near =
+        |derived: &DerivedData| derived.path_history().newest().0 + UNINDEXED_LANDS_MAX >= from.0;
     let derived = replica.derived.wait_until(READ_WAIT_MAX, near).await;
     let derived = derived.ok_or_else(|| still_deriving(replica))?;
     let read = move |replica: &Replica, live: &LiveState| {
@@ -111,9 +116,6 @@ fn touching(
     from: Seq,
     limit: usize,
 ) -> io::Result<Option<Vec<Seq>>> {
-    if path.is_root() {
-        return Ok(Some((1..=from.0).rev().take(limit).map(Seq).collect()));
-    }
     let (indexed, mut found) = (derived.path_history().newest().min(from), Vec::new());
     for seq in (indexed.0 + 1..=from.0).rev().map(Seq) {
         if found.len() < limit && touches(live, seq, path)? {
