@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_new_file_that_may_have_landed_under_another_name_becomes_a_conflict` in `crates/cli/tests/e2e/working_copy/landed.rs`. The test itself was not run without the fix. A script with the same kinds of history brought the file back in 12 of 160 random runs with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran 18 histories in plain checkouts. `pull` did not stop after the author's own submit and amendments, nor when a colleague only added or only dropped a file. A new file that had landed in the place of an existing file still came back after a backout. That [is fixed](bug-wc-pull-keeps-a-new-file-that-replaced-another.md).
 
 **Cost.** If a colleague's version of a draft adds an unrelated file and lacks a new file of the commit, `pull` stops at a conflict that `resolve` ends.

@@ -335,6 +335,18 @@ fn a_new_file_that_may_have_landed_under_another_name_becomes_a_conflict() {
 }
 
 #[test]
+fn a_new_file_that_has_landed_in_place_of_another_file_becomes_a_conflict() {
+    for after in ["true", BACK_OUT] {
+        let cluster =
+            another_version_lands("(echo bad; seq 5) > new", "true", "cp ../work/new b", after);
+        assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["new"]));
+        assert!(cluster.read("work/new").contains("bad\n1\n2\n3\n4\n5\n"));
+    }
+    let cluster = another_version_lands("echo mine > new", "true", "echo other > b", "true");
+    assert_eq!(trunk_after_landing(&cluster), "a: b: other new: mine\n");
+}
+
+#[test]
 fn a_land_of_half_of_a_rename_neither_copies_nor_deletes_the_file() {
     let edit = "sed -i s/^5$/five/ a";
     let cluster = another_version_lands(&format!("{edit}; mv a c"), "true", edit, "true");

@@ -21,7 +21,7 @@ pub(super) struct DoubtfulEdit {
     pub(super) edit: FileEdit,
     seq: Seq,
     name_in_land: RepoPath,
-    /// Whether both files are new, so that no history shows them to be one.
+    /// Whether the local file is new, so that no history shows the two files to be one.
     is_guess: bool,
 }
 
@@ -93,22 +93,33 @@ impl WorkingCopy<'_> {
             unmatched.iter().map(|it| FileEdit { path: it.path.clone(), old: it.file, new: None });
         let added = land.doubtful.iter().filter(|path| before.get(path).is_none());
         let added = added.map(|path| FileEdit { path: path.clone(), old: None, new: after[path] });
-        let edits = Vec::from_iter(gone.chain(added.clone()));
+        let edits = Vec::from_iter(gone.chain(added));
         let mut guesses = BTreeMap::from_iter(stored_renames(&edits, &self.contents));
         // Any other new file of the land may be one of ours that has been rewritten.
         let explained = names.iter().filter(|(path, it)| **path != it.1).map(|(_, it)| &it.1);
         let explained = explained.chain(guesses.values()).chain(moves.values());
         let explained =
             BTreeSet::from_iter(explained.chain(commit.changes.iter().map(|it| &it.path)));
-        if let Some(other) = added.clone().find(|it| !explained.contains(&it.path)) {
+        let others = land.doubtful.iter().filter(|it| !explained.contains(it));
+        let others = Vec::from_iter(others.filter(|it| after[it].is_some()));
+        if !others.is_empty() {
             let former = unmatched.iter().flat_map(|it| &former_names[&it.path]).cloned();
             let on_trunk = self.files_at(Seq(land.seq.0.saturating_sub(1)), former.collect())?;
-            for Change { path, file, .. } in unmatched {
-                if file.is_some() && former_names[path].iter().all(|it| on_trunk.get(it).is_none())
-                {
-                    guesses.entry(path.clone()).or_insert_with(|| other.path.clone());
+            unmatched.retain(|Change { path, file, .. }| {
+                file.is_some() && former_names[path].iter().all(|it| on_trunk.get(it).is_none())
+            });
+            if let Some(&other) = others.iter().find(|it| before.get(it).is_none()) {
+                for Change { path, .. } in &unmatched {
+                    guesses.entry(path.clone()).or_insert_with(|| other.clone());
                 }
             }
+            // The land may also have put one of our new files in the place of an existing file.
+            let gone = unmatched.iter().filter(|it| !guesses.contains_key(&it.path));
+            let gone = gone.map(|it| FileEdit { path: it.path.clone(), old: it.file, new: None });
+            let written =
+                others.iter().map(|&it| FileEdit { path: it.clone(), old: None, new: after[it] });
+            let edits = Vec::from_iter(gone.chain(written));
+            guesses.extend(stored_renames(&edits, &self.contents));
         }
         names.extend(guesses.iter().map(|(ours, it)| (ours.clone(), (it.clone(), it.clone()))));
 
@@ -155,6 +166,11 @@ impl WorkingCopy<'_> {
             self.files_at(to, doubtful.iter().map(|it| it.1.name_in_land.clone()).collect())?;
         let mut undoings = Vec::new();
         for (commit, DoubtfulEdit { edit, seq, name_in_land, is_guess }) in doubtful {
+            if is_guess && edit.old.is_some() {
+                // A backout restores the replaced file, whose content does not belong in ours.
+                undoings.push((commit, FileEdit { path: edit.path, old: None, new: None }));
+                continue;
+            }
             let mut now = files.get(&name_in_land);
             if now.is_none() {
                 let moved = later_names(self.host, [&name_in_land].into_iter(), (seq, to), &[])?;
