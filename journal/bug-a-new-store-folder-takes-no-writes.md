@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_running_node_writes_to_a_folder_that_was_made_anew_with_only_its_mark` in `crates/core/store/tests/store/blob.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review replaced the folder under three running replicas. They wrote nothing while it lacked its mark, and stored contents once it had it. They stored no record of their position in the next 18 s, because a leader of several replicas stores one only after an election or for a new member.
 
 **Cost.** Each batch of writes makes one more system call.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `the_log_of_the_whole_trunk_needs_no_derived_data` in `crates/server/node/tests/replicas/derived.rs`. It failed without the fix. The same import now finishes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review read the change, and ran `log` at the head, at an older number, at 0 and beyond the head. The counts were right, and the last failed. The replica still waits until it has reached the number. The review did not stop derivation.
 
 **Cost.** None.

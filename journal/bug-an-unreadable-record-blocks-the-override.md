@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `the_override_gets_past_a_record_that_is_listed_but_cannot_be_read` in `crates/server/node/tests/replicas/recovery.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review read the change and ran nothing. The override takes the same term from the listing as it took before, and a missing record still keeps a replica waiting.
 
 **Cost.** None.

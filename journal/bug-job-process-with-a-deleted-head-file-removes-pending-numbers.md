@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_process_whose_file_was_deleted_leaves_the_pending_numbers_of_the_new_file_alone` in `crates/client/client/src/floor.rs`. It failed without the fix.
 
-**Attempt to break it.** A review ran the test with the file moved aside instead of deleted, and the number was lost again. The first fix had only checked that the file still had a name. `a_process_whose_file_was_moved_leaves_the_pending_numbers_of_the_new_file_alone` failed with that fix. The present check has had no review.
+**Attempt to break it.** A review ran the test with the file moved aside instead of deleted, and the number was lost again. The first fix had only checked that the file still had a name. `a_process_whose_file_was_moved_leaves_the_pending_numbers_of_the_new_file_alone` failed with that fix. A second review read the present check, and found no fault. It comes after the listing of the numbers, so a file that is in place then was also in place when they were written, unless it was moved away and back.
 
 **Cost.** There are two more system calls while numbers are pending.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `an_upload_that_no_land_names_expires_and_never_reaches_the_store` in `crates/server/node/tests/replicas/contents.rs`. Each seed of the simulation also ends only when no replica holds an upload.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review read only this explanation. It shows that the reading was no evidence of a leak, but not which requests left the uploads.
 
 **Cost.** None.

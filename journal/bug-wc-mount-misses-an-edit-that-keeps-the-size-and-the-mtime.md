@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_mount_shows_an_edit_from_beneath_that_keeps_the_size_and_the_mtime` in `crates/cli/tests/e2e/working_copy/mount.rs`. Its script showed old bytes in three of three runs with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran 600 such edits, each followed by a new `open` and a read or a memory map, and 200 replacements with the same size and mtime. All showed the new bytes. A descriptor that was already open [gave the old ones](bug-wc-open-file-in-a-mount-misses-an-edit-from-beneath.md).
 
 **Cost.** Until the next command, a file that was edited from beneath is read from the upper layer each time that it is opened.
