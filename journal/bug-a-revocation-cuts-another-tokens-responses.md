@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_revocation_does_not_cut_a_connection_that_another_token_uses` in `crates/server/http/tests/server/overload.rs`, which failed before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran a watch on a connection that another valid token had used before, at a replica and at a regional cache. The revocation ended the watch, which never showed a later land.
 
 **Cost.** The unread responses of a revoked token keep their memory while another token keeps their connection open. That was already so if the other token came last. If the last two tokens are both revoked, any others on the connection still get a retryable error.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_waiting_submit_of_a_lost_content_is_cancelled_with_advice` in `crates/cli/tests/e2e/git_gateway/reused_contents.rs`, which failed with the limit raised to 2,000 s.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran it with a content that was damaged for 8 s, and with a blob store that was away for 26 s. Both submits landed. Damage of 26 s cancelled the submit, and a new submit landed after the repair.
 
 **Cost.** After damage that lasts longer, the draft must be submitted again. An outage of the blob store still cancels nothing.

@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_second_deployment_of_one_folder_accepts_no_token_that_the_first_has_created` in `crates/cli/tests/e2e/cluster_folder.rs`, whose new step failed before the fix was written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran the command on the survivor of three replicas with two admin tokens from `token create`. One was created before the survivor stopped and one afterwards, and each was accepted. We only read the check and the test's new step.
 
 **Cost.** If the blob store was down whenever a token was created, the command must go to a replica that has the mark, or use the token that `init` wrote.

@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `the_advice_to_read_a_newer_version_includes_the_drafts_beneath_it` in `crates/cli/tests/e2e/review/names.rs`. It failed with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran `draft show`, `review`, `draft rebase` and `submit` after a stranger had put a draft beneath the same files. Each advice that named a diff included the drafts beneath it.
 
 **Cost.** None.

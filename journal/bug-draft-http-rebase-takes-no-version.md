@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_rebase_over_http_does_not_pass_off_later_saves_as_the_result_for_a_named_version` in `crates/cli/tests/e2e/review/names.rs`. It failed with the binary from before the fix, which refuses the field.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran 90 races on three replicas between a named rebase of a stack of three and a stranger. The stranger replaced one of its drafts, put another draft beneath it, or also rebased it. Each rebase was then repeated with and without its retry id. No successful answer had the stranger's files.
 
 **Cost.** A request with a version reads the draft and those beneath it. The rebase is made even if the answer is `stale` for a save of a lower draft, or for a save that races it. It lands nothing. An older node refuses the field as `invalid`.

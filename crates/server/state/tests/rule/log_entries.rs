@@ -141,6 +141,19 @@ fn used_quota_adds_up_without_duplicates_and_is_forgotten_once_it_has_refilled()
     assert_eq!(Vec::from_iter(quota_uses(&trunk.0).unwrap().into_keys()), ["bob"]);
 }
 
+/// An older replica cannot decode `LandedEarlier`, and the quota charges only for `Landed`.
+#[test]
+fn only_a_later_copy_of_a_land_is_told_so_and_only_from_feature_level_4_on() {
+    for (level, later) in [(3, Outcome::Landed(Seq(2))), (4, Outcome::LandedEarlier(Seq(2)))] {
+        let mut trunk = Trunk::default();
+        trunk.command(Command::RaiseFeatureLevel(level)).unwrap();
+        let stack = proposal(0, &[("lower", "a"), ("upper", "b")]).unwrap();
+        let entry = stack.into_entries(Vec::new()).verdict;
+        assert_eq!(trunk.apply(entry.clone()), Ok(Outcome::Landed(Seq(2))));
+        assert_eq!(trunk.apply(entry), Ok(later));
+    }
+}
+
 #[test]
 fn states_that_differ_have_different_digests() {
     let digest = |list| {
