@@ -8,7 +8,7 @@ Tier 3. It has no case.
 
 **Fix.** The search runs on a thread of its own, and the node cache waits 3 s for it. If it has not ended by then, the mount assumes that a program is beneath it, which is slower but never wrong. No other search starts for a minute, or while that thread lives.
 
-**Test.** `a_mount_starts_and_shows_edits_from_beneath_although_proc_cannot_be_searched` in `crates/cli/tests/e2e/working_copy/mount.rs`. It failed with the program from before the fix. Beside two million descriptors, a mount now starts in 3.1 s.
+**Test.** `a_mount_starts_and_shows_edits_from_beneath_although_proc_cannot_be_searched` in `crates/cli/tests/e2e/working_copy/mount.rs`. It failed with the program from before the fix. Beside two million descriptors, a mount now starts in 3.1 s. That test went with the search, and `a_mount_shows_an_edit_that_comes_through_a_bind_mount` has taken its place.
 
 **Attempt to break it.** An independent review ran the test and read the code, and found nothing. A search that ends late never answers no. A mount that starts without an answer makes the same checks as one with a program beneath it. [A later fix](bug-wc-mount-misses-an-edit-by-an-unseen-way.md) removed the search altogether, with its deadline and this test.
 

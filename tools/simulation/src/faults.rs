@@ -178,19 +178,24 @@ fn wait_for_members(world: &mut World, spare: usize) -> Result<(), Violation> {
 }
 
 /// Whether the voters that have passed the guard are no majority. Only a host that has passed it can
-/// campaign, so the other hosts' lists of voters, which may be old, excuse nothing.
+/// campaign, so the other hosts' lists of voters, which may be old, count only if no such host has
+/// a list.
 fn guard_holds_back_a_majority(world: &World) -> bool {
     let has_passed = |voter: &MemberStatus| {
         world.hosts.iter().any(|host| host.config.me == voter.member && host.has_passed_guard())
     };
     let lists: Vec<_> = (0..world.hosts.len())
-        .filter(|host| world.hosts[*host].has_passed_guard())
-        .map(|host| Vec::from_iter(world.members(host).into_iter().filter(|it| it.is_voter)))
-        .filter(|voters| !voters.is_empty())
+        .map(|host| {
+            (host, Vec::from_iter(world.members(host).into_iter().filter(|it| it.is_voter)))
+        })
+        .filter(|(_, voters)| !voters.is_empty())
+        .map(|(host, voters)| (world.hosts[host].has_passed_guard(), voters))
         .collect();
-    let is_short =
-        |voters: &Vec<_>| voters.iter().filter(|it| has_passed(it)).count() * 2 <= voters.len();
-    lists.is_empty() || lists.iter().any(is_short)
+    let has_candidate = lists.iter().any(|(is_candidate, _)| *is_candidate);
+    lists
+        .iter()
+        .filter(|(is_candidate, _)| *is_candidate || !has_candidate)
+        .any(|(_, voters)| voters.iter().filter(|it| has_passed(it)).count() * 2 <= voters.len())
 }
 
 fn change_membership(world: &mut World, host: usize, is_addition: bool) {
