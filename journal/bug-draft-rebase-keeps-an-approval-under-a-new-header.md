@@ -1,6 +1,6 @@
 # A rebase kept an approval although the trunk had put the edited lines under another header (open)
 
-Tier 2. Cases: `draft-rebase-keeps-an-approval-under-a-new-header`.
+Tier 1. Cases: `draft-rebase-keeps-an-approval-under-a-new-header`.
 
 **How it showed.** An approved draft removed the login from a help page. Another approved land made the end of that function an admin page, and left the unique lines around the login as they were. A rebase kept the approval, and the admin page lost its login.
 

@@ -25,6 +25,8 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A rebase could make a draft add lines that its author never wrote](bug-draft-rebase-adds-lines-that-the-author-never-wrote.md)
 - [A rebase brought back what a parent that had landed directly removed](bug-draft-rebase-brings-back-what-a-landed-parent-removed.md)
 - [A rebase dropped the drafts beneath a parent that had landed directly](bug-draft-rebase-drops-the-drafts-beneath-a-direct-land.md)
+- [A rebase followed a unique line into another function](bug-draft-rebase-follows-a-line-into-another-function.md)
+- [A rebase kept an approval although the trunk had put the edited lines under another header (open)](bug-draft-rebase-keeps-an-approval-under-a-new-header.md)
 - [A rebase moved an approved edit to another function or rule whose name came beneath it](bug-draft-rebase-moves-an-edit-whose-name-comes-beneath-it.md)
 - [A rebase of a named version rebased somebody's later save](bug-draft-rebase-of-a-named-version-rebases-a-later-save.md)
 - [A rebase over a swap of two functions with new headers moved an approved line](bug-draft-rebase-over-a-swap-with-new-headers-moves-a-line.md)
@@ -93,6 +95,8 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A pull dropped a commit's change to a submodule link that the trunk had changed too](bug-wc-pull-drops-a-conflicting-submodule-change.md)
 - [`pull` dropped committed work that another version of its draft had not landed](bug-wc-pull-drops-work-that-a-replaced-draft-did-not-land.md)
 - [`pull` kept a backed-out change that it could not take out of the stack](bug-wc-pull-keeps-a-backed-out-land-of-a-later-commit.md)
+- [`pull` brought back a backed-out new file that had landed under another name](bug-wc-pull-keeps-a-new-file-that-landed-under-another-name.md)
+- [`pull` brought back a backed-out new file that had landed in the place of an existing file](bug-wc-pull-keeps-a-new-file-that-replaced-another.md)
 - [`pull` lost an amendment that undid part of a saved change](bug-wc-pull-loses-an-undoing-when-another-version-lands.md)
 - [A pull wrote into another working copy, whose files then landed](bug-wc-pull-makes-a-nested-working-copy-land.md)
 - [`pull` kept a change that had landed and been backed out](bug-wc-pull-replays-a-landed-change-that-was-backed-out.md)
@@ -107,6 +111,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 ### Tier 2: other losses, wrong answers, security holes and starvation
 
 - [A backup that ran while a loss was accepted joined two histories](bug-a-backup-runs-across-an-accepted-loss.md)
+- [A backup through an older node lacked the list of voided votes](bug-a-backup-through-an-older-node-lacks-voided-votes.md)
 - [A cache that could not reach the survivors went on serving lost lands](bug-a-cut-off-cache-serves-lost-lands.md)
 - [A large fetch could wait for ever beside two busy callers](bug-a-large-fetch-waits-for-ever-beside-busy-callers.md)
 - [A watch of drafts that resumed with `from`, or after a second loss, still skipped events](bug-a-resumed-watch-of-drafts-missed-a-loss.md)
@@ -114,17 +119,21 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [After a restore, a revocation missed the results of tokens that a limited administrator had created](bug-a-revocation-misses-restored-results-of-issued-tokens.md)
 - [`accept-data-loss` undid revocations, and obeyed a revoked administrator](bug-accepted-data-loss-undoes-a-revocation.md)
 - [`accept-data-loss` undid revocations if the blob store's volume was unmounted](bug-an-unmounted-store-undoes-a-revocation.md)
+- [A token from another deployment could run `accept-data-loss`](bug-another-deployments-token-accepts-a-loss.md)
 - [Approvals and check results stayed in force after their token was revoked](bug-approvals-outlive-their-token.md)
 - [A backup exited 0, and its list of lost files still kept a restore from being whole](bug-backup-misjudges-its-lost-files.md)
 - [A cached hash hid a mapped write on an overlay over a tmpfs](bug-cached-hash-hides-a-mapped-write-on-an-overlay-over-a-tmpfs.md)
 - [A plain `GET /v1/head` could give an older head than the client had seen](bug-check-plain-head-goes-back.md)
 - [A stolen cookie could read for as long as its token lasted](bug-cookie-lasts-as-long-as-its-token.md)
+- [Three more hints advised to read a diff that left out the stranger's files](bug-draft-advice-to-read-a-version-leaves-out-its-stack.md)
 - [During an upgrade, a block that arrived just after a direct land was judged did not stop it](bug-draft-block-is-overtaken-during-an-upgrade.md)
 - [A blocked version landed directly](bug-draft-blocked-version-lands-directly.md)
 - [A version expired with a parent that had landed](bug-draft-expires-early-with-a-parent-that-has-landed.md)
 - [A submit conflicted with the land of its own parent](bug-draft-false-conflict-with-its-own-parent.md)
 - [The hint of a refused submit advised to read a diff that left out the stranger's files](bug-draft-hint-leaves-out-a-replaced-parent.md)
+- [A program could not name the version that it wanted rebased](bug-draft-http-rebase-takes-no-version.md)
 - [A late copy of a save that had changed nothing replaced the next version](bug-draft-late-copy-of-an-unchanged-save-replaces-the-next-version.md)
+- [A backup by an older program revived a voided approval (open)](bug-draft-older-program-backs-up-a-voided-approval.md)
 - [One lost content of a draft stopped the backup of all drafts](bug-draft-one-lost-content-stops-the-backup-of-all-drafts.md)
 - [One token could use up the room for all policies](bug-draft-one-token-uses-up-all-policies.md)
 - [An owner could edit a colleague's draft through its parent, and then approve it](bug-draft-owner-edits-through-a-parent.md)
@@ -242,9 +251,12 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A vote or a check result was refused for good, and still took effect](bug-vote-is-refused-and-takes-effect.md)
 - [The command after a killed pull undid the user's edit of a pulled file](bug-wc-edit-after-a-killed-pull-is-undone.md)
 - [A landed symlink could block every command in a mount](bug-wc-landed-symlink-blocks-every-command-in-a-mount.md)
+- [On a kernel without `close_range`, a mount missed a write to a file that was mapped](bug-wc-mount-misses-a-mapped-write-without-close-range.md)
 - [On a kernel without `openat2`, a mount still missed a write to a file that was mapped](bug-wc-mount-misses-a-mapped-write-without-openat2.md)
+- [A mount missed an edit that came through a bind mount](bug-wc-mount-misses-an-edit-by-an-unseen-way.md)
 - [A mount showed old bytes after an edit from beneath that kept the size and the mtime](bug-wc-mount-misses-an-edit-that-keeps-the-size-and-the-mtime.md)
 - [A mount showed a file's old bytes after an edit from beneath it](bug-wc-mount-shows-old-bytes-after-an-edit-from-beneath.md)
+- [A file that was open in a mount missed an edit from beneath (open)](bug-wc-open-file-in-a-mount-misses-an-edit-from-beneath.md)
 - [A pull in a mount lost a write through a memory map](bug-wc-pull-in-a-mount-loses-a-mapped-write.md)
 - [A pull lost a write to a file that it was replacing](bug-wc-pull-loses-a-write-to-a-file-that-it-replaces.md)
 - [`release` deleted a file that was saved while it ran](bug-wc-release-deletes-a-file-saved-while-it-runs.md)
@@ -262,7 +274,12 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 ### Tier 3: other crashes, hangs and broken promises
 
 - [A push that reused a briefly damaged content was refused for good](bug-a-briefly-damaged-content-ends-a-push.md)
+- [Running replicas could not write to the empty folder that replaced a lost blob store](bug-a-new-store-folder-takes-no-writes.md)
+- [Revoking one token cut the watches and downloads of other tokens](bug-a-revocation-cuts-another-tokens-responses.md)
+- [A waiting submit of a lost content never ended](bug-a-waiting-submit-of-a-lost-content-never-ends.md)
 - [An administrator's lands ran so far ahead of derivation that nobody could read the head](bug-an-administrators-lands-outrun-derivation.md)
+- [An import failed while a replica could not derive its trees](bug-an-import-fails-while-derivation-is-stopped.md)
+- [A record that was listed but could not be read stopped a cluster, and `accept-data-loss` too](bug-an-unreadable-record-blocks-the-override.md)
 - [Older trees and path history were never rebuilt while lands kept derivation busy](bug-backfill-starves-while-lands-arrive.md)
 - [A Git gateway refused the diff of 20 one-line files as too large](bug-check-gateway-refuses-ordinary-diff.md)
 - [Compaction read dead values, trusted their lengths, and failed on their damage again and again](bug-compaction-reads-damaged-dead-values.md)
@@ -290,6 +307,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A refused stack in a very large folder got its token's next lands refused](bug-git-refused-land-in-a-large-folder-delays-the-next.md)
 - [A push for review could swap two drafts, or choose an id that the replicas refuse](bug-git-review-push-picks-the-wrong-draft-id.md)
 - [A cluster without caches knew of no Git gateway](bug-git-show-denies-an-id-without-caches.md)
+- [A stack that could never land was told to retry (open)](bug-git-too-long-stack-is-told-to-retry.md)
 - [After a loss, `git-url` printed a URL that an older gateway did not know](bug-git-url-fails-on-an-older-gateway-after-a-loss.md)
 - [A node cache that had filled its disk never recovered](bug-job-cache-fills-its-disk-and-never-evicts.md)
 - [A command exited 1 instead of 75 if the node cache of its mount was killed](bug-job-checkout-into-a-dead-mount-exits-1.md)
@@ -320,6 +338,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A majority of the replicas restarted while the blob store was down, and took no lands until it was back (open)](bug-log-restart-without-the-blob-store-stops-lands.md)
 - [A log with a gap between two files crashed the replica at every start](bug-log-short-log-file-crashes-the-replica-at-every-start.md)
 - [A land that a half-upgraded cluster could not judge froze its working copy](bug-mix-half-upgraded-cluster-freezes-a-working-copy.md)
+- [The quota counted each copy of a land, and missed a land whose verdict was unknown](bug-quota-counts-copies-and-misses-unknown-verdicts.md)
 - [A cache that restarted while all replicas were down served nothing (open)](bug-read-cache-cannot-start-without-a-replica.md)
 - [A token's open watches kept its own large land out](bug-read-watches-get-their-tokens-large-land-refused.md)
 - [Each retry of a save wrote its contents to a slow blob store again](bug-retried-save-is-staged-again.md)
