@@ -13,3 +13,5 @@ Tier 2. Cases: `draft-save-waits-behind-the-backlog`.
 **Attempt to break it.** An independent review ran the case with other saves in place of the lands. One save of 1,000 files did no harm, but [eight of them at once did](bug-draft-save-waits-behind-another-tokens-saves.md).
 
 **Cost.** A replica may have more requests open at the blob store at once.
+
+**The case today.** Its small S3 server cannot list keys, and a replica now lists `positions/` before it starts, so the case can no longer tell. A copy whose server also answers listings, with no other change, holds at 58f052e. Nobody else has checked that copy.

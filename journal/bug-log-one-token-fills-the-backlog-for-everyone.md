@@ -13,3 +13,5 @@ Tier 2. Cases: `log-one-token-fills-the-backlog-for-everyone`.
 **Attempt to break it.** An independent review had one ordinary token land a file of 150 MiB, land 20,000 files and submit a draft of 30 MB, all at once. Each succeeded, and so did an import of 40 MB.
 
 **Cost.** While the blob store is down, one token can use only half of `backlog_bytes_max`, and two thirds of `upload_backlog_bytes_max`. A log entry's header has a new optional field, which older replicas skip.
+
+**The case today.** Its small S3 server cannot list keys, and a replica now lists `positions/` before it starts, so the case can no longer tell. A copy whose server also answers listings, with no other change, holds at 58f052e. Nobody else has checked that copy.

@@ -343,6 +343,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A token's open watches kept its own large land out](bug-read-watches-get-their-tokens-large-land-refused.md)
 - [Each retry of a save wrote its contents to a slow blob store again](bug-retried-save-is-staged-again.md)
 - [The example runners skipped work after a restore](bug-runners-skip-work-after-a-restore.md)
+- [One restart during a change of membership stopped lands while the blob store was down (open)](bug-runs-one-restart-during-a-change-of-members-needs-the-blob-store.md)
 - [The simulation blamed the product for an upload that expired after a jump of the leader's clock](bug-simulation-ignores-a-jump-of-the-leaders-clock.md)
 - [The simulation took the answer to a retry for a land without a majority](bug-simulation-takes-a-retry-for-a-new-land.md)
 - [The tree nodes that a request fetched were charged late or never](bug-tree-nodes-are-charged-late.md)
