@@ -177,13 +177,11 @@ impl ObjectCache {
             Err(error) => {
                 tracing::debug!(%error, "an owner failed; asking the next cache in rank");
                 counter!("trunkline_cache_owner_failures_total").increment(1);
-                if owner.is_cut_off() {
-                    if let Some(usable) = self.peers.wait_for_return(&others).await {
-                        return self.fetch_from_network(claim, context, &usable);
-                    }
-                    self.peers.mark_down(peer);
-                }
-                self.fetch_from_network(claim, context, &others);
+                let usable = match owner.is_cut_off() {
+                    true => self.peers.give_up(peer, others).await,
+                    false => others,
+                };
+                self.fetch_from_network(claim, context, &usable);
             }
         }
     }

@@ -1,12 +1,12 @@
 //! The other caches of the region, and which of them owns a key.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use parking_lot::RwLock;
 use tokio::time::{sleep, timeout};
 use trunkline_client::Client;
 use trunkline_model::ObjectId;
@@ -22,7 +22,7 @@ pub(crate) struct Peers {
     /// One for each cache, this one included, in the region's order.
     clients: Vec<Client>,
     /// The peers that have failed a fetch twice, and have not answered since.
-    is_down: Vec<AtomicBool>,
+    is_down: RwLock<Vec<bool>>,
     me: usize,
 }
 
@@ -51,12 +51,16 @@ impl UsablePeers {
         others.is_usable[peer] = false;
         others
     }
+
+    fn given_up(&self) -> impl Iterator<Item = usize> {
+        (0..self.is_usable.len()).filter(|at| !self.is_usable[*at])
+    }
 }
 
 impl Peers {
     pub(crate) fn new(client: &Client, urls: &[String], me: usize) -> Result<Self> {
         let clients = urls.iter().map(|url| client.only(url)).collect::<Result<_>>()?;
-        let is_down = urls.iter().map(|_| AtomicBool::new(false)).collect();
+        let is_down = RwLock::new(vec![false; urls.len()]);
         Ok(Peers { region: Region::new(urls), urls: urls.to_vec(), clients, is_down, me })
     }
 
@@ -69,23 +73,34 @@ impl Peers {
         self.clients.iter().enumerate().filter(|(at, _)| *at != self.me).map(|(_, client)| client)
     }
 
-    /// Stops routing to a peer until it answers again.
-    pub(super) fn mark_down(&self, peer: usize) {
-        self.is_down[peer].store(true, Ordering::Relaxed);
-    }
-
-    /// If a fetch has given up several peers, waits for one of them to answer, and makes that peer
-    /// usable again.
+    /// Stops routing to a silent peer until it answers again. `others` are the peers that the fetch
+    /// has left. Returns those that it may ask next.
     ///
     /// Two caches hold each key, so only the loss of a second cache sends reads to the origin. On a
-    /// congested link, a second cache that seems silent is more often slow than lost.
-    pub(super) async fn wait_for_return(&self, usable: &UsablePeers) -> Option<UsablePeers> {
-        let ask = async |at: usize| self.clients[at].is_healthy(&self.urls[at]).await.then_some(at);
-        let given_up = (0..self.clients.len()).filter(|at| !usable.is_usable[*at]);
-        let answers: FuturesUnordered<_> = given_up.map(ask).collect();
-        if answers.len() < 2 || usable.return_count == PEER_RETURNS_MAX {
+    /// congested link, a second cache that seems silent is more often slow than lost. So a second
+    /// peer counts as down only after a fetch has waited for one of the two.
+    pub(super) async fn give_up(&self, peer: usize, others: UsablePeers) -> UsablePeers {
+        if others.given_up().count() < 2 {
+            // Another fetch may have given up another peer since this one began.
+            let mut is_down = self.is_down.write();
+            if !is_down.contains(&true) {
+                is_down[peer] = true;
+            }
+        } else if let Some(usable) = self.wait_for_return(&others).await {
+            return usable;
+        } else {
+            self.is_down.write()[peer] = true;
+        }
+        others
+    }
+
+    /// Waits for one of the peers that a fetch has given up to answer, and makes it usable again.
+    async fn wait_for_return(&self, usable: &UsablePeers) -> Option<UsablePeers> {
+        if usable.return_count == PEER_RETURNS_MAX {
             return None;
         }
+        let ask = async |at: usize| self.clients[at].is_healthy(&self.urls[at]).await.then_some(at);
+        let answers: FuturesUnordered<_> = usable.given_up().map(ask).collect();
         let mut returned = answers.filter_map(std::future::ready);
         let peer = timeout(PEER_RETURN_WAIT, returned.next()).await.ok()??;
         let mut usable = usable.clone();
@@ -95,7 +110,7 @@ impl Peers {
     }
 
     pub(super) fn alive(&self) -> UsablePeers {
-        UsablePeers::new(self.is_down.iter().map(|is_down| !is_down.load(Ordering::Relaxed)))
+        UsablePeers::new(self.is_down.read().iter().map(|is_down| !is_down))
     }
 
     pub(super) fn only_this_cache(&self) -> UsablePeers {
@@ -135,12 +150,40 @@ impl Peers {
     /// Resumes routing to peers once they answer.
     pub(crate) async fn watch(&self) {
         loop {
-            for (client, is_down) in self.clients.iter().zip(&self.is_down) {
-                if is_down.load(Ordering::Relaxed) && !client.is_cut_off() {
-                    is_down.store(false, Ordering::Relaxed);
-                }
+            for (client, is_down) in self.clients.iter().zip(self.is_down.write().iter_mut()) {
+                *is_down = *is_down && client.is_cut_off();
             }
             sleep(CHECK_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trunkline_auth::SigningKey;
+    use trunkline_client::Config;
+    use trunkline_model::TrunkId;
+    use trunkline_protocol::{Grant, Role};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_second_peer_counts_as_down_only_after_a_fetch_has_waited_for_both() {
+        // Nothing listens on these ports.
+        let urls = [1, 2, 3].map(|port| format!("http://127.0.0.1:{port}"));
+        let grant = Grant { name: "ada".into(), role: Role::Read, paths: vec![], acts_for: None };
+        let token = SigningKey::generate(TrunkId([1; 16])).sign(&grant, 1, 3600);
+        let client = Client::new(Config::new(&urls.join(","), &token)).unwrap();
+        let peers = Peers::new(&client, &urls, 2).unwrap();
+
+        // Two fetches begin while all caches answer, and each gives up another peer.
+        let at_the_start = peers.alive();
+        peers.give_up(0, at_the_start.without(0)).await;
+        let left = peers.give_up(1, at_the_start.without(1)).await;
+        assert_eq!(peers.alive().is_usable, [false, true, true]);
+        assert_eq!(left.is_usable, [true, false, true]);
+
+        peers.give_up(1, peers.alive().without(1)).await;
+        assert_eq!(peers.alive().is_usable, [false, false, true]);
     }
 }
