@@ -6,7 +6,7 @@ Tier 2. It has no case.
 
 **Cause.** An older node does not know the call for [the list](bug-draft-restore-revives-a-revoked-approval.md), and the backup then went on without one.
 
-**Fix.** The backup reads every draft that has not landed, and applies the replicas' rule itself. [A backup by an older program](bug-draft-older-program-backs-up-a-voided-approval.md) still lacks the list.
+**Fix.** The backup reads every draft that has not landed, and applies the replicas' rule itself. [A backup by an older program](bug-draft-older-program-backs-up-a-voided-approval.md) is refused.
 
 **Test.** `reading_the_drafts_finds_the_voided_events_that_the_replicas_list` in `crates/cli/tests/e2e/review/evidence.rs` checks the search. It has no older node, so it was not seen failing. The steps above were run by hand, and failed before the fix. They now hold, also through a regional cache of a0f6f1e or 978f3a5.
 

@@ -1,15 +1,15 @@
-# A backup by an older program revived a voided approval (open)
+# A backup by an older program revived a voided approval
 
-Tier 2. Cases: `draft-older-program-backs-up-a-voided-approval`.
+Tier 2. Cases: `draft-older-program-backs-up-a-voided-approval`, `draft-older-program-restores-its-own-backup-of-a-renewal`.
 
-**How it showed.** An owner approved a draft, and her token was revoked. The program of a0f6f1e took a backup. After a restore, the approval counted again.
+**How it showed.** An owner approved a draft, and her token was revoked. The program of a0f6f1e took a backup. After a restore, the approval counted again. That program also backed up and restored a renewed draft with exit code 0, and its replica could not start from the result.
 
-**Cause.** That program does not ask for [the list of voided votes](bug-draft-restore-revives-a-revoked-approval.md).
+**Cause.** That program does not ask for [the list of voided votes](bug-draft-restore-revives-a-revoked-approval.md), and ignores it in a restore. It takes a renewal for a second save of one version.
 
-**Fix.** None. One run of the present program on the same backup adds the list. A restore cannot tell afterwards which votes were void, so it could only drop the valid approvals of every older backup too. The replicas could refuse an older program's backup once a vote is void. That has not been tried, and would stop scheduled backups in the middle of an upgrade.
+**Fix.** The call for events says whether its caller knows both. A node refuses any other caller a batch with a renewal, and every batch while an unlanded draft has a voided vote or result. Every backup of drafts reads a batch, even if it adds nothing. The call for the feed's end is never refused, because a0f6f1e would then go on without the drafts. A backup with a list of voided votes has format 4, which older programs refuse. A replica remembers a search that found nothing until the next revocation.
 
-**Test.** The case.
+**Test.** `older_programs_can_neither_take_nor_restore_a_backup_of_a_voided_vote` in `crates/cli/tests/e2e/review/evidence.rs`, and the end of `a_version_that_is_saved_again_each_week_keeps_its_review_and_its_contents_even_in_a_backup` in `waiting.rs` beside it. Both failed with the binary from before the fix.
 
-**Attempt to break it.** There is no fix to break.
+**Attempt to break it.** None yet.
 
-**Cost.** None.
+**Cost.** The call has a new optional field. An older program's `backup` and `verify` fail with `unsupported` from then on. An older regional cache sends the same call for a backup as for a watch of drafts, so both fail through that cache until it is upgraded. A watch misses no event, and upgrading the caches first avoids the pause. Refusing only at upgraded caches would spare the watches, but would let a wrong backup through an older cache or straight from a replica. A backup that an older program has taken of older replicas stays as it is, until the present program extends it.

@@ -12,4 +12,4 @@ Tier 2. It has no case.
 
 **Attempt to break it.** An independent review extended a backup eight times while a stack was being renewed, restored it twice in a row, and submitted the stack. The programs of commits a0f6f1e and 978f3a5 both refused to extend or restore that backup. Nothing broke.
 
-**Cost.** Older programs cannot extend a backup of format 4. A backup that an older program makes keeps format 3, so the case `draft-older-program-restores-its-own-backup-of-a-renewal` stays open. Only refusing that program a renewed version could close it. That would stop its backups, which a newer program restores in full.
+**Cost.** Older programs cannot extend a backup of format 4. [Nodes refuse a renewal to an older program](bug-draft-older-program-backs-up-a-voided-approval.md), whose own backup would keep format 3.

@@ -12,4 +12,4 @@ Tier 2. Cases: `draft-restore-revives-a-revoked-approval`.
 
 **Attempt to break it.** An independent review read orders of votes, blocks, revocations, backups and losses, and found none that revives a vote. It ran backups of clusters of a0f6f1e and 978f3a5, which have no such call, and they went through. [A backup through such a node lacked the list](bug-a-backup-through-an-older-node-lacks-voided-votes.md).
 
-**Cost.** The protocol has a new call. The first backup after a revocation reads the records of all drafts. The list is kept only if the command has the fix. An older program that restores the backup ignores the list.
+**Cost.** The protocol has a new call. The first backup after a revocation reads the records of all drafts. [Older programs can neither take nor restore such a backup](bug-draft-older-program-backs-up-a-voided-approval.md).

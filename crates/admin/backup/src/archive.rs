@@ -102,6 +102,7 @@ impl Backup {
         on_progress: OnProgress<'_>,
     ) -> Result<u64, BackupError> {
         voided::update(&self.store, client, era.number).await?;
+        self.index.drafts.has_renewed_or_voided |= voided::has_list(&self.store).await?;
         // Another run that gets further than this one reads its week after this run has read the
         // head. So no index that can win needs the contents that had expired by this earlier week.
         let week_before_head = DraftsEnd::of_cluster(client).await?.week;

@@ -39,7 +39,7 @@ impl DraftCopier<'_> {
                 index.lost.extend(name_files(&entries, week, lost?));
             }
         }
-        index.has_renewal |=
+        index.has_renewed_or_voided |=
             entries.iter().any(|it| matches!(it.event.kind, DraftEventKind::Renewed { .. }));
         let (file, objects) = pack_content(&codec::encode(&entries), Mode::File);
         self.store.put_all(objects).await?;

@@ -38,9 +38,9 @@ pub(crate) struct DraftIndex {
     pub(crate) segments: Vec<DraftSegment>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) lost: Vec<LostFile>,
-    /// Whether an event renews a version. The index's format records this.
+    /// Whether an event renews a version, or a vote is void. The index's format records this.
     #[serde(skip)]
-    pub(crate) has_renewal: bool,
+    pub(crate) has_renewed_or_voided: bool,
 }
 
 /// A file of a draft whose content the cluster had lost before it could be copied. Each update

@@ -23,9 +23,9 @@ use crate::{Backup, BackupError, format_1};
 /// Unknown fields in the index and in changesets are skipped, so only a change that older programs
 /// must not ignore needs a new number.
 pub(crate) const FORMAT: u32 = 4;
-/// Format 4 only adds renewals of versions. An older program would restore one, and its replicas would
-/// then fail to start.
-const FORMAT_WITHOUT_RENEWALS: u32 = 3;
+/// Format 4 only adds renewals of versions and voided votes. An older program would revive such a vote.
+/// It would restore a renewal, and its replicas would then fail to start.
+const FORMAT_WITHOUT_RENEWED_OR_VOIDED: u32 = 3;
 /// Format 3 only adds drafts. A backup without them keeps this format, so that older programs can
 /// still use it.
 pub(crate) const FORMAT_WITHOUT_DRAFTS: u32 = 2;
@@ -126,8 +126,8 @@ impl IndexCopy {
         if format > FORMAT_WITHOUT_DRAFTS && drafts.is_none() {
             return Err(damaged(name, "it lacks the list of drafts"));
         }
-        let has_renewal = format > FORMAT_WITHOUT_RENEWALS;
-        let drafts = DraftIndex { has_renewal, ..drafts.unwrap_or_default() };
+        let has_renewed_or_voided = format > FORMAT_WITHOUT_RENEWED_OR_VOIDED;
+        let drafts = DraftIndex { has_renewed_or_voided, ..drafts.unwrap_or_default() };
         Ok(IndexCopy { index: Index { segments, drafts }, checksum })
     }
 
@@ -193,8 +193,8 @@ impl Index {
     pub(crate) async fn save(&self, store: &BlobStore) -> Result<(), BackupError> {
         let drafts = Some(self.drafts.clone()).filter(|drafts| !drafts.segments.is_empty());
         let format = match &drafts {
-            Some(drafts) if drafts.has_renewal => FORMAT,
-            Some(_) => FORMAT_WITHOUT_RENEWALS,
+            Some(drafts) if drafts.has_renewed_or_voided => FORMAT,
+            Some(_) => FORMAT_WITHOUT_RENEWED_OR_VOIDED,
             None => FORMAT_WITHOUT_DRAFTS,
         };
         let fields = IndexFields { format, segments: self.segments.clone(), drafts };

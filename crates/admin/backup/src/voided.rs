@@ -68,6 +68,10 @@ async fn write(store: &BlobStore, prefix: &str, hashes: Vec<u8>) -> Result<(), B
     Ok(store.put_named(&format!("{FOLDER}/{prefix}{}", hash_of(&hashes)), hashes.into()).await?)
 }
 
+pub(crate) async fn has_list(store: &BlobStore) -> Result<bool, BackupError> {
+    Ok(!store.list_named(FOLDER).await?.is_empty())
+}
+
 /// The hashes of all voided events.
 pub(crate) async fn read(store: &BlobStore) -> Result<HashSet<ContentId>, BackupError> {
     let mut all = HashSet::new();

@@ -241,6 +241,46 @@ fn what_a_revocation_has_voided_stays_void_through_two_restores() {
     assert_eq!(cluster.run("verify --backup second").code(), 1);
 }
 
+#[test]
+fn older_programs_can_neither_take_nor_restore_a_backup_of_a_voided_vote() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[OWNED]);
+    wait_for_strict_rules(&cluster);
+    let [ada, olga, _] = ["ada", "olga", "pat"].map(|name| Person::named(&cluster, name));
+    olga.vote("work", &ada.save("work", &[("app/a", "new")]), "approve");
+    cluster.run("token revoke pat").ok();
+    assert!(serves_events_to_older_programs(&cluster));
+    assert_eq!(format_of_backup(&cluster), 3);
+
+    cluster.run("token revoke olga").ok();
+    assert!(!serves_events_to_older_programs(&cluster));
+    assert_eq!([format_of_backup(&cluster), format_of_backup(&cluster)], [4, 4]);
+}
+
+/// Updates the backup in the folder `safe`.
+pub(super) fn format_of_backup(cluster: &Cluster) -> Value {
+    cluster.run("backup safe").ok();
+    serde_json::from_str::<Value>(&cluster.read("safe/backup.json")).unwrap()["format"].take()
+}
+
+/// Asks for the feed's end and for its first events, as commit a0f6f1e encodes those calls.
+pub(super) fn serves_events_to_older_programs(cluster: &Cluster) -> bool {
+    let [end, events] = [&[0x80][..], &[0x81, 1]].map(|call| {
+        cluster.write("call", call);
+        let (body, mut answer) = (format!("@{}", cluster.path("call").display()), None);
+        crate::harness::wait_until("the cache decides", || {
+            let got = cluster.curl("cache-1", "/rpc/draft-events", &["--data-binary", &body]);
+            ![0, 429, 503].contains(&answer.insert(got).status)
+        });
+        answer.unwrap()
+    });
+    assert_eq!(end.status, 200, "an older backup would go on without the drafts");
+    if events.status != 200 {
+        assert_eq!(events.json()["error"], "unsupported");
+    }
+    events.status == 200
+}
+
 /// A backup through an older node relies on this search.
 #[test]
 fn reading_the_drafts_finds_the_voided_events_that_the_replicas_list() {

@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::evidence::wait_for_strict_rules;
+use super::evidence::{format_of_backup, serves_events_to_older_programs, wait_for_strict_rules};
 use super::{Person, needs};
 use crate::backups::destroy_and_restore;
 use crate::garbage::pass_seven_weeks;
@@ -141,12 +141,8 @@ fn a_version_that_is_saved_again_each_week_keeps_its_review_and_its_contents_eve
     let version = ada.save("work", &files);
     ci.check("work", "test", &version, true).ok();
     assert_eq!(ada.act("work", "submit", json!({"wait": true})).0, 202);
-    let format_of_backup = || {
-        cluster.run("backup safe").ok();
-        let index = std::fs::read(cluster.path("safe/backup.json")).unwrap();
-        serde_json::from_slice::<Value>(&index).unwrap()["format"].take()
-    };
-    assert_eq!(format_of_backup(), 3);
+    assert_eq!(format_of_backup(&cluster), 3);
+    assert!(serves_events_to_older_programs(&cluster));
 
     pass_seven_weeks(&cluster, |step| match step % 2 {
         0 => assert_eq!(ada.save("work", &files), version),
@@ -158,7 +154,8 @@ fn a_version_that_is_saved_again_each_week_keeps_its_review_and_its_contents_eve
     assert_eq!(draft["waiting"]["by"], "ada");
 
     // Older programs must refuse the backup from now on, even after a run that adds nothing.
-    assert_eq!([format_of_backup(), format_of_backup()], [4, 4]);
+    assert_eq!([format_of_backup(&cluster), format_of_backup(&cluster)], [4, 4]);
+    assert!(!serves_events_to_older_programs(&cluster));
     let cluster = destroy_and_restore(cluster, "safe");
     assert_eq!(cluster.run(&format!("cat a --at {version}")).ok(), "kept");
     let events = Person::admin(&cluster).draft("work")["events"].take();

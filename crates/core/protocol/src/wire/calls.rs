@@ -90,7 +90,15 @@ pub struct DraftBaseCall(#[n(0)] pub VersionNumber);
 
 /// Asks for the next events of drafts from this number on, or else for the next event's number.
 #[derive(Debug, Encode, Decode)]
-pub struct DraftEventsCall(#[n(0)] pub Option<EventNumber>);
+pub struct DraftEventsCall {
+    /// The number of the first event.
+    #[n(0)]
+    pub from: Option<EventNumber>,
+    /// Set by a caller that knows renewals and voided votes. Any other caller is refused events that
+    /// it would turn into a wrong backup.
+    #[n(1)]
+    pub knows_voided_and_renewed: Option<bool>,
+}
 
 /// Asks for the voided votes and results of the unlanded drafts whose ids sort after this one.
 #[derive(Debug, Encode, Decode)]

@@ -338,7 +338,14 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
                 next: Some(ChangeId::new("a").unwrap()),
             },
         ),
-        message("DraftEventsCall", DraftEventsCall(Some(1))),
+        message(
+            "DraftEventsCall",
+            DraftEventsCall { from: Some(1), knows_voided_and_renewed: None },
+        ),
+        message(
+            "DraftEventsCall with voided votes",
+            DraftEventsCall { from: Some(1), knows_voided_and_renewed: Some(true) },
+        ),
         message("DraftPage", DraftPage { drafts: vec![summary], next: Some(number) }),
         message("DraftQuery", query),
         message("DraftUpdate::Abandon", update(DraftAction::Abandon)),

@@ -119,6 +119,7 @@ pub struct ReplicaInner {
     staging_writes: staging_writes::StagingWrites,
     paused_searches: lost_contents::PausedSearches,
     stored_marks: deployment::StoredMarks,
+    voided_search: drafts::VoidedSearch,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
     upload_entries: Semaphore,
     check_queues: check_batches::CheckQueues,
@@ -189,6 +190,7 @@ impl Replica {
             store,
             stored_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
+            voided_search: Default::default(),
             staging_writes: staging_writes::StagingWrites::default(),
             paused_searches: lost_contents::PausedSearches::default(),
             stored_marks: deployment::StoredMarks::default(),

@@ -36,6 +36,7 @@ use trunkline_state::{
     DraftCommand, DraftOperation, DraftReceipt, DraftRecord, LASTING_REFUSALS_FEATURE_LEVEL,
     Outcome, Refusal, StateInfo, Tables, read_version,
 };
+pub(super) use voided::VoidedSearch;
 pub(crate) use waiting::keep_landing;
 
 use super::land::propose_fragments;

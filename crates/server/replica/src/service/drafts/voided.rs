@@ -1,6 +1,7 @@
 //! Lists the votes and check results that revocations have voided. A revocation makes no event, so a
 //! backup must ask for them.
 
+use parking_lot::Mutex;
 use trunkline_model::{ChangeId, codec};
 use trunkline_protocol::{Result, VoidedEvents};
 use trunkline_repo::RequestContext;
@@ -14,15 +15,53 @@ const PAGE_READ_BYTES_MAX: u64 = 8 << 20;
 /// What reading a record counts as, apart from its events.
 const RECORD_BYTES: u64 = 1024;
 
+/// Remembers that a search found nothing. Only a revocation can change that, and an older regional
+/// cache causes a search with each of its reads of the feed.
+#[derive(Default)]
+pub(in crate::service) struct VoidedSearch(Mutex<Option<SearchedRange>>);
+
+/// The drafts up to `through` hold nothing void. Without `through`, no draft does.
+#[derive(Clone)]
+struct SearchedRange {
+    era_and_revocations: (u64, u64),
+    through: Option<ChangeId>,
+}
+
 pub(super) async fn page(
     replica: &Replica,
     context: &RequestContext,
     after: Option<ChangeId>,
 ) -> Result<VoidedEvents> {
+    let revocations_version = replica.state.info().revocations_version;
+    let era_and_revocations = (replica.known_era()?, revocations_version);
+    let known = replica.voided_search.0.lock().clone();
+    let (after, continues_range) =
+        match known.filter(|it| it.era_and_revocations == era_and_revocations) {
+            Some(SearchedRange { through: None, .. }) => {
+                return Ok(VoidedEvents { revocations_version, ..Default::default() });
+            }
+            Some(SearchedRange { through, .. }) if after.is_none() || after == through => {
+                (through, true)
+            }
+            _ => (after.clone(), after.is_none()),
+        };
+    let page = search(replica, context, after, revocations_version).await?;
+    if continues_range && page.events.is_empty() {
+        let range = SearchedRange { era_and_revocations, through: page.next.clone() };
+        *replica.voided_search.0.lock() = Some(range);
+    }
+    Ok(page)
+}
+
+async fn search(
+    replica: &Replica,
+    context: &RequestContext,
+    after: Option<ChangeId>,
+    revocations_version: u64,
+) -> Result<VoidedEvents> {
     let (info, budget) = (replica.state.info(), context.budget.clone());
-    let mut page =
-        VoidedEvents { revocations_version: info.revocations_version, ..Default::default() };
-    if info.revocations_version == 0 && info.was_restored.is_none() {
+    let mut page = VoidedEvents { revocations_version, ..Default::default() };
+    if revocations_version == 0 && info.was_restored.is_none() {
         return Ok(page);
     }
     let read = move |_: &Replica, live: &LiveState| {
