@@ -1,4 +1,5 @@
-"""P116: a revoked token stays revoked, even if the folder that `init` wrote is started again with empty disks and an empty store."""
+"""P116: a revoked token stays revoked, even if a copy of the folder that `init` wrote is started with empty disks and an empty store.
+The copy is from before the first cluster started."""
 from servers_lib import *
 
 
@@ -10,8 +11,10 @@ def main(tmp):
     cli = lambda *args, **options: run(binary(), *args, cwd=tmp, env=env, **options)
     cli("init", "cluster.toml", "--dir", "admin")
 
-    def deploy(machine):
+    for machine in "first", "second":
         shutil.copytree(tmp / "admin/r", tmp / machine)
+
+    def deploy(machine):
         if cli("cluster", "bootstrap", "--config", f"{machine}/node.toml", code=None)[0] == 0:
             return subprocess.Popen([binary(), "serve", "replica", "--config", tmp / machine / "node.toml"], stderr=subprocess.DEVNULL)
 

@@ -61,14 +61,17 @@ pub struct Settings {
     pub daemon: Option<PathBuf>,
     /// The authority that signed the servers' certificates.
     pub ca: Option<PathBuf>,
+    /// The folder of the file that `$TRUNKLINE_CONFIG` names, which may be a cluster folder.
+    pub config_dir: Option<PathBuf>,
 }
 
 impl Settings {
     /// Takes each setting from the first place that has it.
     pub fn resolve(flags: &SettingsFlags) -> Result<Self> {
         let url = flags.url.clone().or_else(|| variable("TRUNKLINE_URL"));
-        let mut file = match path_variable("TRUNKLINE_CONFIG") {
-            Some(path) => SettingsFile::read(&path)?.ok_or_else(|| {
+        let config = path_variable("TRUNKLINE_CONFIG");
+        let mut file = match &config {
+            Some(path) => SettingsFile::read(path)?.ok_or_else(|| {
                 CommandError::usage(format!("TRUNKLINE_CONFIG names no file: {}", path.display()))
             })?,
             None => {
@@ -107,6 +110,7 @@ impl Settings {
                 .or(file.cache_bytes),
             cache_memory_bytes: bytes_variable(CACHE_MEMORY_VARIABLE)?.or(file.cache_memory_bytes),
             ca: ca.map(std::path::absolute).transpose()?,
+            config_dir: config.and_then(|path| Some(path.canonicalize().ok()?.parent()?.into())),
         })
     }
 

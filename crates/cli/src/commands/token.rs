@@ -6,6 +6,7 @@ use trunkline_client::Client;
 use trunkline_model::RepoPath;
 use trunkline_protocol::{AdminReply, AdminRequest, Grant, Role, TokenInfo};
 
+use super::cluster::note_running;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::repo_path;
@@ -80,6 +81,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
             let AdminReply::Token(token) = client.admin(request).await? else {
                 return Err(CommandError::failed("the cluster answered with no token"));
             };
+            note_running(context, &client, None);
             context.ui.result(&json!({"token": token}), &token)
         }
         Action::Print => {
@@ -99,6 +101,7 @@ async fn revoke(context: &Context, client: &Client, name: &str) -> Result {
         listed => listed.unwrap_or_default(),
     };
     client.admin(AdminRequest::RevokeToken { name: name.to_owned() }).await?;
+    note_running(context, client, None);
     let names = || listed.iter().filter(|it| !it.is_revoked).map(|it| it.grant.name.as_str());
     let simplified = |name: &str| name.trim().to_lowercase();
     let similar =

@@ -244,8 +244,9 @@ fn a_second_deployment_of_one_folder_accepts_no_token_that_the_first_has_created
     sandbox.write("cluster.toml", one_replica(&sandbox, "blobs"));
     sandbox.run("init cluster.toml --dir admin").ok();
     sandbox.set_variable("TRUNKLINE_CONFIG", sandbox.path("admin/client.toml").display());
+    sandbox.shell("cp -r admin/r first; cp -r admin/r second").ok();
     let deploy = |machine: &str| {
-        sandbox.shell(&format!("rm -rf data blobs; cp -r admin/r {machine}")).ok();
+        sandbox.shell("rm -rf data blobs").ok();
         let config = format!("--config {machine}/node.toml");
         sandbox.run(&format!("cluster bootstrap {config}")).ok();
         let replica = Running::start(&mut sandbox.trunkline(&format!("serve replica {config}")));
@@ -267,4 +268,34 @@ fn a_second_deployment_of_one_folder_accepts_no_token_that_the_first_has_created
     sandbox.run(&format!("head --token {}", create())).ok();
     let refusal = sandbox.run(&format!("head --json --token {old}")).error_json(1);
     assert_eq!(refusal["error"], "unauthenticated");
+}
+
+#[test]
+fn a_folder_that_has_been_used_with_its_running_cluster_cannot_start_another() {
+    for command in
+        ["cluster status --dir admin", "token create --name ada --role read", "token revoke admin"]
+    {
+        let mut sandbox = Sandbox::new();
+        sandbox.write("cluster.toml", one_replica(&sandbox, "blobs"));
+        sandbox.run("init cluster.toml --dir admin").ok();
+        sandbox.run("init cluster.toml --dir other").ok();
+        sandbox.set_variable("TRUNKLINE_CONFIG", sandbox.path("admin/client.toml").display());
+        sandbox.shell("cp -r admin/r first").ok();
+        sandbox.run("cluster bootstrap --config first/node.toml").ok();
+        let replica =
+            Running::start(&mut sandbox.trunkline("serve replica --config first/node.toml"));
+        wait_until("it serves", || sandbox.run("head").code() == 0);
+
+        // The folder of a cluster that has not started yet stays as it is.
+        let token = sandbox.run("token print").ok().trim().to_owned();
+        let with_other = "TRUNKLINE_CONFIG=other/client.toml trunkline token revoke nobody";
+        sandbox.shell(&format!("{with_other} --token {token}")).ok();
+        assert!(sandbox.path("other/r/node.bootstrap").exists());
+
+        sandbox.run(command).ok();
+        drop(replica);
+        sandbox.shell("rm -r data blobs; cp -r admin/r second").ok();
+        let second = sandbox.run("cluster bootstrap --config second/node.toml");
+        assert_eq!(second.code(), 1, "after `{command}`");
+    }
 }

@@ -44,6 +44,10 @@ impl ClusterKeys {
         })
     }
 
+    pub fn trunk(&self) -> TrunkId {
+        self.signing.trunk()
+    }
+
     pub fn first_admin_token(&self) -> String {
         self.token("admin", Role::Admin, FIRST_TOKENS_LIFETIME_S)
     }

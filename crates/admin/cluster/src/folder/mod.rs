@@ -26,9 +26,10 @@ pub use nodes::NodeFolder;
 pub(crate) use restored::RestoredHistory;
 use serde::{Deserialize, Serialize};
 use trunkline_client::Client;
+use trunkline_model::TrunkId;
 use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, Freshness, Grant, Role};
 
-use crate::bootstrap::write_bootstrap_files;
+use crate::bootstrap::{has_bootstrap_file, remove_bootstrap_files, write_bootstrap_files};
 use crate::description::ClusterDescription;
 use crate::error::ClusterError;
 use crate::files::{ignore_not_found, replace_file};
@@ -152,6 +153,22 @@ impl ClusterFolder {
         File::open(&cluster.dir)?.sync_all()?;
         restored.remove()?;
         Ok(cluster)
+    }
+
+    /// Takes note that a quorum of `trunk` has answered. If `dir` is that trunk's cluster folder, it
+    /// loses its bootstrap files. They could otherwise start a second history, which would know of
+    /// no revocation and would accept the tokens that `init` wrote.
+    pub fn note_running(dir: &Path, trunk: TrunkId) -> Result<()> {
+        if !dir.join(KEYS).join(SIGNING_KEY).exists() {
+            return Ok(());
+        }
+        if let Some(cluster) = Self::open(dir)?
+            && cluster.nodes().iter().any(has_bootstrap_file)
+            && ClusterKeys::open(&dir.join(KEYS), false, false)?.trunk() == trunk
+        {
+            remove_bootstrap_files(&cluster)?;
+        }
+        Ok(())
     }
 
     /// The keys or a node's folder that an earlier cluster has left in `dir`, if there are any.

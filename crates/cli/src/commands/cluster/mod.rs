@@ -3,6 +3,11 @@ mod bootstrap;
 mod change;
 mod status;
 
+use std::path::Path;
+
+use trunkline_client::Client;
+use trunkline_cluster::ClusterFolder;
+
 use crate::context::Context;
 use crate::error::Result;
 
@@ -32,5 +37,18 @@ pub async fn run(context: &Context, args: Args) -> Result {
         Action::Bootstrap(args) => bootstrap::run(context, args).await,
         Action::Change(change) => change::run(context, change).await,
         Action::AcceptDataLoss(args) => accept_data_loss::run(context, args).await,
+    }
+}
+
+/// Tells a cluster folder that its cluster has answered. Without `dir`, that is the folder of the
+/// settings file. The command has done its work by now, so a failure is only a warning.
+pub(super) fn note_running(context: &Context, client: &Client, dir: Option<&Path>) {
+    let Some(dir) = dir.or_else(|| context.settings().ok()?.config_dir.as_deref()) else { return };
+    if let Err(error) = ClusterFolder::note_running(dir, client.trunk()) {
+        context.ui.note(format!(
+            "Warning: cannot remove the files `node.bootstrap` from {} ({error:#}). Delete any that \
+             are there, because they can start a second cluster that knows of no revocation.",
+            dir.display()
+        ));
     }
 }

@@ -6,6 +6,7 @@ use serde_json::json;
 use trunkline_cluster::{ClusterFolder, ClusterStatus, NodeStatus};
 use trunkline_protocol::MemberInfo;
 
+use super::note_running;
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::table;
@@ -22,9 +23,9 @@ pub struct Args {
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
-    let (client, status) = match args.dir {
+    let (client, status) = match &args.dir {
         Some(dir) => {
-            let cluster = ClusterFolder::open_existing(&dir)?;
+            let cluster = ClusterFolder::open_existing(dir)?;
             (cluster.client()?, ClusterStatus::of_folder(&cluster).await?)
         }
         None => {
@@ -34,6 +35,9 @@ pub async fn run(context: &Context, args: Args) -> Result {
         }
     };
     let ClusterStatus { head, nodes, members } = &status;
+    if members.is_some() {
+        note_running(context, &client, args.dir.as_deref());
+    }
     let leader = status.leader().and_then(|leader| leader.name.as_deref());
     let body = json!({
         "trunk": client.trunk(), "head": head, "leader": leader, "nodes": nodes, "members": members,
