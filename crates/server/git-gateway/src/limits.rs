@@ -69,7 +69,8 @@ pub(crate) const PUSH_COMMITS_MAX: usize = 10_000;
 /// A small pack can name one large tree many times. This bounds the trees that a push compares.
 pub(crate) const PUSH_COMPARED_BYTES_MAX: usize = 1 << 30;
 /// Finding the files that a commit moves and edits compares every added file with every deleted one.
-/// With more files on either side, or more bytes in all, only unchanged files count as moved.
+/// With more files on either side, or more bytes in all, only unchanged files count as moved. The same
+/// limits bound the comparison of a commit with the draft that it would replace.
 pub(crate) const SIMILAR_FILES_MAX: usize = 200;
 pub(crate) const SIMILAR_BYTES_MAX: usize = 8 << 20;
 /// How many of the heads that a token fetched are offered as bases for its pushes.

@@ -112,6 +112,37 @@ fn commits_with_one_subject_and_date_and_no_common_file_get_their_own_drafts() {
 }
 
 #[test]
+fn a_commit_that_edits_only_other_lines_than_its_draft_replaces_it_only_on_request() {
+    let cluster = cluster_with_policy();
+    let [(id, version)] = &push_for_review(&cluster, "save versions $'a 1\\nb 1\\nc 1'")[..] else {
+        panic!()
+    };
+    post(&cluster, id, "review", json!({"version": version, "vote": "approve"}));
+    cluster.run(&format!("submit {version}")).ok();
+    let commit = |lines: &str| {
+        format!(
+            "git fetch -q; git reset -q --hard origin/main; printf '%s\\n' {lines} > versions
+            git commit -qam Update --date '1700000000 +0000'"
+        )
+    };
+    let push = |lines| push_for_review(&cluster, &commit(lines)).remove(0);
+    let (id, _) = push("'a 2' 'b 1' 'c 1'");
+    // These amends rewrite the edit, add another one, and drop the first.
+    assert_eq!(push("'a 3' 'b 1' 'c 1'").0, id);
+    assert_eq!(push("'a 3' 'b 1' 'c 2'").0, id);
+    let (same_id, version) = push("'a 1' 'b 1' 'c 2'");
+    assert_eq!(same_id, id);
+
+    cluster.in_app(&commit("'a 1' 'b 2' 'c 1'")).ok();
+    let push_with =
+        |flags: &str| cluster.in_app(&format!("git push {flags} origin HEAD:refs/for/main 2>&1"));
+    let option = format!("-o replace={version}");
+    expect_refusal(push_with(""), &option);
+    let replaced = push_with(&option).ok();
+    assert!(replaced.contains(&format!("It replaces version {version}")), "{replaced}");
+}
+
+#[test]
 fn a_commit_is_not_taken_for_a_draft_that_landed_before_its_base() {
     let cluster = cluster_with_policy();
     let push = |script: &str| push_for_review(&cluster, &format!("{SAME_COMMIT}; {script}"));

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::fmt::Write;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use trunkline_model::{ChangeId, DraftVersion, RepoPath, Seq, VersionNumber};
+use trunkline_model::{ChangeId, DraftState, DraftVersion, RepoPath, Seq, VersionNumber};
 use trunkline_protocol::{Draft, Error, ErrorCode, Result, SaveRequest, new_retry_id};
 
 use super::commits::PushedCommit;
@@ -108,6 +108,7 @@ impl PushInProgress<'_> {
             let unlanded = draft.filter(|draft| draft.seq.is_none());
             if let Some(draft) = &unlanded {
                 self.check_may_replace(draft, &commits[place], replaceable)?;
+                self.check_is_amend(draft, &commits[place], replaceable).await?;
             }
             targets.push(Target { place, id, newest: unlanded.map(|it| it.newest().number) });
             waiting.remove(&place);
@@ -164,8 +165,7 @@ impl PushInProgress<'_> {
         let saved = saved.unwrap_or(newest);
         let is_same =
             (newest.digest, &newest.message) == (commit.changes.digest(), &commit.message);
-        let is_named = replaceable.iter().any(|it| (saved.number..=newest.number).contains(it));
-        if saved.actor == self.caller.actor() || is_same || is_named {
+        if saved.actor == self.caller.actor() || is_same || is_named(newest, replaceable) {
             return Ok(());
         }
         let DraftVersion { number, actor, .. } = saved;
@@ -176,6 +176,30 @@ impl PushInProgress<'_> {
         )))
     }
 
+    /// Refuses a commit that may be another change, which would take the place of an open draft's change.
+    async fn check_is_amend(
+        &self,
+        draft: &Draft,
+        commit: &PushedCommit,
+        replaceable: &[VersionNumber],
+    ) -> Result<()> {
+        let newest = draft.newest();
+        if commit.has_change_id
+            || draft.state != DraftState::Open
+            || is_named(newest, replaceable)
+            || !self.edits_only_other_lines(commit, newest).await?
+        {
+            return Ok(());
+        }
+        let number = newest.number;
+        Err(Error::invalid(format!(
+            "commit {} has the author, date and subject of version {number}, but edits only other \
+             lines; if it is another change, give it another subject or a `Change-Id:` line, and \
+             otherwise push with `-o replace={number}`",
+            commit.id
+        )))
+    }
+
     /// The same for every version of a commit. `occurrence` tells apart the changes that have the
     /// same identity. The formula can never change, or open drafts would lose their commits.
     fn draft_id(&self, identity: &[u8], occurrence: u32) -> ChangeId {
@@ -183,4 +207,9 @@ impl PushInProgress<'_> {
         let id = hex::encode(&blake3::hash(&parts.concat()).as_bytes()[..10]);
         ChangeId::new(id).expect("it has 20 bytes")
     }
+}
+
+/// Whether the pusher has named this version, or one from which only the server's rebases lead to it.
+fn is_named(version: &DraftVersion, replaceable: &[VersionNumber]) -> bool {
+    replaceable.iter().any(|it| (version.saved_as()..=version.number).contains(it))
 }
