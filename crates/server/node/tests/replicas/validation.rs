@@ -448,6 +448,36 @@ async fn a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_fo
     assert_eq!(verdict(&bo, filling).await, Err(TooLarge));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_may_land_huge_files_only_as_fast_as_a_git_gateway_hashes_them() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].git_gateways = vec!["https://gateway".into()];
+    let cluster = cluster.started().await;
+    let admin = cluster.only(0);
+    // Each land has three new files of almost 8 GiB.
+    let huge = |number: usize| {
+        let file = |part| zeros(&vec![MIB; 8192 - 3 * number - part], &[]);
+        let (files, objects): (Vec<_>, Vec<_>) = (0..3).map(file).unzip();
+        let write = |(part, file)| Change::write(path(&format!("{number}/{part}")), file);
+        let changes = files.into_iter().enumerate().map(write).collect();
+        land_of(&format!("huge-{number}"), 0, changes, objects.concat())
+    };
+    let token = async |name| delegate(&admin, grant(name, Role::Land, &[]), 3600).await.unwrap();
+    let (ada, bo) = (token("ada").await, token("bo").await);
+
+    assert_eq!(verdict(&ada, huge(0)).await, Ok(1));
+    assert_eq!(verdict(&ada, huge(1)).await, Ok(2));
+    let refusal = ada.land(huge(2)).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::Overloaded);
+    assert!(refusal.retry_after_s.is_some() && refusal.message.contains("hash"), "{refusal}");
+
+    assert_eq!(verdict(&ada, huge(1)).await, Ok(2));
+    let (file, objects) = pack_content(b"small", Mode::File);
+    let small = land_of("small", 0, vec![Change::write(path("small"), file)], objects);
+    assert_eq!(verdict(&ada, small).await, Ok(3));
+    assert_eq!(verdict(&bo, huge(2)).await, Ok(4));
+}
+
 /// The replica counts the names that the first copy adds when it estimates the later ones.
 #[tokio::test(flavor = "multi_thread")]
 async fn no_copy_of_a_long_stack_gets_a_final_refusal_while_another_copy_lands() {

@@ -1,9 +1,11 @@
-//! Paces each token's lands in very large folders, for the sake of the Git gateways.
+//! Paces each token's lands in very large folders and of huge files, for the sake of the Git gateways.
 //!
 //! Git has one tree object for a folder of any size. A gateway must hash the whole object again for
 //! each changeset that touches the folder, and must do so in order before it can offer the head. So
 //! a replica estimates those bytes for each land, and lets a token cause them only at a rate that a
 //! gateway can follow. The estimate uses the newest derived tree, and never waits for a newer one.
+//!
+//! A gateway must also hash every byte of a land's files, so those bytes are paced in the same way.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
@@ -28,6 +30,8 @@ const BYTES_PER_SECOND: u64 = 32 << 20;
 const BURST: Duration = Duration::from_secs(16);
 /// A stack lands at once, so it cannot be paced. This much takes a gateway about 7 s.
 const STACK_BYTES_MAX: u64 = 2 << 30;
+/// How far a token's files may run ahead of the same rate. This is 32 GiB, the default limit of one land.
+const FILES_BURST: Duration = Duration::from_secs(1024);
 /// A land that adds this much to a folder is remembered until the derived tree is likely to have it.
 const REMEMBERED_GROWTH_BYTES_MIN: u64 = 64 << 10;
 const GROWTH_REMEMBERED_FOR: Duration = Duration::from_secs(30);
@@ -47,6 +51,8 @@ pub(super) struct FolderPacer {
 struct Account {
     /// When the rate will have paid for the token's lands so far.
     paid_at: Instant,
+    /// The same for the files of those lands.
+    files_paid_at: Instant,
     /// How much the token has added to folders lately, and when that is forgotten.
     growth: HashMap<PathHash, (u64, Instant)>,
 }
@@ -58,14 +64,15 @@ pub(super) struct GatewayCost {
     /// The cost if every folder were empty before. Only this is the same for each copy of a request.
     own_bytes: u64,
     changeset_count: usize,
+    /// The size of the land's distinct files, beyond the free bytes.
+    file_bytes: u64,
     /// The most that the land adds to each folder that it changes much.
     growth: Vec<(PathHash, u64)>,
 }
 
-impl GatewayCost {
-    fn duration(&self) -> Duration {
-        Duration::from_secs_f64(self.bytes as f64 / BYTES_PER_SECOND as f64)
-    }
+/// How long the rate takes to pay for this many bytes.
+fn duration_of(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND as f64)
 }
 
 /// What a land has been charged. A refused land costs a gateway nothing, so the charge is given back
@@ -81,7 +88,8 @@ impl Drop for PaceCharge {
     fn drop(&mut self) {
         let Some(account) = self.account.as_ref().filter(|_| !self.is_kept) else { return };
         let mut account = account.lock();
-        account.paid_at -= self.cost.duration();
+        account.paid_at -= duration_of(self.cost.bytes);
+        account.files_paid_at -= duration_of(self.cost.file_bytes);
         for (hash, bytes) in &self.cost.growth {
             if let Some((added, _)) = account.growth.get_mut(hash) {
                 *added = added.saturating_sub(*bytes);
@@ -156,7 +164,14 @@ pub(super) fn estimate(
     }
     let growth = folders.into_iter().map(|(hash, folder)| (hash, folder.added_bytes));
     let growth = growth.filter(|(_, bytes)| *bytes >= REMEMBERED_GROWTH_BYTES_MIN).collect();
-    GatewayCost { bytes, own_bytes, changeset_count: stack.len(), growth }
+    let file_bytes = file_bytes(stack).saturating_sub(FREE_BYTES);
+    GatewayCost { bytes, own_bytes, changeset_count: stack.len(), file_bytes, growth }
+}
+
+fn file_bytes(stack: &[NewChangeset]) -> u64 {
+    let changes = stack.iter().flat_map(|changeset| changeset.changes.iter());
+    let files: HashSet<_> = changes.filter_map(|change| change.file).collect();
+    files.iter().map(|file| file.size).fold(0, u64::saturating_add)
 }
 
 fn subfolder(
@@ -199,7 +214,7 @@ impl FolderPacer {
 
     /// Charges a land to its token before it is proposed, or refuses it.
     pub(super) fn charge(&self, caller: &Caller, cost: GatewayCost) -> Result<PaceCharge> {
-        if cost.bytes == 0 && cost.growth.is_empty() {
+        if cost.bytes == 0 && cost.file_bytes == 0 && cost.growth.is_empty() {
             return Ok(PaceCharge { account: None, cost, is_kept: false });
         }
         if cost.bytes > STACK_BYTES_MAX && cost.changeset_count > 1 {
@@ -214,7 +229,8 @@ impl FolderPacer {
         }
         let now = Instant::now();
         let new = || {
-            Result::<_>::Ok(Arc::new(Mutex::new(Account { paid_at: now, growth: HashMap::new() })))
+            let account = Account { paid_at: now, files_paid_at: now, growth: HashMap::new() };
+            Result::<_>::Ok(Arc::new(Mutex::new(account)))
         };
         let shared = self.accounts.get_or_insert_with(caller.account(), new)?;
         let mut account = shared.lock();
@@ -224,7 +240,17 @@ impl FolderPacer {
                  retry shortly",
             ));
         }
-        account.paid_at = account.paid_at.max(now) + cost.duration();
+        let wait = account.files_paid_at.saturating_duration_since(now + FILES_BURST);
+        if cost.file_bytes > 0 && !wait.is_zero() {
+            let wait_s = wait.as_secs() as u32 + 1;
+            let message = format!(
+                "this token lands large files faster than the Git gateways can hash them; retry in \
+                 {wait_s} s"
+            );
+            return Err(Error { retry_after_s: Some(wait_s), ..Error::overloaded(message) });
+        }
+        account.paid_at = account.paid_at.max(now) + duration_of(cost.bytes);
+        account.files_paid_at = account.files_paid_at.max(now) + duration_of(cost.file_bytes);
         account.growth.retain(|_, (_, until)| *until > now);
         for (hash, bytes) in cost.growth.iter().copied() {
             // The first land's time stays, so that a folder's growth cannot add up for ever.
