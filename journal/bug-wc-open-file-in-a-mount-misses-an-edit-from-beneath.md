@@ -1,15 +1,17 @@
-# A file that was open in a mount missed an edit from beneath (open)
+# A file that was open in a mount missed an edit from beneath
 
 Tier 2. Cases: `wc-open-file-in-a-mount-misses-an-edit-from-beneath`.
 
-**How it showed.** A program held a file of a mount open, and another edited it from beneath the mount. The open descriptor gave the old bytes if that was the file's first edit, or if the edit kept the size and the mtime. A new `open` gave the new bytes, and `status` listed the edit. 978f3a5 behaves in the same way.
+**How it showed.** A program held a file of a mount open, and another edited it from beneath the mount. The open descriptor gave the old bytes if that was the file's first edit, or if the edit kept the size and the mtime. After a first edit, a write through the descriptor even replaced the edit with a copy of the old file.
 
-**Cause.** The mount looks for such edits when the kernel looks up a name, and a read through an open descriptor looks up none. A first edit makes a new file beneath the mount, so the descriptor keeps the old file, as after a replacement by a rename.
+**Cause.** The mount looked for such edits only when the kernel looked up a name, and the use of a descriptor looks up none.
 
-**Fix.** None was attempted, for lack of time. The request for attributes that precedes each read could make the same check. But `fstat` shows its answer to programs, so it cannot carry the false mtime that makes the kernel drop the pages.
+**Fix.** The mount now makes the same check before each read, write and change of attributes. The kernel asks for a file's attributes before each read, and marks that request with the file's handle, which `fstat` never does. So that answer can carry the false mtime that makes the kernel drop the pages, and the descriptor gives the new bytes.
 
-**Test.** Only the case.
+After a first edit, the descriptor fails with `ESTALE` instead, as on NFS. It cannot give the right bytes, because the mount cannot know which those are. An unchanged file does not exist beneath the mount, so `echo new > file` and `rm -f file; echo new > file` leave the same trace there. On a disk, the descriptor gives the new bytes after the first and the old bytes after the second. Following the new file would tear a read across a replacement, and would change the pages of a running program. For that reason a memory map keeps the old file, and so does a descriptor that reads an executable file, such as that of a running script.
 
-**Attempt to break it.** There is no fix to break.
+**Test.** `an_open_file_shows_an_edit_from_beneath_that_keeps_the_size_and_the_mtime` and `an_open_file_is_stale_after_its_first_edit_from_beneath` in `crates/cli/tests/e2e/working_copy/mount.rs`. Both failed with the fix undone. The case cannot tell any more, because it demands the new bytes after a first edit and gets `ESTALE`. The two tests replace it. They accept that error, and never the old bytes of a file that is not executable.
 
-**Cost.** None.
+**Attempt to break it.** None yet.
+
+**Cost.** Each read or write through a descriptor costs the node cache one or two more `stat` calls. A program that reads a file while it is replaced from beneath for the first time gets an error, where a disk would go on giving the old bytes.

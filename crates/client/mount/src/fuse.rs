@@ -150,10 +150,14 @@ impl Filesystem for FuseAdapter {
         self.server.tree.lock().forget(number, lookups);
     }
 
-    fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, _: &Request, number: INodeNo, open: Option<FileHandle>, reply: ReplyAttr) {
         self.server.serve(
             reply,
             move |tree, _, _| {
+                // The kernel names the open file when it asks for its own use, and never for `fstat`.
+                if open.is_some() {
+                    return Ok(tree.attributes_before_read(number)?);
+                }
                 tree.recheck_folder(number);
                 Ok(tree.attributes(number)?)
             },

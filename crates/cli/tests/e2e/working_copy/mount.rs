@@ -2,9 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
 
 use insta::assert_snapshot;
+use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{elsewhere, kill_daemon, transcript};
@@ -529,6 +532,71 @@ fn a_mount_shows_an_edit_from_beneath_that_keeps_the_size_and_the_mtime() {
         done"#;
     let expected = String::from_iter((1..=5).map(|text| format!("{text}\n1000.000000000\n")));
     assert_eq!(cluster.shell(script).ok(), expected);
+}
+
+/// A mount of these files in `work`, and a descriptor of the folder beneath it with a path that leads there.
+fn mount_with_a_way_beneath(files: &str) -> (Cluster, File, PathBuf) {
+    let cluster = Cluster::small();
+    elsewhere(&cluster, files);
+    fs::create_dir(cluster.path("work")).unwrap();
+    let folder = File::open(cluster.path("work")).unwrap();
+    cluster.run("mount work").ok();
+    let beneath = PathBuf::from(format!("/proc/self/fd/{}", folder.as_raw_fd()));
+    (cluster, folder, beneath)
+}
+
+fn read_start(file: &File) -> rustix::io::Result<String> {
+    let mut bytes = [0; 64];
+    let length = rustix::io::pread(file, &mut bytes, 0)?;
+    Ok(String::from_utf8_lossy(&bytes[..length]).into_owned())
+}
+
+#[test]
+fn an_open_file_shows_an_edit_from_beneath_that_keeps_the_size_and_the_mtime() {
+    if !needs::fuse() {
+        return;
+    }
+    let (cluster, _folder, beneath) = mount_with_a_way_beneath("touch other");
+    fs::write(cluster.path("work/file"), "0").unwrap();
+    let open = File::open(cluster.path("work/file")).unwrap();
+    assert_eq!(read_start(&open).unwrap(), "0");
+    let editor = File::options().write(true).open(beneath.join("file")).unwrap();
+    let mtime = editor.metadata().unwrap().modified().unwrap();
+    let ctime = || editor.metadata().map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
+    for text in ["1", "2", "3"] {
+        let before = ctime();
+        wait_until("the edit has another ctime", || {
+            editor.write_all_at(text.as_bytes(), 0).unwrap();
+            editor.set_modified(mtime).unwrap();
+            ctime() != before
+        });
+        assert_eq!(read_start(&open).unwrap(), text);
+    }
+    assert_eq!(open.metadata().unwrap().modified().unwrap(), mtime);
+}
+
+#[test]
+fn an_open_file_is_stale_after_its_first_edit_from_beneath() {
+    if !needs::fuse() {
+        return;
+    }
+    let files = "mkdir a; for name in a/read written cut script; do echo old > $name; done; chmod +x script";
+    let (cluster, _folder, beneath) = mount_with_a_way_beneath(files);
+    let names = ["a/read", "written", "cut", "script"];
+    let in_mount = |name| cluster.path("work").join(name);
+    let open = names.map(|it| File::options().read(true).write(true).open(in_mount(it)).unwrap());
+    open.iter().for_each(|file| assert_eq!(read_start(file).unwrap(), "old\n"));
+    fs::create_dir(beneath.join("a")).unwrap();
+    names.iter().for_each(|name| fs::write(beneath.join(name), "new\n").unwrap());
+
+    let [read, written, cut, script] = open;
+    assert_eq!(rustix::io::pwrite(&written, b"x", 0), Err(Errno::STALE));
+    assert_eq!(rustix::fs::ftruncate(&cut, 0), Err(Errno::STALE));
+    assert_eq!(read_start(&read), Err(Errno::STALE));
+    assert_eq!(read_start(&script).unwrap(), "old\n");
+    for name in names {
+        assert_eq!(fs::read_to_string(in_mount(name)).unwrap(), "new\n");
+    }
 }
 
 #[test]

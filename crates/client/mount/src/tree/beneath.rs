@@ -3,6 +3,10 @@
 //! A program can get there by ways that nobody can list, such as a bind mount of the folder above.
 //! So the kernel asks again at each use of a name, and the answer comes from the upper layer.
 //!
+//! A file of the base does not exist beneath the mount. An edit in place and a replacement both make a
+//! new file there, and look alike. A descriptor should follow the first and must not follow the second,
+//! so it fails with `ESTALE`.
+//!
 //! Each command also tells the kernel to drop the contents and listings that such changes have made
 //! stale. It is told of nothing else, because a notification waits for the operations that are under
 //! way in its file or folder.
@@ -12,8 +16,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use fuser::INodeNo;
+use fuser::{FileAttr, INodeNo};
 use rustix::fs::{FileType, Stat};
+use rustix::io::Errno;
+use trunkline_model::Mode;
 
 use super::attributes::system_time;
 use super::inodes::Backing;
@@ -126,6 +132,35 @@ impl MergedTree {
         is_edited
     }
 
+    /// Checks a regular file that a program uses through a descriptor, and so without a lookup. Fails
+    /// if the mount cannot serve that file any more. Gives whether it has been edited from beneath.
+    pub(super) fn recheck_open_file(&mut self, number: INodeNo) -> io::Result<bool> {
+        let mut is_edited = false;
+        for (folder, name) in self.inodes.get(number)?.links.clone() {
+            is_edited |= self.recheck_name(folder, &name);
+        }
+        let inode = self.inodes.get(number)?;
+        let is_lost = inode.backing == Backing::Upper(FileType::RegularFile)
+            && inode.links.is_empty()
+            && self.upper_stat(number)?.is_none();
+        if is_lost || inode.is_overwritten { Err(Errno::STALE.into()) } else { Ok(is_edited) }
+    }
+
+    /// The attributes for which the kernel asks before it reads through a descriptor.
+    pub fn attributes_before_read(&mut self, number: INodeNo) -> io::Result<FileAttr> {
+        // A running script keeps the text with which it started, as a running program does.
+        let backing = self.inodes.get(number)?.backing;
+        let is_program = matches!(backing, Backing::BaseFile(file) if file.mode == Mode::Exec);
+        let is_edited = !is_program && self.recheck_open_file(number)?;
+        let attributes = self.attributes(number)?;
+        // The kernel drops a file's pages only for another size or mtime, and the edit may have kept
+        // both. No program sees this time, because `fstat` asks again.
+        Ok(FileAttr {
+            mtime: if is_edited { attributes.ctime } else { attributes.mtime },
+            ..attributes
+        })
+    }
+
     /// Compares the inodes that the kernel knows with the upper layer, and drops those that are wrong.
     pub fn find_changes_from_beneath(&mut self) -> BaseMove {
         let since = std::mem::replace(&mut self.compared_at, SystemTime::now()) - CLOCK_TICK;
@@ -186,7 +221,10 @@ impl MergedTree {
         };
         let (kind, stamp) = (kind_of(&stat), UpperStamp::from(&stat));
         match inode.backing {
-            Backing::BaseFile(file) => return Ok(self.upper.stub(&path, &stat)? == Some(file)),
+            Backing::BaseFile(file) => {
+                inode.is_overwritten |= !inode.has_stub && kind == FileType::RegularFile;
+                return Ok(self.upper.stub(&path, &stat)? == Some(file));
+            }
             // A folder keeps its inode, since a shell may be in it.
             Backing::BaseFolder if kind == FileType::Directory => {
                 inode.backing = Backing::Upper(kind);

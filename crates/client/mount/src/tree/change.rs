@@ -247,6 +247,8 @@ impl MergedTree {
 
     /// Opens a regular file for writing, after copying it up.
     pub fn writable(&mut self, fetched: &mut Fetched, number: INodeNo) -> Attempt<Arc<File>> {
+        // A copy must not replace a file that has been made from beneath.
+        self.recheck_open_file(number)?;
         self.copy_up(fetched, number)?;
         Ok(self.file(number)?)
     }

@@ -32,6 +32,8 @@ pub(crate) struct Inode {
     pub links: Vec<(INodeNo, OsString)>,
     /// Whether this file of the base has a stub in the upper layer.
     pub has_stub: bool,
+    /// Whether a program has made a file in the place of this file of the base, from beneath the mount.
+    pub is_overwritten: bool,
     /// The times of a file of the base.
     pub time: SystemTime,
     /// Keeps a removed file usable for the programs that have it open.
@@ -120,6 +122,7 @@ impl Inodes {
             backing,
             links: Vec::new(),
             has_stub: false,
+            is_overwritten: false,
             time,
             orphan: None,
             listing: None,
