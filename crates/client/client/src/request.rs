@@ -1,6 +1,7 @@
 //! One attempt at one node.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -134,6 +135,7 @@ impl Client {
             head.headers.get(ERA_HEADER).and_then(|it| it.to_str().ok()?.parse().ok())
         {
             self.floor().enter_era(era);
+            self.shared.latest_era.fetch_max(era, Ordering::AcqRel);
         }
         let answer = ResponseBody {
             client: self.clone(),

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures::TryStreamExt;
 use parking_lot::RwLock;
@@ -24,6 +24,10 @@ pub(crate) struct TrunkFollower {
     recent: RwLock<RecentLands>,
     /// The newest land that the feed has delivered. It starts at a confirmed head.
     head: watch::Sender<Seq>,
+    /// The number and the id of that land, once the gateway has started to follow.
+    newest: RwLock<Option<(Seq, ChangesetId)>>,
+    /// The latest era in which the newest land was found to be on the trunk.
+    checked_era: AtomicU64,
     revocations: RwLock<Option<Arc<Revocations>>>,
     /// Set while this gateway's own token is refused, so that it hears of no revocation.
     is_refused: AtomicBool,
@@ -44,6 +48,8 @@ impl TrunkFollower {
             store,
             recent: RwLock::default(),
             head: watch::Sender::default(),
+            newest: RwLock::default(),
+            checked_era: AtomicU64::new(0),
             revocations: RwLock::default(),
             is_refused: AtomicBool::new(false),
             problem: RwLock::new(Some("it is starting".into())),
@@ -69,12 +75,27 @@ impl TrunkFollower {
 
     /// A head that covers every land acknowledged before this call.
     ///
-    /// The feed must have delivered that head too. It would have found out by then if the numbers
-    /// that this gateway knows had been lost and used again.
+    /// The feed must have delivered that head too.
     pub(crate) async fn confirmed_head(&self, client: &Client) -> Result<Seq> {
         let head = self.ask_quorum(client, self.head()).await?;
+        self.check_new_era(client).await?;
         let lagging = |_| Error::unavailable("this gateway is far behind the trunk; try again");
         timeout(FEED_WAIT, self.reach(head)).await.map_err(lagging).map(|()| head)
+    }
+
+    /// After a loss of data, the confirmed head may have the number of a lost land that this gateway
+    /// holds. The feed finds that out too, but perhaps later.
+    async fn check_new_era(&self, client: &Client) -> Result<()> {
+        let (era, newest) = (client.latest_era(), *self.newest.read());
+        if era > self.checked_era.load(Ordering::Acquire)
+            && let Some((seq, id)) = newest
+        {
+            if seq > Seq::ZERO && summary(client, seq).await?.id != id {
+                return Err(self.store.discard(LOST_LANDS));
+            }
+            self.checked_era.fetch_max(era, Ordering::AcqRel);
+        }
+        Ok(())
     }
 
     async fn ask_quorum(&self, client: &Client, known: Seq) -> Result<Seq> {
@@ -101,10 +122,10 @@ impl TrunkFollower {
 
     /// Runs for as long as the gateway does.
     pub(crate) async fn follow(&self, client: &Client) {
-        let (mut newest, mut last_code) = (None, None);
+        let mut last_code = None;
         loop {
-            let Err(error) = self.read_feed(client, &mut newest).await;
-            if error.code == ErrorCode::WrongTrunk && newest.is_some() {
+            let Err(error) = self.read_feed(client).await;
+            if error.code == ErrorCode::WrongTrunk && self.newest.read().is_some() {
                 self.store.discard(LOST_LANDS);
             } else if last_code.replace(error.code) != Some(error.code) {
                 tracing::warn!(%error, "cannot follow the trunk; retrying");
@@ -115,25 +136,22 @@ impl TrunkFollower {
         }
     }
 
-    async fn read_feed(
-        &self,
-        client: &Client,
-        newest: &mut Option<(Seq, ChangesetId)>,
-    ) -> Result<std::convert::Infallible> {
+    async fn read_feed(&self, client: &Client) -> Result<std::convert::Infallible> {
         // One round of attempts at a time keeps the pauses short while the cluster starts.
         let head = self.ask_quorum(&client.with_deadline(RETRY_PAUSE), self.head()).await?;
-        let (seq, id) = match *newest {
+        let newest = *self.newest.read();
+        let (seq, id) = match newest {
             Some(newest) => newest,
             None if head == Seq::ZERO => (head, ChangesetId::ROOT),
             None => (head, summary(client, head).await?.id),
         };
-        *newest = Some((seq, id));
+        *self.newest.write() = Some((seq, id));
         self.head.send_replace(seq);
         let mut feed = client.feed_after(seq, id);
         while let Some(event) = feed.try_next().await? {
             match event {
                 FeedEvent::Landed(land) => {
-                    *newest = Some((land.summary.seq, land.summary.id));
+                    *self.newest.write() = Some((land.summary.seq, land.summary.id));
                     self.push(land);
                 }
                 FeedEvent::Revocations(received) => {

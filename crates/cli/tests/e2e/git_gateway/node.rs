@@ -7,7 +7,8 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use super::{expect_refusal, for_git, small_cluster};
-use crate::harness::{Cluster, needs, wait_until};
+use crate::harness::{Cluster, needs, relay_until_word, wait_until};
+use crate::review::lost_data::{replace_land_2_unnoticed_by, stop_the_survivor};
 
 #[test]
 fn the_clone_command_that_up_prints_works_over_tls() {
@@ -289,6 +290,27 @@ fn a_clone_from_before_a_loss_of_data_is_refused_and_keeps_its_commits() {
         git rebase --no-fork-point origin/main; git push";
     cluster.in_app(advice).ok();
     assert_eq!(cluster.get("replica-1", "/v1/file/2/app/work").status, 200);
+}
+
+#[test]
+fn a_fetch_gets_no_lost_land_although_the_feed_has_not_yet_brought_its_successor() {
+    let cluster = for_git(Cluster::with("--caches 1"));
+    let relay = relay_until_word(&cluster.node("cache-1").url, "not-in-the-feed");
+    cluster.stop("git-1", Signal::TERM);
+    cluster.configure("git-1", "upstream", format!("[{relay:?}]"));
+    cluster.restart();
+    stop_the_survivor(&cluster);
+    cluster.land("Lost", &[("a", "lost")]);
+    let list_refs = || cluster.shell("git ls-remote $(trunkline git-url)");
+    wait_until("the gateway serves the land", || list_refs().code() == 0);
+
+    // The gateway can never get the new land, so it must give no refs at all.
+    let _survivor = replace_land_2_unnoticed_by(&cluster, "git-1", "not-in-the-feed");
+    wait_until("the gateway notices the loss", || {
+        let refs = list_refs();
+        assert_ne!(refs.code(), 0, "{refs}");
+        cluster.read("cluster/git-1/node.log").contains("the replicas have lost lands")
+    });
 }
 
 #[test]

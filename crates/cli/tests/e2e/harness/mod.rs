@@ -11,6 +11,7 @@ mod load;
 pub mod needs;
 mod network;
 mod nodes;
+mod relay;
 mod run;
 mod sandbox;
 
@@ -21,6 +22,7 @@ pub use cluster::Cluster;
 pub use files::numbered;
 pub use load::Load;
 pub use network::{Host, Network};
+pub use relay::relay_until_word;
 pub use run::{Run, Running};
 pub use sandbox::Sandbox;
 

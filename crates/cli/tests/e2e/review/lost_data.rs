@@ -7,12 +7,12 @@ use serde_json::json;
 use trunkline_model::{Mode, pack_content};
 use trunkline_store::BlobStore;
 
-use super::Person;
+use super::{Person, changes};
 use crate::backups::destroy_and_restore;
-use crate::harness::{Cluster, Running, wait_until};
+use crate::harness::{Cluster, Running, relay_until_word, wait_until};
 
 /// Lands a policy, and then stops `replica-1`, which will never hear of what follows.
-fn stop_the_survivor(cluster: &Cluster) {
+pub fn stop_the_survivor(cluster: &Cluster) {
     let seq = cluster.land("Policy", &[("lib/POLICY", "owners = ['olga']")]);
     wait_until("the survivor has the newest feature level and the land", || {
         let status = cluster.run("cluster status --dir cluster --json").json();
@@ -39,6 +39,16 @@ fn continue_alone(cluster: &Cluster, survivor: &str) -> Running {
     let command = format!("cluster accept-data-loss --yes --url {}", survivor.url);
     wait_until("the loss is accepted", || cluster.run(&command).code() == 0);
     running
+}
+
+/// Accepts the loss of land 2 while this node is paused, and lands the text "new" under that number.
+pub fn replace_land_2_unnoticed_by(cluster: &Cluster, node: &str, path: &str) -> Running {
+    cluster.signal(node, Signal::STOP);
+    let survivor = accept_the_loss(cluster);
+    let land = json!({"change_id": "new", "base": 1, "changes": changes(&[(path, "new")])});
+    wait_until("it lands", || cluster.post("replica-1", "/v1/land", &land).status == 200);
+    cluster.signal(node, Signal::CONT);
+    survivor
 }
 
 /// Saves other files under the id of a lost draft, and returns the version.
@@ -110,6 +120,27 @@ fn a_cache_that_cannot_reach_the_survivor_stops_serving_the_lost_lands() {
     wait_until("the cache serves the land", || cluster.get("cache-2", &file).body == b"lost");
     let _survivor = accept_the_loss(&cluster);
     wait_until("the cache refuses", || cluster.get("cache-2", &file).status == 503);
+}
+
+#[test]
+fn a_cache_forgets_a_lost_land_that_it_has_read_ahead_of_its_feed() {
+    let cluster = Cluster::with("--caches 2 --git-gateways 0");
+    // A land's message is in the feed, but not in its view.
+    let relay = relay_until_word(&cluster.node("replica-2").url, "Not in the feed");
+    cluster.stop("cache-2", Signal::TERM);
+    cluster.configure("cache-2", "replicas", json!([relay, cluster.node("replica-1").url]));
+    cluster.restart();
+    stop_the_survivor(&cluster);
+    cluster.land("Not in the feed", &[("a", "lost")]);
+    let read = || cluster.get("cache-2", "/v1/file/head/a").body;
+    wait_until("the cache serves the land", || read() == b"lost");
+
+    let _survivor = replace_land_2_unnoticed_by(&cluster, "cache-2", "a");
+    wait_until("the cache serves the new land", || {
+        let text = read();
+        assert_ne!(text, b"lost");
+        text == b"new"
+    });
 }
 
 #[test]
