@@ -7,6 +7,7 @@ mod folder;
 mod read;
 mod revocations;
 mod staging;
+mod window;
 
 use std::sync::Arc;
 
@@ -15,7 +16,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tokio::sync::Semaphore;
 use trunkline_model::{DamagedObject, Object, ObjectId};
 
 use circuit_breaker::CircuitBreaker;
@@ -25,6 +25,7 @@ use endpoints::EndpointPool;
 use folder::Folder;
 pub use read::ReadResult;
 pub use revocations::StoredRevocations;
+use window::Window;
 
 /// The prefix of the records that bootstrapping a trunk leaves in its blob store.
 pub const FOUNDERS: &str = "founders";
@@ -73,12 +74,13 @@ impl Area {
 pub struct BlobStore {
     reads: Arc<RequestPool>,
     writes: Arc<RequestPool>,
-    /// A writer waits for these, so they must not queue behind the backlog of landed contents.
-    staging_writes: Arc<RequestPool>,
+    /// Staged contents and named values. Somebody waits for these, so they must not queue behind the
+    /// backlog of landed contents.
+    urgent_writes: Arc<RequestPool>,
     /// Multipart writes take many times longer. In the pool of plain writes they would look
     /// stalled, and be hedged.
     multipart_writes: Arc<RequestPool>,
-    staging_multipart_writes: Arc<RequestPool>,
+    urgent_multipart_writes: Arc<RequestPool>,
     circuit_breaker: Arc<CircuitBreaker>,
     folder: Option<Arc<Folder>>,
     plain_put_bytes_max: usize,
@@ -87,8 +89,7 @@ pub struct BlobStore {
 /// Limits the concurrency of one kind of request, so that a backlog of writes does not delay reads.
 struct RequestPool {
     endpoints: EndpointPool,
-    permits: Semaphore,
-    concurrency: usize,
+    window: Window,
 }
 
 impl RequestPool {
@@ -96,8 +97,9 @@ impl RequestPool {
     where
         F: Future<Output = object_store::Result<T>>,
     {
-        let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
+        let mut place = self.window.enter().await;
         let answer = self.endpoints.call(request).await;
+        place.has_succeeded = answer.is_ok();
         answer.inspect_err(|_| counter!("trunkline_store_errors_total").increment(1))
     }
 }
@@ -130,17 +132,19 @@ impl BlobStore {
     }
 
     fn new(backend: Backend) -> Self {
-        let pool = |concurrency| {
+        let pool = |size_min, size_max| {
             // Hedging helps on a network, but on a local disk the second request would only queue.
             let endpoints = EndpointPool::new(&backend.endpoints, backend.folder.is_none());
-            Arc::new(RequestPool { endpoints, permits: Semaphore::new(concurrency), concurrency })
+            Arc::new(RequestPool { endpoints, window: Window::new(size_min, size_max) })
         };
+        let (reads_max, writes_max) = (backend.reads_max, backend.writes_max);
         BlobStore {
-            reads: pool(backend.reads_max),
-            writes: pool(backend.writes_max),
-            staging_writes: pool(backend.writes_max),
-            multipart_writes: pool(backend.writes_max),
-            staging_multipart_writes: pool(backend.writes_max),
+            reads: pool(reads_max, reads_max),
+            // Only the landed contents are a backlog that is offered again for as long as it takes.
+            writes: pool(1, writes_max),
+            multipart_writes: pool(1, writes_max),
+            urgent_writes: pool(writes_max, writes_max),
+            urgent_multipart_writes: pool(writes_max, writes_max),
             circuit_breaker: Arc::new(CircuitBreaker::new()),
             folder: backend.folder.map(Arc::new),
             plain_put_bytes_max: backend.plain_put_bytes_max,
@@ -154,7 +158,7 @@ impl BlobStore {
 
     /// How many reads may be under way at once. Asking for more only queues them.
     pub fn reads_max(&self) -> usize {
-        self.reads.concurrency
+        self.reads.window.size_max
     }
 
     /// Stores the object durably, replacing any copy under its id, including a damaged one. An
@@ -164,7 +168,8 @@ impl BlobStore {
     }
 
     async fn put_in(&self, area: Area, object: &Object) -> Result<(), Error> {
-        self.write(area, &area.key(object.id()), object.packed()).await?;
+        let is_urgent = matches!(area, Area::Staging(_));
+        self.write(&area.key(object.id()), object.packed(), is_urgent).await?;
         count_written(1, object.packed().len());
         Ok(())
     }
@@ -201,7 +206,7 @@ impl BlobStore {
         match &self.folder {
             // The general client would make the store's own folder again, if that has just gone.
             Some(folder) if folder.is_marked() => folder.put_named(name, bytes).await,
-            _ => self.write(Area::Permanent, name, &bytes).await,
+            _ => self.write(name, &bytes, true).await,
         }
     }
 
@@ -212,7 +217,7 @@ impl BlobStore {
             store.list_with_delimiter(Some(folder)).await
         };
         // A listing is as slow as a multipart write, and would look stalled in another pool.
-        let found = self.while_mounted(self.multipart_writes.call(list)).await?;
+        let found = self.while_mounted(self.urgent_multipart_writes.call(list)).await?;
         let paths = found.objects.iter().map(|it| &it.location).chain(&found.common_prefixes);
         Ok(paths.filter_map(|path| Some(path.filename()?.to_owned())).collect())
     }
@@ -226,7 +231,7 @@ impl BlobStore {
                 outcome => outcome,
             }
         };
-        self.multipart_writes.call(delete).await
+        self.urgent_multipart_writes.call(delete).await
     }
 
     /// Stores many objects. After an error, any of them may or may not have been stored.
@@ -241,7 +246,7 @@ impl BlobStore {
         }
         let puts =
             stream::iter(objects).map(|object| async move { self.put_in(area, &object).await });
-        puts.buffer_unordered(self.writes.concurrency).try_collect().await
+        puts.buffer_unordered(self.writes.window.size_max).try_collect().await
     }
 
     /// Whether [`Self::put_all`] is cheaper per object for large batches than for small ones.
@@ -251,10 +256,10 @@ impl BlobStore {
 
     /// Writes one key. Large values use a multipart upload, because on some stores an interrupted
     /// plain put deletes the existing value.
-    async fn write(&self, area: Area, key: &str, bytes: &Bytes) -> Result<(), Error> {
-        let (plain_pool, multipart_pool) = match area {
-            Area::Permanent => (&self.writes, &self.multipart_writes),
-            Area::Staging(_) => (&self.staging_writes, &self.staging_multipart_writes),
+    async fn write(&self, key: &str, bytes: &Bytes, is_urgent: bool) -> Result<(), Error> {
+        let (plain_pool, multipart_pool) = match is_urgent {
+            false => (&self.writes, &self.multipart_writes),
+            true => (&self.urgent_writes, &self.urgent_multipart_writes),
         };
         let key = &Path::from(key);
         if bytes.len() <= self.plain_put_bytes_max {
@@ -297,7 +302,7 @@ mod tests {
         let store = BlobStore::behind(vec![Arc::new(ThrottledStore::new(InMemory::new(), slow))]);
         let store = BlobStore { plain_put_bytes_max: 0, ..store };
         let object = |n: usize| pack_content(&n.to_be_bytes(), Mode::File).1.remove(0);
-        let landed = Vec::from_iter((0..4 * store.writes.concurrency).map(object));
+        let landed = Vec::from_iter((0..4 * store.writes.window.size_max).map(object));
         let backlog = join_all(landed.iter().map(|object| store.put(object)));
         // The clock is paused, so this sleep ends only once every other put is queued.
         let stage = async {
@@ -309,5 +314,33 @@ mod tests {
             _ = backlog => panic!("staging came last"),
             staged = stage => staged.unwrap(),
         }
+    }
+
+    /// The store does one write at a time, and also finishes those that the client has given up.
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_drains_into_a_store_that_is_too_slow_for_all_requests_at_once() {
+        const COUNT: u32 = 2000;
+        const WRITE_TIME: Duration = Duration::from_millis(300);
+        let store = BlobStore::behind(vec![Arc::new(InMemory::new())]);
+        let disk = Arc::new(tokio::sync::Mutex::new(()));
+        let write = |_| {
+            let disk = disk.clone();
+            let work = tokio::spawn(async move {
+                let _turn = disk.lock().await;
+                tokio::time::sleep(WRITE_TIME).await;
+            });
+            async { work.await.map_err(object_store::Error::from) }
+        };
+        let put = |_| async { while store.writes.call(write).await.is_err() {} };
+        let backlog = tokio::time::timeout(3 * COUNT * WRITE_TIME, join_all((0..COUNT).map(put)));
+        backlog.await.expect("the store worked only for requests that had been given up");
+
+        // Once the store is quick again, the pool sends as many requests at once as before.
+        let quick = |_| async {
+            tokio::time::sleep(WRITE_TIME).await;
+            Ok(())
+        };
+        let rest = join_all((0..COUNT).map(|_| store.writes.call(quick)));
+        tokio::time::timeout(COUNT * WRITE_TIME / 50, rest).await.unwrap();
     }
 }

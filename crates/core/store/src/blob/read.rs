@@ -42,7 +42,7 @@ impl BlobStore {
     ) -> BoxStream<'static, Vec<ReadResult>> {
         let (batch_objects, at_once) = match self.folder {
             Some(_) => (BATCH_OBJECTS, BATCHES_AT_ONCE),
-            None => (1, self.reads.concurrency),
+            None => (1, self.reads_max()),
         };
         let batches: Vec<_> = ids.chunks(batch_objects).map(<[_]>::to_vec).collect();
         let store = self.clone();
@@ -71,7 +71,7 @@ impl BlobStore {
             };
             return stream::iter(ids).then(read).collect().await;
         };
-        let _permit = self.reads.permits.acquire().await.expect("the semaphore is never closed");
+        let _place = self.reads.window.enter().await;
         counter!("trunkline_store_reads_total").increment(ids.len() as u64);
         let read = move |id| {
             let found = match read_file(&folder.path.join(area.key(id))) {
