@@ -10,6 +10,6 @@ Tier 2. Cases: `read-cut-off-node-serves-a-revoked-token-for-a-minute`, `read-cu
 
 **Test.** The two cases. The second also checks that the nodes serve and land again when the majority returns without the blob store.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran both cases, which showed their bugs, and checked the argument. It holds, because the node's input is the same in both runs. The review weighed two changes. `token revoke` could wait until every lease has ended. The replicas do not know which caches exist, so it would always have to wait for minutes, and the token would read for as long as it does now. A node could also pass on the age of its news, so that the tiers' leases do not add up. That would shorten the first bug by as much as it brings the second forward. The review also paused a follower and a cache for 72 s, revoked a token meanwhile, and queued reads with it. Both refused those reads when they continued.
 
 **Cost.** None.

@@ -17,6 +17,6 @@ The first point holds for every check inside one replica, since memory can go wr
 
 **Test.** `a_replica_whose_state_differs_stops_answering_and_is_repaired` in `tools/simulation/tests/simulation/disks.rs` shows that the replica stops in the end.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran the case, which showed the bug, and checked the argument. It holds: the case flips every copy of the value, and could do so after any check. The review weighed three other fixes. Computing a changeset's id again for each answer would pass the case, but would not cover a flipped path, vote or revocation. Comparing memory with the disk in the background would only shorten the time. Sending every read to a majority breaks P33, and the node that compares the answers has memory too. The review also found that the 2 s are no bound. The digests cover only writes, so a wrong value that no land uses is never noticed, and lasts until it leaves the replica's memory. Memory with error correction is the usual defence.
 
 **Cost.** None.
