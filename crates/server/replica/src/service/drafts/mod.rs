@@ -6,6 +6,7 @@
 mod agenda;
 mod base_tree;
 mod lineage;
+mod outline;
 mod read;
 mod rebase;
 mod review;

@@ -8,13 +8,18 @@
 //! that the edit changes has the same bytes between the same anchors in the new base, and these
 //! passages are in the same order. The result replaces exactly those passages, as the edit did.**
 //! A passage that already has the edit's result in the new base stays as it is.
+//!
+//! Each edit must also lie under the same [headers](super::outline) in both bases.
 
 use std::collections::HashMap;
+use std::hash::RandomState;
 use std::ops::Range;
 
 use gix_imara_diff::{Algorithm, Diff, InternedInput};
 use gix_merge::blob::Resolution;
 use gix_merge::blob::builtin_driver::text;
+
+use super::outline::{Outline, indentation_of, lines};
 
 /// Lines, each with its offset in one text.
 type LineOffsets<'a> = HashMap<&'a [u8], usize>;
@@ -35,9 +40,17 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
     anchors.retain(|line, _| unique_in_ancestor.contains_key(line));
 
     let (mut remaining, mut previous_end) = (Vec::new(), 0);
-    for passage in changed_passages([ancestor, ours], &anchors, theirs.len()) {
+    let hasher = RandomState::new();
+    let [mut old_outline, mut new_outline] = [ancestor, theirs].map(|it| Outline::new(it, &hasher));
+    for (old_start, passage) in changed_passages([ancestor, ours], &anchors, theirs.len()) {
         let found = theirs.get(passage.place.clone())?;
         if passage.place.start < previous_end || ![passage.before, passage.after].contains(&found) {
+            return None;
+        }
+        let (offset, indentation) = passage.first_edit();
+        if old_outline.headers_at(old_start + offset, indentation)
+            != new_outline.headers_at(passage.place.start + offset, indentation)
+        {
             return None;
         }
         previous_end = passage.place.end;
@@ -46,7 +59,8 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
         }
     }
     // The next rebase starts from the new diff, which may take a block's move for its neighbour's.
-    let is_same_edit = remaining == changed_passages([theirs, &merged], &anchors, theirs.len());
+    let new_edit = changed_passages([theirs, &merged], &anchors, theirs.len());
+    let is_same_edit = remaining.iter().eq(new_edit.iter().map(|(_, passage)| passage));
     is_same_edit.then_some(merged)
 }
 
@@ -59,10 +73,22 @@ struct Passage<'a> {
     after: &'a [u8],
 }
 
+impl Passage<'_> {
+    /// The offset in the passage at which the edit begins, and its indentation there. A header of a
+    /// later edited line is either in the passage, or is a header of this place too.
+    fn first_edit(&self) -> (usize, usize) {
+        let kept = lines(self.before).zip(lines(self.after)).take_while(|(old, new)| old == new);
+        let offset = kept.map(|(line, _)| line.len()).sum();
+        let sides =
+            [self.before, self.after].map(|it| lines(&it[offset..]).find_map(indentation_of));
+        (offset, sides.into_iter().flatten().max().unwrap_or(usize::MAX))
+    }
+}
+
 /// Blank lines are left out, because they say nothing about a place.
 fn unique_lines(text: &[u8]) -> LineOffsets<'_> {
     let (mut offsets, mut offset) = (HashMap::new(), 0);
-    for line in text.split_inclusive(|byte| *byte == b'\n') {
+    for line in lines(text) {
         if !line.trim_ascii().is_empty() {
             offsets.entry(line).and_modify(|it| *it = None).or_insert(Some(offset));
         }
@@ -71,12 +97,13 @@ fn unique_lines(text: &[u8]) -> LineOffsets<'_> {
     offsets.into_iter().filter_map(|(line, offset)| Some((line, offset?))).collect()
 }
 
-/// The offsets of `anchors` are those in the new base, which has `new_base_bytes` bytes.
+/// Gives each passage with its offset in `before`. The offsets of `anchors` are those in the new
+/// base, which has `new_base_bytes` bytes.
 fn changed_passages<'a>(
     [before, after]: [&'a [u8]; 2],
     anchors: &LineOffsets,
     new_base_bytes: usize,
-) -> Vec<Passage<'a>> {
+) -> Vec<(usize, Passage<'a>)> {
     let input = InternedInput::new(before, after);
     let diff = Diff::compute(Algorithm::Myers, &input);
     let kept_anchors = kept_lines(before, |number| diff.is_removed(number))
@@ -89,7 +116,7 @@ fn changed_passages<'a>(
         let [old, new, place] = std::array::from_fn(|at| starts[at]..ends[at]);
         let passage = Passage { place, before: &before[old], after: &after[new] };
         if passage.before != passage.after {
-            passages.push(passage);
+            passages.push((starts[0], passage));
         }
         starts = ends.map(|end| end + anchor_bytes);
     }
@@ -102,7 +129,7 @@ fn kept_lines(
     is_edited: impl Fn(u32) -> bool,
 ) -> impl Iterator<Item = (&[u8], usize)> {
     let mut end = 0;
-    text.split_inclusive(|byte| *byte == b'\n').zip(0..).filter_map(move |(line, number)| {
+    lines(text).zip(0..).filter_map(move |(line, number)| {
         end += line.len();
         (!is_edited(number)).then_some((line, end - line.len()))
     })
@@ -200,6 +227,38 @@ mod tests {
                 "{:?}",
                 texts.each_ref().map(|text| String::from_utf8_lossy(text))
             );
+        }
+    }
+
+    /// Whether a draft that removes the line `login` merges with a trunk that makes this replacement.
+    fn merges_over(old: &str, [from, to]: [&str; 2]) -> bool {
+        let ours = String::from_iter(old.split_inclusive('\n').filter(|it| it.trim() != "login"));
+        assert!(old.contains(from));
+        merge_texts([old, &ours, &old.replace(from, to)].map(str::as_bytes)).is_some()
+    }
+
+    #[test]
+    fn an_edit_does_not_merge_under_other_headers() {
+        let body = "  greet\n  open\n  login\n  show\n";
+        for (above, trunk) in [
+            ("help() {\n", ["  greet\n", "  greet\n}\nadmin() {\n"]),
+            ("help() {\n", ["help", "admin"]),
+            ("help()\n{\n", ["help", "admin"]),
+            ("help()\n\n{\n", ["help", "admin"]),
+            ("help(\n  user\n) {\n", ["help", "admin"]),
+            ("@help\ndef page():\n", ["help", "admin"]),
+            ("if help:\n  pass\nelse:\n", ["help", "admin"]),
+            ("class Help:\n\n def page():\n", ["Help", "Admin"]),
+        ] {
+            assert!(!merges_over(&format!("{above}{body}"), trunk), "{above}");
+        }
+    }
+
+    #[test]
+    fn an_edit_merges_over_changes_that_leave_its_headers_alone() {
+        let old = "home() {\n  index\n}\n\nhelp() {\n  if new {\n    greet\n  }\n  open\n  login\n  show\n}\n";
+        for trunk in [["home", "start"], ["index", "list"], ["new", "old"], ["greet", "wave"]] {
+            assert!(merges_over(old, trunk), "{trunk:?}");
         }
     }
 

@@ -1,0 +1,62 @@
+//! Finds the headers that enclose a place in a text, going by indentation alone.
+//!
+//! The *header* of a line is the nearest line above it that is indented less. A header includes the
+//! lines of its own indentation that lead up to it, such as a decorator, the start of a signature, or
+//! the `if` of an `else`. A blank line ends that run, unless a bracket follows it.
+
+use std::hash::{BuildHasher, RandomState};
+
+/// Reads one text from top to bottom.
+pub(super) struct Outline<'a> {
+    text: &'a [u8],
+    read_bytes: usize,
+    /// The key is secret, so that nobody can craft two headers with one hash.
+    hasher: &'a RandomState,
+    /// The last line, and its headers, outermost first.
+    open: Vec<Header>,
+    follows_blank_line: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Header {
+    indentation: usize,
+    /// Covers this header and those that enclose it.
+    hash: u64,
+}
+
+impl<'a> Outline<'a> {
+    pub(super) fn new(text: &'a [u8], hasher: &'a RandomState) -> Self {
+        Outline { text, read_bytes: 0, hasher, open: Vec::new(), follows_blank_line: false }
+    }
+
+    /// A hash of the headers that a line with this indentation would have at `offset`. The offset
+    /// must be the start of a line, and must not decrease from call to call.
+    pub(super) fn headers_at(&mut self, offset: usize, indentation: usize) -> Option<u64> {
+        lines(&self.text[self.read_bytes..offset]).for_each(|line| self.read(line));
+        self.read_bytes = offset;
+        self.open.iter().rfind(|it| it.indentation < indentation).map(|it| it.hash)
+    }
+
+    fn read(&mut self, line: &[u8]) {
+        let Some(indentation) = indentation_of(line) else {
+            self.follows_blank_line = true;
+            return;
+        };
+        while self.open.pop_if(|it| it.indentation > indentation).is_some() {}
+        let continues_run = !self.follows_blank_line || b"{}()[]".contains(&line[indentation]);
+        let run = self.open.pop_if(|it| it.indentation == indentation).filter(|_| continues_run);
+        let above = run.or(self.open.last().copied()).map(|it| it.hash);
+        self.open.push(Header { indentation, hash: self.hasher.hash_one((above, line)) });
+        self.follows_blank_line = false;
+    }
+}
+
+/// The lines of a text, with their ends.
+pub(super) fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split_inclusive(|byte| *byte == b'\n')
+}
+
+/// A blank line has no indentation.
+pub(super) fn indentation_of(line: &[u8]) -> Option<usize> {
+    line.iter().position(|byte| !byte.is_ascii_whitespace())
+}

@@ -1,0 +1,13 @@
+# A rebase kept an approval although the trunk had put the edited lines into another section (open)
+
+Tier 1. Cases: `draft-rebase-keeps-an-approval-under-an-unindented-header`.
+
+**How it showed.** An approved draft removed the login from the section `[help]` of an INI file. Another approved land began a section `[admin]` two lines above. A rebase kept the approval, and the admin section lost its login.
+
+**Cause.** The server knows no language. It [compares the headers that indentation marks](bug-draft-rebase-keeps-an-approval-under-a-new-header.md), and here nothing marks one.
+
+**Attempt.** That comparison closed the hole for indented code, and refuses 4.4% more of real merges. Comparing every earlier line of a header's indentation refused 27% more, and still missed this case.
+
+**Why it stays.** Take two trunks that add one unindented line in the same place above an unindented edit. In one it is a setting, and in the other a header. The server must treat them alike, at any distance from the edit. If it refuses both, no edit of such a file merges with an edit above it, and [the promise of a clean rebase](../docs/guides/review.md#when-the-trunk-has-moved-on) is void. A list of what headers look like would only move the limit. Even refusing every merge would not end the harm, because a land in another file can route the admin page to the same section.
+
+**What helps.** An owner approves the trunk's change too, and a test of `N+d7` runs the two changes together.
