@@ -2,6 +2,8 @@
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -27,8 +29,39 @@ pub fn ensure_freed(port: u16) -> Result {
 }
 
 /// The first of `count` free ports in a row.
+///
+/// Nothing listens on them until the nodes have started. So they stay reserved until this process
+/// ends, and a cluster that is created at the same time picks others.
 pub fn pick(count: u16) -> Result<u16> {
-    let is_free = |first: &u16| (*first..first + count).all(|port| ensure_free(port).is_ok());
+    let take = |first: u16| {
+        let reservation = reserve(first..first + count)?;
+        (first..first + count).try_for_each(ensure_free).ok()?;
+        std::mem::forget(reservation);
+        Some(first)
+    };
     let mut candidates = (0..100).map(|_| rand::random_range(PICKED_FROM));
-    candidates.find(is_free).ok_or(ClusterError::NoFreePorts(count))
+    candidates.find_map(take).ok_or(ClusterError::NoFreePorts(count))
+}
+
+/// Binds an abstract socket for each port. Like a port, its name is the same for every user, and is
+/// freed when its process ends.
+fn reserve(ports: Range<u16>) -> Option<Vec<UnixListener>> {
+    let bind = |port| {
+        let name = SocketAddr::from_abstract_name(format!("trunkline-port-{port}")).ok()?;
+        UnixListener::bind_addr(&name).ok()
+    };
+    ports.map(bind).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn picked_ports_stay_reserved_although_nothing_listens_on_them() {
+        let first = pick(3).unwrap();
+        for port in first..first + 3 {
+            assert!(reserve(port..port + 1).is_none(), "{port} can be picked again");
+        }
+    }
 }
