@@ -20,6 +20,11 @@ pub enum GitError {
         /// Git's error message.
         reason: String,
     },
+    /// Several refs have this short name.
+    #[error(
+        "{0} names more than one ref; give --ref the full name, such as refs/heads/{0} or refs/tags/{0}"
+    )]
+    AmbiguousName(String),
     /// The path is a folder within a repository.
     #[error("{0} is a folder within a repository, which is imported whole; name its root")]
     NotTheRoot(PathBuf),

@@ -400,3 +400,84 @@ fn an_import_names_each_skipped_file_even_if_it_stops_later() {
     assert!(run.code() != 0 && run.to_string().contains(r#"file ".trunkline""#), "{run}");
     assert_eq!(cluster.run("ls sub").ok(), "a\n");
 }
+
+/// `raw ENTRY...` commits a tree with exactly these entries. `$x` and `$y` are blobs, and `$d` is a folder.
+const RAW_TREES: &str = r#"
+    x=$(echo x | git hash-object -w --stdin); y=$(echo y | git hash-object -w --stdin)
+    d=$(printf '100644 blob %s\tf' $x | git mktree)
+    raw() {
+        tree=$(for entry; do printf "${entry%=*}\\0$(sed 's/../\\x&/g' <<< ${entry#*=})"; done |
+            git hash-object -w -t tree --literally --stdin)
+        git update-ref HEAD $(git commit-tree -p HEAD -m raw $tree)
+    }"#;
+
+#[test]
+fn trees_with_repeated_or_unsorted_names_lose_no_file() {
+    let cluster = Cluster::small();
+    in_source(&cluster, "save empty");
+    let import = |entries: &str, flags: &str| {
+        in_source(&cluster, &format!("{RAW_TREES}; raw {entries}"));
+        cluster.run(&format!("import git source {flags}"))
+    };
+    let files = || cluster.run("ls -R").ok().replace('\n', " ");
+    for entries in [
+        r#""100644 a=$x" "40000 d=$d""#,
+        r#""100644 a=$x" "100644 a=$x" "40000 d=$d" "40000 d=$d""#,
+        r#""100644 a=$x" "40000 d=$d""#,
+        r#""40000 d=$d" "100644 a=$x""#,
+        r#""100644 a=$x" "40000 d=$d""#,
+    ] {
+        import(entries, "").ok();
+        assert_eq!(files(), "a d/f ", "{entries}");
+    }
+
+    let two_versions = r#""100644 a=$x" "100644 a=$y" "40000 d=$d""#;
+    assert_eq!(import(two_versions, "").code(), 1);
+    cluster.run("import git source --skip-invalid-files").ok();
+    assert_eq!(files(), "d/f ");
+    import(r#""100644 a=$x" "40000 d=$d""#, "").ok();
+    assert_eq!(files(), "a d/f ");
+}
+
+#[test]
+fn a_submodule_link_may_have_the_id_of_a_file() {
+    let cluster = Cluster::small();
+    in_source(
+        &cluster,
+        "printf %040d 1 > file; git add file
+         git update-index --add --cacheinfo 160000,$(git hash-object file),link; git commit -qm both",
+    );
+    cluster.run("import git source").ok();
+    let id = cluster.shell("git -C source rev-parse HEAD:link").ok();
+    let export = cluster.run("export git").ok();
+    assert!(export.contains(&format!("M 160000 {} \"link\"", id.trim())), "{export}");
+}
+
+#[test]
+fn an_import_refuses_a_name_that_is_both_a_branch_and_a_tag() {
+    let cluster = Cluster::small();
+    in_source(
+        &cluster,
+        "save one; git tag main; git config core.warnAmbiguousRefs false; save two",
+    );
+    let refusal = cluster.run("import git source --ref main --json").error_json(1);
+    assert!(refusal["message"].as_str().unwrap().contains("refs/heads/main"), "{refusal}");
+    assert_eq!(cluster.run("import git source --ref refs/heads/main --json").json()["commits"], 2);
+}
+
+#[test]
+fn an_import_warns_that_a_replaced_file_or_folder_changes_the_ids() {
+    for path in ["d/a", "d", ""] {
+        let cluster = Cluster::small();
+        in_source(
+            &cluster,
+            &format!(
+                "mkdir d; echo 1 > d/a; save one; echo 2 > d/a; save two
+                 git replace $(git rev-parse HEAD:{path} HEAD~:{path})"
+            ),
+        );
+        let commit = cluster.shell("git -C source rev-parse HEAD").ok();
+        let warnings = cluster.run("import git source --json").json()["warnings"].to_string();
+        assert!(warnings.contains(commit.trim()) && warnings.contains("replace ref"), "{warnings}");
+    }
+}

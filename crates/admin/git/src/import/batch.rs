@@ -23,8 +23,9 @@ const BATCH_COMMITS_MAX: usize = 256;
 /// A batch takes no further commit once it changes this many files.
 const BATCH_FILES: usize = 2048;
 
-/// The entry of each Git blob or submodule commit that a batch writes.
-type Entries = HashMap<GitId, FileEntry>;
+/// The entry of each Git blob or submodule commit that a batch writes. The flag in the key is set for
+/// a submodule link, which may hold any id, even that of a blob.
+type Entries = HashMap<(GitId, bool), FileEntry>;
 
 pub(super) struct Batcher<'a> {
     client: &'a Client,
@@ -191,7 +192,7 @@ impl<'a> Batcher<'a> {
                 Some((Mode::Gitlink, id)) => {
                     let (entry, mut objects) = pack_content(id.0.as_bytes(), Mode::Gitlink);
                     staging.add_object(objects.remove(0)).await?;
-                    entries.insert(id.clone(), entry);
+                    entries.insert((id.clone(), true), entry);
                 }
                 Some((_, id)) => blobs.push(id.clone()),
             }
@@ -202,7 +203,7 @@ impl<'a> Batcher<'a> {
                 Packed::Chunk(chunk) => staging.add_object(chunk).await?,
                 Packed::File(id, entry, object) => {
                     staging.add_object(object).await?;
-                    entries.insert(id, entry);
+                    entries.insert((id, false), entry);
                     self.progress.files_done += 1;
                     (self.on_progress)(self.progress);
                 }
@@ -253,7 +254,9 @@ fn changesets_of(
     let Commit { id, authorship, message, raw, files, .. } = commit;
     let change = |file: ChangedFile| {
         Ok::<_, Error>(Change {
-            file: file.new.map(|(mode, id)| FileEntry { mode, ..entries[&id] }),
+            file: file
+                .new
+                .map(|(mode, id)| FileEntry { mode, ..entries[&(id, mode == Mode::Gitlink)] }),
             path: ids.place(file.path)?,
             copied_from: file.source.map(|source| ids.place(source)).transpose()?,
         })

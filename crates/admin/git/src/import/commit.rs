@@ -5,12 +5,12 @@ use std::io::{self, Read};
 
 use trunkline_git_format::commit::GitCommit;
 use trunkline_git_format::fsck::{self, CHECKED_FILE_BYTES_MAX};
-use trunkline_git_format::tree::EntryKind;
 use trunkline_model::{Mode, RepoPath, SYMLINK_BYTES_MAX, Timestamp, is_git_commit_id};
 use trunkline_protocol::Authorship;
 
-use super::fidelity::{self, is_folder_record};
-use super::repository::{GitId, ObjectReader, Repository, SizeReader, TreeDiffer};
+use super::changes::{self, PathChange, Version};
+use super::fidelity;
+use super::repository::{DiffRecord, GitId, ObjectReader, Repository, SizeReader, TreeDiffer};
 use crate::GitError;
 
 pub(super) struct Commit {
@@ -34,9 +34,6 @@ pub(super) struct Commit {
     pub(super) is_garbled: bool,
 }
 
-/// A file's mode, and the id of its blob or of its submodule's commit.
-type Version = (Mode, GitId);
-
 pub(super) struct ChangedFile {
     pub(super) path: RepoPath,
     /// `None` if the commit deletes the file.
@@ -54,6 +51,8 @@ impl ChangedFile {
 }
 
 pub(super) struct CommitReader {
+    repository: Repository,
+    replaced: HashSet<GitId>,
     objects: ObjectReader,
     differ: TreeDiffer,
     /// The paths of the invalid files so far, or `None` if an invalid file is an error.
@@ -81,6 +80,8 @@ impl CommitReader {
     pub(super) fn new(repository: &Repository, rules: FileRules) -> io::Result<Self> {
         let with_reader = |bytes_max| SizeReader::new(repository).map(|sizes| (bytes_max, sizes));
         Ok(CommitReader {
+            repository: repository.clone(),
+            replaced: repository.replaced_objects()?,
             objects: ObjectReader::new(repository)?,
             differ: TreeDiffer::new(repository, &["--no-renames", "-t"])?,
             keeps_ids: true,
@@ -101,19 +102,31 @@ impl CommitReader {
         let is_garbled = fidelity::has_other_encoding(&raw);
         let raw = GitCommit::parse_for_land(&raw, &message).is_ok().then_some(raw);
         let (folders, records): (Vec<_>, Vec<_>) =
-            self.differ.diff(id, parent)?.into_iter().partition(is_folder_record);
+            self.differ.diff(id, parent)?.into_iter().partition(DiffRecord::is_about_folder);
+        let new_tree_reason = match self.keeps_trees {
+            true => fidelity::why_tree_changes(&mut self.objects, id, &folders)?,
+            false => None,
+        };
+        self.keeps_trees &= new_tree_reason.is_none();
+        let changes = match self.can_trust_diff(id, parent, &folders)? {
+            true => records.into_iter().map(PathChange::of_record).collect(),
+            false => changes::compare_lists(&self.repository, id, parent),
+        }?;
         let (mut files, mut possible_deletions, mut skips_a_file) = (Vec::new(), Vec::new(), false);
         let mut newly_skipped = Vec::new();
-        for record in records {
-            let [old, new] = parse_versions(&record.summary)?;
-            let shown_path = || String::from_utf8_lossy(&record.path).into_owned();
+        for change in &changes {
+            let shown_path = || String::from_utf8_lossy(&change.path).into_owned();
             let is_from_earlier_run = self
                 .changed_paths
                 .as_mut()
-                .is_some_and(|all| all.insert(blake3::hash(&record.path)));
-            let mut check = |version| self.check(&record.path, version);
-            let old_verdict = old.as_ref().map(&mut check).transpose()?;
-            let new_verdict = new.as_ref().map(&mut check).transpose()?;
+                .is_some_and(|all| all.insert(blake3::hash(&change.path)));
+            let mut check = |versions: &[Version]| match versions {
+                [] => Ok(None),
+                [version] => self.check(&change.path, version).map(Some),
+                _ => Ok(Some(Err(format!("it holds several versions of {:?}", shown_path())))),
+            };
+            let (old_verdict, new_verdict) = (check(&change.old)?, check(&change.new)?);
+            let new = change.new.first().cloned();
             let new_path = match (new_verdict.transpose(), &mut self.skipped) {
                 (Ok(path), _) => path,
                 (Err(_), Some(skipped)) => {
@@ -129,24 +142,24 @@ impl CommitReader {
             match (old_verdict, new_path) {
                 (_, Some(path)) => files.push(ChangedFile { path, new, is_added, source: None }),
                 (Some(_), None) if is_from_earlier_run => {
-                    possible_deletions.extend(RepoPath::new(&record.path[..]).ok());
+                    possible_deletions.extend(RepoPath::new(&change.path[..]).ok());
                 }
                 (Some(Ok(path)), None) => files.push(ChangedFile::deleted(path)),
                 // A version that was skipped never landed, so there is nothing to delete.
                 (_, None) => {}
             }
         }
-        let new_tree_reason = match self.keeps_trees {
-            true => fidelity::why_tree_changes(&mut self.objects, id, &folders)?,
-            false => None,
-        };
-        self.keeps_trees &= new_tree_reason.is_none();
         let new_id_reason = match &raw {
             _ if !self.keeps_ids => None,
             None => Some("Git finds it malformed"),
             Some(_) if skips_a_file => Some("one of its files is left out"),
             Some(raw) if fidelity::is_replaced(id, raw, parent)? => {
                 Some("a replace ref or a graft stands in for it")
+            }
+            Some(raw)
+                if fidelity::writes_replaced_object(&self.replaced, raw, &folders, &changes) =>
+            {
+                Some("a replace ref stands in for one of its files or folders")
             }
             Some(_) => new_tree_reason,
         };
@@ -164,6 +177,26 @@ impl CommitReader {
             new_tree_reason,
             is_garbled,
         })
+    }
+
+    /// Whether the changed `folders` are in order on both sides, as `git diff-tree` assumes.
+    fn can_trust_diff(
+        &mut self,
+        id: &GitId,
+        parent: Option<&GitId>,
+        folders: &[DiffRecord],
+    ) -> io::Result<bool> {
+        // While `keeps_trees` holds, every tree that this run has written has passed a stricter check.
+        let is_checked = [self.keeps_trees && self.changed_paths.is_none(), self.keeps_trees];
+        for (side, commit) in [parent, Some(id)].into_iter().enumerate() {
+            let subfolders = folders.iter().filter_map(|it| it.folder_ids()[side].clone());
+            if let Some(commit) = commit.filter(|_| !is_checked[side])
+                && !changes::are_trees_in_order(&mut self.objects, commit, subfolders)?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Gives the path if the trunk accepts this version of a file there, and otherwise the reason.
@@ -239,7 +272,7 @@ pub(super) fn read_metadata(
 pub fn parse_as_everything(text: &str) {
     let (authorship, _) = parse_commit(text);
     authorship.validate().expect("an imported author is always acceptable");
-    let _ = parse_versions(text);
+    let _ = changes::parse_versions(text);
 }
 
 /// Old histories hold all kinds of malformed author lines. This makes each of them acceptable to
@@ -255,19 +288,6 @@ fn parse_commit(raw: &str) -> (Authorship, String) {
     let seconds = date.split_whitespace().next().and_then(|seconds| seconds.parse().ok());
     let time = Timestamp(seconds.unwrap_or(0)).clamp(Timestamp(0), Timestamp::MAX);
     (Authorship { author, time }, message.replace('\0', REPLACEMENT))
-}
-
-/// Reads the old and the new version from `:old-mode new-mode old-id new-id status`.
-fn parse_versions(summary: &str) -> io::Result<[Option<Version>; 2]> {
-    let unexpected = || io::Error::other(format!("git described a change as {summary:?}"));
-    let fields = Vec::from_iter(summary.trim_start_matches(':').split(' '));
-    let [old_mode, new_mode, old_id, new_id, _] = fields[..] else { return Err(unexpected()) };
-    let version = |mode: &str, id: &str| match (mode, EntryKind::from_octal(mode.as_bytes())) {
-        ("000000", _) => Ok(None),
-        (_, Some(EntryKind::File(mode))) => Ok(Some((mode, GitId(id.into())))),
-        _ => Err(unexpected()),
-    };
-    Ok([version(old_mode, old_id)?, version(new_mode, new_id)?])
 }
 
 #[cfg(test)]

@@ -1,20 +1,15 @@
 //! Finds the commits that the trunk cannot keep exactly as Git has them.
 
+use std::collections::HashSet;
 use std::io;
 
 use trunkline_git_format::GitKind;
 use trunkline_git_format::commit::GitCommit;
 use trunkline_git_format::tree::GitTree;
+use trunkline_model::Mode;
 
+use super::changes::PathChange;
 use super::repository::{DiffRecord, GitId, ObjectReader};
-
-/// How `git diff-tree` shows the mode of a folder.
-const FOLDER_MODE: &str = "040000";
-
-/// Whether a record is about a folder. A folder that replaces a file has a record of its own.
-pub(super) fn is_folder_record(record: &DiffRecord) -> bool {
-    record.summary.trim_start_matches(':').split(' ').take(2).any(|mode| mode == FOLDER_MODE)
-}
 
 /// Whether Git shows another commit, or another parent, than the one that has this id.
 pub(super) fn is_replaced(id: &GitId, raw: &[u8], parent: Option<&GitId>) -> io::Result<bool> {
@@ -33,13 +28,8 @@ pub(super) fn why_tree_changes(
     commit: &GitId,
     folders: &[DiffRecord],
 ) -> io::Result<Option<&'static str>> {
-    let subfolders = folders.iter().filter_map(|record| {
-        let [_, FOLDER_MODE, _, id, _] = Vec::from_iter(record.summary.split(' '))[..] else {
-            return None;
-        };
-        Some((GitId(id.into()), false))
-    });
-    let root = (GitId(format!("{commit}^{{tree}}").into()), true);
+    let subfolders = new_folder_ids(folders).map(|id| (id, false));
+    let root = (commit.tree_of_commit(), true);
     for (id, is_root) in subfolders.chain([root]) {
         let mut bytes = Vec::new();
         objects.read(&id, |object| object.read_to_end(&mut bytes))?;
@@ -51,6 +41,27 @@ pub(super) fn why_tree_changes(
         }
     }
     Ok(None)
+}
+
+fn new_folder_ids(folders: &[DiffRecord]) -> impl Iterator<Item = GitId> {
+    folders.iter().filter_map(|record| {
+        let [_, new] = record.folder_ids();
+        new
+    })
+}
+
+/// Whether the commit's root folder, or a folder or a file that it writes, is among the `replaced` objects.
+pub(super) fn writes_replaced_object(
+    replaced: &HashSet<GitId>,
+    raw: &[u8],
+    folders: &[DiffRecord],
+    changes: &[PathChange],
+) -> bool {
+    let root = GitCommit::parse(raw).ok().map(|commit| GitId(commit.tree.to_string().into()));
+    let versions = changes.iter().flat_map(|change| &change.new);
+    let mut blobs = versions.filter(|(mode, _)| *mode != Mode::Gitlink);
+    new_folder_ids(folders).chain(root).any(|id| replaced.contains(&id))
+        || blobs.any(|(_, id)| replaced.contains(id))
 }
 
 /// Whether reading a commit as UTF-8 gives other characters than Git shows.

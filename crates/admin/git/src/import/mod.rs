@@ -1,6 +1,7 @@
 //! Lands a Git history in batches of commits, and prepares the next batch while one lands.
 
 mod batch;
+mod changes;
 pub(crate) mod commit;
 mod fidelity;
 mod packers;

@@ -1,5 +1,6 @@
 //! Reads a Git repository through Git's own plumbing commands.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -17,6 +18,13 @@ pub(super) fn process_count() -> usize {
 /// A Git object's id, in hexadecimal.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct GitId(pub(super) Box<str>);
+
+impl GitId {
+    /// Names the root folder of this commit.
+    pub(super) fn tree_of_commit(&self) -> GitId {
+        GitId(format!("{self}^{{tree}}").into())
+    }
+}
 
 impl std::fmt::Display for GitId {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -48,9 +56,16 @@ impl Repository {
         let commit = format!("{reference}^{{commit}}");
         let arguments =
             ["rev-list", "--first-parent", "--reverse", "--end-of-options", &commit, "--"];
-        let output = self.command(arguments).output()?;
+        let output = self.command(arguments).env("LC_ALL", "C").output()?;
+        let reason = String::from_utf8_lossy(&output.stderr).trim().to_owned();
+        // Git only warns, and prefers a tag to a branch. `HEAD` always means the checked-out commit.
+        let ambiguous = reason.lines().find_map(|line| {
+            line.strip_prefix("warning: refname '")?.strip_suffix("' is ambiguous.")
+        });
+        if let Some(name) = ambiguous.filter(|name| *name != "HEAD") {
+            return Err(GitError::AmbiguousName(name.to_owned()));
+        }
         if !output.status.success() {
-            let reason = String::from_utf8_lossy(&output.stderr).trim().to_owned();
             return Err(GitError::NoHistory {
                 path: self.path.clone(),
                 reference: reference.to_owned(),
@@ -65,6 +80,17 @@ impl Repository {
         // Each file prints as one line with only its mode.
         Ok(self.output(&["ls-tree", "-r", "--format=%(objectmode)", &commit.0])?.lines().count()
             as u64)
+    }
+
+    /// Each file of a commit as `MODE TYPE ID<tab>PATH`, in the order of its trees.
+    pub(super) fn list_files(&self, commit: &GitId) -> io::Result<Vec<Vec<u8>>> {
+        let listing = self.output_bytes(&["ls-tree", "-r", "-z", "--full-tree", &commit.0])?;
+        Ok(listing.split(|byte| *byte == 0).filter(|it| !it.is_empty()).map(Vec::from).collect())
+    }
+
+    /// The objects for which a replace ref names another object.
+    pub(super) fn replaced_objects(&self) -> io::Result<HashSet<GitId>> {
+        Ok(self.output(&["replace", "--list"])?.lines().map(|line| GitId(line.into())).collect())
     }
 
     /// Counts what the repository holds beside this first-parent history.
@@ -101,11 +127,15 @@ impl Repository {
 
     /// Runs a command to its end, and gives what it printed.
     fn output(&self, arguments: &[&str]) -> io::Result<String> {
+        Ok(String::from_utf8_lossy(&self.output_bytes(arguments)?).into_owned())
+    }
+
+    fn output_bytes(&self, arguments: &[&str]) -> io::Result<Vec<u8>> {
         let output = self.command(arguments).output()?;
         if !output.status.success() {
             return Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim()));
         }
-        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+        Ok(output.stdout)
     }
 
     /// Starts a command that answers the lines written to it.
@@ -132,6 +162,7 @@ impl Repository {
         ] {
             command.args(["-c", setting]);
         }
+        command.args(["-c", "core.warnAmbiguousRefs=true"]);
         command.args(arguments).env("GIT_FLUSH", "1");
         command
     }
@@ -224,6 +255,22 @@ pub(super) struct DiffRecord {
     pub(super) path: Vec<u8>,
     /// The old path of a rename or a copy.
     pub(super) source: Option<Vec<u8>>,
+}
+
+impl DiffRecord {
+    /// The old and the new id, each only if it is a folder's. A folder that replaces a file has a
+    /// record of its own.
+    pub(super) fn folder_ids(&self) -> [Option<GitId>; 2] {
+        let fields = Vec::from_iter(self.summary.trim_start_matches(':').split(' '));
+        [0, 1].map(|side| {
+            let id = fields.get(2 + side).filter(|_| fields[side] == "040000")?;
+            Some(GitId((*id).into()))
+        })
+    }
+
+    pub(super) fn is_about_folder(&self) -> bool {
+        self.folder_ids() != [None, None]
+    }
 }
 
 /// Compares commits with their parents, one at a time.
