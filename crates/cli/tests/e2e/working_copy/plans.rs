@@ -121,6 +121,35 @@ fn an_edit_does_not_resolve_a_conflict_that_a_killed_pull_has_not_reported() {
     assert_eq!(printed(&cluster, &script), "137\n3\n0\n");
 }
 
+/// The first commit conflicts, so the pull takes the second commit's line out of the file. The pull is
+/// killed before it has done so, and the user then writes beside that line.
+#[test]
+fn an_edit_after_a_killed_pull_does_not_bring_a_later_commit_into_a_conflict() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("seq 9 > a");
+    elsewhere(&cluster, "sed -i s/1/theirs/ a");
+    let interrupted = format!(
+        "({} trunkline pull) > /dev/null 2>&1 || echo $?
+        sed -i 's/second/second\\nlate/' a; code pull; grep -c -e second -e late a || true",
+        killer("renameat2", 1)
+    );
+    let script = format!(
+        "sed -i s/1/first/ a; quietly commit -m First
+        sed -i s/5/second/ a; quietly commit -m Second
+        {interrupted}
+        quietly pull --abort; xargs < a; quietly revert a
+        {interrupted}
+        sed -i '/^[<=>]/d' a; quietly pull --continue; xargs < a
+        quietly land; for seq in 3 4; do trunkline cat a --at $seq | xargs; done"
+    );
+    let expected = "137\n3\n0\nfirst 2 3 4 second late 6 7 8 9\n\
+        137\n3\n0\nfirst theirs 2 3 4 second late 6 7 8 9\n\
+        first theirs 2 3 4 5 6 7 8 9\nfirst theirs 2 3 4 second 6 7 8 9\n";
+    assert_eq!(printed(&cluster, &script), expected);
+}
+
 #[test]
 fn a_killed_pull_is_finished_although_its_staged_files_were_deleted() {
     if !needs::programs(&["strace"]) {

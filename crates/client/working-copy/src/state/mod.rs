@@ -160,6 +160,10 @@ pub(crate) struct Plan {
     /// Set if the steps have slots (see `staging`). Older versions saved plans without them.
     #[n(4)]
     pub(crate) is_staged: Option<bool>,
+    /// Set if the steps take the waiting commits and the uncommitted edits out of the working files,
+    /// because a pull has stopped at an earlier commit.
+    #[n(5)]
+    pub(crate) sets_work_aside: Option<bool>,
 }
 
 /// The move of a mount to the state's base. The mount changes its untouched files itself.
@@ -434,6 +438,32 @@ impl State {
         self.rebase.as_ref().map_or(&[], |rebase| &rebase.waiting)
     }
 
+    /// Whether a stopped pull has yet to replay a commit or an uncommitted edit of `path`.
+    pub(crate) fn has_waiting_work_at(&self, path: &RepoPath) -> bool {
+        let has_path =
+            |changes: &[Change]| changes.binary_search_by(|it| it.path.cmp(path)).is_ok();
+        self.waiting_commits().iter().any(|commit| has_path(&commit.changes))
+            || self.rebase.as_ref().is_some_and(|rebase| has_path(&rebase.set_aside))
+    }
+
+    /// Records `file`, whose content is stored, as the uncommitted version of `path` from before a
+    /// stopped pull. The pull replays that version last, and an abort restores it.
+    pub(crate) fn set_aside(&mut self, path: &RepoPath, file: Option<FileEntry>) {
+        let (Some(rebase), Some(before)) = (&mut self.rebase, &mut self.before_pull) else {
+            unreachable!("only a stopped pull sets edits aside");
+        };
+        let edits = &mut rebase.set_aside;
+        match edits.binary_search_by(|edit| edit.path.cmp(path)) {
+            Ok(at) => {
+                edits[at].file = file;
+                edits[at].copied_from.take_if(|_| file.is_none());
+            }
+            Err(at) => edits.insert(at, Change { path: path.clone(), file, copied_from: None }),
+        }
+        before.uncommitted.retain(|edit| edit.path != *path);
+        before.uncommitted.push(FileChange { path: path.clone(), file });
+    }
+
     /// How the tip differs from the base: the newest change to each path that the stack touches.
     pub(crate) fn stack_changes(&self) -> Vec<FileChange> {
         net_changes(self.stack.iter().flat_map(|commit| commit.changes.iter()))
@@ -520,7 +550,8 @@ impl Origin {
 
 impl Plan {
     pub(crate) fn new(steps: Vec<FileEdit>, label: String) -> Self {
-        Plan { steps, mount_move: None, label, move_back: Vec::new(), is_staged: None }
+        let (mount_move, move_back, is_staged, sets_work_aside) = Default::default();
+        Plan { steps, mount_move, label, move_back, is_staged, sets_work_aside }
     }
 
     pub(crate) fn is_empty(&self) -> bool {

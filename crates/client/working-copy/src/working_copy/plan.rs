@@ -200,6 +200,8 @@ impl WorkingCopy<'_> {
             progress.uncertain.extend(due.iter().map(|step| step.path.clone()));
             self.stage_anew(&due)?;
             plan.is_staged = Some(true);
+            // An edit may have been made to a step's new version, which lacks the waiting work.
+            plan.sets_work_aside = None;
             self.save_plan(plan)?;
         }
         if let Some(MountMove { changes, .. }) = &plan.mount_move {
@@ -353,7 +355,7 @@ impl WorkingCopy<'_> {
         progress: &mut Progress,
         known: &FoundFiles,
     ) -> Result<Vec<PendingStep>> {
-        let Plan { steps, label, .. } = plan;
+        let Plan { steps, label, sets_work_aside, .. } = plan;
         if steps.is_empty() {
             return Ok(Vec::new());
         }
@@ -372,6 +374,16 @@ impl WorkingCopy<'_> {
         for (step, (seen, mut ours)) in open.into_iter().zip(found) {
             if ours == step.new {
                 needless.push(step.clone());
+            } else if ours != step.old
+                && sets_work_aside.is_some()
+                && self.state.has_waiting_work_at(&step.path)
+            {
+                // The edit was made on top of work that is replayed later. A merge would bring parts
+                // of that work into the commit at which the pull has stopped.
+                ours = self.store_working_file(&step.path, ours)?;
+                self.state.set_aside(&step.path, ours);
+                step.old = ours;
+                replanned.push(step.clone());
             } else if ours != step.old || progress.maybe_undone.remove(&step.path) {
                 if ours.is_some() && step.old.is_some() && step.new.is_none() {
                     self.state.force_tracked.insert(step.path.clone());

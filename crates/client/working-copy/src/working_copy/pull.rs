@@ -250,7 +250,8 @@ impl WorkingCopy<'_> {
         self.follow_replay_of_saved_commits(
             &replay.stack[..replay.stack.len() - usize::from(replay.is_stopped)],
         );
-        let plan = self.record_replay(replay)?;
+        let sets_work_aside = replay.is_stopped.then_some(true);
+        let plan = Plan { sets_work_aside, ..self.record_replay(replay)? };
         self.switch_base(from, changes, plan, &local.found)
     }
 
