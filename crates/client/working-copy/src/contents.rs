@@ -319,7 +319,8 @@ pub(crate) const ABORTED: &str = "aborted";
 pub(crate) const DROPPED: &str = "dropped";
 /// A part of the name of a folder of displaced files, if their commit landed with other content.
 pub(crate) const REPLACED: &str = "replaced";
-/// The name of a folder of displaced files that a program wrote to just as a plan replaced them.
+/// The name of a folder of displaced files that a program wrote to just as a plan replaced them, and of
+/// versions that a plan could not merge with a newer edit.
 pub(crate) const OVERWRITTEN: &str = "overwritten";
 
 /// The folders of displaced files that hold the only copy of some work, and that are not empty.

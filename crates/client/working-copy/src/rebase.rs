@@ -186,18 +186,20 @@ impl<'c> Outcome<'c> {
 }
 
 impl Replayer<'_> {
-    /// Finds out which of the files at `local_paths` the trunk has renamed rather than deleted.
+    /// Finds out which of the files at `sources` the trunk has renamed rather than deleted. They are
+    /// among `local_paths`, which holds all the paths of the local work that are known so far.
     /// Gives the files at new names that the rebase did not follow before.
     pub(crate) fn find_trunk_renames(
         &self,
         rebase: &mut Rebase,
+        sources: &BTreeSet<RepoPath>,
         local_paths: &BTreeSet<RepoPath>,
     ) -> Result<Vec<FileEdit>> {
         let (host, mut lands) = (self.merger.contents.host, HashMap::new());
         let mut taken =
             BTreeSet::from_iter(rebase.paths.values().filter_map(|it| it.moved_to.clone()));
         let mut discovered = Vec::new();
-        for from in local_paths {
+        for from in sources {
             let state = rebase.state(from);
             if state.original.is_none() || state.rebased.is_some() || state.moved_to.is_some() {
                 continue;

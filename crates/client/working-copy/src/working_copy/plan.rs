@@ -475,10 +475,26 @@ impl WorkingCopy<'_> {
         let (file, open_while) = match merged {
             Merged::Clean(file) => return Ok(file),
             Merged::Markers(file) => (Some(file), OpenWhile::HasMarkers),
-            Merged::Impossible => (ours, OpenWhile::Unchanged(ours)),
+            Merged::Impossible => {
+                self.keep_unwritten_version(step)?;
+                (ours, OpenWhile::Unchanged(ours))
+            }
         };
         self.state.note_conflict(&step.path, open_while, file);
         Ok(file)
+    }
+
+    /// Copies the step's new version to the `displaced` folder, unless the trunk or a commit has it.
+    /// That version may be an uncommitted edit that a pull had set aside.
+    fn keep_unwritten_version(&mut self, step: &FileEdit) -> Result<()> {
+        let Some(file) = new_file(step).filter(|file| self.contents.is_local(file)) else {
+            return Ok(());
+        };
+        let mut committed = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
+        if committed.any(|change| change.file == Some(file)) {
+            return Ok(());
+        }
+        self.copy_displaced(OVERWRITTEN, &step.path, file)
     }
 
     /// Makes the `due` steps. A file that has changed since it was read is left alone, and the path

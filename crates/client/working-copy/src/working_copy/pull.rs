@@ -294,7 +294,8 @@ impl WorkingCopy<'_> {
         let contested = incoming.iter().filter(|edit| committed_paths.contains(&edit.path));
         self.contents.prefetch(contested.flat_map(|edit| [edit.old, edit.new]).flatten())?;
         let mut replayer = self.replayer(changes.iter().map(|it| it.path.clone()).collect());
-        let mut discovered = replayer.find_trunk_renames(&mut rebase, &committed_paths)?;
+        let mut discovered =
+            replayer.find_trunk_renames(&mut rebase, &committed_paths, &committed_paths)?;
         rebase.since_lands = undoings.filter(|it| !it.is_empty());
         let mut stack = Vec::new();
         let unmerged = replayer.replay_commits(&mut rebase, &mut stack)?;
@@ -324,9 +325,11 @@ impl WorkingCopy<'_> {
             rebase.include(&edit.path, edit.old, edit.old);
             files.insert(edit.path.clone(), edit.new);
         }
-        let edited_paths = in_the_way.keys().cloned().collect();
+        let edited_paths = BTreeSet::from_iter(in_the_way.keys().cloned());
         rebase.set_aside = in_the_way.into_values().collect();
-        discovered.extend(replayer.find_trunk_renames(&mut rebase, &edited_paths)?);
+        // An edit of a committed file goes wherever the commits go.
+        let (sources, all) = (&edited_paths - &committed_paths, &edited_paths | &committed_paths);
+        discovered.extend(replayer.find_trunk_renames(&mut rebase, &sources, &all)?);
         let replay = Replay::finish(replayer, rebase, files, stack, unmerged)?;
         Ok((replay, LocalFindings { found, uncommitted, discovered }))
     }

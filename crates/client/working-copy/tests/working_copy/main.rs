@@ -2,6 +2,7 @@
 
 mod formats;
 mod interruptions;
+mod own_versions;
 mod rebasing;
 mod sandbox;
 mod trunk;

@@ -1,0 +1,48 @@
+//! Pulls in which two versions of a file meet that are both the user's.
+
+use std::fs;
+
+use trunkline_working_copy::Error;
+
+use crate::sandbox::{Sandbox, numbers};
+
+#[test]
+fn a_set_aside_edit_is_kept_if_it_cannot_be_merged_with_an_edit_during_the_stop() {
+    let sandbox = Sandbox::new(&[("list", "old\n"), ("logo", "\0old")]);
+    sandbox.trunk.land_texts(&[("list", Some("theirs\n"), None), ("logo", Some("\0new"), None)]);
+    sandbox.write("list", "ours\n");
+    sandbox.commit("Edit");
+    sandbox.write("logo", "\0before the pull");
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+
+    sandbox.write("logo", "\0during the stop");
+    sandbox.resolve_all();
+    assert!(matches!(sandbox.open().continue_pull(), Err(Error::Unresolved(..))));
+    sandbox.resolve_all();
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(sandbox.texts()["logo"], "\0during the stop");
+    let copies = sandbox.open().sole_copies().unwrap();
+    let texts = copies.iter().map(|folder| fs::read_to_string(folder.join("logo")).unwrap());
+    assert_eq!(Vec::from_iter(texts), ["\0before the pull"]);
+}
+
+/// A commit has a file of its own at the new name, so the commits do not follow the rename.
+#[test]
+fn an_edit_stays_with_its_commit_if_that_does_not_follow_a_rename() {
+    let sandbox = Sandbox::new(&[("old", &numbers(1))]);
+    sandbox.trunk.land_texts(&[("new", Some(&numbers(1)), Some("old")), ("old", None, None)]);
+    sandbox.replace("old", "1", "first");
+    sandbox.commit("Edit");
+    sandbox.write("new", "another file\n");
+    sandbox.commit("Add");
+    sandbox.replace("old", "9", "uncommitted");
+    let edited = sandbox.texts()["old"].clone();
+
+    sandbox.open().pull().unwrap();
+    sandbox.resolve_all();
+    assert!(matches!(sandbox.open().continue_pull(), Err(Error::Unresolved(..))));
+    sandbox.resolve_all();
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(sandbox.texts()["old"], edited);
+    assert_eq!(sandbox.texts()["new"], format!("another file\n{}", numbers(1)));
+}
