@@ -1,5 +1,6 @@
 //! Random file operations, against a plain folder as the model.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -15,11 +16,28 @@ use crate::harness::Cluster;
 /// Each file's executable bit and bytes, each symlink's target, and each folder.
 pub(super) type Snapshot = BTreeMap<PathBuf, (&'static str, Vec<u8>)>;
 
+thread_local! {
+    static SEED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// Prints the seed once more if the test fails, because CI may keep only the end of the output. Make
+/// this before the cluster, which prints its logs when it is dropped.
+pub(super) struct SeedReminder;
+
+impl Drop for SeedReminder {
+    fn drop(&mut self) {
+        if let Some(seed) = SEED.get().filter(|_| std::thread::panicking()) {
+            let _ = writeln!(io::stderr(), "The test has failed with TRUNKLINE_SEED={seed}");
+        }
+    }
+}
+
 /// Prints the seed. `TRUNKLINE_SEED` replays one.
 pub(super) fn random() -> StdRng {
     let seed =
         std::env::var("TRUNKLINE_SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
     let _ = writeln!(io::stderr(), "TRUNKLINE_SEED={seed}");
+    SEED.set(Some(seed));
     StdRng::seed_from_u64(seed)
 }
 
@@ -139,6 +157,7 @@ impl Operation {
 /// The working copies take turns, so each also pulls what the others have done.
 #[test]
 fn every_kind_behaves_like_a_plain_folder_and_lands_what_it_shows() {
+    let _reminder = SeedReminder;
     let (cluster, mut random, kinds) = (Cluster::small(), random(), Kind::all());
     let model = cluster.path("model");
     fs::create_dir(&model).unwrap();
@@ -206,6 +225,7 @@ fn keeps_lines(old: &[u8], ours: &[u8], merged: &[u8]) -> bool {
 /// ends the same in every kind, and leaves a stack that the trunk accepts.
 #[test]
 fn any_work_can_be_pulled_over_and_landed() {
+    let _reminder = SeedReminder;
     let (cluster, mut random, kinds) = (Cluster::small(), random(), Kind::all());
     let names: Vec<_> = kinds.iter().map(|kind| format!("{kind:?}")).collect();
     // Markers land too, so that later rounds rename and merge files that hold some.

@@ -23,13 +23,13 @@ use rand::seq::IndexedRandom;
 
 use super::Kind;
 use super::interrupted::{CALLS, killer};
-use super::random::{Snapshot, random, snapshot};
+use super::random::{SeedReminder, Snapshot, random, snapshot};
 use crate::harness::{Cluster, Run, needs};
 use hands::{Hands, NAMES, Words, is_marker, removed_words, words_in, words_of, words_under};
-use seen::{Patches, Seen, patches, signed};
+use seen::{Patches, Seen, is_binary, patches, replaces_symlink, signed};
 
 /// The only ways in which a command may fail here with the exit code 1.
-const REFUSALS: [&str; 7] = [
+const REFUSALS: [&str; 8] = [
     "nothing has changed",
     "there is no local commit",
     "the local commits change nothing",
@@ -37,8 +37,10 @@ const REFUSALS: [&str; 7] = [
     "is not one of the checkout's paths",
     "a mount always holds the whole tree",
     UNKNOWN_PATH,
+    RENAMED_ONTO_ANOTHER,
 ];
 const UNKNOWN_PATH: &str = "Error: there is no file or folder";
+const RENAMED_ONTO_ANOTHER: &str = "Error: a file of that land has been renamed to ";
 
 struct Day {
     cluster: Cluster,
@@ -48,6 +50,11 @@ struct Day {
     landed: Words,
     /// Words that the user has thrown away.
     discarded: Words,
+    /// The word that the user has written during the present pull, if any.
+    late_word: Words,
+    /// Whether the present command has had a conflict without markers between two versions that are
+    /// both the user's. The user keeps the newer one.
+    has_chosen_own_version: bool,
 }
 
 /// The day's story is shown if the test fails.
@@ -119,16 +126,21 @@ impl Day {
 
     fn colleague(&mut self, change_count: usize) {
         Kind::Plain.make(&self.cluster, "theirs");
+        let before = snapshot(&self.cluster.path("theirs"));
         for _ in 0..change_count {
             log(format!("    they {}", self.hands.change(&self.cluster.path("theirs"))));
         }
         let land = self.cluster.run_in("theirs", "land -m Theirs");
         assert!(land.code() == 0 || land.to_string().contains(REFUSALS[0]), "{land}");
-        self.landed.extend(words_under(&self.cluster.path("theirs")));
+        let after = snapshot(&self.cluster.path("theirs"));
+        self.landed.extend(words_of(&after));
+        // If the trunk has a word twice, the colleague may remove the copy that the user has kept.
+        self.discarded.extend(&removed_words(&before, &after) & &words_of(&after));
         self.cluster.run("release --force theirs").ok();
     }
 
     fn command(&mut self, command: &str) {
+        self.has_chosen_own_version = false;
         let before = Seen::now(&self.cluster);
         let run = self.cluster.run_in("work", command);
         let may_abort = command == "pull"
@@ -187,6 +199,7 @@ impl Day {
 
     /// The user may go on writing before the next command finishes the pull.
     fn interrupted_pull(&mut self) {
+        self.has_chosen_own_version = false;
         let random = &mut self.hands.random;
         let killer = killer(CALLS.choose(random).unwrap(), random.random_range(1..6));
         let killer = if needs::programs(&["strace"]) { &killer } else { "" };
@@ -194,34 +207,40 @@ impl Day {
         log(killer);
         let run = self.cluster.shell(&format!("cd work; {killer} trunkline pull || exit"));
         let between = words_under(&self.work);
-        let mut is_binary = false;
+        let mut is_in_binary_file = false;
         if let Some(file) = self.hands.file(&self.work) {
             log(format!("insert in {file:?}"));
             let _ = self.hands.edit(&self.work.join(&file), 0);
-            is_binary = fs::read(self.work.join(file)).is_ok_and(|bytes| bytes.contains(&0));
+            is_in_binary_file =
+                fs::read(self.work.join(file)).is_ok_and(|bytes| bytes.contains(&0));
         }
         let inserted = &words_under(&self.work) - &between;
+        // The edit resolves a conflict with a symlink of the trunk's, if the pull had reported it.
+        let seen = Seen::now(&self.cluster);
+        for (path, patch) in seen.since_base.iter().filter(|it| seen.has_any(it.0, &inserted)) {
+            if seen.is_pulling && !seen.conflicts.contains(path) && replaces_symlink(patch) {
+                self.discarded.extend(signed([patch], '-'));
+            }
+        }
         // Editing a binary conflict resolves it, or needs `resolve` too if the pull had not reported
         // it yet. The word then goes into that commit, whose patch cannot show it, and the user's
         // later version of the file takes its place in the folder.
-        let is_resolution = is_binary && {
-            let mut seen = Seen::now(&self.cluster);
-            let has_word = |seen: &Seen, path: &String| {
-                let file = seen.files.get(Path::new(path));
-                file.is_some_and(|(_, bytes)| !words_in(bytes).is_disjoint(&inserted))
-            };
+        let is_resolution = is_in_binary_file && {
+            let mut seen = seen;
             let unreported =
-                self.marked_and_others(&seen).1.into_iter().find(|it| has_word(&seen, it));
+                self.marked_and_others(&seen).1.into_iter().find(|it| seen.has_any(it, &inserted));
             if let Some(path) = unreported.filter(|_| seen.is_stopped) {
                 self.note_choices(&seen);
                 log(format!("resolve {path:?}"));
                 self.cluster.run_in("work", &format!("resolve {path}")).ok();
                 seen = Seen::now(&self.cluster);
             }
-            seen.resolved.iter().any(|path| has_word(&seen, path))
+            seen.resolved.iter().any(|path| seen.has_any(path, &inserted))
         };
-        before.words.extend(inserted.into_iter().filter(|_| !is_resolution));
+        before.words.extend(inserted.iter().filter(|_| !is_resolution).cloned());
+        self.late_word = inserted;
         self.check("pull", &run, &before);
+        self.late_word.clear();
     }
 
     fn check(&mut self, command: &str, run: &Run, before: &Seen) {
@@ -236,6 +255,7 @@ impl Day {
         let after = self.replay_all_commits();
         let (verb, is_done) = (command.split(' ').next().unwrap(), run.code() == 0);
         let vanished = &before.words - &after.words;
+        assert!(verb == "backout" || !run.to_string().contains(RENAMED_ONTO_ANOTHER), "{run}");
         match verb {
             "land" if is_done && after.base > before.base => {
                 self.check_land(command, before, &after)
@@ -249,10 +269,7 @@ impl Day {
                 });
                 self.discarded.extend(removed_words(&was, &is));
             }
-            "backout" => {
-                let [was, is] = [before, &after].map(|it| signed(it.since_base.values(), '-'));
-                self.discarded.extend(&is - &was);
-            }
+            "backout" => self.check_backout(&command["backout ".len()..], run, before, &after),
             _ => {}
         }
         if after.base > before.base || verb == "paths" {
@@ -264,10 +281,13 @@ impl Day {
             assert_eq!(was, is, "the pull has changed which commits there are");
             let authors = after.authors();
             for (word, id) in before.authors().iter().filter(|it| !self.landed.contains(it.0)) {
-                // A patch shows no words once the trunk has made the file binary.
-                let mut patches =
-                    after.commits.iter().filter(|it| it.0 == **id).flat_map(|it| it.1.values());
-                if patches.any(|patch| patch.contains("\nBinary files ")) {
+                // A patch shows no words once the trunk has made the file binary. In the same way, an
+                // earlier commit may have added the word unseen while the trunk's file was binary.
+                let place = |id: &String| before.commits.iter().position(|it| it.0 == *id);
+                let was_unseen = |first: &&String| {
+                    place(first) < place(id) && before.changes_a_binary_file(first)
+                };
+                if after.changes_a_binary_file(id) || authors.get(word).is_some_and(was_unseen) {
                     continue;
                 }
                 assert_eq!(authors.get(word), Some(id), "{word} has left its commit");
@@ -281,8 +301,8 @@ impl Day {
                 assert!(after.commits.last().unwrap().1.contains_key(path), "{path} is left out");
             }
         }
-        let none = Words::new();
-        let asked = if verb == "revert" { &self.discarded } else { &none };
+        let (none, given_up) = (Words::new(), self.given_up_for_own_version(before, &after));
+        let asked = if verb == "revert" { &self.discarded } else { &given_up };
         assert_all_among(&vanished, &[&self.landed, asked], "have left the files");
 
         let is_amend = command.contains("--amend");
@@ -304,6 +324,55 @@ impl Day {
         self.maybe_resolve(&after);
     }
 
+    /// Whether a conflict without markers is at a path that a replayed commit or a late edit has
+    /// written too. That happens when the trunk renames one of the user's files onto another.
+    fn opposes_own_versions(&self, seen: &Seen) -> bool {
+        let is_written = |path: &&String| {
+            seen.replayed_commits().iter().any(|(_, patches)| patches.contains_key(*path))
+                || seen.has_any(path, &self.late_word)
+        };
+        self.marked_and_others(seen).1.iter().any(is_written)
+    }
+
+    /// The words that have left the files in such a conflict. They must still be in a commit, on the
+    /// trunk or in the `displaced` folder.
+    fn given_up_for_own_version(&mut self, before: &Seen, after: &Seen) -> Words {
+        if !self.has_chosen_own_version && !self.opposes_own_versions(after) {
+            return Words::new();
+        }
+        let mut safe = &(&after.committed() | &after.displaced) | &self.landed;
+        if after.commits.iter().any(|(id, _)| after.changes_a_binary_file(id)) {
+            safe.extend(&before.in_committed_files() | &self.late_word);
+        }
+        let given_up = &(&before.words - &after.words) & &safe;
+        self.discarded.extend(given_up.iter().cloned());
+        given_up
+    }
+
+    /// The words that the land `seq` has added, to binary files too.
+    fn words_added_by(&self, seq: u64, land: &Patches) -> Words {
+        let mut words = signed(land.values(), '+');
+        for (path, _) in land.iter().filter(|(_, patch)| is_binary(patch)) {
+            let at =
+                |seq| words_in(&self.cluster.run(&format!("cat {path} --at {seq}")).output.stdout);
+            words.extend(&at(seq) - &at(seq - 1));
+        }
+        words
+    }
+
+    /// Notes the words that the backout of the land `seq` was asked to remove.
+    fn check_backout(&mut self, seq: &str, run: &Run, before: &Seen, after: &Seen) {
+        let land = patches(&self.cluster.run(&format!("show -p {seq} --json")).json()["patches"]);
+        if let Some((_, rest)) = run.to_string().split_once(RENAMED_ONTO_ANOTHER) {
+            assert!(land.contains_key(rest.split('"').nth(1).unwrap()), "{run}");
+        }
+        let [was, is] = [before, after].map(|it| signed(it.since_base.values(), '-'));
+        self.discarded.extend(&is - &was);
+        // After a local rename, the diff shows the land's words as removed from the old name already.
+        let added = self.words_added_by(seq.parse().unwrap(), &land);
+        self.discarded.extend(&removed_words(&before.files, &after.files) & &added);
+    }
+
     fn check_land(&mut self, command: &str, before: &Seen, after: &Seen) {
         let ask = |command: String| self.cluster.run(&format!("{command} --json")).json();
         let newest_first =
@@ -315,7 +384,7 @@ impl Day {
         let first = after.base - lands.len() as u64;
         let net = patches(&ask(format!("diff --from {first} --to {}", after.base))["changes"]);
 
-        let (below, commits_all) = (self.trunk_at(first), command.contains("-m"));
+        let (below, commits_all) = (self.trunk_at(before.base), command.contains("-m"));
         let mut shown = Vec::from_iter(before.commits.iter().map(|it| it.1.clone()));
         shown.extend(commits_all.then(|| before.uncommitted.clone()));
         let paths = shown.iter().chain(&lands).flat_map(Patches::keys);
@@ -348,7 +417,9 @@ impl Day {
         let complaint = format!("were taken off the trunk unseen by {net:#?}");
         assert_all_among(&signed(net.values(), '-'), &allowed, &complaint);
 
-        self.landed.extend(signed(lands.iter().flat_map(Patches::values), '+'));
+        for (seq, land) in (first + 1..).zip(&lands) {
+            self.landed.extend(self.words_added_by(seq, land));
+        }
     }
 
     fn trunk_at(&mut self, seq: u64) -> Snapshot {
@@ -365,12 +436,16 @@ impl Day {
         for path in trunk.keys().chain(seen.files.keys()).filter(|path| seen.holds(path)) {
             let [theirs, ours] =
                 [&trunk, &seen.files].map(|all| all.get(path).filter(|it| it.0 != "folder"));
-            let may_be_ignored = theirs.is_none() && path.iter().any(|name| name == "o");
-            let is_listed = seen.since_base.contains_key(path.to_str().unwrap());
+            let name = path.to_str().unwrap();
+            let is_deleted_by_commit =
+                seen.is_deleted(name) && !seen.uncommitted.contains_key(name);
+            let is_new = theirs.is_none() || is_deleted_by_commit;
+            let may_be_ignored = is_new && path.iter().any(|name| name == "o");
+            let is_listed = seen.since_base.contains_key(name);
             assert!(
                 may_be_ignored
                     || is_listed == (ours != theirs)
-                    || theirs.is_none() && self.is_hidden_aside(path),
+                    || is_new && self.is_hidden_aside(path),
                 "{path:?} holds {ours:?}, and the base {theirs:?}"
             );
         }
@@ -400,6 +475,7 @@ impl Day {
         // A file that the base lacks may have been merged with one of another name.
         let in_base = |path: &String| self.cluster.run(&format!("cat {path} --at {}", seen.base));
         let mut asked_about = self.marked_and_others(seen).1;
+        self.has_chosen_own_version |= self.opposes_own_versions(seen);
         if asked_about.iter().any(|path| in_base(path).code() != 0) {
             asked_about.extend(seen.since_base.keys().filter(|path| seen.is_deleted(path)));
         }
@@ -442,9 +518,12 @@ fn work_for_a_day(kind: Kind) {
     if !kind.is_possible() {
         return;
     }
+    let _reminder = SeedReminder;
     let (cluster, hands) = (Cluster::small(), Hands { random: random(), word_count: 0 });
     let work = cluster.path("work");
-    let mut day = Day { cluster, work, hands, landed: Words::new(), discarded: Words::new() };
+    let (landed, discarded, late_word, has_chosen_own_version) = Default::default();
+    let mut day =
+        Day { cluster, work, hands, landed, discarded, late_word, has_chosen_own_version };
     day.cluster.land("Start", &[("a/a", "w-a\n"), ("b/b", "w-b\n")]);
     day.trunk_at(1);
     day.colleague(30);

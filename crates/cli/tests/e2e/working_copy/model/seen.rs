@@ -26,6 +26,14 @@ pub fn signed<'a>(patches: impl IntoIterator<Item = &'a String>, sign: char) -> 
         .collect()
 }
 
+pub fn is_binary(patch: &str) -> bool {
+    patch.contains("\nBinary files ")
+}
+
+pub fn replaces_symlink(patch: &str) -> bool {
+    patch.contains("\ndeleted file mode 120000")
+}
+
 /// A file that becomes a link, or the reverse, is both deleted and added.
 fn deletes(patch: &str) -> bool {
     patch.contains("\ndeleted file mode")
@@ -55,6 +63,7 @@ pub struct Seen {
     pub is_pulling: bool,
     /// Whether that pull has stopped at a commit, so that later work is out of the files.
     pub is_stopped: bool,
+    waiting_count: usize,
 }
 
 impl Seen {
@@ -86,11 +95,35 @@ impl Seen {
             resolved: each("resolved").map(text).collect(),
             is_pulling: !status["unfinished_pull"].is_null(),
             is_stopped: !status["unfinished_pull"]["stopped_at"].is_null(),
+            waiting_count: status["unfinished_pull"]["waiting_count"].as_u64().unwrap_or(0)
+                as usize,
         }
     }
 
     pub fn holds(&self, path: &Path) -> bool {
         self.selection.iter().any(|top| path.starts_with(top))
+    }
+
+    /// The commits that are not waiting for a stopped pull.
+    pub fn replayed_commits(&self) -> &[(String, Patches)] {
+        &self.commits[..self.commits.len() - self.waiting_count]
+    }
+
+    /// Whether the working file at `path` has one of `words`.
+    pub fn has_any(&self, path: &str, words: &Words) -> bool {
+        let file = self.files.get(Path::new(path));
+        file.is_some_and(|(_, bytes)| !words_in(bytes).is_disjoint(words))
+    }
+
+    /// The words of the working files that a commit has changed, and that are as it left them.
+    pub fn in_committed_files(&self) -> Words {
+        self.counted(|path| !self.uncommitted.contains_key(path))
+    }
+
+    /// Whether a patch of the commit `id` may add words that it does not show.
+    pub fn changes_a_binary_file(&self, id: &String) -> bool {
+        let mut patches = self.commits.iter().filter(|it| it.0 == *id).flat_map(|it| it.1.values());
+        patches.any(|patch| is_binary(patch))
     }
 
     pub fn committed(&self) -> Words {

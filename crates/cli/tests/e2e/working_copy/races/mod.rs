@@ -96,6 +96,7 @@ fn random_pairs_of_commands_edits_and_kills_lose_nothing_and_land_nothing_stray(
     let cores = std::thread::available_parallelism().unwrap().get();
     let rounds = std::env::var("TRUNKLINE_ROUNDS")
         .map_or(ROUNDS_PER_CORE * cores.min(32), |it| it.parse().unwrap());
+    let _reminder = super::random::SeedReminder;
     let (cluster, kinds, mut seeds) = (Cluster::start(), Kind::all(), super::random::random());
     let (trunk, counts, started) = (Trunk::of(&cluster), Mutex::default(), Instant::now());
     let rounds_left =

@@ -1,0 +1,27 @@
+# The random day failed by chance on answers that were right
+
+Tier 1. It has no case.
+
+**How it showed.** At 90c934e0, between one and two in a hundred runs of the `a_day_*` tests failed. Most of those failures were the model's.
+
+**Cause.** The model had not learned that `backout` follows renames. It also had rarer gaps, mostly about binary files and symlinks, whose patches do not show their words.
+
+**Fix.** The seeds, the steps and the length of the day are as before. These rules of `crates/cli/tests/e2e/working_copy/model` have changed:
+
+- A backout may remove the words that its land added, also from a file that a local commit has renamed.
+- Only a backout may be refused because of a rename onto another file, and only for a path that its land changed.
+- The words that a land adds to a binary file count as landed, even if the next land of the stack removes them.
+- A word may move to an earlier commit in a pull if that commit changed a binary file, and so may have added the word unseen.
+- If a conflict without markers is between two versions that are both the user's, the older version may leave the files. Its words must still be in a commit, on the trunk or in the `displaced` folder.
+- An edit may resolve a reported conflict with a symlink of the trunk's, and so gives that symlink up.
+- If the trunk has a word twice and the colleague removes one copy, the user's land may remove the other.
+- A new file outside a checkout's paths meets the file that the base has there, even if a later land has deleted that file.
+- A file that a commit has deleted may be there as an ignored file.
+
+A failed day now prints its seed last too.
+
+**Test.** The `a_day_*` tests themselves. `TRUNKLINE_SEED=12863457722327193205` failed in a mount for want of the first rule.
+
+**Attempt to break it.** None yet.
+
+**Cost.** None.
