@@ -90,7 +90,12 @@ impl WorkingCopy<'_> {
     /// files. A later file in such a folder thus obeys the rules.
     pub(super) fn forget_files_that_kept_a_rule(&mut self) -> Result<()> {
         // If the folders cannot be read now, they stay hidden as a whole.
-        let Ok(files) = self.hidden_without_rule() else { return Ok(()) };
+        let Ok(mut files) = self.hidden_without_rule() else { return Ok(()) };
+        // A file that a stopped pull has set aside comes back, and must still be hidden then.
+        let noted = Selection::from_iter(self.state.formerly_ignored.iter().flatten().cloned());
+        let set_aside = self.state.rebase.iter().flat_map(|rebase| &rebase.set_aside);
+        let returning = set_aside.filter(|it| it.file.is_some() && noted.covers(&it.path));
+        files.extend(returning.map(|edit| edit.path.clone()));
         let files = Some(files).filter(|files| !files.is_empty());
         if files == self.state.formerly_ignored {
             return Ok(());

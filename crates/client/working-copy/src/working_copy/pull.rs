@@ -309,6 +309,9 @@ impl WorkingCopy<'_> {
         let mut changed = BTreeSet::from_iter(changed.map(|edit| &edit.path));
         // An edit that stayed in a conflicted file would pass for the resolution.
         changed.extend(unmerged.iter().map(|it| &it.path));
+        // An ignored file may be where one waiting commit adds a file that another deletes.
+        let waiting = rebase.waiting.iter().flat_map(|commit| commit.changes.iter());
+        changed.extend(waiting.map(|change| &change.path));
         let mut steps = steps_to(&files, &rebase, &unmerged);
         steps.retain(|step| step.old != step.new || changed.contains(&step.path));
         // The working files are read while the trunk's files are fetched, since both take a while.

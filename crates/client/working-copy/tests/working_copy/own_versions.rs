@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use trunkline_model::Selection;
 use trunkline_working_copy::Error;
 
 use crate::sandbox::{Sandbox, numbers};
@@ -45,4 +46,41 @@ fn an_edit_stays_with_its_commit_if_that_does_not_follow_a_rename() {
     sandbox.open().continue_pull().unwrap();
     assert_eq!(sandbox.texts()["old"], edited);
     assert_eq!(sandbox.texts()["new"], format!("another file\n{}", numbers(1)));
+}
+
+/// An ignored `secret`, where one commit adds a file that the next deletes. The pull has stopped at
+/// the first commit, and brings `rules`.
+fn stopped_beside_an_ignored_file(rules: &str) -> Sandbox {
+    let sandbox = Sandbox::new(&[(".gitignore", "secret\n"), ("list", "old\n")]);
+    sandbox.trunk.land_texts(&[(".gitignore", Some(rules), None), ("list", Some("new\n"), None)]);
+    sandbox.write("list", "ours\n");
+    sandbox.commit("Edit");
+    sandbox.write("secret", "sample\n");
+    sandbox.open().track(&Selection::everything()).unwrap();
+    sandbox.commit("Add");
+    fs::remove_file(sandbox.path("secret")).unwrap();
+    sandbox.write("list", "ours again\n");
+    sandbox.commit("Delete");
+    sandbox.write("secret", "password\n");
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+    sandbox
+}
+
+#[test]
+fn an_ignored_file_in_the_way_of_waiting_commits_comes_back_and_stays_hidden() {
+    for rules in ["secret\nmore\n", ""] {
+        let sandbox = stopped_beside_an_ignored_file(rules);
+        assert!(!sandbox.path("secret").exists(), "the file is set aside");
+        sandbox.open().abort_pull().unwrap();
+        assert_eq!(sandbox.texts()["secret"], "password\n");
+        assert_eq!(sandbox.open().edits(&Selection::everything()).unwrap().len(), 0);
+
+        let sandbox = stopped_beside_an_ignored_file(rules);
+        while sandbox.open().unfinished_pull().is_some() {
+            sandbox.resolve_all();
+            assert!(matches!(sandbox.open().continue_pull(), Ok(()) | Err(Error::Unresolved(..))));
+        }
+        assert_eq!(sandbox.texts()["secret"], "password\n");
+        assert_eq!(sandbox.open().edits(&Selection::everything()).unwrap().len(), 0);
+    }
 }
