@@ -9,7 +9,7 @@ Tier 1. It has no case.
 **Fix.** The seeds, the steps and the length of the day are as before. These rules of `crates/cli/tests/e2e/working_copy/model` have changed:
 
 - A backout may remove the words that its land added, also from a file that a local commit has renamed.
-- Only a backout may be refused because of a rename onto another file, and only for a path that its land changed.
+- Only a backout may be refused because of a rename onto another file, and only if its land changed several files.
 - The words that a land adds to a binary file count as landed, even if the next land of the stack removes them.
 - A word may move to an earlier commit in a pull if that commit changed a binary file, and so may have added the word unseen.
 - If a conflict without markers is between two versions that are both the user's, the older version may leave the files. Its words must still be in a commit, on the trunk or in the `displaced` folder.

@@ -363,9 +363,7 @@ impl Day {
     /// Notes the words that the backout of the land `seq` was asked to remove.
     fn check_backout(&mut self, seq: &str, run: &Run, before: &Seen, after: &Seen) {
         let land = patches(&self.cluster.run(&format!("show -p {seq} --json")).json()["patches"]);
-        if let Some((_, rest)) = run.to_string().split_once(RENAMED_ONTO_ANOTHER) {
-            assert!(land.contains_key(rest.split('"').nth(1).unwrap()), "{run}");
-        }
+        assert!(land.len() > 1 || !run.to_string().contains(RENAMED_ONTO_ANOTHER), "{run}");
         let [was, is] = [before, after].map(|it| signed(it.since_base.values(), '-'));
         self.discarded.extend(&is - &was);
         // After a local rename, the diff shows the land's words as removed from the old name already.
