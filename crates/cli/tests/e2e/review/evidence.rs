@@ -99,6 +99,23 @@ fn an_approval_lapses_when_the_author_gets_rid_of_one_of_the_approved_files() {
 }
 
 #[test]
+fn a_rebase_does_not_keep_a_file_that_one_side_has_deleted_and_the_other_has_renamed() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[OWNED, ("app/debug", "backdoor"), ("app/old", "hole")]);
+    let renaming = ada.save("renaming", &[("app/debug", "-"), ("app/util", "backdoor")]);
+    olga.vote("renaming", &renaming, "approve");
+    olga.vote("deleting", &ada.save("deleting", &[("app/old", "-")]), "approve");
+    let theirs = [("app/debug", "-"), ("app/new", "hole"), ("app/old", "-")];
+    Person::admin(&cluster).land_with("theirs", &theirs, json!({"override": "A test"})).ok();
+
+    for (id, path) in [("renaming", "app/debug"), ("deleting", "app/old")] {
+        let refusal = ada.act(id, "rebase", Value::Null).refused(409, "conflict");
+        assert_eq!(refusal["paths"], json!([path]));
+    }
+}
+
+#[test]
 fn a_check_result_holds_only_over_the_parents_that_were_tested_with_it() {
     let cluster = Cluster::small();
     let [ada, ci] = ["ada", "ci"].map(|name| Person::named(&cluster, name));

@@ -312,6 +312,12 @@ impl Merger<'_> {
             is_edited |= is_amended && old.before != theirs;
             let file = match (old.before, ours, theirs) {
                 (ancestor, ..) if ancestor == theirs => ours,
+                // Either deletion may be half of a rename. The file would then live on under its new
+                // name, although the other side has deleted it, and no reviewer has seen its lines.
+                (_, None, None) if !is_amended => {
+                    conflicts.push(old.change.path.clone());
+                    continue;
+                }
                 // The trunk has made the same change, or the draft only rewrote what was there.
                 (ancestor, ..) if ours == theirs || ours == ancestor => {
                     oldest_approvable = later_of(oldest_approvable, since);
@@ -484,7 +490,7 @@ fn later_of(a: Option<VersionNumber>, b: Option<VersionNumber>) -> Option<Versio
     a.zip(b).map(|(a, b)| a.max(b))
 }
 
-/// A rename is recorded only together with the deletion of its source, which the trunk may have made.
+/// A rename is recorded only together with the deletion of its source, which a parent may have made.
 fn drop_stale_renames(changes: &mut [DraftChange]) {
     let deletions = changes.iter().filter(|it| it.change.file.is_none());
     let deleted = Vec::<RepoPath>::from_iter(deletions.map(|it| it.change.path.clone()));
