@@ -10,6 +10,6 @@ Tier 2. Cases: `draft-unlimited-token-uses-up-all-policies`.
 
 **Test.** `a_token_without_paths_cannot_use_up_the_room_for_policies_through_many_top_folders` in `crates/cli/tests/e2e/review/hostile.rs`, which failed with the binary from before the fix. `two_policies_of_one_writer_are_not_both_judged_by_the_room_before_them` in `crates/server/state/tests/rule/drafts.rs` covers the race, and was not run without the fix, whose field it needs.
 
-**Attempt to break it.** An independent review ran two tokens, which filled the room together. The case `draft-two-tokens-use-up-all-policies` shows that. Smaller shares would only raise the number of tokens that it takes, while every replica holds all policies in memory. It read that a waiting submit is judged under its submitter's share.
+**Attempt to break it.** An independent review ran two tokens, which [filled the room together](bug-draft-two-tokens-use-up-all-policies.md). It read that a waiting submit is judged under its submitter's share.
 
-**Cost.** A policy in a header has a new optional field. One token's concurrent edits of policies are judged one after another. Two tokens together can still fill the room, and an administrator keeps the reserve.
+**Cost.** A policy in a header has a new optional field. One token's concurrent edits of policies are judged one after another.

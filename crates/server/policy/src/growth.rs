@@ -1,13 +1,14 @@
 //! Limits how a change may add to the policies in force.
 //!
-//! A limit refuses only growth. So policies that are beyond a limit already can be edited and removed.
+//! A limit refuses only growth. So policies that are beyond a limit already can be removed, and their
+//! writers can edit them.
 
 use std::collections::BTreeSet;
 
 use trunkline_model::RepoPath;
 
 use crate::Policies;
-use crate::limits::{NESTED_POLICIES_MAX, POLICIES_BYTES_MAX, POLICIES_MAX};
+use crate::limits::{NESTED_POLICIES_MAX, NEWCOMER_USAGE_MAX, POLICIES_BYTES_MAX, POLICIES_MAX};
 use crate::set::PolicyFile;
 
 /// Who changes the policies.
@@ -16,7 +17,8 @@ pub enum Writer<'a> {
     /// An administrator has a reserve of an eighth beyond the limits of the trunk.
     Administrator,
     /// Anybody else may fill only half of those limits in one top folder, beneath their token's paths,
-    /// or with the policies that they were the last to land.
+    /// or with the policies that they were the last to land. A newcomer, who has landed very
+    /// little, has a reserve of a sixteenth.
     Other {
         /// The paths to which the token is limited, if any.
         token_paths: &'a [RepoPath],
@@ -77,12 +79,23 @@ impl Policies {
         folders: &[&RepoPath],
         writer: Writer<'_>,
     ) -> Result<(), TooManyPolicies> {
+        let name = folders.iter().find_map(|it| self.at(it.as_bytes())?.writer.as_deref());
+        let own = name.map(|name| [before, self].map(|it| usage(it.written_by(name))));
+        let is_newcomer = own.is_some_and(|[_, own]| !outgrows([0, 0], own, NEWCOMER_USAGE_MAX));
         let max = match writer {
             Writer::Administrator => TRUNK_USAGE_MAX.map(|max| max + max / 8),
+            Writer::Other { .. } if is_newcomer => TRUNK_USAGE_MAX.map(|max| max + max / 16),
             Writer::Other { .. } => TRUNK_USAGE_MAX,
         };
         let total = |it: &Policies| [it.len() as u64, it.bytes()];
-        if outgrows(total(before), total(self), max) {
+        // Otherwise one token could take over a newcomer's policies again and again, and so let that
+        // newcomer fill the whole reserve.
+        let takes_from_reserve = |[own_before, own_after]: [Usage; 2]| {
+            (0..2).any(|at| total(self)[at] > max[at] && own_after[at] > own_before[at])
+        };
+        if outgrows(total(before), total(self), max)
+            || !is_newcomer && own.is_some_and(takes_from_reserve)
+        {
             return Err(TooManyPolicies::InTrunk);
         }
         if let Writer::Other { token_paths } = writer {
@@ -93,10 +106,7 @@ impl Policies {
             if parts.any(|it| outgrows(before.usage_within(it), self.usage_within(it), half)) {
                 return Err(TooManyPolicies::InPart);
             }
-            let name = folders.iter().find_map(|it| self.at(it.as_bytes())?.writer.as_deref());
-            if name.is_some_and(|it| {
-                outgrows(usage(before.written_by(it)), usage(self.written_by(it)), half)
-            }) {
+            if own.is_some_and(|[before, after]| outgrows(before, after, half)) {
                 return Err(TooManyPolicies::ByWriter);
             }
         }

@@ -9,6 +9,10 @@ pub(crate) const POLICIES_MAX: usize = 20_000;
 /// The size of all policies together. Every replica keeps them in memory.
 pub(crate) const POLICIES_BYTES_MAX: u64 = 32 << 20;
 
+/// A token that has landed no more than this many of the policies in force, and this many bytes, may
+/// go a sixteenth beyond those two limits. It takes 128 such tokens to fill that reserve.
+pub(crate) const NEWCOMER_USAGE_MAX: [u64; 2] = [8, 16 << 10];
+
 /// How many policies may govern one path. Owners and checks add up along them.
 pub(crate) const NESTED_POLICIES_MAX: usize = 32;
 

@@ -209,3 +209,27 @@ fn only_an_administrator_can_fill_more_than_half_of_the_room_in_one_part_of_the_
     assert_eq!(add(&before, "c", anyone), Err(TooManyPolicies::InTrunk));
     assert_eq!(add(&before, "a/new", Writer::Administrator), Ok(()));
 }
+
+#[test]
+fn tokens_that_fill_the_room_for_policies_leave_some_for_a_newcomer() {
+    let path = |text: &str| RepoPath::new(text).unwrap();
+    let mut policies = Policies::default();
+    for n in 0..20_000 {
+        let writer = ["mallory", "trudy", "eve"][n % 3];
+        policies.set_by(Some(writer.into()), &path(&format!("team-{n}")), Some(""), false);
+    }
+    let mut land = |writer: &str, folder: &str| {
+        let (mut after, folder) = (policies.clone(), path(folder));
+        after.set_by(Some(writer.into()), &folder, Some(""), false);
+        after.check_growth(&policies, &[&folder], Writer::Other { token_paths: &[] })?;
+        policies = after;
+        Ok(())
+    };
+    assert_eq!(land("mallory", "more"), Err(TooManyPolicies::InTrunk));
+    for n in 0..8 {
+        assert_eq!(land("ada", &format!("search-{n}")), Ok(()));
+    }
+    assert_eq!(land("ada", "more"), Err(TooManyPolicies::InTrunk));
+    assert_eq!(land("mallory", "search-0"), Err(TooManyPolicies::InTrunk));
+    assert_eq!([land("mallory", "team-0"), land("olga", "team-1")], [Ok(()), Ok(())]);
+}
