@@ -64,6 +64,8 @@ pub(crate) struct Node {
     pub witness: Arc<dyn Witness>,
     /// Whether this process has left a record with the witness.
     pub has_recorded: AtomicBool,
+    /// Whether the witness has failed to take a commit, and has taken no record since.
+    pub is_witness_down: AtomicBool,
     pub status: watch::Sender<Status>,
     pub route: watch::Sender<Route>,
     /// The operator's latest override.
@@ -93,6 +95,7 @@ impl Node {
             store,
             witness,
             has_recorded: AtomicBool::new(false),
+            is_witness_down: AtomicBool::new(false),
             peers: Peers::new(transport, &config.cluster_id, stop.clone()),
             status: watch::Sender::new(status),
             route: watch::Sender::new(Route::CutOff),

@@ -18,6 +18,7 @@ use tokio::sync::{OwnedMutexGuard, watch};
 
 use crate::alarm::Alarm;
 use crate::encoding::{encode, mirror};
+use crate::guard::CommitRecorder;
 use crate::types::{LogId, StoredMembership, Types};
 use crate::{Digest, Machine, StagedState};
 
@@ -92,6 +93,8 @@ pub(crate) struct StateMachine {
     pub machine: Arc<dyn Machine>,
     pub progress: Arc<Progress>,
     pub alarm: Alarm,
+    /// Absent only in tests of the storage alone.
+    pub commits: Option<CommitRecorder>,
     /// Raft's tasks outlive its shutdown a little. The next user of the machine waits for this.
     pub _turn: Arc<OwnedMutexGuard<()>>,
 }
@@ -148,6 +151,9 @@ impl RaftStateMachine<Types> for StateMachine {
         while let Some((entry, responder)) = entries.try_next().await? {
             meta.applied = Some(entry.log_id);
             if let EntryPayload::Normal(command) = entry.payload {
+                if let Some(commits) = &mut self.commits {
+                    commits.record(entry.log_id).await;
+                }
                 let memory_bytes = self.machine.memory_bytes(&command.0);
                 batch.memory_bytes = batch.memory_bytes.saturating_add(memory_bytes);
                 batch.commands.push(command.0);

@@ -27,6 +27,7 @@ impl StoreBuilder<Types, Log, StateMachine, TempDir> for Builder {
         let log = Log::new(store, Header::default(), 0, Alarm::default());
         tokio::spawn(log.clone().write_until_closed(self.cache_bytes));
         let state_machine = StateMachine {
+            commits: None,
             machine: Arc::new(counter::Counter::default()),
             progress: Arc::new(Progress::new(Meta::default())),
             alarm: Alarm::default(),

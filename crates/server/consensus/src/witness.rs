@@ -4,6 +4,7 @@ use std::io;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 /// The place of a committed entry in the log. A later entry compares as greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,17 +17,21 @@ pub struct Position {
 
 /// Storage that all replicas share, and that does not go back when a replica's disk does.
 ///
-/// No proposal waits for it. A replica needs it to start if no peer can vouch for its disk, and a
-/// leader needs it to give a vote to a new machine.
+/// Only the commands of a sole voter wait for it, and only while it works. A replica needs it to
+/// start if no peer can vouch for its disk, and a leader needs it to give a vote to a new machine.
 #[async_trait]
 pub trait Witness: Send + Sync + 'static {
     /// Stores a record durably. A position always gets the same record. Records with lower
     /// positions may be dropped, and one that arrives late must not hide a higher one.
     async fn add(&self, position: Position, record: Bytes) -> io::Result<()>;
 
-    /// The record with the highest position, if there is any. The error's kind is `InvalidData` if
-    /// that record is known to be lost.
-    async fn newest(&self) -> io::Result<Option<(Position, Bytes)>>;
+    /// Durably notes that the entry at this position is committed. The note may be dropped once a
+    /// record has a higher position.
+    async fn add_commit(&self, position: Position) -> io::Result<()>;
+
+    /// The highest position of any record or commit, and the newest record if there is one. The
+    /// error's kind is `InvalidData` if that record is known to be lost.
+    async fn newest(&self) -> io::Result<Option<(Position, Option<Bytes>)>>;
 
     /// The highest position, even if its record cannot be read.
     async fn newest_position(&self) -> io::Result<Option<Position>>;
@@ -34,21 +39,32 @@ pub trait Witness: Send + Sync + 'static {
 
 /// A witness for replicas that run in one process, as in a test.
 #[derive(Default)]
-pub struct MemoryWitness(parking_lot::Mutex<Option<(Position, Bytes)>>);
+pub struct MemoryWitness {
+    record: Mutex<Option<(Position, Bytes)>>,
+    highest: Mutex<Option<Position>>,
+}
 
 #[async_trait]
 impl Witness for MemoryWitness {
     async fn add(&self, position: Position, record: Bytes) -> io::Result<()> {
-        let mut newest = self.0.lock();
+        self.add_commit(position).await?;
+        let mut newest = self.record.lock();
         *newest = newest.take().max(Some((position, record)));
         Ok(())
     }
 
-    async fn newest(&self) -> io::Result<Option<(Position, Bytes)>> {
-        Ok(self.0.lock().clone())
+    async fn add_commit(&self, position: Position) -> io::Result<()> {
+        let mut highest = self.highest.lock();
+        *highest = highest.max(Some(position));
+        Ok(())
+    }
+
+    async fn newest(&self) -> io::Result<Option<(Position, Option<Bytes>)>> {
+        let record = self.record.lock().clone().map(|(_, record)| record);
+        Ok(self.highest.lock().map(|position| (position, record)))
     }
 
     async fn newest_position(&self) -> io::Result<Option<Position>> {
-        Ok(self.0.lock().as_ref().map(|(position, _)| *position))
+        Ok(*self.highest.lock())
     }
 }

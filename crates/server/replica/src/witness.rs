@@ -1,12 +1,13 @@
 //! The blob store as the log's witness, which tells a replica that its disk is an older copy.
 //!
 //! Each record has a name of its own, because a put that arrives late could otherwise replace a
-//! newer record.
+//! newer record. A commit is an empty value, whose name has a suffix that older versions skip.
 
 use std::io;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::{Position, Witness};
@@ -15,6 +16,9 @@ use trunkline_store::BlobStore;
 
 /// A listing that runs beside a put and a deletion still finds a record.
 const RECORDS_KEPT: usize = 3;
+const COMMIT_SUFFIX: &str = ".commit";
+/// Commits are added one at a time, so this many deletions at once keep up with them.
+const DELETIONS_AT_ONCE: usize = 8;
 
 /// Keeps the records under `positions/TRUNK/` in the blob store.
 #[derive(Clone)]
@@ -22,6 +26,19 @@ pub struct StoreWitness {
     store: BlobStore,
     folder: String,
     runtime: Handle,
+}
+
+/// The positions in the folder. Each list has the highest first.
+#[derive(Default)]
+struct Listing {
+    records: Vec<Position>,
+    commits: Vec<Position>,
+}
+
+impl Listing {
+    fn highest(&self) -> Option<Position> {
+        self.records.first().max(self.commits.first()).copied()
+    }
 }
 
 impl StoreWitness {
@@ -34,35 +51,42 @@ impl StoreWitness {
         format!("{}/{term}-{index}", self.folder)
     }
 
-    /// The positions of all records, the highest first.
-    async fn positions(&self) -> io::Result<Vec<Position>> {
-        let parse = |name: &String| {
-            let (term, index) = name.split_once('-')?;
-            Some(Position { term: term.parse().ok()?, index: index.parse().ok()? })
-        };
+    async fn list(&self) -> io::Result<Listing> {
         let names = self.store.list_named(&self.folder).await.map_err(io::Error::other)?;
-        let mut positions = Vec::from_iter(names.iter().filter_map(parse));
-        positions.sort_by(|a, b| b.cmp(a));
-        Ok(positions)
+        let with_suffix = |suffix: &str| {
+            let parse = |name: &String| {
+                let (term, index) = name.strip_suffix(suffix)?.split_once('-')?;
+                Some(Position { term: term.parse().ok()?, index: index.parse().ok()? })
+            };
+            let mut positions = Vec::from_iter(names.iter().filter_map(parse));
+            positions.sort_by(|a, b| b.cmp(a));
+            positions
+        };
+        Ok(Listing { records: with_suffix(""), commits: with_suffix(COMMIT_SUFFIX) })
     }
 
     async fn put(self, position: Position, record: Bytes) -> io::Result<()> {
         self.store.put_named(&self.name(position), record).await.map_err(io::Error::other)?;
+        let Listing { records, commits } = self.list().await.unwrap_or_default();
+        let mut old = Vec::from_iter(records.iter().skip(RECORDS_KEPT).map(|it| self.name(*it)));
+        let covered = commits.into_iter().filter(|commit| *commit < position);
+        old.extend(covered.map(|commit| self.name(commit) + COMMIT_SUFFIX));
+        let store = &self.store;
+        let deletions =
+            stream::iter(old).map(|name| async move { store.delete_named(&name).await });
         // What cannot be deleted now is deleted after the next record.
-        for old in self.positions().await.unwrap_or_default().into_iter().skip(RECORDS_KEPT) {
-            if self.store.delete_named(&self.name(old)).await.is_err() {
-                break;
-            }
-        }
+        deletions.buffer_unordered(DELETIONS_AT_ONCE).try_collect::<()>().await.ok();
         Ok(())
     }
 
-    async fn get_newest(self) -> io::Result<Option<(Position, Bytes)>> {
-        let Some(&position) = self.positions().await?.first() else { return Ok(None) };
+    async fn get_newest(self) -> io::Result<Option<(Position, Option<Bytes>)>> {
+        let listing = self.list().await?;
+        let Some(highest) = listing.highest() else { return Ok(None) };
+        let Some(&position) = listing.records.first() else { return Ok(Some((highest, None))) };
         let record = self.store.get_named(&self.name(position)).await.map_err(io::Error::other)?;
         match record {
-            Some(record) => Ok(Some((position, record))),
-            None if self.positions().await?.first() == Some(&position) => {
+            Some(record) => Ok(Some((highest, Some(record)))),
+            None if self.list().await?.records.first() == Some(&position) => {
                 Err(io::Error::new(io::ErrorKind::InvalidData, "a listed record is missing"))
             }
             None => Err(io::Error::other("a newer record has just come")),
@@ -76,13 +100,19 @@ impl Witness for StoreWitness {
         AbortOnDropHandle::new(self.runtime.spawn(self.clone().put(position, record))).await?
     }
 
-    async fn newest(&self) -> io::Result<Option<(Position, Bytes)>> {
+    async fn add_commit(&self, position: Position) -> io::Result<()> {
+        let (store, name) = (self.store.clone(), self.name(position) + COMMIT_SUFFIX);
+        let put = async move { store.put_named(&name, Bytes::new()).await };
+        AbortOnDropHandle::new(self.runtime.spawn(put)).await?.map_err(io::Error::other)
+    }
+
+    async fn newest(&self) -> io::Result<Option<(Position, Option<Bytes>)>> {
         AbortOnDropHandle::new(self.runtime.spawn(self.clone().get_newest())).await?
     }
 
     async fn newest_position(&self) -> io::Result<Option<Position>> {
         let this = self.clone();
-        let list = async move { Ok(this.positions().await?.first().copied()) };
+        let list = async move { Ok(this.list().await?.highest()) };
         AbortOnDropHandle::new(self.runtime.spawn(list)).await?
     }
 }

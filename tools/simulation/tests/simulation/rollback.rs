@@ -452,6 +452,32 @@ fn a_single_replica_on_an_older_disk_waits_for_the_newer_disk_or_the_operator() 
     Ok(())
 }
 
+/// The replica dies a moment after the copy, between two of its periodic records. An earlier outage of the
+/// blob store has not stopped the lands, and makes no difference once it is over.
+#[test]
+fn a_single_replica_notices_a_copy_that_lacks_only_its_last_lands() -> Outcome {
+    for earlier in [StoreHealth::Up, StoreHealth::Down, StoreHealth::Silent] {
+        let (mut world, [only]) = cluster()?;
+        world.set_store(earlier);
+        world.run_for_ms(100);
+        assert_lands(&mut world);
+        world.set_store(StoreHealth::Up);
+        world.run_for_ms(5000);
+        let (before, head) = (world.copy_disk(only), world.head(only));
+        world.run_until("a later land is shown", |world| world.head(only) > head + 20)?;
+        world.kill(only);
+        let newer = world.copy_disk(only);
+        world.replace_disk(only, before);
+        world.start(only);
+        assert_no_lands(&mut world);
+        assert!(wait_with(&world, &[only], "a newer disk"));
+        world.replace_disk(only, newer);
+        world.start(only);
+        world.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn empty_disks_never_start_a_cluster() -> Outcome {
     for replicas in [1, 3] {

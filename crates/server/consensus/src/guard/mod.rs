@@ -23,6 +23,7 @@
 //!
 //! An empty or damaged disk takes a new id, which has promised nothing, and needs a marker.
 
+mod commits;
 mod forced;
 mod record;
 mod survey;
@@ -31,6 +32,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use commits::CommitRecorder;
 pub(crate) use forced::{accept_data_loss, era, next_override};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;

@@ -32,9 +32,12 @@ impl Record {
         timeout(WITNESS_TIMEOUT, node.witness.add(position, encode(self))).await?
     }
 
+    /// The newest record, and the last entry that the witness knows to be committed.
     pub(super) async fn newest(node: &Node) -> io::Result<Option<(LogId, Self)>> {
         let newest = timeout(WITNESS_TIMEOUT, node.witness.newest()).await??;
-        newest.map(|(at, record)| Ok((log_id(at.term, at.index), decode(&record)?))).transpose()
+        let Some((at, record)) = newest else { return Ok(None) };
+        let record = record.map(|record| decode(&record)).transpose()?;
+        Ok(Some((log_id(at.term, at.index), record.unwrap_or_default())))
     }
 
     /// It does not read the record, so an override can get past a damaged one.

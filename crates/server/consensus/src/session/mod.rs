@@ -26,7 +26,7 @@ use tokio::task::unconstrained;
 use tokio::time::Instant;
 
 use crate::disk::Disk;
-use crate::guard::Record;
+use crate::guard::{CommitRecorder, Record};
 use crate::node::Node;
 use crate::peer::{Floor, Override, RaftRequest, Response};
 use crate::state_machine::StateMachine;
@@ -71,6 +71,7 @@ impl Session {
             machine: node.machine.clone(),
             progress: disk.progress.clone(),
             alarm: disk.alarm.clone(),
+            commits: Some(CommitRecorder::new(node.clone(), disk.clone())),
             _turn: Arc::new(node.machine_turn.clone().lock_owned().await),
         };
         let (config, network) = (raft_config(&node.config)?, Network(node.clone()));

@@ -1,7 +1,8 @@
 //! The leader keeps the witness's record current. The module `guard::survey` says what it is for.
 //!
 //! Every leader stores one record, and another whenever the newcomers change. The only voter of a
-//! cluster has no peer to hold its entries, so it also stores a record as its log grows.
+//! cluster has no peer to hold its entries, so it also stores a record as its log grows. That record
+//! replaces the commits which the witness holds, and covers those that it missed during an outage.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -81,6 +82,7 @@ impl Session {
         record.store(node, marker).await?;
         *self.recorded.lock() = Some((marker, record));
         node.has_recorded.store(true, Ordering::Relaxed);
+        node.is_witness_down.store(false, Ordering::Relaxed);
         Ok(())
     }
 
