@@ -65,7 +65,8 @@ pub(super) async fn admin(
             let stored = stored_revocations::read_missing(replica).await?;
             let known = replica.state.progress().revocations;
             context.token.check_standing(&stored.merged_with(Some(&known)))?;
-            let claim = |lowest, survivor| eras::claim(replica, lowest, survivor);
+            let trunk = replica.key.trunk();
+            let claim = |lowest, survivor| eras::claim(&replica.store, trunk, lowest, survivor);
             done(replica.log.accept_data_loss_in(token_id(caller).encode(), claim).await)
         }
     }
