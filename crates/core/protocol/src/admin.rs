@@ -137,6 +137,17 @@ impl Revocations {
     /// first serial. Unlike [`Self::ERA_MARK`], that has a copy in the blob store.
     pub const LOSS_MARK: &str = "\t";
 
+    /// The low bits of a token's serial hold a counter from the replicated state. The remaining bits
+    /// hold the log's era, which rises when data loss is accepted.
+    pub const COUNT_BITS: u32 = 40;
+
+    /// The era of the last accepted loss that these revocations know of. An older version of the
+    /// program recovers from a loss without [`Self::LOSS_MARK`].
+    pub fn last_loss(&self) -> u64 {
+        let marked = self.0.get(Self::LOSS_MARK).map_or(0, |serial| serial >> Self::COUNT_BITS);
+        marked.max(self.era())
+    }
+
     /// How many losses of data the cluster has accepted and recovered from.
     pub fn era(&self) -> u64 {
         self.0.get(Self::ERA_MARK).copied().unwrap_or(0)

@@ -83,9 +83,8 @@ impl RevocationLease {
     /// Like [`Self::complete`], for letting callers in. Gives `None` if the lease has ended, or if the node
     /// has learned of an accepted loss of data that its log lacks, and so may hold lost lands.
     pub fn current(&self, from_log: Arc<Revocations>) -> Option<Arc<Revocations>> {
-        let last_loss = |list: &Revocations| list.0.get(Revocations::LOSS_MARK).copied();
-        let (followed, all) = (last_loss(&from_log), self.complete(from_log));
-        (!self.has_ended() && last_loss(&all) == followed).then_some(all)
+        let (followed, all) = (from_log.last_loss(), self.complete(from_log));
+        (!self.has_ended() && all.last_loss() == followed).then_some(all)
     }
 
     /// Waits until the node must ask for news, and returns that time. The lease ends here if it is due.
@@ -116,6 +115,20 @@ mod tests {
         assert!(lease.has_ended());
         lease.renew(Instant::now());
         assert!(!lease.has_ended());
+    }
+
+    #[test]
+    fn a_node_serves_again_once_its_log_has_either_mark_of_a_loss() {
+        let only = |name: &str, through| Arc::new(Revocations([(name.into(), through)].into()));
+        let loss = |era: u64| only(Revocations::LOSS_MARK, era << Revocations::COUNT_BITS);
+        let recovery = |era| only(Revocations::ERA_MARK, era);
+        let lease = RevocationLease::default();
+        lease.learn(&loss(2));
+        for behind in [Arc::default(), loss(1), recovery(1)] {
+            assert_eq!(lease.current(behind), None);
+        }
+        assert!(lease.current(loss(2)).is_some());
+        assert!(lease.current(recovery(2)).is_some());
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use trunkline_consensus::{Member, MemberStatus};
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Caller, Error, Grant, MemberInfo, Result, Role,
+    AdminReply, AdminRequest, Caller, Error, Grant, MemberInfo, Result, Revocations, Role,
 };
 use trunkline_repo::{ReadService, RequestContext};
 use trunkline_state::{Command, Outcome};
@@ -14,9 +14,7 @@ use crate::state::token_id;
 const NAME_BYTES_MAX: usize = 256;
 /// A token holds its paths, and travels in an HTTP header of limited size.
 const TOKEN_PATH_BYTES_MAX: usize = 8 << 10;
-/// The low bits of a token's serial hold a counter from the replicated state. The remaining bits
-/// hold the log's era, which rises when data loss is accepted.
-const COUNT_BITS: u32 = 40;
+const COUNT_BITS: u32 = Revocations::COUNT_BITS;
 
 pub(super) async fn admin(
     replica: &Replica,
