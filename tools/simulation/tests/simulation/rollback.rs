@@ -396,6 +396,27 @@ fn the_override_gets_past_a_damaged_record_and_loses_nothing() -> Outcome {
 }
 
 #[test]
+fn the_leader_replaces_a_record_that_has_vanished() -> Outcome {
+    let (mut world, [leader, ..]) = cluster::<3>()?;
+    let delete_records = |world: &mut World| {
+        let count = world.send(leader, |_, _, store| async move {
+            let folder = format!("positions/{}", TrunkId([0; 16]));
+            let names = store.list_named(&folder).await.unwrap();
+            for name in &names {
+                store.delete_named(&format!("{folder}/{name}")).await.unwrap();
+            }
+            names.len()
+        });
+        world.wait_for(count)
+    };
+    assert!(delete_records(&mut world) > 0);
+    world.run_for_ms(31_000);
+    assert_eq!(world.leader(), Some(leader));
+    assert_eq!(delete_records(&mut world), 1);
+    world.finish()
+}
+
+#[test]
 fn a_new_machine_gets_no_vote_until_the_blob_store_names_it() -> Outcome {
     let (mut world, [first]) = cluster()?;
     world.set_store(StoreHealth::Down);

@@ -32,6 +32,16 @@ impl Record {
         timeout(WITNESS_TIMEOUT, node.witness.add(position, encode(self))).await?
     }
 
+    /// Whether the witness answers, and has neither this record at `marker` nor a later one.
+    pub async fn is_lost(&self, node: &Node, marker: LogId) -> bool {
+        let Ok(Ok(newest)) = timeout(WITNESS_TIMEOUT, node.witness.newest()).await else {
+            return false;
+        };
+        let Some((at, Some(record))) = newest else { return true };
+        let at = log_id(at.term, at.index);
+        at < marker || at == marker && record != encode(self)
+    }
+
     /// The newest record, and the last entry that the witness knows to be committed.
     pub(super) async fn newest(node: &Node) -> io::Result<Option<(LogId, Self)>> {
         let newest = timeout(WITNESS_TIMEOUT, node.witness.newest()).await??;

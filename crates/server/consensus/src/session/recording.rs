@@ -21,12 +21,18 @@ use crate::types::{Membership, ReplicaId, has_sole_voter, is_voter, term_of};
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The pause between two records of a growing log, and after a failure.
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the leader makes sure that the witness still has its record.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(30);
 const APPLICATION_LIFETIME: Duration = Duration::from_secs(10);
 
 pub(super) async fn keep_recording(session: &Session, node: &Node) -> Infallible {
-    let mut recorded_at = Instant::now();
+    let (mut recorded_at, mut audited_at) = (Instant::now(), Instant::now());
     loop {
         sleep(CHECK_INTERVAL).await;
+        if session.raft.is_leader() && recorded_at.max(audited_at).elapsed() >= AUDIT_INTERVAL {
+            session.forget_lost_record(node).await;
+            audited_at = Instant::now();
+        }
         if !session.raft.is_leader() || !session.needs_record(recorded_at) {
             continue;
         }
@@ -69,6 +75,18 @@ impl Session {
             || has_sole_voter(&self.disk.membership())
                 && self.disk.progress.applied() > Some(marker)
                 && recorded_at.elapsed() >= RECORD_INTERVAL
+    }
+
+    /// A record that was deleted or altered guards against no old disk, so another must follow.
+    async fn forget_lost_record(&self, node: &Node) {
+        let Some((marker, record)) = self.recorded.lock().clone() else { return };
+        if record.is_lost(node, marker).await {
+            tracing::warn!(
+                "the newest record under `positions/` in the blob store is missing or altered, and \
+                 will be stored again; let nothing else delete or change that folder"
+            );
+            *self.recorded.lock() = None;
+        }
     }
 
     async fn record(&self, node: &Node) -> io::Result<()> {
