@@ -33,6 +33,8 @@ pub(crate) struct ConnectionState {
     pub(crate) closing: CancellationToken,
     pub(crate) signatures: SignatureThrottle,
     has_sent_bytes: AtomicBool,
+    /// Whether the last write or flush had to wait for the client.
+    is_output_blocked: AtomicBool,
     progress: Mutex<Progress>,
     /// Wakes the connection's task once the handlers have taken the bodies that were parsed.
     reader: AtomicWaker,
@@ -95,6 +97,8 @@ struct Progress {
     /// Since when the connection has waited for memory for its input.
     memory_wait_began: Option<Instant>,
     open_requests: usize,
+    /// The streams that were reset since the connection last had nothing left to write.
+    unsent_resets: usize,
     has_had_request: bool,
     /// The open requests that have no long response under way.
     unanswered_requests: usize,
@@ -119,6 +123,7 @@ impl ConnectionState {
             input: InputBuffers::default(),
             memory_wait_began: None,
             open_requests: 0,
+            unsent_resets: 0,
             has_had_request: false,
             unanswered_requests: 0,
             last_progress: Instant::now(),
@@ -135,6 +140,7 @@ impl ConnectionState {
             closing,
             signatures,
             has_sent_bytes: false.into(),
+            is_output_blocked: false.into(),
             progress,
             reader: AtomicWaker::new(),
         })
@@ -168,9 +174,29 @@ impl ConnectionState {
         }
     }
 
+    pub(crate) fn is_shared(&self) -> bool {
+        matches!(*self.owner.lock(), Owner::Caller { is_shared: true, .. })
+    }
+
+    /// Counts a stream that is reset, and returns how many resets may be waiting to be sent.
+    pub(crate) fn count_reset(&self) -> usize {
+        let progress = &mut *self.progress.lock();
+        progress.unsent_resets += 1;
+        progress.input.record_open_requests(progress.open_requests + progress.unsent_resets);
+        progress.unsent_resets
+    }
+
+    pub(crate) fn set_output_blocked(&self, is_blocked: bool) {
+        self.is_output_blocked.store(is_blocked, Ordering::Relaxed);
+    }
+
     /// Notes that the connection's task has begun to run, and that the handlers have had their turn.
     pub(crate) fn start_turn(&self) {
-        self.progress.lock().input.start_turn();
+        let mut progress = self.progress.lock();
+        progress.input.start_turn();
+        if !self.is_output_blocked.load(Ordering::Relaxed) {
+            progress.unsent_resets = 0;
+        }
     }
 
     /// The most that the next read may take from the socket.
@@ -428,6 +454,16 @@ mod tests {
         state.record_end_of_input();
         refuse();
         assert!(state.reads_paused_until().is_some());
+    }
+
+    #[test]
+    fn resets_add_up_only_while_the_client_does_not_read() {
+        let state = ConnectionState::new(1, CancellationToken::new(), <_>::default());
+        for (is_blocked, expected) in [(false, 1), (true, 2), (true, 3), (false, 1)] {
+            state.set_output_blocked(is_blocked);
+            state.start_turn();
+            assert_eq!(state.count_reset(), expected);
+        }
     }
 
     #[test]

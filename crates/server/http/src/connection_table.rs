@@ -38,6 +38,8 @@ const ANONYMOUS_REQUESTS_PER_CONNECTION: usize = 32;
 const ANONYMOUS_CONNECTION_AGE_MIN: Duration = Duration::from_millis(500);
 /// How many refusals a caller may leave unread, beside all the requests that it may have admitted.
 const UNREAD_REFUSALS_MAX: usize = 16_384;
+/// Far more than the requests that a connection parses between two writes.
+const UNSENT_RESETS_MAX: usize = 1024;
 /// The time for a client to read the responses that it is still owed.
 const CLOSE_GRACE: Duration = Duration::from_secs(2);
 /// How many connections a new one looks at to find an idle one. The sweep looks at all of them.
@@ -278,7 +280,10 @@ impl ConnectionTable {
         self.entries.lock().attributed.values().cloned().collect()
     }
 
-    /// Counts a request until its response has been sent. With `None`, the connection is closing.
+    /// Counts a request until its response has been sent. With `None`, the request's stream must be reset.
+    ///
+    /// The connection is then closed, because resets pile up for a client that does not read. One that
+    /// other callers share stays open for as long as its client takes the resets.
     pub(crate) fn open_request(&self, connection: &Arc<ConnectionState>) -> Option<OpenRequest> {
         let permit = match &*connection.owner.lock() {
             Owner::RegionalCache => Some(None),
@@ -289,7 +294,9 @@ impl ConnectionTable {
                 (connection.open_requests() < ANONYMOUS_REQUESTS_PER_CONNECTION).then_some(None)
             }
         };
-        if permit.is_none() {
+        if permit.is_none()
+            && !(connection.is_shared() && connection.count_reset() <= UNSENT_RESETS_MAX)
+        {
             close(connection, CLOSE_GRACE, "too many requests");
         }
         permit.map(|permit| connection.open_request(permit))

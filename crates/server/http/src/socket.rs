@@ -66,6 +66,7 @@ impl<S> MonitoredSocket<S> {
     }
 
     fn record_write<T>(&mut self, context: &Context<'_>, written: Poll<T>) -> Poll<T> {
+        self.state.set_output_blocked(written.is_pending());
         let was_blocked = std::mem::replace(&mut self.is_write_blocked, written.is_pending());
         if was_blocked && written.is_ready() && self.state.is_anonymous() {
             context.waker().wake_by_ref();
@@ -150,7 +151,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MonitoredSocket<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+        let flushed = Pin::new(&mut self.socket).poll_flush(context);
+        self.state.set_output_blocked(flushed.is_pending());
+        flushed
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -220,6 +220,32 @@ async fn a_revocation_does_not_cut_a_connection_that_another_token_uses() {
 }
 
 #[tokio::test]
+async fn a_token_with_too_many_open_requests_does_not_cut_a_connection_that_another_token_uses() {
+    let [node] = start().await;
+    let ask = |sender: &mut http2::SendRequest<String>, name| {
+        sender.send_request(get(&node, "/v1/nothing", Some(name)))
+    };
+    let mut unread = Vec::new();
+    // One connection has too few streams for all that a token may leave unread.
+    let mut shared = 'filling: loop {
+        let mut shared = stalled_connection(&node).await;
+        unread.push(ask(&mut shared, "bob").await.unwrap());
+        for _ in 0..64 {
+            for answer in join_all((0..100).map(|_| ask(&mut shared, "ada"))).await {
+                let Ok(response) = answer else { break 'filling shared };
+                unread.push(response);
+            }
+        }
+        assert!(unread.len() < 100_000, "no request is refused");
+    };
+    for _ in 0..20 {
+        let answers = join_all((0..100).map(|_| ask(&mut shared, "ada"))).await;
+        assert!(answers.iter().all(Result::is_err));
+        unread.push(ask(&mut shared, "bob").await.unwrap());
+    }
+}
+
+#[tokio::test]
 async fn a_connection_without_a_token_cannot_hold_more_than_a_few_responses() {
     let [node] = start().await;
     let mut sender = stalled_connection(&node).await;
