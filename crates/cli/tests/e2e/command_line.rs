@@ -215,12 +215,13 @@ fn the_head_never_goes_back_from_one_command_to_the_next() {
         cluster.restart();
     };
     cluster.land("First", &[]);
-    while_down("cp -a cluster/replica-1/data old");
+    while_down("cp -a cluster/replica-1/data old; cp -a cluster/blobs/positions old-positions");
     cluster.land("Second", &[]);
     assert_eq!(cluster.run("head").ok(), "2\n");
-    // With the blob store's record of the log, the replica would notice its older disk by itself.
+    // With the blob store's newer record of the log, the replica would notice its older disk by itself.
     while_down(
-        "rm -r cluster/replica-1/data cluster/blobs/positions; mv old cluster/replica-1/data",
+        "rm -r cluster/replica-1/data cluster/blobs/positions; mv old cluster/replica-1/data
+         mv old-positions cluster/blobs/positions",
     );
     assert_eq!(cluster.run("head --cache-dir cache-new").ok(), "1\n");
     assert_eq!(cluster.run("head --json").error_json(1)["error"], "wrong_trunk");

@@ -395,24 +395,62 @@ fn the_override_gets_past_a_damaged_record_and_loses_nothing() -> Outcome {
     world.finish()
 }
 
+/// Returns how many there were.
+fn delete_records(world: &mut World, host: usize) -> usize {
+    let count = world.send(host, |_, _, store| async move {
+        let folder = format!("positions/{}", TrunkId([0; 16]));
+        let names = store.list_named(&folder).await.unwrap();
+        for name in &names {
+            store.delete_named(&format!("{folder}/{name}")).await.unwrap();
+        }
+        names.len()
+    });
+    world.wait_for(count)
+}
+
 #[test]
 fn the_leader_replaces_a_record_that_has_vanished() -> Outcome {
     let (mut world, [leader, ..]) = cluster::<3>()?;
-    let delete_records = |world: &mut World| {
-        let count = world.send(leader, |_, _, store| async move {
-            let folder = format!("positions/{}", TrunkId([0; 16]));
-            let names = store.list_named(&folder).await.unwrap();
-            for name in &names {
-                store.delete_named(&format!("{folder}/{name}")).await.unwrap();
-            }
-            names.len()
-        });
-        world.wait_for(count)
-    };
-    assert!(delete_records(&mut world) > 0);
+    assert!(delete_records(&mut world, leader) > 0);
     world.run_for_ms(31_000);
     assert_eq!(world.leader(), Some(leader));
-    assert_eq!(delete_records(&mut world), 1);
+    assert_eq!(delete_records(&mut world, leader), 1);
+    world.finish()
+}
+
+#[test]
+fn an_older_disk_does_not_lead_alone_when_the_records_have_vanished() -> Outcome {
+    let (mut world, [first]) = cluster()?;
+    let before = world.copy_disk(first);
+    for name in ["r1", "r2"] {
+        let (host, member) = world.add_host(name);
+        world.start(host);
+        world.call(first, |replica| async move { replica.add_member(member).await }).unwrap();
+        world.settle()?;
+    }
+    assert_lands(&mut world);
+    assert!(delete_records(&mut world, first) > 0);
+    [1, 2].into_iter().for_each(|host| world.set_paused(host, true));
+    world.replace_disk(first, before);
+    world.start(first);
+    assert_no_lands(&mut world);
+    assert!(wait_with(&world, &[first], "damaged or missing"));
+    world.finish()
+}
+
+#[test]
+fn the_override_gets_past_records_that_have_vanished_and_loses_nothing() -> Outcome {
+    let (mut world, hosts) = cluster::<3>()?;
+    assert!(delete_records(&mut world, 0) > 0);
+    hosts.into_iter().for_each(|host| world.kill(host));
+    hosts.into_iter().for_each(|host| world.start(host));
+    assert_no_lands(&mut world);
+    assert!(wait_with(&world, &hosts, "accept-data-loss"));
+    let order = |it: Consensus| async move { it.accept_data_loss(Default::default()).await };
+    world.call(0, order).unwrap();
+    assert_lands(&mut world);
+    hosts.into_iter().for_each(|host| world.kill(host));
+    hosts.into_iter().for_each(|host| world.start(host));
     world.finish()
 }
 

@@ -88,9 +88,10 @@ fn a_gateway_forgets_lands_that_the_cluster_has_lost() {
     let cluster = small_cluster();
     cluster.land("Kept", &[("app/a", "kept")]);
     cluster.stop("replica-1", Signal::TERM);
-    cluster.shell("cp -a cluster/replica-1/data older").ok();
-    // Without the blob store's records, the replica does not notice that its disk is older.
-    let go_back = "cp -a older cluster/replica-1/data; rm -rf cache cluster/blobs/positions";
+    cluster.shell("cp -a cluster/replica-1/data older; cp -a cluster/blobs/positions .").ok();
+    // With the blob store's records of that time, the replica does not notice that its disk is older.
+    let go_back = "cp -a older cluster/replica-1/data; rm -rf cache cluster/blobs/positions
+                   cp -a positions cluster/blobs";
     let log = "rm -rf app; git clone -q $GIT/trunk.git:/app.git; git -C app log --format=%s";
     for is_running_meanwhile in [true, false] {
         cluster.restart();

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use crate::encoding::{decode, encode};
 use crate::node::Node;
-use crate::types::{LogId, ReplicaId, log_id, term_of};
+use crate::types::{LogId, ReplicaId, damaged, log_id, term_of};
 use crate::{Member, Position};
 
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
@@ -43,8 +43,11 @@ impl Record {
     }
 
     /// The newest record, and the last entry that the witness knows to be committed.
-    pub(super) async fn newest(node: &Node) -> io::Result<Option<(LogId, Self)>> {
+    pub(super) async fn newest(node: &Node, must_exist: bool) -> io::Result<Option<(LogId, Self)>> {
         let newest = timeout(WITNESS_TIMEOUT, node.witness.newest()).await??;
+        if must_exist && !matches!(newest, Some((_, Some(_)))) {
+            return Err(damaged("the records have vanished"));
+        }
         let Some((at, record)) = newest else { return Ok(None) };
         let record = record.map(|record| decode(&record)).transpose()?;
         Ok(Some((log_id(at.term, at.index), record.unwrap_or_default())))

@@ -12,6 +12,9 @@
 //! A survey never does without the witness. Disks that are a minority of today's voters can be a
 //! majority of an earlier list, and nothing that they hold or hear shows that the list has changed.
 //!
+//! A disk remembers that it has stored a record. If it answers and the witness has none, the records
+//! have vanished, and only the operator can let the replicas go on.
+//!
 //! An older version of the program leaves no records. So a disk that names one voter also waits for
 //! every peer that it can reach. After an override, the members that lost their vote must all answer.
 //!
@@ -41,7 +44,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const WORKING_STORE: &str = "the blob store, whose folder `positions/` tells whether this disk is \
     an older copy; bring the blob store back, and let the replicas list and read that folder";
 const INTACT_RECORD: &str = "an intact record under `positions/` in the blob store, where the \
-    newest is damaged; start every replica, and run `trunkline cluster accept-data-loss`";
+    newest is damaged or missing; start every replica, and run `trunkline cluster accept-data-loss`";
 
 pub(crate) fn report(node: &Node) -> Result<Report, Error> {
     match node.stage() {
@@ -64,6 +67,7 @@ fn report_on(node: &Node, disk: &Disk) -> Report {
         membership,
         has_leader: node.route.borrow().has_leader(),
         can_follow_loss: Some(true),
+        has_recorded: disk.log.header().has_recorded,
     }
 }
 
@@ -78,7 +82,8 @@ async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
     let own = report_on(node, disk);
     let mut round = Round { best: own.clone(), reports: vec![own], outcomes: BTreeMap::new() };
     round.hear_everyone(node, None, &Record::default()).await?;
-    if let Some((marker, record)) = read_record(node).await? {
+    let must_exist = round.reports.iter().any(|report| report.has_recorded.is_some());
+    if let Some((marker, record)) = read_record(node, must_exist).await? {
         node.hear_of(node.peer_addresses().into_iter().chain(record.addresses.clone()).collect());
         round.hear_everyone(node, Some(marker), &record).await?;
         if round.best.log < Some(marker) {
@@ -92,8 +97,8 @@ async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
     Ok(Floor { term: round.term(), log: round.best.log })
 }
 
-async fn read_record(node: &Node) -> Result<Option<(LogId, Record)>, String> {
-    let mut newest = pin!(Record::newest(node));
+async fn read_record(node: &Node, must_exist: bool) -> Result<Option<(LogId, Record)>, String> {
+    let mut newest = pin!(Record::newest(node, must_exist));
     let newest = match timeout(ANSWER_TIMEOUT, &mut newest).await {
         Ok(newest) => newest,
         Err(_) => {

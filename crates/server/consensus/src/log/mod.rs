@@ -48,6 +48,9 @@ pub(crate) struct Header {
     pub purged: Option<LogId>,
     #[cbor(n(6), with = "mirror")]
     pub last: Option<LogId>,
+    /// Set once the replica has stored a record with the witness. An older version drops it.
+    #[n(7)]
+    pub has_recorded: Option<bool>,
 }
 
 impl Header {
@@ -199,6 +202,12 @@ impl Log {
     pub async fn set_vote(&self, vote: Vote) -> io::Result<()> {
         self.state.lock().header.vote = Some(vote);
         self.flush().await
+    }
+
+    /// Durably notes that the witness has a record.
+    pub async fn set_has_recorded(&self) -> io::Result<()> {
+        let was_set = self.state.lock().header.has_recorded.replace(true).is_some();
+        if was_set { Ok(()) } else { self.flush().await }
     }
 
     /// Ends `write_until_closed` after the write in progress.

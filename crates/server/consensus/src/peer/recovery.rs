@@ -41,6 +41,9 @@ pub(crate) struct Report {
     /// Set by a version that understands [`Override::follows_loss`].
     #[n(6)]
     pub can_follow_loss: Option<bool>,
+    /// Set if the disk has stored a record with the witness.
+    #[n(7)]
+    pub has_recorded: Option<bool>,
 }
 
 /// An operator's order to continue without the replicas that do not answer.

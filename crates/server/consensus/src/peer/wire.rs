@@ -269,6 +269,7 @@ mod tests {
             membership,
             has_leader: true,
             can_follow_loss: None,
+            has_recorded: None,
         };
         let software = Software { version: "1".into(), feature_level: 1 };
         let actual = [
@@ -292,6 +293,7 @@ mod tests {
                 committed: id(4),
                 purged: id(1),
                 last: id(5),
+                has_recorded: None,
             }),
         ];
         let pinned = [

@@ -98,6 +98,7 @@ impl Session {
         let record = Record { newcomers: self.newcomers(), addresses };
         drop(turn);
         record.store(node, marker).await?;
+        self.disk.log.set_has_recorded().await?;
         *self.recorded.lock() = Some((marker, record));
         node.has_recorded.store(true, Ordering::Relaxed);
         node.is_witness_down.store(false, Ordering::Relaxed);

@@ -221,7 +221,8 @@ async fn a_revocation_does_not_cut_a_connection_that_another_token_uses() {
 
 #[tokio::test]
 async fn a_token_with_too_many_open_requests_does_not_cut_a_connection_that_another_token_uses() {
-    let [node] = start().await;
+    let node =
+        start_with(Limits { watch_requests: 16, read_requests: 16, ..Limits::default() }).await;
     let ask = |sender: &mut http2::SendRequest<String>, name| {
         sender.send_request(get(&node, "/v1/nothing", Some(name)))
     };
