@@ -378,13 +378,16 @@ async fn an_upload_that_no_land_names_expires_and_never_reaches_the_store() {
 #[tokio::test]
 async fn a_large_file_that_has_landed_is_not_sent_again_even_after_its_uploads_have_expired() {
     let mut cluster = Cluster::create(1, &[]).await;
+    cluster.start_all().await;
+    land_large_file(&cluster.client, "original").await.unwrap();
+    // Only now may uploads expire soon, because a busy machine can take long to land them.
+    cluster.stop_all().await;
     cluster.configs[0].limits.upload_keep_s = 2;
-    // Enough to send the file once, and not twice.
-    cluster.configs[0].admission.upload_bytes_per_day = 16_000_000;
+    // Too little to send the file again.
+    cluster.configs[0].admission.upload_bytes_per_day = 200_000;
     cluster.start_all().await;
     // This client repeats a request only if it has made progress, as a slow check of the chunks does.
     let ada = writer(&cluster.only(0), "ada").await.with_deadline(std::time::Duration::ZERO);
-    land_large_file(&ada, "original").await.unwrap();
     // Uploads expire in order, so this one outlasts those of the file.
     let marker = request("unused", 0, &[("a", "marker")]).objects;
     let blobs = vec![Chunk { blob: marker[0].id, size: 6 }];
