@@ -1,10 +1,10 @@
 //! Faults that empty, roll back, damage or fill disks.
 
 use std::fs;
-use std::io::Write;
+use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rustix::process::Signal;
 
@@ -104,10 +104,22 @@ impl Attack<'_> {
             let age = path.metadata().and_then(|file| file.modified()).map(|time| time.elapsed());
             matches!(age, Ok(Ok(age)) if age > Duration::from_secs(1))
         };
-        for path in disk::files(&self.rig.dir.join("blobs")).into_iter().filter(is_old) {
+        let store = self.rig.dir.join("blobs");
+        // A file in `drafts` is still being written. Its damage could not be undone under its next name.
+        let is_stored = |path: &std::path::PathBuf| !path.starts_with(store.join("drafts"));
+        // The replicas delete old records and staged contents, but nothing else.
+        let unless_deleted = |path: &std::path::Path, outcome: io::Result<()>| {
+            let may_go = ["positions", "staging"].iter().any(|it| path.starts_with(store.join(it)));
+            match outcome {
+                Err(cause) if may_go && cause.kind() == io::ErrorKind::NotFound => Ok(()),
+                outcome => outcome.with_context(|| format!("cannot change {}", path.display())),
+            }
+        };
+        for path in disk::files(&store).into_iter().filter(is_stored).filter(is_old) {
             if self.random.random_ratio(1, 3) {
-                originals.push((path.clone(), fs::read(&path)?));
-                disk::damage_file(&path, &mut self.random)?;
+                let saved = fs::read(&path).map(|bytes| originals.push((path.clone(), bytes)));
+                let damaged = saved.and_then(|()| disk::damage_file(&path, &mut self.random));
+                unless_deleted(&path, damaged)?;
             }
         }
         self.wipe(&self.rig.members(Role::Cache))?;
@@ -115,7 +127,8 @@ impl Attack<'_> {
         self.linger().await;
         for (path, bytes) in originals {
             // In place: ext4 syncs a file that is emptied and written again.
-            fs::File::options().write(true).open(path)?.write_all(&bytes)?;
+            let file = fs::File::options().write(true).open(&path);
+            unless_deleted(&path, file.and_then(|mut file| file.write_all(&bytes)))?;
         }
         Ok(())
     }
