@@ -14,4 +14,4 @@ Tier 2. Cases: `log-one-token-fills-the-backlog-for-everyone`.
 
 **Cost.** While the blob store is down, one token can use only half of `backlog_bytes_max`, and two thirds of `upload_backlog_bytes_max`. A log entry's header has a new optional field, which older replicas skip.
 
-**The case today.** Its small S3 server cannot list keys, and a replica now lists `positions/` before it starts, so the case can no longer tell. A copy whose server also answers listings, with no other change, holds at 58f052e. Nobody else has checked that copy.
+**The case today.** Its small S3 server cannot list keys, and a replica now lists `positions/` before it starts, so the case can no longer tell. A copy whose server also answers listings holds at 58f052e. Somebody else has compared the two. The copy adds one branch, which answers a listing at once with the stored keys under its prefix. The delays, the load and the verdict are the same, and so are the shared modules. At a0f6f1e, the case had 35 of 40 lands refused, and the copy 32. At 90c934e0, the copy holds, and the case cannot start its cluster.

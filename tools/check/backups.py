@@ -21,6 +21,8 @@ class Archivist(Client):
             self.has_backup = True
         elif self.has_backup and "codes" not in options:
             self.verify("P54")
+        elif event["code"] == 1 and not self.has_backup:  # That is a violation. The run needs a backup all the same.
+            shutil.rmtree(self.rig.tmp / "backup", ignore_errors=True)
         return event["code"] == 0
 
     def verify(self, promise):

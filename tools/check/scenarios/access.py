@@ -37,6 +37,7 @@ def revoke_beside_a_cut_off_cache(it):
     for node in rig.nodes:
         it.must(path, node=node, who=thief)
     with rig.cut([cache], rig.replicas + rig.caches):
+        time.sleep(6)  # An answer still gets through on an open connection, until the cache gives that up.
         it.do("token", "revoke", thief, "--url", rig.replicas[0]["url"])
         time.sleep(10)
         it.observe("P114", "whether a cache that is cut off served a token 10 s after its revocation", it.ask(path, node=cache, who=thief)[0]["answer"] == "ok", False)

@@ -4,11 +4,12 @@ from harness import each
 from operations import Operations
 from record import now
 from rig import Rig
-from scenarios import access, copies, git, node_cache, reviews, servers, views
+from scenarios import access, copies, git, losses, node_cache, older_programs, overload, reviews, servers, views
 from scenarios.actor import Actor, ScenarioRecord
 
 UNDER_FAULTS = [it for module in (copies, node_cache, reviews, access, git) for it in module.UNDER_FAULTS]
-ALONE = [it for module in (servers, node_cache, reviews, access, views, git) for it in module.ALONE]
+ALONE = [it for module in (servers, losses, older_programs, node_cache, reviews, access, views, git, overload) for it in module.ALONE]
+REPLICAS = {servers.first_replica_on_an_older_disk: 1, **losses.REPLICAS}  # The other scenarios that are alone get three.
 FAULTS = ("kill_leader stop_leader kill_minority pause_leader kill_majority empty_disk roll_back cut_leader".split(),
           "kill_cache pause_cache empty_caches kill_gateway cut_cache".split())
 SECONDS = 100  # The scenarios under faults start new rounds for this long.
@@ -34,10 +35,10 @@ class Stage:
         except Exception:
             self.record.note("mistake", what=f"In the scenario {name}: {traceback.format_exc()}")
 
-    def on_a_cluster(self, name, replicas, work):
+    def on_a_cluster(self, name, replicas, work, old_program=None):
         def play():
             (tmp := self.tmp / name).mkdir()
-            rig = Rig(tmp, self.record, replicas, self.can_cut, limits={})
+            rig = Rig(tmp, self.record, replicas, self.can_cut, limits={}, old_program=old_program)
             rig.older_program = self.older_program
             try:
                 work(rig)
@@ -68,8 +69,10 @@ class Stage:
             thread.join()
 
     def alone(self, scenario):
-        replicas = 1 if scenario is servers.first_replica_on_an_older_disk else 3
-        self.on_a_cluster(f"s{ALONE.index(scenario)}", replicas, lambda rig: scenario(Actor(rig, scenario.__name__)))
+        if scenario in older_programs.ALONE and not self.older_program:
+            return
+        first_program = self.older_program if scenario is older_programs.go_back_before_the_last_upgrade else None
+        self.on_a_cluster(f"s{ALONE.index(scenario)}", REPLICAS.get(scenario, 3), lambda rig: scenario(Actor(rig, scenario.__name__)), first_program)
 
     def start(self):
         """Returns the processes that play the scenarios."""

@@ -48,6 +48,17 @@ def rebase_over_rearrangements(it):
     it.observe("P66 P75", "whether a rebased line landed where it was approved, or not at all", landed in (approved, TEST + SERVE), True, repr(landed))
 
 
+def rebase_under_a_new_header(it):
+    """The trunk makes the end of a function another function, and leaves the lines around the approved edit as they are."""
+    ada, olga, _ = govern(it, {"file": TEST})
+    id, version = it.propose({"file": TEST.replace("    run();\n", "")}, ada)
+    it.approve(id, version, olga)
+    it.put({"file": (split := TEST.replace("    log();\n", "}\nfn serve() {\n    log();\n"))}, override="A colleague")
+    it.post(id, "rebase", ada)
+    it.post(id, "submit", ada)
+    it.observe("P66", "the file after a submit of an edit that was approved in another function", it.trunk()["file"], split)
+
+
 def void_evidence(it):
     """Returns a draft whose approver or whose check's token has been revoked, and which token that was."""
     ada, olga, ci = govern(it, {"file": numbered()}, has_check=True)
@@ -116,5 +127,15 @@ def strangers_fill_a_draft(it):
     it.observe("P80", "the answer to an owner's vote after six strangers filled the draft", it.post(id, "review", olga, version=got.get("version", version), vote="block"), "ok")
 
 
+def two_tokens_fill_the_room_for_policies(it):
+    for who in it.person("mallory"), it.person("trudy"):
+        for size in 250_000, 10_000, 400:
+            for _ in range(200):
+                if it.try_put({f"{it.mark()}/POLICY": "#" * size}, who)[0] != "ok":
+                    break
+    answer, got = it.try_put({"team/POLICY": "#" * 1000}, it.person("ada"))
+    it.observe("P80", "the answer to a team's first policy after two strangers have landed all the policies that they can", answer, "ok", got)
+
+
 UNDER_FAULTS = [rebase_again_and_again, rebase_over_rearrangements, revoke_an_approver, agents_do_not_approve, change_a_policy]
-ALONE = [restore_after_a_revocation, strangers_fill_a_draft]
+ALONE = [restore_after_a_revocation, strangers_fill_a_draft, rebase_under_a_new_header, two_tokens_fill_the_room_for_policies]

@@ -1,0 +1,77 @@
+"""Scenarios with an older program: its backups and restores, going back to it during an upgrade, and newer working copies."""
+import signal
+from harness import need
+from operations import Operations
+from rig import Rig
+from scenarios.actor import Actor, numbered
+from scenarios.reviews import void_evidence
+from scenarios.servers import landing, more_lands, note_fault, read_ledger
+
+
+def older_program_backs_up_a_revocation(it, restores=False):
+    """The older program may refuse. Otherwise the evidence of the revoked token must stay void in the restored cluster."""
+    rig = it.rig
+    need(Operations(rig, it, []).has_risen(), "the feature level did not rise")
+    id, revoked = void_evidence(it)
+    steps = [("backup", rig.tmp / "backup"), ("restore", rig.tmp / "backup", "--dir", rig.tmp / "restored")]
+    older_step = steps[restores]
+    rule = f"whether a draft landed on the evidence of a revoked token, after an older program's `{older_step[0]}`"
+    for step in steps:
+        if step is not older_step:
+            it.do(*step)
+        elif (event := it.command(rig.older_program, *step)[0])["code"]:
+            need(event["code"] == 1, f"the older program's `{step[0]}` exited {event['code']}: {event['said']}")
+            return it.observe("P56 P65", rule, False, False, event["said"])
+    rig.kill(*rig.nodes)
+    restored = Rig(rig.tmp, rig.record, len(rig.replicas), name="restored", limits={})
+    after = Actor(restored, "restored")
+    answer = after.post(id, "submit", after.person("bob"))
+    it.observe("P56 P65", rule, answer == "ok", False, f"{answer} with {revoked}")
+    restored.kill(*restored.nodes)
+
+
+def older_program_restores_a_revocation(it):
+    older_program_backs_up_a_revocation(it, restores=True)
+
+
+def go_back_before_the_last_upgrade(it):
+    """All nodes but one replica are upgraded under load. Each then goes back to the older program, and forth again."""
+    rig, last = it.rig, it.rng.choice(it.rig.replicas)
+    def install(nodes, program):
+        for node in it.rng.sample(nodes, len(nodes)):
+            with rig.killed(node, how=signal.SIGTERM):
+                node["command"][0] = str(program)
+            is_ready = rig.settle()
+            it.observe("P51", "whether all nodes were ready 60 s after one had changed its program", is_ready, True, f"{node['name']} to {program}")
+            need(is_ready, "the cluster did not settle")
+            more_lands(acknowledged)
+            note_fault(it, "change_the_program")
+    others = [node for node in rig.nodes if node is not last]
+    with landing(it, rig.replicas + rig.caches) as acknowledged:
+        install(others, rig.new_program)
+        id, version = it.propose({"draft": "text\n"})
+        install(others, rig.older_program)
+        it.observe("P51", "the answer to the older program's submit of a draft that the newer one saved", it.post(id, "submit", version=version), "ok")
+        install([node for node in rig.replicas if node is not last] + [last], rig.new_program)
+    read_ledger(it, "P51", acknowledged)
+
+
+def older_program_meets_a_newer_working_copy(it):
+    """The older program may refuse each command. It must lose none of the work."""
+    for method in "plain", "overlay", "mount":
+        it.put({f"{method}/{name}": numbered() for name in ("committed", "edited")})
+        with it.copy(method) as work:
+            work.commit(mine := {f"{method}/committed": numbered(l1="mine"), f"{method}/added": "mine\n"})
+            work.write(edit := {f"{method}/edited": numbered(l1="mine")})
+            it.put({f"{method}/committed": numbered(l25="theirs")})
+            it.do("head")
+            commands = [["status"], ["pull"], ["commit", "-m", it.mark()]]
+            codes = [it.command(it.rig.older_program, *args, cwd=work.root)[0]["code"] for args in commands]
+            work.do("pull")
+            work.do("land", *["-m", it.mark()] * bool(work.changed()))
+        wanted = mine | edit | {f"{method}/committed": numbered(l1="mine", l25="theirs")}
+        landed = {path: text for path, text in it.trunk().items() if path.startswith(method)}
+        it.observe("P105", "what landed after an older program had run in a newer working copy", landed, wanted, f"{method}: it exited {codes}")
+
+
+ALONE = [older_program_backs_up_a_revocation, older_program_restores_a_revocation, go_back_before_the_last_upgrade, older_program_meets_a_newer_working_copy]
