@@ -19,7 +19,10 @@ Seven tests failed with the fix, because they expected replicas that start toget
 
 - The old expectation was wrong. The review ran the second case on 8451a30e, which met that expectation, and number 2 was acknowledged twice. It holds with the fix. The three machines in that case see what three restarted replicas see in the old tests, so no rule can pass both.
 - The five tests keep every limit, request and assertion. Each process that they test still starts with the blob store down. One had already gone from one replica to three, because a single replica cannot start in that way.
-- The sweeps keep their seeds, faults and time limit. Four of their 340 runs end the outage, and in each of them no replica had passed the guard. But the exception was too wide, because an old list of voters on a replica that could not campaign was enough for it. Now only the lists of replicas that have passed the guard count. That change has had no review.
+- The sweeps keep their seeds, faults and time limit. Four of their 340 runs end the outage, and in each of them no replica had passed the guard. But the exception was too wide, because an old list of voters on a replica that could not campaign was enough for it. Now only the lists of replicas that have passed the guard count.
+- Commit 97d995c8 narrowed the exception again. If no replica that has passed the guard has a list, the other replicas' lists decide, and if there is no list at all, nothing is excused. Somebody else has checked that form. Whatever it excuses, both earlier forms excused too.
+  That review printed the lists each time the question arose, at 90c934e0. In the 300 seeds of the first sweep and the 40 of the second, the outage was ended three times, and no replica had passed the guard. In 700 further seeds it was ended nine times, and each time every list lacked a majority.
+  One short list is enough for the exception, although another replica's list could have a majority. None of those runs had such lists. The exception was refused once, in [seed 371](bug-runs-one-restart-during-a-change-of-members-needs-the-blob-store.md), where the earlier forms refuse it too.
 - The review flipped a bit at six places in a record, garbled it, and changed its name. The replicas either went on or said what to run, and `accept-data-loss` got past a garbled record and a raised name. It did not get past [a record that could not be read](bug-an-unreadable-record-blocks-the-override.md).
 - A record has no checksum. By reading, one changed byte in it cannot lose a land. A changed length makes it invalid. A newcomer is recognised by its id or by its name and address, and one byte changes only one of those. A changed address can at most cause a wait. A name that is changed to a lower position has the effect of a deleted record, which is not noticed.
 

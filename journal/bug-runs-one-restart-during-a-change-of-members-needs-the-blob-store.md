@@ -17,6 +17,8 @@ We traced each seed with the replicas' ids, floors and last entries. In each, a 
 
 **Test.** The case. In an experiment that brought the blob store back, all three seeds recovered and passed every check, so nothing is lost. The simulation excuses such a wait only if the voters that have passed the guard are no majority. It counts a learner for the voter of the same name, and does not look at floors, so it reports these seeds. We left that rule as it is.
 
+Seed 371 gets stuck in the same way at 90c934e0, and its log shows why. Two of six members had damaged logs and were being rebuilt when the leader restarted. The other three were no majority, so the election needed the former leader, which waited for the blob store.
+
 **Attempt to break it.** None yet.
 
 **Cost.** None.
