@@ -24,9 +24,13 @@ pub async fn open_backup(location: &Path) -> Result<Backup> {
 pub async fn open_or_create_backup(location: &Path) -> Result<Backup> {
     let config = locate(location)?;
     // An interrupted first backup leaves the store's own folders: `drafts`, and two-digit names.
+    // It can also leave the index under its temporary name, which ends in `#` and a number.
     let is_foreign = |entry: fs::DirEntry| {
         let name = entry.file_name();
-        name.len() != 2 && name != "drafts" && name != "lost+found"
+        let temporary = name.to_str().and_then(|name| name.split_once('#'));
+        let is_unfinished_index = temporary
+            .is_some_and(|(name, number)| name == Backup::INDEX && number.parse::<u64>().is_ok());
+        name.len() != 2 && name != "drafts" && name != "lost+found" && !is_unfinished_index
     };
     if let Config::Folder(folder) = &config
         && !holds_backup(folder)

@@ -169,6 +169,16 @@ fn a_damaged_backup_is_named_and_never_restored() {
     assert!(!cluster.path("nowhere").exists() && !cluster.path("other").exists());
 }
 
+#[test]
+fn a_first_backup_that_was_killed_while_it_wrote_its_index_can_be_repeated() {
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "1")]);
+    // The blob store writes a file under this name, and then renames it.
+    cluster.shell("mkdir safe; printf '{' > 'safe/backup.json#1'").ok();
+    cluster.run("backup safe").ok();
+    cluster.run("verify --backup safe").ok();
+}
+
 /// An ordinary land of a large file does not send the chunks that have landed before.
 #[test]
 fn landing_a_large_file_again_with_all_its_contents_repairs_a_lost_chunk() {
