@@ -12,10 +12,11 @@ Tier 1. It has no case.
 - Only a backout may be refused because of a rename onto another file, and only if its land changed several files.
 - The words that a land adds to a binary file count as landed, even if the next land of the stack removes them.
 - A word may move to an earlier commit in a pull if that commit changed a binary file, and so may have added the word unseen.
-- If a conflict without markers is between two versions that are both the user's, the older version may leave the files. Its words must still be in a commit, on the trunk or in the `displaced` folder.
-- An edit may resolve a reported conflict with a symlink of the trunk's, and so gives that symlink up.
+- If a conflict without markers is between two versions that are both the user's, the older version may leave the files or its commit. Its words must still be in a commit, on the trunk or in the `displaced` folder.
+- An edit just after a pull may resolve a reported conflict about a binary file or a symlink, and so gives up the trunk's version.
 - If the trunk has a word twice and the colleague removes one copy, the user's land may remove the other.
 - A new file outside a checkout's paths meets the file that the base has there, even if a later land has deleted that file.
+- If a land deletes a file and the user has since moved another file to that name, the colleague's change to the moved file may follow it there.
 - A file that a commit has deleted may be there as an ignored file.
 
 A failed day now prints its seed last too.

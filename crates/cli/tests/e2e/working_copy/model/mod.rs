@@ -215,13 +215,19 @@ impl Day {
                 fs::read(self.work.join(file)).is_ok_and(|bytes| bytes.contains(&0));
         }
         let inserted = &words_under(&self.work) - &between;
-        // The edit resolves a conflict with a symlink of the trunk's, if the pull had reported it.
+        // The edit resolves a conflict without markers, if the pull had reported that conflict.
         let seen = Seen::now(&self.cluster);
-        for (path, patch) in seen.since_base.iter().filter(|it| seen.has_any(it.0, &inserted)) {
-            if seen.is_pulling && !seen.conflicts.contains(path) && replaces_symlink(patch) {
-                self.discarded.extend(signed([patch], '-'));
-            }
-        }
+        let may_have_resolved = |(path, patch): &(&String, &String)| {
+            let at = |seq| self.cluster.run(&format!("cat {path} --at {seq}")).output.stdout;
+            seen.is_pulling
+                && seen.has_any(path, &inserted)
+                && !seen.conflicts.contains(*path)
+                && (is_binary(patch) || replaces_symlink(patch))
+                && at(before.base) != at(seen.base)
+        };
+        let resolved =
+            Vec::from_iter(seen.since_base.iter().filter(may_have_resolved).map(|it| it.0));
+        self.note_choices_about(&seen, resolved);
         // Editing a binary conflict resolves it, or needs `resolve` too if the pull had not reported
         // it yet. The word then goes into that commit, whose patch cannot show it, and the user's
         // later version of the file takes its place in the folder.
@@ -287,7 +293,13 @@ impl Day {
                 let was_unseen = |first: &&String| {
                     place(first) < place(id) && before.changes_a_binary_file(first)
                 };
-                if after.changes_a_binary_file(id) || authors.get(word).is_some_and(was_unseen) {
+                let is_given_up = self.has_chosen_own_version
+                    && !authors.contains_key(word)
+                    && after.displaced.contains(word);
+                if after.changes_a_binary_file(id)
+                    || authors.get(word).is_some_and(was_unseen)
+                    || is_given_up
+                {
                     continue;
                 }
                 assert_eq!(authors.get(word), Some(id), "{word} has left its commit");
@@ -381,6 +393,10 @@ impl Day {
         assert!(lands.iter().all(|land| !land.is_empty()), "a land is empty");
         let first = after.base - lands.len() as u64;
         let net = patches(&ask(format!("diff --from {first} --to {}", after.base))["changes"]);
+        // The colleague's change to a file follows the user's uncommitted rename of that file.
+        let theirs = patches(&ask(format!("diff --from {} --to {first}", before.base))["changes"]);
+        let may_follow = !command.contains("-m")
+            && theirs.keys().any(|it| before.uncommitted.contains_key(it) && before.is_deleted(it));
 
         let (below, commits_all) = (self.trunk_at(before.base), command.contains("-m"));
         let mut shown = Vec::from_iter(before.commits.iter().map(|it| it.1.clone()));
@@ -397,7 +413,8 @@ impl Day {
             if Path::new(path).ancestors().any(is_met) {
                 continue;
             }
-            if lands.iter().any(|land| land.contains_key(path)) {
+            let is_landed = lands.iter().any(|land| land.contains_key(path));
+            if is_landed && !(may_follow && before.is_new(path)) {
                 let [was, is] = [before, after]
                     .map(|seen| seen.files.get(Path::new(path)).filter(|held| held.0 != "folder"));
                 assert_eq!(was, is, "landing has changed the working file {path}");
@@ -470,10 +487,13 @@ impl Day {
 
     /// Where there are no markers the user has been asked, and whatever they do next is their choice.
     fn note_choices(&mut self, seen: &Seen) {
+        self.has_chosen_own_version |= self.opposes_own_versions(seen);
+        self.note_choices_about(seen, self.marked_and_others(seen).1);
+    }
+
+    fn note_choices_about<'s>(&mut self, seen: &'s Seen, mut asked_about: Vec<&'s String>) {
         // A file that the base lacks may have been merged with one of another name.
         let in_base = |path: &String| self.cluster.run(&format!("cat {path} --at {}", seen.base));
-        let mut asked_about = self.marked_and_others(seen).1;
-        self.has_chosen_own_version |= self.opposes_own_versions(seen);
         if asked_about.iter().any(|path| in_base(path).code() != 0) {
             asked_about.extend(seen.since_base.keys().filter(|path| seen.is_deleted(path)));
         }
