@@ -1,5 +1,5 @@
 """Scenarios in which a node cache dies, loses its folder, fills its disk, is shared, has no cluster, or loses its power."""
-import contextlib, os, shutil, signal, time
+import contextlib, errno, os, shutil, signal, time
 from pathlib import Path
 from harness import files_in, need, run, until
 from scenarios.actor import METHODS
@@ -151,7 +151,7 @@ def cut_the_power(it):
 
 
 def edit_an_open_file_from_beneath(it):
-    """One edit is the file's first, and the other keeps the size and the mtime."""
+    """One edit is the file's first, and the other keeps the size and the mtime. After the first, the mount may ask for a new `open`."""
     it.put({"unchanged": "old\n"})
     (root := it.rig.tmp / it.mark()).mkdir()
     beneath = Path(f"/proc/self/fd/{os.open(root, os.O_RDONLY)}", it.folder)
@@ -163,7 +163,13 @@ def edit_an_open_file_from_beneath(it):
     for name in held:
         (beneath / name).write_text("new\n")
     os.utime(beneath / "same-time", ns=(before.st_atime_ns, before.st_mtime_ns))
-    shown = {name: os.pread(file, 9, 0).decode() for name, file in held.items()}
+    def read(name):
+        try:
+            return os.pread(held[name], 9, 0).decode()
+        except OSError as error:
+            need(error.errno == errno.ESTALE and name == "unchanged", f"reading {name} failed: {error}")
+            return (root / it.folder / name).read_text()
+    shown = {name: read(name) for name in held}
     for file in held.values():
         os.close(file)
     it.do("land", "-m", "From beneath", cwd=root)
