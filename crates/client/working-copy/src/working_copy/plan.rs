@@ -615,6 +615,12 @@ impl WorkingCopy<'_> {
         let force_tracked = self.state.force_tracked.iter().filter(|it| path.covers(it));
         let moved = Vec::from_iter(force_tracked.flat_map(|it| moved_with(it, path, &aside)));
         self.state.force_tracked.extend(moved);
+        // A tracked file is a new file under its new name, and a rule must not hide it there.
+        for (file, _) in self.tip(&vec![path.clone()].into())?.under(path) {
+            if let Some(DiskEntry::File(_)) = self.disk.stat(file)? {
+                self.state.force_tracked.insert(moved_with(file, path, &aside)?);
+            }
+        }
         self.note_ignored_files_moving(path, &aside);
         if let Some(before) = &mut self.state.before_pull {
             before.moved_aside.push((path.clone(), aside.clone()));

@@ -1,8 +1,8 @@
-//! Pulls in which two versions of a file meet that are both the user's.
+//! Pulls and backouts in which two pieces of the user's own work meet.
 
 use std::fs;
 
-use trunkline_model::Selection;
+use trunkline_model::{Selection, Seq};
 use trunkline_working_copy::Error;
 
 use crate::sandbox::{Sandbox, numbers};
@@ -83,4 +83,20 @@ fn an_ignored_file_in_the_way_of_waiting_commits_comes_back_and_stays_hidden() {
         assert_eq!(sandbox.texts()["secret"], "password\n");
         assert_eq!(sandbox.open().edits(&Selection::everything()).unwrap().len(), 0);
     }
+}
+
+#[test]
+fn a_tracked_file_that_a_backout_moves_aside_is_not_hidden_by_a_rule() {
+    let sandbox = Sandbox::new(&[("out/x", "a file\n")]);
+    sandbox.trunk.land_texts(&[("out/x", None, None)]);
+    sandbox.open().pull().unwrap();
+    sandbox.write("out/x/tracked", "work\n");
+    sandbox.commit("Add");
+    sandbox.write(".gitignore", "out\n");
+    sandbox.write("out/x/ignored", "secret\n");
+
+    assert!(matches!(sandbox.open().back_out(Seq(2), "Undo"), Err(Error::Unresolved(..))));
+    let edits = sandbox.open().edits(&Selection::everything()).unwrap();
+    let paths = Vec::from_iter(edits.iter().map(|edit| edit.path.to_string()));
+    assert_eq!(paths, [".gitignore", "out/x", "out/x/tracked", "out/x~local/tracked"]);
 }

@@ -206,6 +206,9 @@ impl Day {
         let mut before = Seen::now(&self.cluster);
         log(killer);
         let run = self.cluster.shell(&format!("cd work; {killer} trunkline pull || exit"));
+        if run.code() == 3 {
+            self.note_choices(&Seen::now(&self.cluster));
+        }
         let between = words_under(&self.work);
         let mut is_in_binary_file = false;
         if let Some(file) = self.hands.file(&self.work) {
@@ -215,11 +218,12 @@ impl Day {
                 fs::read(self.work.join(file)).is_ok_and(|bytes| bytes.contains(&0));
         }
         let inserted = &words_under(&self.work) - &between;
-        // The edit resolves a conflict without markers, if the pull had reported that conflict.
+        // The edit resolves a conflict without markers, if the pull was killed after its last write.
         let seen = Seen::now(&self.cluster);
         let may_have_resolved = |(path, patch): &(&String, &String)| {
             let at = |seq| self.cluster.run(&format!("cat {path} --at {seq}")).output.stdout;
-            seen.is_pulling
+            run.code() == 137
+                && seen.is_pulling
                 && seen.has_any(path, &inserted)
                 && !seen.conflicts.contains(*path)
                 && (is_binary(patch) || replaces_symlink(patch))
