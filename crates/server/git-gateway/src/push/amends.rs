@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use futures::TryStreamExt;
+use trunkline_admission::Budget;
 use trunkline_model::{DraftChange, DraftVersion, FileEntry, Mode, ObjectId, RepoPath};
 use trunkline_protocol::{Error, ErrorCode, ObjectRequester, PackedObject, Result};
 use trunkline_repo::{DIFF_BYTES_PER_TEXT_BYTE, Hunk, diff_lines};
@@ -49,9 +50,7 @@ impl PushInProgress<'_> {
                 object.map(|object| object.plain).ok_or_else(damaged)
             };
             for [before, saved, pushed] in &shared {
-                let before = text(before)?;
-                let saved = diff_lines(&before, &text(saved)?, &budget)?;
-                if have_common_line(&saved, &diff_lines(&before, &text(pushed)?, &budget)?) {
+                if have_common_edit([&text(before)?, &text(saved)?, &text(pushed)?], &budget)? {
                     return Ok(false);
                 }
             }
@@ -110,6 +109,19 @@ fn are_comparable(texts @ [before, saved, pushed]: Texts) -> bool {
         && ![before.content, pushed.content].contains(&saved.content)
 }
 
+/// Whether `pushed` keeps or rewrites an edit that `saved` makes to `before`.
+fn have_common_edit([before, saved, pushed]: [&[u8]; 3], budget: &Budget) -> Result<bool> {
+    let (first, second) = (diff_lines(before, saved, budget)?, diff_lines(before, pushed, budget)?);
+    if have_common_line(&first, &second) {
+        return Ok(true);
+    }
+    // Among equal lines, the two diffs can show one edit at different places. But then the two texts
+    // differ less than two separate changes would.
+    let size =
+        |hunks: &[Hunk]| hunks.iter().map(|it| it.before.len() + it.after.len()).sum::<usize>();
+    Ok(size(&diff_lines(saved, pushed, budget)?) < size(&first) + size(&second))
+}
+
 /// Both lists are sorted, and compare the same old text with a new one.
 fn have_common_line(one: &[Hunk], other: &[Hunk]) -> bool {
     // Line N is at 2N + 1, and the gap before it is at 2N. An insertion touches the lines around it.
@@ -125,4 +137,23 @@ fn have_common_line(one: &[Hunk], other: &[Hunk]) -> bool {
         let next = other.get(other.partition_point(|it| span(it).end <= own.start));
         next.is_some_and(|it| span(it).start < own.end)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_amend_that_keeps_an_edit_among_equal_lines_is_recognized() {
+        let before = ["start\n", "same\n", "same\n", "same\n", "same\n", "end\n"];
+        let (longer, shorter) = ([&before[..2], &before[1..]], [&before[..1], &before[2..]]);
+        for saved in [longer.concat(), shorter.concat()] {
+            for place in 0..=saved.len() {
+                let pushed = [&saved[..place], &["new\n"], &saved[place..]].concat();
+                let texts = [&before[..], &saved, &pushed].map(|lines| lines.concat());
+                let texts = texts.each_ref().map(|text| text.as_bytes());
+                assert_eq!(have_common_edit(texts, &Budget::unlimited()), Ok(true), "{pushed:?}");
+            }
+        }
+    }
 }
