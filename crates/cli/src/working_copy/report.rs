@@ -123,6 +123,9 @@ impl From<Error> for CommandError {
                     "edit them until no `<<<<<<<` or `>>>>>>>` line is left, or pass --keep-markers",
                 );
             }
+            Error::IgnoredInTheWay(paths) => {
+                return naming(message, &paths).hint("move them elsewhere, and try again");
+            }
             Error::LocalChanges(paths) => {
                 return naming(message, &paths)
                     .hint("land them, or undo them with `trunkline revert`");

@@ -127,6 +127,9 @@ pub enum Error {
     /// The operation would destroy or mix up local work on these paths.
     #[error("these files have local changes")]
     LocalChanges(Vec<RepoPath>),
+    /// The operation would merge these ignored files into a commit, or delete them.
+    #[error("these files have local changes, which an ignore rule hides")]
+    IgnoredInTheWay(Vec<RepoPath>),
     /// No file differs from the tip.
     #[error("nothing has changed")]
     NothingChanged,

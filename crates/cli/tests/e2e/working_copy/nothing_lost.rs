@@ -1,6 +1,7 @@
 //! Corners in which local work could vanish, or the wrong thing land.
 
 use insta::assert_snapshot;
+use serde_json::json;
 use trunkline_client::{Client, Config};
 use trunkline_model::{
     BLOB_BYTES_MAX, Change, ChangeId, Changes, Chunk, ChunkList, ContentId, FileEntry, Mode,
@@ -149,6 +150,32 @@ fn markers_can_be_kept_in_a_file_that_is_renamed_onto_a_conflict() {
         ",
     );
     assert!(shown.contains("Landed 2 commits as 3 to 4."), "{shown}");
+}
+
+/// Land 2 edits `list`, and land 3 deletes and ignores it.
+fn list_is_edited_and_then_ignored(kind: Kind) -> Cluster {
+    let cluster = kind.in_new_cluster(FILES);
+    elsewhere(&cluster, "sed -i s/1/one/ list");
+    elsewhere(&cluster, "rm list; echo list > .gitignore");
+    cluster.run_in("work", "pull").ok();
+    cluster
+}
+
+#[test]
+fn a_backout_takes_no_ignored_file_into_its_commit() {
+    for kind in Kind::all() {
+        let cluster = list_is_edited_and_then_ignored(kind);
+        cluster.shell("(echo one; seq 2 9; echo secret) > work/list").ok();
+        let before = cluster.read("work/list");
+        for land in [2, 3] {
+            let refused = cluster.run_in("work", &format!("backout {land}"));
+            assert_eq!(refused.code(), 1, "{refused}");
+            assert!(refused.to_string().contains("ignore rule hides"), "{refused}");
+            assert_eq!(cluster.read("work/list"), before);
+        }
+        cluster.shell("(echo one; seq 2 9) > work/list").ok();
+        cluster.run_in("work", "backout 3").ok();
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use trunkline_model::{
 use trunkline_protocol::NewChangeset;
 
 use super::WorkingCopy;
+use super::plan::FoundFiles;
 use crate::contents::DROPPED;
 use crate::disk::{DiskEntry, SyncMethod};
 use crate::error::{Error, Result, WithPath};
@@ -300,6 +301,7 @@ impl WorkingCopy<'_> {
         if self.follow_later_renames(seq, &mut steps, &paths)? {
             paths = self.select_unedited(&steps)?;
         }
+        self.refuse_ignored_files_at(&steps, &paths)?;
         let links = self.link_edits(&steps, &paths)?;
         let restored = steps.iter().filter(|step| step.new.is_some());
         self.state.force_tracked.extend(restored.map(|step| step.path.clone()));
@@ -321,6 +323,20 @@ impl WorkingCopy<'_> {
         }
         self.select(&paths)?;
         self.finish_resolving().map(|_| paths)
+    }
+
+    /// Fails if a step would change a file that the tip lacks. Such a file is an ignored one, since
+    /// the steps' paths have no edits.
+    fn refuse_ignored_files_at(&self, steps: &[FileEdit], paths: &Selection) -> Result<()> {
+        let tip = self.tip(paths)?;
+        let untracked =
+            Vec::from_iter(steps.iter().filter(|it| tip.get(&it.path).is_none()).cloned());
+        let found = untracked.iter().zip(self.find_all(&untracked, &FoundFiles::new())?);
+        let in_the_way = found.filter(|(step, (entry, file))| {
+            matches!(entry, Some(DiskEntry::File(_))) && *file != step.new
+        });
+        let in_the_way = Vec::from_iter(in_the_way.map(|(step, _)| step.path.clone()));
+        if in_the_way.is_empty() { Ok(()) } else { Err(Error::IgnoredInTheWay(in_the_way)) }
     }
 
     /// Moves each step that undoes a part of the land `seq` to the name that its file has now, and
