@@ -179,6 +179,17 @@ fn a_backout_takes_no_ignored_file_into_its_commit() {
 }
 
 #[test]
+fn a_file_that_was_removed_to_resolve_its_conflict_is_ignored_again() {
+    let cluster = list_is_edited_and_then_ignored(Kind::Plain);
+    for removal in ["trunkline revert list", "rm list; trunkline pull"] {
+        assert_eq!(cluster.run_in("work", "backout 2").code(), 3);
+        cluster.shell(&format!("set -e; cd work; {removal}; echo secret > list")).ok();
+        assert_eq!(cluster.run_in("work", "status --json").json()["changes"], json!([]));
+        cluster.shell("rm work/list").ok();
+    }
+}
+
+#[test]
 fn a_backout_restores_a_file_that_is_now_ignored() {
     assert_snapshot!(in_every_kind("mkdir out; seq 3 | tee out/made > list", r"
         elsewhere 'rm -r out; echo 4 >> list'; elsewhere 'echo out > .gitignore'; trunkline pull

@@ -266,6 +266,9 @@ impl WorkingCopy<'_> {
             conflict.open_while = OpenWhile::Never;
         }
         paths.extend(self.undo_edits(edits)?);
+        if self.forget_gone_force_tracked(selection) {
+            self.save()?;
+        }
         paths.sort_unstable();
         Ok(paths)
     }

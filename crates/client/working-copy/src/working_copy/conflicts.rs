@@ -170,7 +170,8 @@ impl WorkingCopy<'_> {
                 renames.iter().for_each(|rename| rebase.follow_resolution(rename));
             }
         }
-        self.state.conflicts.clear();
+        let resolved = std::mem::take(&mut self.state.conflicts).into_iter().map(|it| it.path);
+        self.forget_gone_force_tracked(&resolved.collect());
         self.state.forget_finished_pull();
         Ok(())
     }

@@ -81,9 +81,17 @@ impl WorkingCopy<'_> {
     /// must obey the rules again.
     pub(super) fn prune_force_tracked(&mut self, committed: &[FileEdit]) {
         let is_committed = |path: &_| committed.binary_search_by(|it| it.path.cmp(path)).is_ok();
+        self.state.force_tracked.retain(|path| !is_committed(path));
+        self.forget_gone_force_tracked(&Selection::everything());
+    }
+
+    /// Stops force-tracking the selected files that are gone, and says whether there were any.
+    pub(super) fn forget_gone_force_tracked(&mut self, selection: &Selection) -> bool {
         let has_gone =
             |path: &_| matches!(self.disk.stat(path), Ok(None | Some(DiskEntry::Folder)));
-        self.state.force_tracked.retain(|path| !is_committed(path) && !has_gone(path));
+        let gone =
+            self.state.force_tracked.extract_if(.., |it| selection.covers(it) && has_gone(it));
+        gone.count() > 0
     }
 
     /// New files that counted as changes until a pull brought a rule that ignores them. They do not
