@@ -69,8 +69,8 @@ impl Rebase {
         stack: Vec<NewChangeset>,
         old_files: &FileList,
     ) -> Self {
-        let (paths, waiting, set_aside, since_lands) = Default::default();
-        let mut rebase = Rebase { old_base, paths, waiting, set_aside, since_lands };
+        let (paths, waiting, set_aside, since_lands, older_files) = Default::default();
+        let mut rebase = Rebase { old_base, paths, waiting, set_aside, since_lands, older_files };
         for FileEdit { path, old, new } in incoming {
             rebase.include(path, *old, *new);
         }

@@ -190,6 +190,34 @@ fn a_file_that_was_removed_to_resolve_its_conflict_is_ignored_again() {
 }
 
 #[test]
+fn a_new_file_from_before_a_pull_is_not_taken_for_the_new_name_of_a_conflicted_file() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let mine = "echo 10 >> list; trunkline commit -m Ours; (cat list; echo private) > notes";
+    cluster.shell(&format!("set -e; cd work; {mine}")).ok();
+    elsewhere(&cluster, "rm list");
+    assert_eq!(cluster.run_in("work", "pull").code(), 3);
+    cluster.shell("set -e; cd work; rm list; trunkline pull --continue").ok();
+    let changes = &cluster.run_in("work", "status --json").json()["changes"];
+    assert_eq!(changes[0]["path"], "notes", "{changes}");
+}
+
+#[test]
+fn a_copy_made_during_a_pull_is_not_taken_for_the_new_name_of_a_conflicted_file() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let mine = "for file in list other; do echo mine >> $file; trunkline commit -m $file; done";
+    cluster.shell(&format!("set -e; cd work; {mine}")).ok();
+    elsewhere(&cluster, "rm list other");
+    assert_eq!(cluster.run_in("work", "pull").code(), 3);
+    // The first copy is there before `revert` deletes its file, and the second before its conflict.
+    let copies = "seq 9 > list.bak; trunkline revert list; (seq 5; echo mine) > other.bak";
+    cluster.shell(&format!("set -e; cd work; {copies}")).ok();
+    assert_eq!(cluster.run_in("work", "pull --continue").code(), 3);
+    cluster.shell("set -e; cd work; rm other; trunkline pull --continue").ok();
+    let changes = &cluster.run_in("work", "status --json").json()["changes"];
+    assert_eq!([&changes[0]["path"], &changes[1]["path"]], ["list.bak", "other.bak"], "{changes}");
+}
+
+#[test]
 fn a_backout_restores_a_file_that_is_now_ignored() {
     assert_snapshot!(in_every_kind("mkdir out; seq 3 | tee out/made > list", r"
         elsewhere 'rm -r out; echo 4 >> list'; elsewhere 'echo out > .gitignore'; trunkline pull

@@ -246,6 +246,10 @@ pub(crate) struct Rebase {
     /// repeat. It is `None` rather than empty.
     #[n(4)]
     pub(crate) since_lands: Option<Vec<(ChangeId, FileEdit)>>,
+    /// The new files that stayed uncommitted when the previous stop was resolved. It is `None` rather
+    /// than empty.
+    #[n(5)]
+    pub(crate) older_files: Option<Vec<RepoPath>>,
 }
 
 #[derive(Debug, Clone, Default, Encode, Decode)]

@@ -156,7 +156,12 @@ impl WorkingCopy<'_> {
             return Err(Error::Unresolved(open, self.unfinished_pull().map(Box::new)));
         }
         if self.state.conflicts.iter().any(|conflict| conflict.commit.is_some()) {
-            let (edits, renames) = self.resolutions_among(&self.edits(&Selection::everything())?);
+            let all = self.edits(&Selection::everything())?;
+            let (edits, renames) = self.resolutions_among(&all);
+            let is_left =
+                |it: &FileEdit| edits.binary_search_by(|edit| edit.path.cmp(&it.path)).is_err();
+            let left = all.into_iter().filter(|it| it.old.is_none() && is_left(it));
+            let left = Vec::from_iter(left.map(|edit| edit.path));
             let mut by_commit: BTreeMap<_, Vec<_>> = BTreeMap::new();
             for edit in self.prepare_edits(edits)? {
                 let newest = self.state.stack.len() - 1;
@@ -168,6 +173,7 @@ impl WorkingCopy<'_> {
             }
             if let Some(rebase) = &mut self.state.rebase {
                 renames.iter().for_each(|rename| rebase.follow_resolution(rename));
+                rebase.older_files = Some(left).filter(|it| !it.is_empty());
             }
         }
         let resolved = std::mem::take(&mut self.state.conflicts).into_iter().map(|it| it.path);
@@ -190,7 +196,13 @@ impl WorkingCopy<'_> {
         let gone = gone.filter_map(|it| {
             Some(FileEdit { path: it.path.clone(), old: Some(it.merged_file?), new: None })
         });
+        // A file that was there before the conflict is no new name, however similar it is.
+        let older = self.state.before_pull.iter().flat_map(|before| &before.uncommitted);
+        let older = older.filter(|it| it.file.is_some()).map(|it| &it.path);
+        let at_last_stop = self.state.rebase.iter().flat_map(|it| it.older_files.iter().flatten());
+        let older = HashSet::<_>::from_iter(older.chain(at_last_stop));
         let added = edits.iter().filter(|edit| edit.old.is_none() && !paths.contains(&edit.path));
+        let added = added.filter(|edit| !older.contains(&edit.path));
         let renames = self.renames(&Vec::from_iter(gone.chain(added.cloned())));
         paths.extend(renames.iter().map(|(_, to)| to.clone()));
 
