@@ -427,7 +427,7 @@ impl Replayer<'_> {
             self.merger.merge(versions, || self.labels(rebase, label, &outcome.path))
         };
         (outcome.merged, outcome.proposed) = match outcome.merged {
-            // The land may have this new file under another name, and may be backed out later.
+            // The land may have this change in another file, and may be backed out later.
             Merged::Clean(file) if file != unchanged && edit.old == edit.new => {
                 (Merged::Impossible, file)
             }

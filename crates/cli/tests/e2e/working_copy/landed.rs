@@ -347,6 +347,24 @@ fn a_new_file_that_has_landed_in_place_of_another_file_becomes_a_conflict() {
 }
 
 #[test]
+fn lines_that_have_landed_in_another_file_become_a_conflict() {
+    let new = "(echo bad; seq 5) > new";
+    for (mine, landed, conflict) in [
+        (&*format!("{new}; rm b"), "cp ../work/new b", "new"),
+        (&format!("{new}; echo mine >> b"), "cp ../work/new b", "new"),
+        (&format!("{new}; seq 100 200 >> new"), "echo bad >> b", "new"),
+        (&format!("{new}; cp new twin"), "cp ../work/new c", "twin"),
+        ("echo bad >> a; mv a new", "cp ../work/new b", "new"),
+        ("echo bad >> a", "echo bad >> b", "a"),
+    ] {
+        let cluster = another_version_lands(mine, "true", landed, BACK_OUT);
+        let error = cluster.run_in("work", "pull --json").error_json(3);
+        assert_eq!(error["paths"], json!([conflict]), "{mine}");
+        assert!(cluster.read(&format!("work/{conflict}")).contains("bad\n"));
+    }
+}
+
+#[test]
 fn a_land_of_half_of_a_rename_neither_copies_nor_deletes_the_file() {
     let edit = "sed -i s/^5$/five/ a";
     let cluster = another_version_lands(&format!("{edit}; mv a c"), "true", edit, "true");

@@ -3,14 +3,15 @@
 //! A commit and its land may have different names for one file. The trunk, an older local commit, an
 //! amendment or the land itself may have renamed it. So files are matched by following those renames.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use trunkline_model::{Change, ChangeId, Changes, RepoPath, Seq};
+use trunkline_model::{Change, ChangeId, Changes, FileEntry, RepoPath, Seq};
 use trunkline_protocol::NewChangeset;
 
 use super::WorkingCopy;
 use crate::error::Result;
-use crate::files::{FileEdit, FileList};
+use crate::files::{FileEdit, FileList, can_be_text};
 use crate::merge::{Labels, Merged, Versions};
 use crate::rebase::later_names;
 use crate::renames::{renames_in_commit, stored_renames};
@@ -21,8 +22,18 @@ pub(super) struct DoubtfulEdit {
     pub(super) edit: FileEdit,
     seq: Seq,
     name_in_land: RepoPath,
-    /// Whether the local file is new, so that no history shows the two files to be one.
-    is_guess: bool,
+    link: Link,
+}
+
+/// What ties a local file to a file of the land.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Link {
+    /// The two have one name, or renames lead from one name to the other.
+    History,
+    /// Both are new, so no history can show them to be one file.
+    Guess,
+    /// They are different files, but the commit and the land have added the same line to them.
+    SharedLine,
 }
 
 /// The land of a commit's change id.
@@ -102,33 +113,73 @@ impl WorkingCopy<'_> {
             BTreeSet::from_iter(explained.chain(commit.changes.iter().map(|it| &it.path)));
         let others = land.doubtful.iter().filter(|it| !explained.contains(it));
         let others = Vec::from_iter(others.filter(|it| after[it].is_some()));
-        if !others.is_empty() {
+        let landed = land.doubtful.iter().filter(|path| after[path].is_some());
+        let landed =
+            landed.map(|it| FileEdit { path: it.clone(), old: before.get(it), new: after[it] });
+        let landed = Vec::from_iter(landed);
+        unmatched.retain(|it| it.file.is_some() && !guesses.contains_key(&it.path));
+        let mut left_out = Vec::new();
+        if !landed.is_empty() {
             let former = unmatched.iter().flat_map(|it| &former_names[&it.path]).cloned();
             let on_trunk = self.files_at(Seq(land.seq.0.saturating_sub(1)), former.collect())?;
-            unmatched.retain(|Change { path, file, .. }| {
-                file.is_some() && former_names[path].iter().all(|it| on_trunk.get(it).is_none())
-            });
-            if let Some(&other) = others.iter().find(|it| before.get(it).is_none()) {
-                for Change { path, .. } in &unmatched {
-                    guesses.entry(path.clone()).or_insert_with(|| other.clone());
+            let other_new_file = others.iter().find(|it| before.get(it).is_none());
+            for Change { path, file, .. } in unmatched {
+                match (former_names[path].iter().find_map(|it| on_trunk.get(it)), other_new_file) {
+                    (None, Some(&other)) => drop(guesses.insert(path.clone(), other.clone())),
+                    (old, _) => left_out.push(FileEdit { path: path.clone(), old, new: *file }),
                 }
             }
-            // The land may also have put one of our new files in the place of an existing file.
-            let gone = unmatched.iter().filter(|it| !guesses.contains_key(&it.path));
-            let gone = gone.map(|it| FileEdit { path: it.path.clone(), old: it.file, new: None });
-            let written =
-                others.iter().map(|&it| FileEdit { path: it.clone(), old: None, new: after[it] });
-            let edits = Vec::from_iter(gone.chain(written));
-            guesses.extend(stored_renames(&edits, &self.contents));
         }
         names.extend(guesses.iter().map(|(ours, it)| (ours.clone(), (it.clone(), it.clone()))));
 
         let doubtful = names.into_iter().map(|(path, (old_name, name_in_land))| {
-            let is_guess = guesses.contains_key(&path);
+            let link = if guesses.contains_key(&path) { Link::Guess } else { Link::History };
             let edit = FileEdit { path, old: before.get(&old_name), new: after[&name_in_land] };
-            DoubtfulEdit { edit, seq: land.seq, name_in_land, is_guess }
+            DoubtfulEdit { edit, seq: land.seq, name_in_land, link }
         });
-        Ok(doubtful.collect())
+        let moved =
+            self.sharing_added_lines(left_out, &landed)?.into_iter().map(|(edit, name_in_land)| {
+                DoubtfulEdit { edit, seq: land.seq, name_in_land, link: Link::SharedLine }
+            });
+        Ok(doubtful.chain(moved).collect())
+    }
+
+    /// Those of `ours` that add a line which one of `landed` adds too, each with the path of that edit.
+    fn sharing_added_lines(
+        &self,
+        ours: Vec<FileEdit>,
+        landed: &[FileEdit],
+    ) -> Result<Vec<(FileEdit, RepoPath)>> {
+        if ours.is_empty() {
+            return Ok(Vec::new());
+        }
+        let files = ours.iter().chain(landed).flat_map(|edit| [edit.old, edit.new]).flatten();
+        self.contents.prefetch(files.filter(can_be_text))?;
+        let mut places = HashMap::new();
+        for edit in landed {
+            places.extend(self.added_lines(edit)?.into_iter().map(|line| (line, &edit.path)));
+        }
+        let mut sharing = Vec::new();
+        for edit in ours {
+            let place = self.added_lines(&edit)?.iter().filter_map(|it| places.get(it)).min();
+            sharing.extend(place.map(|&path| (edit, path.clone())));
+        }
+        Ok(sharing)
+    }
+
+    /// The hashes of the lines that only the new side has, apart from blank lines and indentation. A
+    /// file that cannot be text counts as one line.
+    fn added_lines(&self, edit: &FileEdit) -> Result<HashSet<u64>> {
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        let lines_of = |file: Option<FileEntry>| -> Result<HashSet<_>> {
+            let Some(text) = file.filter(can_be_text) else {
+                return Ok(HashSet::from_iter(file.map(|it| hasher.hash_one(it.content))));
+            };
+            let bytes = self.contents.read(&text)?;
+            let lines = bytes.split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii);
+            Ok(lines.filter(|it| !it.is_empty()).map(|it| hasher.hash_one(it)).collect())
+        };
+        Ok(&lines_of(edit.new)? - &lines_of(edit.old)?)
     }
 
     /// The names that the file at each of `paths` has had in `commits`, newest first, and those to which
@@ -156,7 +207,7 @@ impl WorkingCopy<'_> {
     }
 
     /// What the lands up to `to` have undone of each edit, which the commit with that id may repeat.
-    /// An undoing that changes nothing stands for a new file that the trunk may have under another name.
+    /// An undoing that changes nothing stands for a change that the trunk may have in another file.
     pub(super) fn undoings(
         &self,
         doubtful: Vec<(ChangeId, DoubtfulEdit)>,
@@ -165,9 +216,9 @@ impl WorkingCopy<'_> {
         let files =
             self.files_at(to, doubtful.iter().map(|it| it.1.name_in_land.clone()).collect())?;
         let mut undoings = Vec::new();
-        for (commit, DoubtfulEdit { edit, seq, name_in_land, is_guess }) in doubtful {
-            if is_guess && edit.old.is_some() {
-                // A backout restores the replaced file, whose content does not belong in ours.
+        for (commit, DoubtfulEdit { edit, seq, name_in_land, link }) in doubtful {
+            if link == Link::SharedLine {
+                // What a backout does to the other file cannot be merged into ours.
                 undoings.push((commit, FileEdit { path: edit.path, old: None, new: None }));
                 continue;
             }
@@ -190,7 +241,7 @@ impl WorkingCopy<'_> {
                 Merged::Clean(file) => file,
                 Merged::Markers(_) | Merged::Impossible => edit.new,
             };
-            if with_land != now || is_guess {
+            if with_land != now || link == Link::Guess {
                 undoings.push((commit, FileEdit { path: edit.path, old: with_land, new: now }));
             }
         }
