@@ -218,6 +218,22 @@ fn a_copy_made_during_a_pull_is_not_taken_for_the_new_name_of_a_conflicted_file(
 }
 
 #[test]
+fn a_new_file_that_a_restored_rule_hides_is_not_released() {
+    let abort =
+        "echo mine >> list; trunkline pull || true; echo dear > notes; trunkline pull --abort
+        trunkline revert list; rm -r .trunkline/displaced";
+    let back_out = "trunkline pull; echo dear > notes; trunkline backout 2; trunkline land";
+    for script in [abort, back_out] {
+        let cluster = Kind::Plain.in_new_cluster("seq 9 > list; echo notes > .gitignore");
+        elsewhere(&cluster, "rm .gitignore; echo theirs >> list");
+        cluster.shell(&format!("set -e; cd work; {script}")).ok();
+        let release = cluster.run("release work");
+        assert!(release.code() == 1 && release.to_string().contains("notes"), "{release}");
+        assert_eq!(cluster.read("work/notes"), "dear\n");
+    }
+}
+
+#[test]
 fn a_backout_restores_a_file_that_is_now_ignored() {
     assert_snapshot!(in_every_kind("mkdir out; seq 3 | tee out/made > list", r"
         elsewhere 'rm -r out; echo 4 >> list'; elsewhere 'echo out > .gitignore'; trunkline pull

@@ -310,9 +310,13 @@ impl WorkingCopy<'_> {
         }
         self.refuse_ignored_files_at(&steps, &paths)?;
         let links = self.link_edits(&steps, &paths)?;
+        self.note_files_at_risk_of_being_ignored(&Vec::from_iter(
+            steps.iter().map(FileEdit::outcome),
+        ))?;
         let restored = steps.iter().filter(|step| step.new.is_some());
         self.state.force_tracked.extend(restored.map(|step| step.path.clone()));
         self.apply(Plan::new(steps, format!("before land {seq}")))?;
+        self.forget_files_that_stayed_unignored()?;
 
         self.finish_resolving()?;
         let edits = self.committable_edits(&paths)?.into_iter().chain(links);

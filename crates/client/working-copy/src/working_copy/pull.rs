@@ -165,6 +165,8 @@ impl WorkingCopy<'_> {
             step.old = file;
         }
         let overwritten = self.store_contents(overwritten)?;
+        let written = steps.iter().filter(|step| step.old != step.new).map(FileEdit::outcome);
+        self.note_files_at_risk_of_being_ignored(&Vec::from_iter(written.chain(changes.clone())))?;
         self.note_ignored_files(&from, &Selection::everything())?;
         self.keep_hidden(before.formerly_ignored.into_iter().flatten().collect());
         self.state.origin = before.origin;
@@ -178,7 +180,8 @@ impl WorkingCopy<'_> {
         self.state.conflicts.clear();
         let label = "before the pull".to_owned();
         let plan = Plan { move_back: before.moved_aside, ..Plan::new(steps, label) };
-        self.switch_base(from, changes, plan, &FoundFiles::new())
+        self.switch_base(from, changes, plan, &FoundFiles::new())?;
+        self.forget_files_that_stayed_unignored()
     }
 
     pub(super) fn move_base(&mut self, to: Seq) -> Result<PullOutcome> {
@@ -201,11 +204,7 @@ impl WorkingCopy<'_> {
         let (landed_draft_count, landed_copy_count) =
             landed.as_ref().map_or((0, 0), |it| (it.draft_count, it.copy_count));
         self.change_base(from, manifest.items, landed)?;
-        if self.state.rebase.is_none() && !self.state.newly_ignored.is_empty() {
-            // Of the files that were at risk, only those that the new rules hide stay on the list.
-            self.state.newly_ignored = self.newly_ignored()?.into_iter().collect();
-            self.save()?;
-        }
+        self.forget_files_that_stayed_unignored()?;
         let unresolved = self.conflicts_just_met()?;
         Ok(PullOutcome { seq: to, file_count, landed_draft_count, landed_copy_count, unresolved })
     }

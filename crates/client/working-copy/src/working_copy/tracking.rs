@@ -111,6 +111,15 @@ impl WorkingCopy<'_> {
         Ok(self.ignored_among(present.iter())?.0)
     }
 
+    /// Of the files that were at risk, keeps only those on the list that the new rules hide.
+    pub(super) fn forget_files_that_stayed_unignored(&mut self) -> Result<()> {
+        if self.state.rebase.is_some() || self.state.newly_ignored.is_empty() {
+            return Ok(());
+        }
+        self.state.newly_ignored = self.newly_ignored()?.into_iter().collect();
+        self.save()
+    }
+
     /// Lists the new files if `incoming` changes any ignore rules. Call this while the old rules
     /// still apply.
     pub(super) fn note_files_at_risk_of_being_ignored(
