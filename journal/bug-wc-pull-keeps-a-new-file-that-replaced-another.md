@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_new_file_that_has_landed_in_place_of_another_file_becomes_a_conflict` in `crates/cli/tests/e2e/working_copy/landed.rs`. The test itself was not run without the fix. The same steps in a script brought the content back with the binary from before the fix, whether the first pull came before or after the backout.
 
-**Attempt to break it.** A review ran 63 variants on 90c934e, and 13 of them brought the content back. That is [a bug of its own](bug-wc-pull-keeps-lines-that-landed-in-another-file.md), whose fix replaces the comparison described here. The steps of this test stopped at the conflict, as did those with a binary file, a symlink or a later rename.
+**Attempt to break it.** A review ran 63 variants on 90c934e, and 14 of them brought the content back. That is [a bug of its own](bug-wc-pull-keeps-lines-that-landed-in-another-file.md), whose fix replaces the comparison described here. The steps of this test stopped at the conflict, as did those with a binary file, a symlink or a later rename.
 
 **Cost.** If a land lacks a new file of its commit and edits other files, `pull` may fetch those files to compare them.
