@@ -128,12 +128,15 @@ def strangers_fill_a_draft(it):
 
 
 def two_tokens_fill_the_room_for_policies(it):
-    for who in it.person("mallory"), it.person("trudy"):
+    """Each policy gets a top folder of its own, because a top folder has a limit too."""
+    *strangers, ada = map(it.person, ("mallory", "trudy", "ada"))
+    def land(who, size):
+        it.folder = it.mark()
+        return it.try_put({"POLICY": "#" * size}, who)
+    for who in strangers:
         for size in 250_000, 10_000, 400:
-            for _ in range(200):
-                if it.try_put({f"{it.mark()}/POLICY": "#" * size}, who)[0] != "ok":
-                    break
-    answer, got = it.try_put({"team/POLICY": "#" * 1000}, it.person("ada"))
+            need(any(land(who, size)[0] == "too_large" for _ in range(200)), "the room did not run out")
+    answer, got = land(ada, 1000)
     it.observe("P80", "the answer to a team's first policy after two strangers have landed all the policies that they can", answer, "ok", got)
 
 
