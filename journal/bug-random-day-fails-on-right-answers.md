@@ -17,6 +17,8 @@ Tier 1. It has no case.
 - If the trunk has a word twice and the colleague removes one copy, the user's land may remove the other.
 - A new file outside a checkout's paths meets the file that the base has there, even if a later land has deleted that file.
 - If a land deletes a file and the user has since moved another file to that name, the colleague's change to the moved file may follow it there.
+- A backout that widens a checkout may turn a local file into the trunk's, which its commit then need not hold.
+- A symlink does not hold markers, even if the file that it points to does.
 - A file that a commit has deleted may be there as an ignored file.
 
 A failed day now prints its seed last too.

@@ -313,6 +313,10 @@ impl Day {
             let written = after.files.iter().filter(|(path, held)| {
                 held.0 != "folder" && before.files.get(*path).is_some_and(|old| old != *held)
             });
+            // A file outside a checkout's paths may have changed only by meeting the trunk's file.
+            let written = written.filter(|(path, _)| {
+                before.holds(path) || after.since_base.contains_key(path.to_str().unwrap())
+            });
             for path in written.map(|(path, _)| path.to_str().unwrap()) {
                 assert!(after.commits.last().unwrap().1.contains_key(path), "{path} is left out");
             }
@@ -484,7 +488,9 @@ impl Day {
     /// The conflicted files that hold markers, and the others.
     fn marked_and_others<'s>(&self, seen: &'s Seen) -> (Vec<&'s String>, Vec<&'s String>) {
         let is_marked = |path: &String| {
-            fs::read_to_string(self.work.join(path)).is_ok_and(|text| text.lines().any(is_marker))
+            let file = self.work.join(path);
+            !file.is_symlink()
+                && fs::read_to_string(file).is_ok_and(|text| text.lines().any(is_marker))
         };
         seen.conflicts.iter().partition(|it| is_marked(it))
     }
