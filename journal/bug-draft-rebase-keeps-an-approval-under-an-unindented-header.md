@@ -4,7 +4,7 @@ Tier 1. Cases: `draft-rebase-keeps-an-approval-under-an-unindented-header`.
 
 **How it showed.** An approved draft removed the login from the section `[help]` of an INI file. Another approved land began a section `[admin]` two lines above. A rebase kept the approval, and the admin section lost its login.
 
-**Cause.** The server knows no language. It [compares the headers that indentation marks](bug-draft-rebase-keeps-an-approval-under-a-new-header.md), and here nothing marks one.
+**Cause.** The server knows no language. It [compares the headers that indentation marks](bug-draft-rebase-keeps-an-approval-under-a-new-header.md), and here nothing marks one. In indented code, an unindented comment, label or `#ifdef` after a blank line is taken for the header of what follows, and hides the real one in the same way.
 
 **Attempt.** That comparison closed the hole for indented code, and refuses 4.4% more of real merges. Comparing every earlier line of a header's indentation refused 27% more, and still missed this case.
 

@@ -31,6 +31,12 @@ struct PathRow {
     files_beneath: u64,
 }
 
+/// How many files lie at any depth beneath a path other than the root.
+pub fn files_beneath(tables: &dyn Tables, path: &RepoPath) -> io::Result<u64> {
+    let row: Option<PathRow> = read(tables, Table::Paths, PathKey::of(path).as_bytes())?;
+    Ok(row.unwrap_or_default().files_beneath)
+}
+
 /// The paths at, above or beneath which a land after `base` wrote or deleted a file, in order.
 /// The root is not in the index, and is never among them.
 pub fn touched_since<'a>(

@@ -70,7 +70,7 @@ pub use drafts::{
     records_after, version_changes, version_landed_as, waiting_drafts,
 };
 pub use history::{LandRecord, find_change};
-pub use index::touched_since;
+pub use index::{files_beneath, touched_since};
 pub use info::{Backlog, BatchNumber, DraftTotals, StateInfo, UploadNumber, UploadTotals};
 pub use kept_numbers::KeptNumbers;
 pub use limits::{ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};

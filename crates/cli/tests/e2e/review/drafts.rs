@@ -192,6 +192,21 @@ fn an_approval_lapses_with_its_files_and_only_the_servers_clean_rebase_keeps_it(
 }
 
 #[test]
+fn a_landed_parent_does_not_hide_a_new_file_in_a_folder_that_the_draft_replaces() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    cluster.land("Start", &[("calm/a", "1"), ("calm/b", "1"), ("busy/a", "1"), ("busy/b", "1")]);
+    let parent = ada.save("parent", &[("busy/a", "-"), ("calm/a", "-")]);
+    ada.save_on(&parent, "calm", &[("calm", "file"), ("calm/b", "-")]);
+    ada.save_on(&parent, "busy", &[("busy", "file"), ("busy/b", "-")]);
+    ada.land("other", &[("busy/new", "1")]).ok();
+    ada.submit("parent").ok();
+    assert_eq!(needs(&ada.draft("busy")), ["rebase of busy from "]);
+    assert_eq!(ada.submit("busy").refused(409, "conflict")["paths"], json!(["busy"]));
+    ada.submit("calm").ok();
+}
+
+#[test]
 fn a_stack_lands_whole_and_follows_its_parents() {
     let cluster = Cluster::small();
     let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));

@@ -9,7 +9,7 @@ use trunkline_model::{
 use trunkline_policy::{Evidence, Exemptions, NEEDS_MAX, Policies, TouchedFile, paths_need};
 use trunkline_protocol::{Caller, Need, NeedKind, Result};
 use trunkline_state::{
-    DraftRecord, PathConflict, StateInfo, Tables, touched_since, version_changes,
+    DraftRecord, PathConflict, StateInfo, Tables, files_beneath, touched_since, version_changes,
 };
 
 use super::lineage::is_clean_rebase;
@@ -135,6 +135,25 @@ pub(super) fn has_any_landed(live: &dyn Tables, drafts: &[LoadedVersion]) -> Res
     Ok(false)
 }
 
+/// Whether the trunk has more files beneath a path than the drafts remove before they put a file there.
+/// Only the last land beneath a path is known, so a parent's land can hide an earlier one.
+fn stays_a_folder(live: &dyn Tables, drafts: &[LoadedVersion], path: &RepoPath) -> Result<bool> {
+    let mut file_count = files_beneath(live, path).map_err(disk_error)? as i64;
+    if file_count == 0 {
+        return Ok(false);
+    }
+    for draft in drafts {
+        let start = draft.changes.partition_point(|it| it.change.path <= *path);
+        for it in draft.changes[start..].iter().take_while(|it| path.covers(&it.change.path)) {
+            file_count += i64::from(it.change.file.is_some()) - i64::from(it.before.is_some());
+        }
+        if draft.touches(path) {
+            break;
+        }
+    }
+    Ok(file_count > 0)
+}
+
 /// The newest version of a draft, on the very versions that it was written on.
 pub(super) struct Stack {
     /// The drafts that have not landed, oldest first. The last one is the draft that was asked for.
@@ -206,15 +225,21 @@ impl Stack {
         // The landed parents are part of what the stack was written on. If no other land has
         // touched the stack's paths, the stack is just as well written on the newest of them.
         let paths = drafts.iter().flat_map(|draft| draft.changes.iter().map(|it| &it.change.path));
-        let mut conflicts = touched_since(live, paths, written_on).map_err(disk_error)?;
+        let touched = touched_since(live, paths, written_on).map_err(disk_error)?;
         // A parent that has landed directly may lie above unlanded drafts, which must not undo it.
         // It may also have overwritten a higher parent, on which the drafts above were written.
-        conflicts.retain(|PathConflict { path, touched_by }| {
+        let is_conflict = |PathConflict { path, touched_by }: &PathConflict| {
             landed.iter().position(|(seq, _)| seq == touched_by).is_none_or(|at| {
                 drafts[..landed[at].1].iter().any(|it| it.touches(path))
                     || landed[at..].iter().any(|(higher, _)| higher < touched_by)
             })
-        });
+        };
+        let mut conflicts = Vec::new();
+        for conflict in touched {
+            if is_conflict(&conflict) || stays_a_folder(live, &drafts, &conflict.path)? {
+                conflicts.push(conflict);
+            }
+        }
         let base = landed.into_iter().map(|(seq, _)| seq).fold(written_on, Seq::max);
         Ok(Stack { drafts, base, conflicts, parent_needs })
     }
