@@ -609,8 +609,11 @@ impl WorkingCopy<'_> {
         if self.disk.stat(path)?.is_none() || self.disk.remove_empty_tree(path)? {
             return Ok(());
         }
-        let aside =
-            aside_name(path, |it| Ok(!planned.overlaps(it) && self.disk.stat(it)?.is_none()))?;
+        let aside = aside_name(path, |it| {
+            Ok(!planned.overlaps(it)
+                && self.disk.stat(it)?.is_none()
+                && !self.is_restored_by_abort(it))
+        })?;
         self.state.note_conflict(&aside, OpenWhile::Exists, None);
         let force_tracked = self.state.force_tracked.iter().filter(|it| path.covers(it));
         let moved = Vec::from_iter(force_tracked.flat_map(|it| moved_with(it, path, &aside)));
@@ -627,6 +630,16 @@ impl WorkingCopy<'_> {
         }
         self.save()?;
         self.disk.rename(path, &aside)
+    }
+
+    /// Whether `pull --abort` would bring back a file at or beneath `name`.
+    fn is_restored_by_abort(&self, name: &RepoPath) -> bool {
+        let Some(before) = &self.state.before_pull else { return false };
+        let committed = before.stack.iter().flat_map(|it| it.changes.iter()).map(|it| &it.path);
+        let mut local = committed.chain(before.uncommitted.iter().map(|edit| &edit.path));
+        // A plan must be able to finish without the trunk. An abort loses no file either way.
+        let in_old_base = || before.origin.fetch_base(self.host, &vec![name.clone()].into());
+        local.any(|path| name.covers(path)) || in_old_base().is_ok_and(|files| !files.is_empty())
     }
 
     /// The plan may be forgotten only once the files are durable. Under the new base, an old file

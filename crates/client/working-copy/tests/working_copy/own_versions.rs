@@ -100,3 +100,14 @@ fn a_tracked_file_that_a_backout_moves_aside_is_not_hidden_by_a_rule() {
     let paths = Vec::from_iter(edits.iter().map(|edit| edit.path.to_string()));
     assert_eq!(paths, [".gitignore", "out/x", "out/x/tracked", "out/x~local/tracked"]);
 }
+
+#[test]
+fn a_folder_is_not_moved_aside_to_a_name_that_an_abort_needs() {
+    let sandbox = Sandbox::new(&[("out~local", "landed\n")]);
+    sandbox.trunk.land_texts(&[("out", Some("theirs\n"), None), ("out~local", None, None)]);
+    sandbox.write("out/new", "ours\n");
+    let before = sandbox.texts();
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+    sandbox.open().abort_pull().unwrap();
+    assert_eq!(sandbox.texts(), before);
+}

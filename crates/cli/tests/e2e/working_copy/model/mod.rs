@@ -226,8 +226,10 @@ impl Day {
                 && seen.is_pulling
                 && seen.has_any(path, &inserted)
                 && !seen.conflicts.contains(*path)
-                && (is_binary(patch) || replaces_symlink(patch))
-                && at(before.base) != at(seen.base)
+                && (seen.conflicts.is_empty()
+                    || seen.resolved.contains(*path)
+                    || (is_binary(patch) || replaces_symlink(patch))
+                        && at(before.base) != at(seen.base))
         };
         let resolved =
             Vec::from_iter(seen.since_base.iter().filter(may_have_resolved).map(|it| it.0));
