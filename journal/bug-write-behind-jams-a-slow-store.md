@@ -8,7 +8,7 @@ Tier 2. It has no case.
 
 **Fix.** Each write of a landed content that takes over 5 s lowers the number of writes at once by one, down to one. Each quicker success raises it by one, up to `requests_max`. Named values and listings now share the pools of staged contents.
 
-**Test.** `a_backlog_drains_into_a_store_that_is_too_slow_for_all_requests_at_once` in `crates/core/store/src/blob/mod.rs`, on a paused clock. It failed when the number of writes was fixed. No test covers the order of named values.
+**Test.** `a_backlog_drains_into_a_store_that_is_too_slow_for_all_requests_at_once` in `crates/core/store/src/blob/mod.rs`, on a paused clock. It failed when the number of writes was fixed. No test covers the order of named values. We also gave 6,000 contents to a real Garage that was paused for 94% of the time. In 180 s, the replica stored 27 without the fix, and 1,453 with it. In the last 30 s it stored only 6, probably because a single multipart write took over 5 s.
 
 **Attempt to break it.** None yet.
 

@@ -10,7 +10,6 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::time::sleep;
 
 use super::{Client, Shared, files};
 use crate::api::Access;
@@ -178,12 +177,16 @@ impl Machine {
     }
 
     pub async fn signal(&self, signals: &[Signal]) -> Option<()> {
-        let pid = self.daemon().await?;
-        for signal in signals {
-            kill_process(pid, *signal).ok()?;
-            sleep(Duration::from_millis(500)).await;
-        }
-        Some(())
+        let (pid, signals) = (self.daemon().await?, signals.to_vec());
+        // A job in the caller's task may block on a mount of the paused node cache until it continues.
+        let send = move || {
+            for signal in signals {
+                kill_process(pid, signal).ok()?;
+                std::thread::sleep(Duration::from_millis(500));
+            }
+            Some(())
+        };
+        tokio::task::spawn_blocking(send).await.ok()?
     }
 
     pub async fn command_in(&self, root: &Path, arguments: &[&str]) -> Result<Value> {
