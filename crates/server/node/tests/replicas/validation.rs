@@ -12,7 +12,7 @@ use trunkline_model::{
 };
 use trunkline_protocol::ErrorCode::{self, Forbidden, Invalid, TooLarge};
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Authorship, Grant, LandRequest, LogRequest, PackedObject, Role,
+    AdminReply, AdminRequest, Authorship, Error, Grant, LandRequest, LogRequest, PackedObject, Role,
 };
 
 use crate::harness::{Cluster, draft, grant, path, request, settled, until};
@@ -448,20 +448,21 @@ async fn a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_fo
     assert_eq!(verdict(&bo, filling).await, Err(TooLarge));
 }
 
+/// A land of three new files of almost 8 GiB.
+fn huge(number: usize) -> LandRequest {
+    let file = |part| zeros(&vec![MIB; 8192 - 3 * number - part], &[]);
+    let (files, objects): (Vec<_>, Vec<_>) = (0..3).map(file).unzip();
+    let write = |(part, file)| Change::write(path(&format!("{number}/{part}")), file);
+    let changes = files.into_iter().enumerate().map(write).collect();
+    land_of(&format!("huge-{number}"), 0, changes, objects.concat())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_token_may_land_huge_files_only_as_fast_as_a_git_gateway_hashes_them() {
     let mut cluster = Cluster::create(1, &[]).await;
     cluster.configs[0].git_gateways = vec!["https://gateway".into()];
     let cluster = cluster.started().await;
     let admin = cluster.only(0);
-    // Each land has three new files of almost 8 GiB.
-    let huge = |number: usize| {
-        let file = |part| zeros(&vec![MIB; 8192 - 3 * number - part], &[]);
-        let (files, objects): (Vec<_>, Vec<_>) = (0..3).map(file).unzip();
-        let write = |(part, file)| Change::write(path(&format!("{number}/{part}")), file);
-        let changes = files.into_iter().enumerate().map(write).collect();
-        land_of(&format!("huge-{number}"), 0, changes, objects.concat())
-    };
     let token = async |name| delegate(&admin, grant(name, Role::Land, &[]), 3600).await.unwrap();
     let (ada, bo) = (token("ada").await, token("bo").await);
 
@@ -476,6 +477,29 @@ async fn a_token_may_land_huge_files_only_as_fast_as_a_git_gateway_hashes_them()
     let small = land_of("small", 0, vec![Change::write(path("small"), file)], objects);
     assert_eq!(verdict(&ada, small).await, Ok(3));
     assert_eq!(verdict(&bo, huge(2)).await, Ok(4));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn attempts_to_land_huge_files_without_a_leader_do_not_use_up_the_pace() {
+    let mut cluster = Cluster::create(3, &[]).await;
+    cluster.configs.iter_mut().for_each(|it| it.git_gateways = vec!["https://gateway".into()]);
+    cluster.start_all().await;
+    let node = cluster.only(0);
+    let create = async || delegate(&node, grant("ada", Role::Land, &[]), 3600).await.ok();
+    let ada = until(create).await;
+    until(async || ada.quorum_head().await.ok()).await;
+    cluster.stop(1).await;
+    cluster.stop(2).await;
+    let is_cut_off = |error: &Error| error.message.contains("cannot reach a majority");
+    until(async || node.quorum_head().await.err().filter(is_cut_off)).await;
+
+    // Five such files are more than a token may land at once.
+    let (file, objects) = zeros(&vec![MIB; 8191], &[]);
+    let land = land_of("huge", 0, vec![Change::write(path("huge"), file)], objects);
+    for _ in 0..7 {
+        let refusal = ada.land(land.clone()).await.unwrap_err();
+        assert!(!refusal.message.contains("hash"), "{refusal}");
+    }
 }
 
 /// The replica counts the names that the first copy adds when it estimates the later ones.

@@ -175,11 +175,11 @@ async fn decide(
                 // After `unavailable`, the land may still be accepted, unless no leader was there
                 // to get it.
                 let is_unknown = |error: &Error| error.code == ErrorCode::Unavailable;
-                pace.is_kept = verdict.as_ref().err().is_none_or(is_unknown);
                 let is_charged = match &verdict {
                     Ok(accepted) => accepted.is_first_copy,
                     Err(error) => is_unknown(error) && (had_leader || replica.knows_leader()),
                 };
+                pace.is_kept = is_charged;
                 if !is_charged {
                     charge.refund(bytes);
                 }
