@@ -23,7 +23,7 @@ Tier 1. It has no case.
 
 A failed day now prints its seed last too.
 
-**Test.** The `a_day_*` tests themselves. `TRUNKLINE_SEED=12863457722327193205` failed in a mount for want of the first rule.
+**Test.** The `a_day_*` tests themselves. `TRUNKLINE_SEED=12863457722327193205` failed in a mount for want of the first rule. At 90c934e0, 5 of 355 days failed. At 7e881781, none of 289 did. A faster copy of the day, which drives a plain checkout over a trunk in memory, failed on 6 of 678 days before and on none of about 9,000 after. It had found a new cause every few thousand days until then, so rarer causes probably remain.
 
 **Attempt to break it.** None yet.
 
