@@ -16,6 +16,8 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A record that was on its way made the blob store's folder again, after that folder had gone](bug-a-record-makes-a-vanished-store-folder-again.md)
 - [A backup could not be restored once a voided check had been requested again](bug-a-repeated-check-request-breaks-the-restore.md)
 - [A version's number was still reused after a repeated loss, a loss during an upgrade, or the restore of an empty backup](bug-a-version-number-was-still-reused.md)
+- [The check of the HTTP API failed by chance, because it took a refusal for acceptance](bug-api-check-takes-413-for-acceptance.md)
+- [`pull --continue` dropped a set-aside edit that it could not merge with a newer edit](bug-continue-drops-a-set-aside-edit.md)
 - [Any token could land its own files under another person's name](bug-draft-any-token-lands-under-anothers-name.md)
 - [An approval of a harmless move let any code land](bug-draft-approval-of-a-harmless-move-lands-any-code.md)
 - [Half of an approved change could land alone](bug-draft-approval-stays-when-files-are-dropped.md)
@@ -23,10 +25,12 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A draft's id stood for files that were edited through its parent](bug-draft-id-stands-for-files-edited-through-a-parent.md)
 - [An author could choose the old contents that a review shows](bug-draft-planted-receipt-hides-code-from-the-review.md)
 - [A rebase could make a draft add lines that its author never wrote](bug-draft-rebase-adds-lines-that-the-author-never-wrote.md)
+- [A rebase brought back a deleted file under a new name, and kept the approval](bug-draft-rebase-brings-back-a-deleted-file-under-a-new-name.md)
 - [A rebase brought back what a parent that had landed directly removed](bug-draft-rebase-brings-back-what-a-landed-parent-removed.md)
 - [A rebase dropped the drafts beneath a parent that had landed directly](bug-draft-rebase-drops-the-drafts-beneath-a-direct-land.md)
 - [A rebase followed a unique line into another function](bug-draft-rebase-follows-a-line-into-another-function.md)
-- [A rebase kept an approval although the trunk had put the edited lines under another header (open)](bug-draft-rebase-keeps-an-approval-under-a-new-header.md)
+- [A rebase kept an approval although the trunk had put the edited lines under another header](bug-draft-rebase-keeps-an-approval-under-a-new-header.md)
+- [A rebase kept an approval although the trunk had put the edited lines into another section (open)](bug-draft-rebase-keeps-an-approval-under-an-unindented-header.md)
 - [A rebase moved an approved edit to another function or rule whose name came beneath it](bug-draft-rebase-moves-an-edit-whose-name-comes-beneath-it.md)
 - [A rebase of a named version rebased somebody's later save](bug-draft-rebase-of-a-named-version-rebases-a-later-save.md)
 - [A rebase over a swap of two functions with new headers moved an approved line](bug-draft-rebase-over-a-swap-with-new-headers-moves-a-line.md)
@@ -42,6 +46,9 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A submit with no name landed files that were edited through a parent](bug-draft-submit-without-a-name-lands-files-edited-through-a-parent.md)
 - [The Rebase button and three commands led users to a version that they had not read](bug-draft-users-are-led-to-submit-an-unread-version.md)
 - [Judging by nested policies had no bound on its cost](bug-draft-waiting-submit-takes-each-leaders-memory.md)
+- [An edit after a killed pull brought a later commit's lines into an earlier commit](bug-edit-after-a-killed-pull-mixes-commits.md)
+- [The fault suite failed when a file of the blob store went away while it was damaged](bug-fault-suite-damages-a-file-that-is-then-renamed.md)
+- [The fault suite hung for good after it had paused a node cache](bug-fault-suite-never-continues-a-paused-node-cache.md)
 - [A replica whose disk went back to when it was the only voter led alone, beside the real cluster](bug-former-only-voter-leads-alone.md)
 - [A backup's index could be overwritten by an older one, and had no checksum](bug-git-late-write-rolls-a-backup-back.md)
 - [A new node deleted other files in its data folder](bug-git-node-deletes-foreign-folders.md)
@@ -63,7 +70,9 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [During an upgrade, an old node landed a POLICY file that never took effect](bug-mix-policy-landed-during-an-upgrade-never-binds.md)
 - [After a loss of data or a restore, other files got the number of a lost version, and with it that version's approval](bug-mix-reused-version-gets-anothers-approval-and-check.md)
 - [A pull in a mount did not follow a file that had taken the name of a folder](bug-mount-misses-a-rename-onto-a-former-folder.md)
+- [Two clusters that were created at the same time could pick the same ports](bug-new-clusters-pick-the-same-ports.md)
 - [Without TLS, every user of the machine could act as a replica](bug-peer-port-is-open-to-every-user.md)
+- [The random day failed by chance on answers that were right](bug-random-day-fails-on-right-answers.md)
 - [Idle connections without a token held megabytes each](bug-read-connections-without-a-token-take-gigabytes.md)
 - [A replaced machine answered for its successor, so a replica that lacked acknowledged lands was elected](bug-replaced-machine-answers-for-its-successor.md)
 - [A replica that returned after accepted data loss could stop the cluster for good](bug-replica-with-lost-lands-is-promoted-too-early.md)
@@ -76,6 +85,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`propose` dropped a file's executable bit](bug-use-propose-drops-the-executable-bit.md)
 - [`token revoke` reported success for a name that no token has](bug-use-revoke-of-a-misspelt-name-says-revoked.md)
 - [Commands looked up a working copy's numbers in another cluster](bug-use-working-copy-acts-on-another-clusters-draft.md)
+- [`backout` merged an ignored file into its commit](bug-wc-backout-commits-an-ignored-file.md)
 - [`backout` undid only a part of a land whose file had been renamed since](bug-wc-backout-ignores-a-later-rename.md)
 - [A copied working copy reported a land that did not happen](bug-wc-copied-working-copy-reports-a-land-that-did-not-happen.md)
 - [`land` in a copy of an old overlay's upper folder deleted every unchanged file](bug-wc-copy-of-an-old-upper-folder-deletes-every-file.md)
@@ -92,16 +102,20 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [Moving a mount guessed afterwards what the mount had shown](bug-wc-pull-abort-in-a-mount-deletes-committed-files.md)
 - [`pull` brought back a backed-out change if its land had another name for the file](bug-wc-pull-brings-back-a-land-of-a-renamed-file.md)
 - [`pull` made a commit of a colleague's backed-out line](bug-wc-pull-brings-back-a-land-that-was-backed-out.md)
+- [`pull --continue` put an uncommitted file from before the pull into a commit](bug-wc-pull-commits-an-older-file-as-a-resolution.md)
 - [A pull dropped a commit's change to a submodule link that the trunk had changed too](bug-wc-pull-drops-a-conflicting-submodule-change.md)
 - [`pull` dropped committed work that another version of its draft had not landed](bug-wc-pull-drops-work-that-a-replaced-draft-did-not-land.md)
 - [`pull` kept a backed-out change that it could not take out of the stack](bug-wc-pull-keeps-a-backed-out-land-of-a-later-commit.md)
 - [`pull` brought back a backed-out new file that had landed under another name](bug-wc-pull-keeps-a-new-file-that-landed-under-another-name.md)
 - [`pull` brought back a backed-out new file that had landed in the place of an existing file](bug-wc-pull-keeps-a-new-file-that-replaced-another.md)
+- [`pull` brought back backed-out lines that had landed in another file](bug-wc-pull-keeps-lines-that-landed-in-another-file.md)
 - [`pull` lost an amendment that undid part of a saved change](bug-wc-pull-loses-an-undoing-when-another-version-lands.md)
 - [A pull wrote into another working copy, whose files then landed](bug-wc-pull-makes-a-nested-working-copy-land.md)
 - [`pull` kept a change that had landed and been backed out](bug-wc-pull-replays-a-landed-change-that-was-backed-out.md)
 - [A pull took an uncommitted edit for the resolution of a conflict](bug-wc-pull-silently-discards-a-colleagues-change-to-a-renamed-binary.md)
 - [A refused pull left another base's ignore rules in force](bug-wc-refused-pull-leaves-the-wrong-ignore-rules.md)
+- [`release` deleted a new file that a backout had hidden](bug-wc-release-deletes-a-file-that-a-backout-has-hidden.md)
+- [A file that was removed to resolve a conflict left its path exempt from the ignore rules](bug-wc-removed-conflict-leaves-its-path-tracked.md)
 - [A resent land that failed its `--unchanged` condition was sent again without it](bug-wc-retried-land-forgets-unchanged.md)
 - [`revert` deleted ignored files when it also restored their `.gitignore`](bug-wc-revert-deletes-ignored-files.md)
 - [A commit counted as saved although the cluster had lost its draft's version](bug-wc-submit-and-pull-lose-work-after-a-restore.md)
@@ -112,15 +126,19 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 
 - [A backup that ran while a loss was accepted joined two histories](bug-a-backup-runs-across-an-accepted-loss.md)
 - [A backup through an older node lacked the list of voided votes](bug-a-backup-through-an-older-node-lacks-voided-votes.md)
+- [After an accepted loss, a regional cache or a Git gateway gave a lost land to a fresh read](bug-a-cache-keeps-a-lost-land-that-it-read-ahead.md)
 - [A cache that could not reach the survivors went on serving lost lands](bug-a-cut-off-cache-serves-lost-lands.md)
 - [A large fetch could wait for ever beside two busy callers](bug-a-large-fetch-waits-for-ever-beside-busy-callers.md)
 - [A watch of drafts that resumed with `from`, or after a second loss, still skipped events](bug-a-resumed-watch-of-drafts-missed-a-loss.md)
 - [After a restore, a revocation left the restored approvals in force](bug-a-revocation-misses-restored-approvals.md)
 - [After a restore, a revocation missed the results of tokens that a limited administrator had created](bug-a-revocation-misses-restored-results-of-issued-tokens.md)
+- [A stopped pull merged an ignored file into a commit's conflict, and its abort removed the file](bug-abort-removes-an-ignored-file.md)
+- [`pull --abort` put the wrong file in the place of one that was moved aside](bug-abort-swaps-a-file-that-was-moved-aside.md)
 - [`accept-data-loss` undid revocations, and obeyed a revoked administrator](bug-accepted-data-loss-undoes-a-revocation.md)
 - [`accept-data-loss` undid revocations if the blob store's volume was unmounted](bug-an-unmounted-store-undoes-a-revocation.md)
 - [A token from another deployment could run `accept-data-loss`](bug-another-deployments-token-accepts-a-loss.md)
 - [Approvals and check results stayed in force after their token was revoked](bug-approvals-outlive-their-token.md)
+- [`backout` hid a tracked file that it had moved aside](bug-backout-hides-a-tracked-file.md)
 - [A backup exited 0, and its list of lost files still kept a restore from being whole](bug-backup-misjudges-its-lost-files.md)
 - [A cached hash hid a mapped write on an overlay over a tmpfs](bug-cached-hash-hides-a-mapped-write-on-an-overlay-over-a-tmpfs.md)
 - [A plain `GET /v1/head` could give an older head than the client had seen](bug-check-plain-head-goes-back.md)
@@ -133,7 +151,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [The hint of a refused submit advised to read a diff that left out the stranger's files](bug-draft-hint-leaves-out-a-replaced-parent.md)
 - [A program could not name the version that it wanted rebased](bug-draft-http-rebase-takes-no-version.md)
 - [A late copy of a save that had changed nothing replaced the next version](bug-draft-late-copy-of-an-unchanged-save-replaces-the-next-version.md)
-- [A backup by an older program revived a voided approval (open)](bug-draft-older-program-backs-up-a-voided-approval.md)
+- [A backup by an older program revived a voided approval](bug-draft-older-program-backs-up-a-voided-approval.md)
 - [One lost content of a draft stopped the backup of all drafts](bug-draft-one-lost-content-stops-the-backup-of-all-drafts.md)
 - [One token could use up the room for all policies](bug-draft-one-token-uses-up-all-policies.md)
 - [An owner could edit a colleague's draft through its parent, and then approve it](bug-draft-owner-edits-through-a-parent.md)
@@ -150,9 +168,11 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A stranger could cancel a waiting submit by replacing it](bug-draft-stranger-cancels-a-waiting-submit.md)
 - [One stranger could still fill a draft's history, with the checks of their own policy](bug-draft-stranger-fills-a-draft-with-required-checks.md)
 - [One person could fill a draft's history so that others could not act on it](bug-draft-stranger-freezes-a-draft-for-good.md)
+- [Two tokens used up the room for all policies](bug-draft-two-tokens-use-up-all-policies.md)
 - [A token with no path limit used up the room for all policies](bug-draft-unlimited-token-uses-up-all-policies.md)
 - [The waiting submits of one token starved all others](bug-draft-waiting-submits-of-one-token-starve-all-others.md)
 - [An edit after a killed pull resolved a conflict that the user had never been told of](bug-edit-after-a-killed-pull-resolves-its-conflict.md)
+- [An uncommitted edit followed a rename that its commit had not followed](bug-edit-follows-a-rename-without-its-commit.md)
 - [A landed file that was moved into a folder as its bypass ended became a symlink](bug-file-moved-in-as-a-bypass-ends-becomes-a-symlink.md)
 - [A file that the user had put back after a killed pull was deleted again](bug-file-put-back-after-a-killed-pull-is-deleted-again.md)
 - [One job's forged tokens locked the other jobs of a shared node cache out](bug-forged-tokens-lock-out-a-shared-connection.md)
@@ -170,18 +190,23 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [An update of a dependency could have changed existing Git ids](bug-git-ids-depend-on-a-dependency.md)
 - [An import changed Git ids without saying so](bug-git-import-changes-ids-silently.md)
 - [An import garbled commits in other encodings without saying so](bug-git-import-garbles-declared-encoding.md)
+- [An import deleted files after a tree that repeated a name](bug-git-import-loses-files-of-malformed-trees.md)
+- [An import took one ref or object for another, and said nothing](bug-git-import-takes-one-object-for-another.md)
 - [An interrupted import never named the files that it had skipped](bug-git-interrupted-import-hides-skipped-files.md)
 - [An interrupted backup held lands without the events of their drafts](bug-git-killed-backup-restores-stuck-drafts.md)
+- [One token could give a gateway hours of hashing within a minute](bug-git-lands-of-huge-files-pile-up-at-a-gateway.md)
 - [An older program left an author of a draft out of its backup](bug-git-older-backup-program-forgets-an-author.md)
 - [One land could break every clone that checks what it receives](bug-git-one-land-breaks-checked-clones.md)
 - [One land of huge files made `/trunk.git` unavailable while the gateway hashed them (open)](bug-git-one-land-of-huge-files-stalls-the-trunk-repository.md)
 - [One token's edits in a very large folder made `/trunk.git` unavailable for minutes](bug-git-one-token-stalls-the-trunk-repository.md)
 - [A read token could fill a gateway's disk](bug-git-reader-fills-the-gateways-disk.md)
 - [A push for review saved to a draft that it had never read](bug-git-review-push-drops-a-colleagues-version.md)
+- [A push for review replaced another change that edited other lines of the same file](bug-git-review-push-replaces-a-change-to-other-lines.md)
 - [A push for review took a second change for an amend of the first (open)](bug-git-review-push-takes-another-change-for-an-amend.md)
 - [A small push took gigabytes of a gateway's memory](bug-git-small-push-takes-gigabytes.md)
 - [Fetches that nobody read took gigabytes of a gateway's memory](bug-git-unread-fetches-take-gigabytes.md)
 - [A second deployment of the folder that `init` wrote accepted the first one's tokens (open)](bug-git-unused-node-folder-starts-a-second-history.md)
+- [The administrator's folder could start a second cluster that accepted a revoked token](bug-git-used-cluster-folder-starts-a-second-history.md)
 - [A container could double its share of a shared node cache](bug-job-container-takes-its-users-whole-share.md)
 - [A job could delay a fetch that other jobs had joined, for as long as it liked](bug-job-delays-a-fetch-that-others-have-joined.md)
 - [A job's FUSE file kept a shared node cache from exiting](bug-job-fuse-file-keeps-a-node-cache-from-exiting.md)
@@ -205,6 +230,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A land did not send a content that the blob store had lost](bug-log-land-names-a-content-that-the-store-lost.md)
 - [Small lands had no quota, and a restart refilled the quota of uploads](bug-log-lands-have-no-quota.md)
 - [The largest lands delayed all small lands, and passed their token's bound on memory (open)](bug-log-largest-lands-delay-small-lands.md)
+- [An older disk led alone after the records in the blob store had vanished](bug-log-older-disk-leads-when-the-records-have-vanished.md)
 - [One token could fill the backlog for every other token](bug-log-one-token-fills-the-backlog-for-everyone.md)
 - [One token could fill the log's queue for every other token](bug-log-one-token-fills-the-log-for-everyone.md)
 - [A replaced machine ousted its successor, which went on reporting itself healthy](bug-log-replaced-machine-returns-and-ousts-its-successor.md)
@@ -244,6 +270,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [Two tokens could take every connection of a node](bug-read-two-tokens-take-every-connection.md)
 - [A replica whose disk filled during a request said that an acknowledged base does not exist](bug-runs-full-disk-makes-a-valid-base-unknown.md)
 - [A landed symlink in a bypassed folder turned into another file](bug-symlink-in-a-bypassed-folder-becomes-another-file.md)
+- [Two runs of `accept-data-loss` at once could give two survivors the same era](bug-two-overrides-at-once-claimed-one-era.md)
 - [After an accepted loss, `unchanged` held for a file that only a lost land had changed](bug-unchanged-holds-for-a-file-of-a-lost-land.md)
 - [In a mount, undoing a pulled change just after a killed pull was silently reversed](bug-undoing-a-change-after-a-killed-move-of-a-mount-is-lost.md)
 - [The local cluster's admin token replaced the token in the settings file](bug-use-token-in-the-configuration-file-is-ignored.md)
@@ -256,7 +283,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A mount missed an edit that came through a bind mount](bug-wc-mount-misses-an-edit-by-an-unseen-way.md)
 - [A mount showed old bytes after an edit from beneath that kept the size and the mtime](bug-wc-mount-misses-an-edit-that-keeps-the-size-and-the-mtime.md)
 - [A mount showed a file's old bytes after an edit from beneath it](bug-wc-mount-shows-old-bytes-after-an-edit-from-beneath.md)
-- [A file that was open in a mount missed an edit from beneath (open)](bug-wc-open-file-in-a-mount-misses-an-edit-from-beneath.md)
+- [A file that was open in a mount missed an edit from beneath](bug-wc-open-file-in-a-mount-misses-an-edit-from-beneath.md)
 - [A pull in a mount lost a write through a memory map](bug-wc-pull-in-a-mount-loses-a-mapped-write.md)
 - [A pull lost a write to a file that it was replacing](bug-wc-pull-loses-a-write-to-a-file-that-it-replaces.md)
 - [`release` deleted a file that was saved while it ran](bug-wc-release-deletes-a-file-saved-while-it-runs.md)
@@ -270,11 +297,13 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [In a mount, `status` missed a write to a file that was still mapped](bug-wc-status-in-a-mount-misses-an-open-memory-map.md)
 - [A cached hash hid a write through a memory map for good](bug-wc-status-misses-mapped-write-for-good.md)
 - [The node cache took one mount for another after their folders were swapped](bug-wc-swapped-folders-mix-up-two-mounts.md)
+- [Write-behind jammed a slow blob store, which then stored almost nothing](bug-write-behind-jams-a-slow-store.md)
 
 ### Tier 3: other crashes, hangs and broken promises
 
 - [A push that reused a briefly damaged content was refused for good](bug-a-briefly-damaged-content-ends-a-push.md)
 - [Running replicas could not write to the empty folder that replaced a lost blob store](bug-a-new-store-folder-takes-no-writes.md)
+- [After a recovery with mixed versions, a node could refuse every request until it restarted](bug-a-node-waits-for-a-mark-that-the-log-never-gets.md)
 - [Revoking one token cut the watches and downloads of other tokens](bug-a-revocation-cuts-another-tokens-responses.md)
 - [A waiting submit of a lost content never ended](bug-a-waiting-submit-of-a-lost-content-never-ends.md)
 - [An administrator's lands ran so far ahead of derivation that nobody could read the head](bug-an-administrators-lands-outrun-derivation.md)
@@ -283,6 +312,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [Older trees and path history were never rebuilt while lands kept derivation busy](bug-backfill-starves-while-lands-arrive.md)
 - [A Git gateway refused the diff of 20 one-line files as too large](bug-check-gateway-refuses-ordinary-diff.md)
 - [Compaction read dead values, trusted their lengths, and failed on their damage again and again](bug-compaction-reads-damaged-dead-values.md)
+- [A draft was said to need nothing although it could not replace a folder](bug-draft-landed-parent-hides-a-conflict-in-a-replaced-folder.md)
 - [A large draft could be saved but never submitted](bug-draft-large-draft-can-be-saved-but-never-submitted.md)
 - [The review page of an expired draft failed](bug-draft-review-page-of-an-expired-draft-is-lost.md)
 - [A save that waited for a slow blob store started its writes again with each week](bug-draft-slow-save-starts-over-each-week.md)
@@ -303,9 +333,12 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [An import was very slow on many edited moves, and could not finish an older program's split commit](bug-git-import-chooses-sources-again-in-huge-commits.md)
 - [An import gave a moved file another source than `git log --follow` does](bug-git-import-pairs-equal-files-otherwise-than-git.md)
 - [An interrupted bootstrap could not be repeated](bug-git-killed-bootstrap-cannot-be-repeated.md)
+- [A first backup that was killed could not be run again](bug-git-killed-first-backup-cannot-be-repeated.md)
+- [Attempts to land while there was no leader used up a token's pace](bug-git-lands-without-a-leader-use-up-the-pace.md)
 - [`log` did not follow a file that a pushed commit moved and edited](bug-git-push-forgets-a-move-with-an-edit.md)
 - [A refused stack in a very large folder got its token's next lands refused](bug-git-refused-land-in-a-large-folder-delays-the-next.md)
 - [A push for review could swap two drafts, or choose an id that the replicas refuse](bug-git-review-push-picks-the-wrong-draft-id.md)
+- [A push for review refused an amend that moved its edit (open)](bug-git-review-push-refuses-an-amend-that-moves-its-edit.md)
 - [A cluster without caches knew of no Git gateway](bug-git-show-denies-an-id-without-caches.md)
 - [A stack that could never land was told to retry (open)](bug-git-too-long-stack-is-told-to-retry.md)
 - [After a loss, `git-url` printed a URL that an older gateway did not know](bug-git-url-fails-on-an-older-gateway-after-a-loss.md)
@@ -337,7 +370,9 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [With one replica dead, the restart of a second stops lands although a majority is up (open)](bug-log-restart-beside-a-dead-replica-stops-lands.md)
 - [A majority of the replicas restarted while the blob store was down, and took no lands until it was back (open)](bug-log-restart-without-the-blob-store-stops-lands.md)
 - [A log with a gap between two files crashed the replica at every start](bug-log-short-log-file-crashes-the-replica-at-every-start.md)
+- [Upgraded replicas refused all requests until they had read the blob store, if an older version had accepted a loss (open)](bug-log-upgrade-after-a-loss-needs-the-blob-store.md)
 - [A land that a half-upgraded cluster could not judge froze its working copy](bug-mix-half-upgraded-cluster-freezes-a-working-copy.md)
+- [A token with too many open requests cut the responses of other tokens](bug-open-requests-cut-another-tokens-responses.md)
 - [The quota counted each copy of a land, and missed a land whose verdict was unknown](bug-quota-counts-copies-and-misses-unknown-verdicts.md)
 - [A cache that restarted while all replicas were down served nothing (open)](bug-read-cache-cannot-start-without-a-replica.md)
 - [A token's open watches kept its own large land out](bug-read-watches-get-their-tokens-large-land-refused.md)
@@ -347,6 +382,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [The simulation blamed the product for an upload that expired after a jump of the leader's clock](bug-simulation-ignores-a-jump-of-the-leaders-clock.md)
 - [The simulation took the answer to a retry for a land without a majority](bug-simulation-takes-a-retry-for-a-new-land.md)
 - [The tree nodes that a request fetched were charged late or never](bug-tree-nodes-are-charged-late.md)
+- [A cache that had lost one peer read from the origin when a second peer stalled for a moment](bug-two-briefly-silent-caches-send-reads-to-the-origin.md)
 - [The replicas still held uploads after some runs, which was no fault](bug-uploads-stay-on-the-replicas.md)
 - [`ci-runner` stayed alive after a failure, and tested nothing](bug-use-ci-runner-hangs-after-a-failure.md)
 - [`draft-runner` fell silent when its first cache stopped](bug-use-draft-runner-falls-silent-with-the-first-cache.md)
