@@ -10,7 +10,7 @@ Tier 1. Cases: `draft-rebase-keeps-an-approval-under-a-new-header`.
 
 **Test.** `an_edit_does_not_merge_under_other_headers` in `crates/server/replica/src/service/drafts/text_merge.rs`. It failed with the comparison of headers taken out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We read the rule against edits of several lines, and found that [an edited header hid its decorator](bug-draft-rebase-misses-the-decorator-of-an-edited-header.md).
 
 **Cost.** More rebases are conflicts. We took 2,494 pairs of successive edits of one file from this repository's history, which `git merge-file` merges in either order.
 

@@ -7,6 +7,7 @@
 use std::hash::{BuildHasher, RandomState};
 
 /// Reads one text from top to bottom.
+#[derive(Clone)]
 pub(super) struct Outline<'a> {
     text: &'a [u8],
     read_bytes: usize,
@@ -34,6 +35,20 @@ impl<'a> Outline<'a> {
     pub(super) fn headers_at(&mut self, offset: usize, indentation: usize) -> Option<u64> {
         lines(&self.text[self.read_bytes..offset]).for_each(|line| self.read(line));
         self.read_bytes = offset;
+        self.headers(indentation)
+    }
+
+    /// A hash of the headers of each line of `edit`, if it stood at the last offset.
+    pub(super) fn headers_within(&self, edit: &[u8]) -> impl Iterator<Item = Option<u64>> {
+        let mut outline = self.clone();
+        lines(edit).map(move |line| {
+            let headers = outline.headers(indentation_of(line).unwrap_or(0));
+            outline.read(line);
+            headers
+        })
+    }
+
+    fn headers(&self, indentation: usize) -> Option<u64> {
         self.open.iter().rfind(|it| it.indentation < indentation).map(|it| it.hash)
     }
 
@@ -52,7 +67,7 @@ impl<'a> Outline<'a> {
 }
 
 /// The lines of a text, with their ends.
-pub(super) fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(super) fn lines(text: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
     text.split_inclusive(|byte| *byte == b'\n')
 }
 

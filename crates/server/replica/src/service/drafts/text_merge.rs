@@ -48,8 +48,11 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
             return None;
         }
         let (offset, indentation) = passage.first_edit();
+        // An edited line can head a later one, together with lines from above the passage.
         if old_outline.headers_at(old_start + offset, indentation)
             != new_outline.headers_at(passage.place.start + offset, indentation)
+            || (passage.edits_from(offset).iter())
+                .any(|it| old_outline.headers_within(it).ne(new_outline.headers_within(it)))
         {
             return None;
         }
@@ -74,14 +77,22 @@ struct Passage<'a> {
 }
 
 impl Passage<'_> {
-    /// The offset in the passage at which the edit begins, and its indentation there. A header of a
-    /// later edited line is either in the passage, or is a header of this place too.
+    /// The offset in the passage at which the edit begins, and its indentation there.
     fn first_edit(&self) -> (usize, usize) {
         let kept = lines(self.before).zip(lines(self.after)).take_while(|(old, new)| old == new);
         let offset = kept.map(|(line, _)| line.len()).sum();
         let sides =
             [self.before, self.after].map(|it| lines(&it[offset..]).find_map(indentation_of));
         (offset, sides.into_iter().flatten().max().unwrap_or(usize::MAX))
+    }
+
+    /// The lines from `offset` to the end of the edit, before and after it.
+    fn edits_from(&self, offset: usize) -> [&[u8]; 2] {
+        let sides = [self.before, self.after].map(|it| &it[offset..]);
+        let [old, new] = sides.map(|it| lines(it).rev());
+        let kept = old.zip(new).take_while(|(old, new)| old == new);
+        let kept_bytes: usize = kept.map(|(line, _)| line.len()).sum();
+        sides.map(|it| &it[..it.len() - kept_bytes])
     }
 }
 
@@ -252,6 +263,16 @@ mod tests {
         ] {
             assert!(!merges_over(&format!("{above}{body}"), trunk), "{above}");
         }
+    }
+
+    #[test]
+    fn an_edit_of_a_header_and_its_body_does_not_merge_under_another_decorator() {
+        let old = "home\n\n@help\n@cached\ndef page(user):\n  login\n  show\n";
+        let ours = old.replace("(user):\n  login", "():");
+        let merges = |from, to| {
+            merge_texts([old, &ours, &old.replace(from, to)].map(str::as_bytes)).is_some()
+        };
+        assert_eq!([merges("help", "admin"), merges("home", "start")], [false, true]);
     }
 
     #[test]
