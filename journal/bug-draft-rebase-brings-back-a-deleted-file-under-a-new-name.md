@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_rebase_does_not_keep_a_file_that_one_side_has_deleted_and_the_other_has_renamed` in `crates/cli/tests/e2e/review/evidence.rs`. It failed with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran stacks whose parent had landed with a deletion, with the file that the child deletes, or in an amended version with the child's deletion. All rebased and landed. Drafts that met the new conflict landed after a take, a pull and a save, also at the bottom of a stack. A draft that holds only that deletion is empty after the pull, and can only be abandoned. A save in place of the rebase [hid the renamed file from a comparison of versions](bug-draft-comparison-hides-a-file-that-was-reviewed-as-a-rename.md).
 
 **Cost.** If both sides have simply deleted the file, the author must pull in a working copy and save again, and the draft needs new approvals.

@@ -138,6 +138,22 @@ impl DraftChange {
             ChangeSinceReview::NewBase
         }
     }
+
+    /// Whether this puts a file where there was none.
+    pub fn is_addition(&self) -> bool {
+        self.before.is_none() && self.change.file.is_some()
+    }
+
+    /// Whether this deletes a file that `other`, the sorted changes of another version, does not.
+    ///
+    /// A review may have shown any added file as the rename of that file, and so without its lines.
+    /// Its reader must then see each added file of the other version whole, whatever
+    /// [`Self::since`] says.
+    pub fn is_deletion_missing_from(&self, other: &[DraftChange]) -> bool {
+        let found = other.binary_search_by(|it| it.change.path.cmp(&self.change.path));
+        let is_same = |at: usize| (other[at].before, other[at].change.file) == (self.before, None);
+        self.change.file.is_none() && !found.is_ok_and(is_same)
+    }
 }
 
 /// How one path's change differs from its change in an older version of the same draft.

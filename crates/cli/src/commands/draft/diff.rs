@@ -33,11 +33,21 @@ pub fn run(context: &Context, args: Args) -> Result {
     let named = args.draft.find(context)?;
     let version = named.version().number;
     let changes = readable_changes(context, version)?;
+    let mut shows_additions_whole = false;
     let edits = match args.from {
         None => changes.into_iter().map(edit).collect(),
         Some(from) if named.draft.versions.iter().any(|it| it.number == from) => {
+            let old = readable_changes(context, from)?;
+            let lost = old.iter().find(|it| it.is_deletion_missing_from(&changes));
+            if let Some(lost) = lost.filter(|_| changes.iter().any(DraftChange::is_addition)) {
+                context.ui.note(format_args!(
+                    "warning: {version} does not delete the {} that {from} may have renamed, so each added file is shown whole",
+                    path_text(&lost.change.path)
+                ));
+                shows_additions_whole = true;
+            }
             let (edits, rebased) =
-                edits_between(from, readable_changes(context, from)?, version, changes);
+                edits_between(from, old, version, changes, shows_additions_whole);
             for path in rebased {
                 context.ui.note(format_args!(
                     "warning: {} has another base in {from}, so this is its whole change in {version}",
@@ -57,7 +67,8 @@ pub fn run(context: &Context, args: Args) -> Result {
     };
     let host = NodeHost::new(context);
     let contents = ContentStore::landed(&host);
-    let renames = stored_renames(&edits, &contents);
+    let renames =
+        if shows_additions_whole { Vec::new() } else { stored_renames(&edits, &contents) };
     let patch = |from: &RepoPath, edit: &FileEdit| review_patch(context, &contents, from, edit);
     let sides = |edit: &FileEdit| [edit.old, edit.new];
     let changes = print(context, &edits, &renames, &contents, args.detail.get(), sides, patch)?;
@@ -119,11 +130,13 @@ fn edits_between(
     old: Vec<DraftChange>,
     to: VersionNumber,
     new: Vec<DraftChange>,
+    shows_additions_whole: bool,
 ) -> (Vec<FileEdit>, Vec<RepoPath>) {
     let mut old = BTreeMap::from_iter(old.into_iter().map(|it| (it.change.path.clone(), it)));
     let (mut edits, mut rebased) = (Vec::new(), Vec::new());
     for change in new {
-        let Some(earlier) = old.remove(&change.change.path) else {
+        let is_whole = shows_additions_whole && change.is_addition();
+        let Some(earlier) = old.remove(&change.change.path).filter(|_| !is_whole) else {
             edits.push(edit(change));
             continue;
         };

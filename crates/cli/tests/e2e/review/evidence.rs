@@ -116,6 +116,34 @@ fn a_rebase_does_not_keep_a_file_that_one_side_has_deleted_and_the_other_has_ren
 }
 
 #[test]
+fn a_comparison_of_versions_shows_a_renamed_file_whole_once_its_source_is_another() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    cluster.land("Start", &[OWNED]);
+    let parent = ada.save("parent", &[("app/old", "backdoor\n")]);
+    let (source, added) = (("app/old", "-"), ("app/util", "backdoor\n"));
+    let reviewed = ada.save_on(&parent, "work", &[source, added]);
+    let show_its_lines = |version: &str| {
+        let page = cluster.get("cache-1", &format!("/review/{version}?against={reviewed}"));
+        let diff = cluster.run(&format!("draft diff {version} --from {reviewed}")).ok();
+        let page = String::from_utf8(page.body).unwrap();
+        [page.contains("this is the whole file"), diff.contains("b/app/util\n@@ -0,0 +1")]
+    };
+    let longer = ada.save_on(&parent, "work", &[("app/more", "fine"), source, added]);
+    assert_eq!(show_its_lines(&longer), [false; 2]);
+
+    let harmless = ada.save("parent", &[("app/old", "fine")]);
+    for version in [
+        ada.save("work", &[("app/old", "fine"), added]),
+        ada.save("work", &[added]),
+        ada.save("work", &[("app/util", "backdoor\nfine\n")]),
+        ada.save_on(&harmless, "work", &[source, added]),
+    ] {
+        assert_eq!(show_its_lines(&version), [true; 2], "{version}");
+    }
+}
+
+#[test]
 fn a_check_result_holds_only_over_the_parents_that_were_tested_with_it() {
     let cluster = Cluster::small();
     let [ada, ci] = ["ada", "ci"].map(|name| Person::named(&cluster, name));

@@ -11,6 +11,8 @@ use crate::edits::{self, Body, Edit, PAGE_FILES};
 
 const BASE_DIFFERS: &str = "The file beneath this change is not the same in the two versions, so \
                             this is the whole change of the newer version.";
+const MAY_BE_RENAMED: &str = "The other version may have shown this file as the rename of a file that \
+                              this version does not delete, so this is the whole file.";
 const DROPPED: &str = "The newer version no longer changes this file.";
 const LINES_HIDDEN: &str =
     "The lines of this file are not shown. It may still hold code that runs.";
@@ -42,7 +44,17 @@ pub(super) async fn page(
     }
     let mut items = match against {
         Some(older) => {
-            Vec::from_iter(pairs.into_values().filter_map(|it| between(it, older, version)))
+            let is_added_in_both = |pair: &[Option<DraftChange>; 2]| {
+                pair.iter().all(|it| it.as_ref().is_some_and(DraftChange::is_addition))
+            };
+            let may_hide_lines = pairs.values().any(is_added_in_both)
+                && lacks_a_deletion(repo, older, version).await?;
+            let edit = |pair| match is_added_in_both(&pair) && may_hide_lines {
+                true => between([None, pair[1].clone()], older, version)
+                    .map(|edit| Edit { warnings: vec![MAY_BE_RENAMED], ..edit }),
+                false => between(pair, older, version),
+            };
+            Vec::from_iter(pairs.into_values().filter_map(edit))
         }
         None => {
             if pairs.len() > PAGE_FILES {
@@ -93,6 +105,25 @@ async fn changes(
             }
         }
     }
+}
+
+/// Whether `older` deletes a file that `newer` does not. This holds one page of each list at a time.
+async fn lacks_a_deletion(repo: &Repo, older: &DraftVersion, newer: &DraftVersion) -> Result<bool> {
+    let mut next = Some(RepoPath::root());
+    let mut new_page = Page { items: Vec::new(), next: next.clone() };
+    while let Some(after) = next {
+        let old_page = repo.draft_changes(older.number, after).await?;
+        for old in old_page.items.iter().filter(|it| it.change.file.is_none()) {
+            while let Some(end) = new_page.next.take_if(|end| *end < old.change.path) {
+                new_page = repo.draft_changes(newer.number, end).await?;
+            }
+            if old.is_deletion_missing_from(&new_page.items) {
+                return Ok(true);
+            }
+        }
+        next = old_page.next;
+    }
+    Ok(false)
 }
 
 /// What someone who has reviewed `older` must see of one path. `None` if that review still covers it.
