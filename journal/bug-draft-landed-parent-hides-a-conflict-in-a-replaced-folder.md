@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_landed_parent_does_not_hide_a_new_file_in_a_folder_that_the_draft_replaces` in `crates/cli/tests/e2e/review/drafts.rs`. It failed with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran a stack of four whose drafts add and delete files in a folder, replace it by a file, and make it a folder again, beside names that begin like the folder's. It had no false conflict after its parent had landed.
 
 **Cost.** Judging a stack reads one more row for each path that a landed parent has touched.

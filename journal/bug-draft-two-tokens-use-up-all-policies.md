@@ -10,6 +10,6 @@ Tier 2. Cases: `draft-two-tokens-use-up-all-policies`.
 
 **Test.** `tokens_that_fill_the_room_for_policies_leave_some_for_a_newcomer` in `crates/server/policy/tests/policy.rs`. It failed without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We only read it. The limit is checked before a land is proposed, so no entry of the log replays differently. Below level 4 a policy has no writer, and the limit is as before. Newcomers who take over each other's policies free no more room than they use.
 
 **Cost.** While the trunk is beyond a limit, a token that holds more than a newcomer can remove any policy, but edit only its own. Such a token still needs an administrator, or the removal of other policies, to add one in a full trunk.
