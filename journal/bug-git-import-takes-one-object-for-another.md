@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `an_import_refuses_a_name_that_is_both_a_branch_and_a_tag`, `an_import_warns_that_a_replaced_file_or_folder_changes_the_ids` and `a_submodule_link_may_have_the_id_of_a_file` in `crates/cli/tests/e2e/git.rs`. Each failed without its fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran imports of a mirror, of a repository with a tag named `HEAD`, and of `--ref heads/v1` beside a tag `v1`. They succeeded, and `--ref v1~0` was refused. It read the other two fixes and ran their tests. Nothing broke.
 
 **Cost.** A script whose `--ref` is both a branch and a tag must give the full name. The warning also appears if Git is set to ignore its replace refs, although the ids then stay.

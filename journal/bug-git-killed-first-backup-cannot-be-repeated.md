@@ -10,6 +10,6 @@ Tier 3. Cases: `git-killed-first-backup-cannot-be-repeated`.
 
 **Test.** `a_first_backup_that_was_killed_while_it_wrote_its_index_can_be_repeated` in `crates/cli/tests/e2e/backups.rs`. Without the fix, its backup was refused.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran a backup into a folder with two such leftovers, and verified it. Nothing broke.
 
 **Cost.** None.

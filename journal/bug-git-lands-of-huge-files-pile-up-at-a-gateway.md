@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_token_may_land_huge_files_only_as_fast_as_a_git_gateway_hashes_them` in `crates/server/node/tests/replicas/validation.rs`. Without the fix, its third land was accepted.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review found that [attempts without a leader used up the pace](bug-git-lands-without-a-leader-use-up-the-pace.md). It read that an administrator's import is exempt, and that a waiting submit tries again after the refusal. It did not run the attacks of the fault suite.
 
 **Cost.** This is a new limit, only in a cluster with a gateway, and not for administrators. A token that has landed or moved over 32 GiB within minutes waits for up to 17 minutes before its next land of over 128 KiB.

@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_commit_that_edits_only_other_lines_than_its_draft_replaces_it_only_on_request` in `crates/cli/tests/e2e/git_gateway/review.rs`. Without the fix, its push of the other change succeeded.
 
-**Attempt to break it.** The fix's author ran 25 rounds of a random edit, a rebase and an amend. One true amend was refused, which fits two diffs that showed one edit at different places among equal lines. The gateway now also accepts a commit that differs less from the draft than a separate change would. `an_amend_that_keeps_an_edit_among_equal_lines_is_recognized` in `git-gateway` checks such amends. It was not seen failing without that change.
+**Attempt to break it.** The fix's author ran 25 rounds of a random edit, a rebase and an amend. One true amend was refused, which fits two diffs that showed one edit at different places among equal lines. The gateway now also accepts a commit that differs less from the draft than a separate change would. `an_amend_that_keeps_an_edit_among_equal_lines_is_recognized` in `git-gateway` checks such amends. An independent review saw that test fail without the change. It ran twelve kinds of amend, with empty, binary, large and many files. Only [the amend that moved its edit](bug-git-review-push-refuses-an-amend-that-moves-its-edit.md) was refused.
 
 **Cost.** An amend that gives up all its edits for other lines of the same files needs `-o replace=VERSION`, although P89 promises that a plain push works. A push of an amend reads the draft's file list again, and up to 8 MiB of contents.

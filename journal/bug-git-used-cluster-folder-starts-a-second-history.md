@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_folder_that_has_been_used_with_its_running_cluster_cannot_start_another` in `crates/cli/tests/e2e/cluster_folder.rs`. Without the fix, its second bootstrap succeeded. The test of a second deployment in the same file now makes its copies before the first start.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran the three commands while only two of three replicas were deployed, in a new and in a restored cluster. It also ran them in a restored folder while the old cluster answered on the same ports. The files stayed each time, and went once all three replicas ran. A replica that was deployed again without its file rejoined. The review read that the scripts for separate machines set no `TRUNKLINE_CONFIG`, so they keep their files. Nothing broke.
 
 **Cost.** To start again from nothing, an operator must run `init` on a new folder, as the guide already said.
