@@ -11,6 +11,6 @@ Schemathesis had drawn a land with more `unchanged` paths than the schema allows
 
 **Test.** The script itself is the test. We also ran Schemathesis against a small server that gives one status to every request. With 413, it failed without the new setting and passed with it. With 200, it failed with the new setting too.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Somebody else compared the new list with that of Schemathesis 4.32.5. It adds only 413, and it narrows `5xx` to 503. Every 2xx status still fails the check.
 
 **Cost.** None.

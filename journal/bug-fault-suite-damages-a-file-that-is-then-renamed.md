@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** None. It needs a sync of over a second at the right moment. The fault was run again, and passed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Somebody else read the change, and ran nothing. `drafts` is the folder store's own name for unfinished writes, so every stored object is still damaged with the same chance. A vanished file is excused only under `positions` and `staging`, where the replicas delete files.
 
 **Cost.** None.

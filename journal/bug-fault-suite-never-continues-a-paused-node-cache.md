@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** None. The race showed once in five long runs, and no long run has followed the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Somebody else read the change, and ran nothing. The signals, their order and the 500 ms between them are as before. Only the thread that sends them differs.
 
 **Cost.** None.

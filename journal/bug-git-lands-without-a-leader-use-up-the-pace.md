@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `attempts_to_land_huge_files_without_a_leader_do_not_use_up_the_pace` in `crates/server/node/tests/replicas/validation.rs`. Without the fix, it got that refusal.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Somebody else read the change, and ran nothing. The pace is refunded only for a refusal, for a second copy, and for an attempt that no leader could have got. None of those gives a gateway anything to hash.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 3. Cases: `git-too-long-stack-is-told-to-retry`.
 
 **Test.** The case shows the bug, and is expected to fail. `a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_follows` once demanded `too_large` for such a stack, and the case now holds that demand.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** There is no fix to break. Somebody else read the argument, and found no small fix either.
 
 **Cost.** None.

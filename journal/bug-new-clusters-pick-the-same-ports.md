@@ -11,6 +11,6 @@ Two rows of ten ports out of 9,000 overlap about once in 500 draws. One of the t
 
 **Test.** `picked_ports_stay_reserved_although_nothing_listens_on_them` fails if the reservation is dropped after the check. Its outcome does not depend on which ports are drawn.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Somebody else read the change, and ran nothing. A range that is only partly free releases its reservations. The sockets close on `exec`, so the nodes do not inherit them. A port that an operator names is not reserved, so nobody can block it through a reservation.
 
 **Cost.** One descriptor for each port, while the command runs. The ports of a cluster that is stopped can still be picked, as before.

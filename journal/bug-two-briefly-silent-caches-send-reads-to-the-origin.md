@@ -13,6 +13,6 @@ Two fetches that began together could give up one peer each. Each took its peer 
 
 **Test.** `a_second_peer_counts_as_down_only_after_a_fetch_has_waited_for_both` fails if the check for another peer is taken out. With the fix, the experiment above read nothing from the origin in four runs.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Somebody else read the change, and ran nothing. If two peers are really dead, the next fetch begins without the first, gives up the second, waits once, and marks it. Later fetches therefore do not keep waiting.
 
 **Cost.** If two caches really fall silent together, fetches wait up to 1.5 s before the second counts as down, as they were meant to. A cache that is starved for longer than that still counts as silent, and the test of the congested link would then fail.
