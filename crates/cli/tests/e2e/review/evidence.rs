@@ -379,7 +379,9 @@ fn a_program_that_would_drop_an_author_from_its_backup_is_refused_that_version()
 pub(super) fn wait_for_strict_rules(cluster: &Cluster) {
     crate::harness::wait_until("the cluster has the newest feature level", || {
         let replica = &cluster.run("cluster status --dir cluster --json").json()["nodes"][0];
-        replica["feature_level"] == replica["supported_feature_level"]
+        // A replica that did not answer has neither level.
+        replica["feature_level"].is_u64()
+            && replica["feature_level"] == replica["supported_feature_level"]
     });
 }
 
