@@ -102,7 +102,7 @@ pub async fn start_with(limits: Limits) -> Arc<Node> {
             .route("/hoard/read/{mib}", auth.protect(Workload::Read, get(hoard)))
             .route("/hoard/history/{mib}", auth.protect(Workload::History, get(hoard)))
     });
-    tokio::spawn(relay(link, server.address(), node.silence.clone()));
+    tokio::spawn(relay(link, server.address(), node.clone()));
     tokio::spawn(server.serve(node.clone(), KEY.public(), node.shutdown.clone()));
     node
 }
@@ -117,13 +117,17 @@ async fn hoard(Extension(repo): Extension<Repo>, Path(mib_left): Path<usize>) {
     drop(left);
 }
 
-async fn relay(link: TcpListener, server: SocketAddr, silence: CancellationToken) {
+async fn relay(link: TcpListener, server: SocketAddr, node: Arc<Node>) {
     while let Ok((mut outer, _)) = link.accept().await {
-        let silence = silence.clone();
+        let node = node.clone();
         tokio::spawn(async move {
+            // The server has given up its port, which another test's server may have by now.
+            if node.shutdown.is_cancelled() {
+                return;
+            }
             let Ok(mut inner) = TcpStream::connect(server).await else { return };
             let copy = tokio::io::copy_bidirectional(&mut outer, &mut inner);
-            if silence.run_until_cancelled(copy).await.is_none() {
+            if node.silence.run_until_cancelled(copy).await.is_none() {
                 pending().await
             }
         });
