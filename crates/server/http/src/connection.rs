@@ -164,6 +164,7 @@ impl ConnectionHandler {
                 return Either::Left(ready(Err(cause)));
             }
         }
+        let is_too_late = self.app.shutdown.is_cancelled() && !state.has_had_request();
         let Some(mut open) = self.app.connections.open_request(state) else {
             state.record_early_refusal();
             return Either::Left(ready(Err(io::Error::other("too many requests are open"))));
@@ -171,6 +172,11 @@ impl ConnectionHandler {
         // Our own client waits when it is refused, and a cache's connection is shared by many.
         let is_paced = !is_own_client(request.headers());
         let refusal = match &token {
+            _ if is_too_late => {
+                state.closing.cancel();
+                let error = Error::unavailable("this node is stopping or restarting; try again");
+                Some(ApiError(error).into_response())
+            }
             _ if request.headers().len() > HEADER_COUNT_MAX => {
                 request.headers_mut().clear();
                 let error = Error::too_large("the request has over 100 headers; send fewer");

@@ -286,6 +286,10 @@ impl ConnectionState {
         self.progress.lock().memory_wait_began.is_some()
     }
 
+    pub(crate) fn has_had_request(&self) -> bool {
+        self.progress.lock().has_had_request
+    }
+
     /// Whether the connection has had a request, and has none now.
     pub(crate) fn is_idle(&self) -> bool {
         let progress = self.progress.lock();

@@ -107,7 +107,7 @@ impl ConnectionTable {
     pub(crate) async fn register(
         &self,
         peer: IpAddr,
-        shutdown: &CancellationToken,
+        close_all: &CancellationToken,
     ) -> Arc<ConnectionState> {
         loop {
             let retry_at = {
@@ -126,7 +126,7 @@ impl ConnectionTable {
                         let signatures = self.signature_throttles.for_connection(peer);
                         let state = ConnectionState::new(
                             entries.next_id,
-                            shutdown.child_token(),
+                            close_all.child_token(),
                             signatures,
                         );
                         let protected_until = Instant::now() + ANONYMOUS_CONNECTION_AGE_MIN;
@@ -274,6 +274,14 @@ impl ConnectionTable {
                 close(&connection, Duration::ZERO, "too much memory");
             }
         }
+    }
+
+    /// Closes the connections that have had a request, each once its responses have been sent.
+    pub(crate) fn close_used(&self) {
+        let anonymous =
+            Vec::from_iter(self.entries.lock().anonymous.values().map(|(_, it)| it.clone()));
+        let all = anonymous.into_iter().chain(self.attributed());
+        all.filter(|it| it.has_had_request()).for_each(|it| it.closing.cancel());
     }
 
     fn attributed(&self) -> Vec<Arc<ConnectionState>> {

@@ -32,6 +32,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// How long requests under way may take to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How much of that time a new connection has to send its first request, which is then refused.
+const FIRST_REQUEST_WAIT: Duration = Duration::from_secs(1);
 
 /// Why a server cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -165,11 +167,13 @@ impl Server {
             tls: self.tls,
         });
         let (slots, tasks) = (Arc::new(Semaphore::new(self.connections_max)), TaskTracker::new());
+        let close_all = CancellationToken::new();
+        let _close_on_drop = close_all.clone().drop_guard();
         let accept_for_ever = async {
             while let Ok(slot) = slots.clone().acquire_owned().await {
                 match self.listener.accept().await {
                     Ok((socket, peer)) => {
-                        let state = app.connections.register(peer.ip(), &shutdown).await;
+                        let state = app.connections.register(peer.ip(), &close_all).await;
                         let handler = handler.clone();
                         tasks.spawn(async move {
                             handler.serve(socket, state).await;
@@ -188,7 +192,11 @@ impl Server {
         shutdown.run_until_cancelled(work).await;
         drop(self.listener);
         tasks.close();
-        if timeout(DRAIN_TIMEOUT, tasks.wait()).await.is_err() {
+        // A client expects that a used connection may close, but would take that of a new one for a failure.
+        app.connections.close_used();
+        timeout(FIRST_REQUEST_WAIT, tasks.wait()).await.ok();
+        close_all.cancel();
+        if timeout(DRAIN_TIMEOUT - FIRST_REQUEST_WAIT, tasks.wait()).await.is_err() {
             tracing::warn!(connections = tasks.len(), "stopping with requests under way");
         }
     }

@@ -190,3 +190,17 @@ async fn shutdown_ends_streams_and_lets_a_request_finish() {
     assert!(late.land(empty_land()).await.unwrap_err().is_retryable());
     assert!(late.feed(Seq(1)).next().map(Option::unwrap).await.is_err());
 }
+
+#[tokio::test]
+async fn shutdown_answers_a_connection_that_was_accepted_but_not_yet_read() {
+    let [node] = start().await;
+    let mut unread = std::net::TcpStream::connect(&node.server_address).unwrap();
+    // Connections are accepted in order.
+    hear(send(&node, &head("GET /v1/head", "ada", "")).await).await;
+    // The server shares this thread, so it finds the shutdown and the request together.
+    node.shutdown.cancel();
+    std::io::Write::write_all(&mut unread, b"GET /v1/status HTTP/1.1\r\nHost: a\r\n\r\n").unwrap();
+    unread.set_nonblocking(true).unwrap();
+    let answer = hear(TcpStream::from_std(unread).unwrap()).await;
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("is stopping"), "{answer}");
+}
