@@ -5,9 +5,11 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 use std::{fmt, fs};
 
 use futures::future::join_all;
+use tokio::time::sleep;
 use trunkline_auth::NodeKind;
 use trunkline_protocol::AdminRequest;
 
@@ -16,6 +18,10 @@ use crate::change::ClusterChange;
 use crate::error::{ClusterError, Result};
 use crate::folder::{ClusterFolder, NodeFolder};
 use crate::local;
+
+/// One probe can fail on a healthy replica, if its machine is busy or an election is under way.
+const READY_WAIT: Duration = Duration::from_secs(10);
+const PROBE_PAUSE: Duration = Duration::from_millis(100);
 
 enum Step {
     Start(NodeFolder),
@@ -195,18 +201,20 @@ async fn add(old: &ClusterFolder, new: &ClusterFolder, node: NodeFolder) -> Resu
 /// Fails unless enough replicas are ready. To replace a replica, a majority must be ready without
 /// it. To restart every node, all replicas must be ready.
 async fn require_ready_replicas(cluster: &ClusterFolder, replaced: Option<&str>) -> Result {
-    let (client, mut ready_count) = (cluster.client()?, 0);
-    for node in cluster.nodes() {
-        if node.kind == NodeKind::Replica && Some(&*node.name) != replaced {
-            ready_count += usize::from(local::is_ready(&client, &node).await);
-        }
-    }
+    let (client, mut asked) = (cluster.client()?, cluster.nodes());
+    asked.retain(|node| node.kind == NodeKind::Replica && Some(&*node.name) != replaced);
     let count = cluster.description.replicas.len();
     // With fewer than three replicas a restart is a short outage, which the operator has accepted.
     let needed = if replaced.is_none() { count } else { count / 2 + 1 };
-    if ready_count >= needed {
-        return Ok(());
-    }
+    let deadline = Instant::now() + READY_WAIT;
+    let ready_count = loop {
+        let answers = join_all(asked.iter().map(|node| local::is_ready(&client, node))).await;
+        match answers.into_iter().filter(|is_ready| *is_ready).count() {
+            enough if enough >= needed => return Ok(()),
+            too_few if Instant::now() > deadline => break too_few,
+            _ => sleep(PROBE_PAUSE).await,
+        }
+    };
     let reason =
         format!("this needs {needed} other replicas that are ready, and there are {ready_count}");
     Err(ClusterError::NotReady { reason, dir: cluster.dir.clone() })

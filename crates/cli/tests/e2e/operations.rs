@@ -36,6 +36,16 @@ fn a_rolling_restart_under_load_fails_no_land_or_job() {
 }
 
 #[test]
+fn a_restart_waits_for_a_replica_that_is_slow_to_answer() {
+    let cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
+    cluster.signal("replica-1", Signal::STOP);
+    let pid = cluster.node("replica-1").pid.unwrap();
+    cluster
+        .shell(&format!("(sleep 2; kill -CONT {pid}) & trunkline cluster restart --dir cluster"))
+        .ok();
+}
+
+#[test]
 fn every_replica_is_exchanged_under_load() {
     let cluster = Cluster::start();
     cluster.land("First", &[("a", "one")]);
