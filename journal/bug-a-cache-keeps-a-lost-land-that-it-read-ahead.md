@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_cache_forgets_a_lost_land_that_it_has_read_ahead_of_its_feed` in `crates/cli/tests/e2e/review/lost_data.rs`, and `a_fetch_gets_no_lost_land_although_the_feed_has_not_yet_brought_its_successor` in `crates/cli/tests/e2e/git_gateway/node.rs`. Both got the lost land from a binary without the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran `accept-data-loss` behind a cache, which restarted once and then gave the new head. It read that the era in an answer and the era in the feed come from the same mark, so a cache cannot restart for ever. Both tests passed at least 10 times. It found nothing.
 
 **Cost.** After an accepted loss, every regional cache restarts once, even if it holds no lost land. It keeps its disk. A gateway makes one more read. Replicas of an older version name no era in their answers, so with them a fresh read can still race the feed.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_node_serves_again_once_its_log_has_either_mark_of_a_loss` in `crates/server/repo/src/revocation_lease.rs`. It failed with the mark of the recovery ignored. The race itself was not run with real processes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review read the fix, and ran `accept-data-loss` with one replica of three at 978f3a5 or a0f6f1e. Lands went on. It did not provoke the race.
 
 **Cost.** None.

@@ -16,6 +16,6 @@ We built the variant that waits for the blob store without a limit. With it, the
 
 **Test.** `a_single_replica_on_an_older_disk_waits_for_the_newer_disk_or_the_operator` in `tools/simulation/tests/simulation/rollback.rs`. It failed with the record ignored. The first case can no longer tell, because it expects the head from a replica that now refuses to give one. The second case replaces it: its first half checks that refusal, and its second half shows the gap. `a_single_replica_notices_a_copy_that_lacks_only_its_last_lands` in the same file covers the notes, also after an outage has ended. With the notes switched off, the older disk acknowledged 367 lands in it.
 
-**Attempt to break it.** A review ran the second case, with and without its trigger. Its first half has the steps of the first case, and fails on any land that the old disk acknowledges. The review also ran a single replica through [damaged records and upgrades](bug-former-only-voter-leads-alone.md). It read the argument above, which is sound, but only for as long as a single replica must take lands without the blob store. The notes of commits came later, and have had no review yet.
+**Attempt to break it.** A review ran the second case, with and without its trigger. Its first half has the steps of the first case, and fails on any land that the old disk acknowledges. The review also ran a single replica through [damaged records and upgrades](bug-former-only-voter-leads-alone.md). It read the argument above, which is sound, but only for as long as a single replica must take lands without the blob store. A later review tried the notes of commits. During 400 lands the folder held at most 188 names, and three afterwards. It grew the cluster to three replicas, shrank it to one, and put back a copy of the running disk that lacked one land. The replica refused that disk, and went on from the newer one. Beside a flood that kept a slow bucket busy, a small land took 0.7 s on average. A hanging store was not tried.
 
 **Cost.** A busy single replica makes one put, one listing and one deletion in the blob store each second, and writes one blank log entry. It cannot start while the blob store is down. Each group of its commands now also waits for one put, and costs one deletion later. With a folder as the blob store, that is two more `fsync` calls. In a debug build at a load average of 490, the median land took 30 ms with the put and 35 ms without, so the noise was larger than the cost. With S3 it is the time of one put, which we did not measure. When the blob store falls silent, one group waits 1 s. A blob store that always takes over 1 s causes that wait once after each record. Clusters with several voters pay nothing.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_token_with_too_many_open_requests_does_not_cut_a_connection_that_another_token_uses` in `crates/server/http/tests/server/overload.rs`. It failed with the exception for shared connections switched off. `resets_add_up_only_while_the_client_does_not_read` in `connection_state.rs` covers the count.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review read the fix and found nothing. The test of the count failed when the count started again in every turn. The other test passed 10 times.
 
 **Cost.** A shared connection whose client does not read may hold 1,024 resets. A link that stays full for that many resets counts as a client that does not read.

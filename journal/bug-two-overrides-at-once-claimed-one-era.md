@@ -12,6 +12,6 @@ Two runs that cannot reach each other's survivor can still both succeed, in diff
 
 **Test.** `overrides_at_once_share_an_era_only_if_they_have_the_same_survivor` in `crates/server/replica/src/service/eras.rs`. It failed with the second listing switched off.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review read each order of two claims, and found none that gives two survivors one era while listings are current. It ran the test 10 times, and `log-two-overrides-at-once-split-the-trunk` held in 40 tries.
 
 **Cost.** The command makes one more put and one more listing. A replica at 978f3a5 skips the claims and stores none, so the race remains if one of the two runs is sent to such a replica.

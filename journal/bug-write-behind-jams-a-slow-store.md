@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_backlog_drains_into_a_store_that_is_too_slow_for_all_requests_at_once` in `crates/core/store/src/blob/mod.rs`, on a paused clock. It failed when the number of writes was fixed. No test covers the order of named values. We also gave 6,000 contents to a real Garage that was paused for 94% of the time. In 180 s, the replica stored 27 without the fix, and 1,453 with it. In the last 30 s it stored only 6, probably because a single multipart write took over 5 s.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review flooded a bucket that takes 2 MB a second, and the lands of another token went through. It only read the code for a slower store. The window cannot reach zero, and doubles with each round of quick writes. The submit of a large draft and the upload of a very large object also use the shrinking pools, so they too wait longer just after a store has hung.
 
 **Cost.** A store or a link on which every write takes over 5 s gets one plain and one multipart write at a time. That includes the target of a backup. After a store has hung, write-behind can take 20 s longer to resume, because its one write must time out first.
