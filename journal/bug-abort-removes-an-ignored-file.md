@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `an_ignored_file_in_the_way_of_waiting_commits_comes_back_and_stays_hidden` in `crates/client/working-copy/tests/working_copy/own_versions.rs`. It failed with either half of the fix taken out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran five stopped pulls with an ignored secret at a path that the commits add, delete or rename, or that the trunk edits or renames. The secret never landed. It came back and stayed hidden in the four pulls that were finished, and was still set aside in the fifth.
 
 **Cost.** A pull that stops reads the working files at a few more paths.

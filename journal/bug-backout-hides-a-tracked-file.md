@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_tracked_file_that_a_backout_moves_aside_is_not_hidden_by_a_rule` in `crates/client/working-copy/tests/working_copy/own_versions.rs`. It failed with the fix taken out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran a backout that moved aside a folder with a committed file and an ignored one. The first landed under its new name, and the second stayed hidden.
 
 **Cost.** None.

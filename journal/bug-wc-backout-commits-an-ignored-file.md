@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_backout_takes_no_ignored_file_into_its_commit` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs`. It failed before the fix was written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran backouts onto an ignored symlink, onto an ignored folder, onto an ignored file where a folder returns, and past a rename whose old name held an ignored file. No secret landed, and none was lost.
 
 **Cost.** The user must move such a file away before the backout.

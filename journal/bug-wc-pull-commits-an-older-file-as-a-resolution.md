@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_new_file_from_before_a_pull_is_not_taken_for_the_new_name_of_a_conflicted_file` and `a_copy_made_during_a_pull_is_not_taken_for_the_new_name_of_a_conflicted_file` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs`. Each failed before its part of the fix was written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran renames of the conflicted file and of the older file during the stop. It found two ways in which the fix split a real rename, and one in which an older file was still committed. [All three are fixed](bug-wc-pull-misjudges-a-rename-during-a-stop.md).
 
 **Cost.** If the user moves a conflicted file over such a file, the result stays uncommitted. The state of a stopped pull has one more optional field, which older versions skip.

@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `lines_that_have_landed_in_another_file_become_a_conflict` in `crates/cli/tests/e2e/working_copy/landed.rs`. It failed before the fix was written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review read the fix, and ran the cases of a0f6f1e about working copies, which all held. It ran no new variants. A line whose text the colleague has changed while moving it is not recognized, since nothing then ties it to the commit.
 
 **Cost.** If a land lacks a file of its commit and has other content in another, `pull` fetches those files. A common line, such as an import, can then cause a needless conflict, which `resolve` ends.

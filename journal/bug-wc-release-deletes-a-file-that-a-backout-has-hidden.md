@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_new_file_that_a_restored_rule_hides_is_not_released` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs`. Its first half, with the abort, failed before the fix was written. The steps of its second half lost the file in a script.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran the backout of a negated rule, a backout with a conflict in the rules, and `draft take`. `release` refused after each. It deleted the file after `pull --continue`, which [is fixed](bug-wc-release-deletes-a-file-that-a-continued-pull-has-hidden.md).
 
 **Cost.** Each of the two commands scans the working copy once more if it changes a `.gitignore`.

@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_file_that_was_removed_to_resolve_its_conflict_is_ignored_again` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs`. It failed before the fix was written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran the same steps with `resolve`, after a backout and after a pull. The secret landed in both, which [is fixed](bug-wc-resolve-leaves-a-deleted-file-tracked.md).
 
 **Cost.** None.

@@ -265,8 +265,10 @@ impl WorkingCopy<'_> {
         for conflict in self.state.conflicts.iter_mut().filter(|it| selection.covers(&it.path)) {
             conflict.open_while = OpenWhile::Never;
             // A file that this command deletes has not been renamed, although a copy may remain.
-            if edits.iter().any(|edit| edit.path == conflict.path && edit.new.is_some()) {
-                conflict.merged_file = None;
+            // One that it restores may yet be renamed.
+            if let Some(edit) = edits.iter().find(|it| it.path == conflict.path && it.new.is_some())
+            {
+                conflict.merged_file = edit.old;
             }
         }
         paths.extend(self.undo_edits(edits)?);

@@ -58,6 +58,7 @@ impl WorkingCopy<'_> {
             conflict.open_while = OpenWhile::Never;
             resolved.insert(conflict.path.clone());
         }
+        self.forget_gone_force_tracked(&resolved.iter().cloned().collect());
         self.save()?;
         Ok(resolved.into_iter().collect())
     }
@@ -196,14 +197,9 @@ impl WorkingCopy<'_> {
         let gone = gone.filter_map(|it| {
             Some(FileEdit { path: it.path.clone(), old: Some(it.merged_file?), new: None })
         });
-        // A file that was there before the conflict is no new name, however similar it is.
-        let older = self.state.before_pull.iter().flat_map(|before| &before.uncommitted);
-        let older = older.filter(|it| it.file.is_some()).map(|it| &it.path);
-        let at_last_stop = self.state.rebase.iter().flat_map(|it| it.older_files.iter().flatten());
-        let older = HashSet::<_>::from_iter(older.chain(at_last_stop));
         let added = edits.iter().filter(|edit| edit.old.is_none() && !paths.contains(&edit.path));
-        let added = added.filter(|edit| !older.contains(&edit.path));
-        let renames = self.renames(&Vec::from_iter(gone.chain(added.cloned())));
+        let added = self.made_since_the_stop(added);
+        let renames = self.renames(&Vec::from_iter(gone.chain(added)));
         paths.extend(renames.iter().map(|(_, to)| to.clone()));
 
         // A file cannot be committed without deleting the files above or beneath its path.
@@ -212,6 +208,22 @@ impl WorkingCopy<'_> {
         let is_needed =
             |edit: &&FileEdit| paths.contains(&edit.path) || written.obstructs(&edit.path);
         (edits.iter().filter(is_needed).cloned().collect(), renames)
+    }
+
+    /// Leaves out the added files that were there before the present conflict. Such a file is not the
+    /// new name of a conflicted one, however similar it is.
+    fn made_since_the_stop<'e>(&self, added: impl Iterator<Item = &'e FileEdit>) -> Vec<FileEdit> {
+        let rebase = self.state.rebase.iter();
+        // These have left the working files, so a file at one of their paths is a newer one.
+        let set_aside = rebase.clone().flat_map(|it| &it.set_aside).map(|it| &it.path);
+        let set_aside = HashSet::<_>::from_iter(set_aside);
+        let older = self.state.before_pull.iter().flat_map(|before| &before.uncommitted);
+        let older = older.filter(|it| it.file.is_some() && !set_aside.contains(&it.path));
+        let moved = older.clone().filter(|it| matches!(self.disk.stat(&it.path), Ok(None)));
+        let moved = HashSet::<_>::from_iter(moved.map(|it| it.file));
+        let at_last_stop = rebase.flat_map(|it| it.older_files.iter().flatten());
+        let paths = HashSet::<_>::from_iter(older.map(|it| &it.path).chain(at_last_stop));
+        added.filter(|it| !paths.contains(&it.path) && !moved.contains(&it.new)).cloned().collect()
     }
 
     /// Records that the markers in these files are intended. That includes markers which only came

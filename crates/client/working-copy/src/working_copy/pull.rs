@@ -338,6 +338,8 @@ impl WorkingCopy<'_> {
 
     /// Replays the commits after the one that the user has just resolved, until the next conflict.
     pub(super) fn resume_rebase(&mut self, mut rebase: Rebase) -> Result<()> {
+        let waiting = rebase.waiting.iter().flat_map(|commit| commit.changes.iter());
+        self.note_files_at_risk_of_being_ignored(&net_changes(waiting.chain(&rebase.set_aside)))?;
         rebase.resume_from(
             &self.base_at(&rebase.paths().cloned().collect())?.with(self.state.stack_changes()),
         );
@@ -348,7 +350,8 @@ impl WorkingCopy<'_> {
         // A file stops being force-tracked while it is set aside, because it is then gone.
         let tracked_before = self.state.before_pull.iter().flat_map(|it| it.force_tracked.clone());
         self.state.force_tracked.extend(tracked_before);
-        self.apply(plan)
+        self.apply(plan)?;
+        self.forget_files_that_stayed_unignored()
     }
 
     fn replayer(&self, incoming: BTreeSet<RepoPath>) -> Replayer<'_> {

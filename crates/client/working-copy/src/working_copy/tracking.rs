@@ -130,8 +130,7 @@ impl WorkingCopy<'_> {
             return Ok(());
         }
         let added = self.edits(&Selection::everything())?.into_iter().filter(|it| it.old.is_none());
-        self.state.newly_ignored =
-            added.map(|edit| edit.path).chain(self.newly_ignored()?).collect();
+        self.state.newly_ignored.extend(added.map(|edit| edit.path));
         Ok(())
     }
 }

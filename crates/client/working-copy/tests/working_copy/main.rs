@@ -4,5 +4,6 @@ mod formats;
 mod interruptions;
 mod own_versions;
 mod rebasing;
+mod resolutions;
 mod sandbox;
 mod trunk;

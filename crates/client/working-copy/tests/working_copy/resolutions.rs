@@ -1,0 +1,83 @@
+//! Which files count as the resolution of a conflict, and what becomes of the others.
+
+use std::fs;
+
+use trunkline_model::Selection;
+use trunkline_working_copy::Error;
+
+use crate::sandbox::{Sandbox, numbers};
+
+/// A commit and the trunk have changed one line of `list`, and the pull has stopped there.
+fn stopped_after(later_work: impl FnOnce(&Sandbox)) -> Sandbox {
+    let sandbox = Sandbox::new(&[("list", &numbers(1))]);
+    sandbox.trunk.land_texts(&[("list", Some(&format!("theirs\n{}", numbers(1))), None)]);
+    sandbox.write("list", &format!("ours\n{}", numbers(1)));
+    sandbox.commit("Edit");
+    later_work(&sandbox);
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+    sandbox
+}
+
+fn rename(sandbox: &Sandbox, from: &str, to: &str) {
+    fs::rename(sandbox.path(from), sandbox.path(to)).unwrap();
+}
+
+fn uncommitted(sandbox: &Sandbox) -> Vec<String> {
+    let edits = sandbox.open().edits(&Selection::everything()).unwrap();
+    edits.iter().map(|edit| edit.path.to_string()).collect()
+}
+
+#[test]
+fn a_conflicted_file_that_is_reverted_and_then_renamed_stays_in_its_commit() {
+    let sandbox = stopped_after(|_| {});
+    sandbox.open().revert(&Selection::everything()).unwrap();
+    rename(&sandbox, "list", "moved");
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), [""; 0]);
+}
+
+#[test]
+fn a_conflicted_file_may_be_renamed_to_a_path_whose_edit_is_set_aside() {
+    let sandbox = stopped_after(|sandbox| rename(sandbox, "list", "moved"));
+    sandbox.resolve_all();
+    rename(&sandbox, "list", "moved");
+    assert!(matches!(sandbox.open().continue_pull(), Ok(()) | Err(Error::Unresolved(..))));
+    let edits = sandbox.open().edits(&Selection::everything()).unwrap();
+    assert!(edits.iter().all(|edit| edit.old.is_some()), "the commit lacks the file: {edits:?}");
+}
+
+#[test]
+fn a_file_from_before_a_pull_stays_uncommitted_although_it_is_renamed() {
+    let notes = format!("theirs\nours\n{}private\n", numbers(1));
+    let sandbox = stopped_after(|sandbox| sandbox.write("notes", &notes));
+    rename(&sandbox, "notes", "kept");
+    fs::remove_file(sandbox.path("list")).unwrap();
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), ["kept"]);
+}
+
+#[test]
+fn a_conflicted_file_that_is_resolved_as_deleted_obeys_the_rules_again() {
+    let sandbox = Sandbox::new(&[("secret", "sample\n")]);
+    sandbox.trunk.land_texts(&[(".gitignore", Some("secret\n"), None), ("secret", None, None)]);
+    sandbox.write("secret", "another sample\n");
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+    fs::remove_file(sandbox.path("secret")).unwrap();
+    sandbox.resolve_all();
+    sandbox.write("secret", "password\n");
+    assert_eq!(uncommitted(&sandbox), [""; 0]);
+}
+
+#[test]
+fn a_file_made_during_a_stop_is_noted_if_a_waiting_commit_hides_it() {
+    let sandbox = stopped_after(|sandbox| {
+        sandbox.write(".gitignore", "notes\n");
+        sandbox.commit("Ignore");
+    });
+    sandbox.write("notes", "dear\n");
+    sandbox.write("other", "stays listed\n");
+    sandbox.resolve_all();
+    sandbox.open().continue_pull().unwrap();
+    let hidden = sandbox.open().newly_ignored().unwrap();
+    assert_eq!(Vec::from_iter(hidden.iter().map(ToString::to_string)), ["notes"]);
+}
