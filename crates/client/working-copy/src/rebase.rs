@@ -214,6 +214,12 @@ impl Replayer<'_> {
             if local_paths.contains(&to) || !taken.insert(to.clone()) {
                 continue;
             }
+            // Outside a checkout's paths, a commit may have a file where the new name needs a folder.
+            // They meet when the commit lands, which they would not if the checkout had the new name.
+            let is_in_the_way = |it: &RepoPath| it.covers(&to) && !self.origin.selection.covers(it);
+            if local_paths.iter().any(is_in_the_way) {
+                continue;
+            }
             // A checkout has not heard of a file outside its paths, nor a mount of an untouched one.
             // A mount may still show the folder that the file has replaced.
             let is_free = |found| match found {

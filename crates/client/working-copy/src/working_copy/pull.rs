@@ -16,7 +16,7 @@ use crate::disk::folders_above;
 use crate::error::{Error, Result, UnfinishedPull};
 use crate::files::{FileEdit, FileList};
 use crate::parallel;
-use crate::rebase::{Replayer, Unmerged, UnmergedKind, short_id};
+use crate::rebase::{Replayer, Unmerged, UnmergedKind, moved_with, short_id};
 use crate::state::{
     BeforePull, Conflict, LandStatus, Layout, MountMove, OpenWhile, Origin, Plan, Rebase,
 };
@@ -134,6 +134,12 @@ impl WorkingCopy<'_> {
         let mut forced = BTreeSet::from_iter(conflicts);
         forced.retain(|path| before.moved_aside.iter().all(|(_, aside)| aside != path));
         forced.extend(before.uncommitted.iter().map(|it| it.path.clone()));
+        // An uncommitted file is written anew, so the copy that was moved aside cannot move back.
+        for (path, aside) in &before.moved_aside {
+            let files = before.uncommitted.iter().filter(|it| it.file.is_some());
+            let files = files.filter(|it| path.covers(&it.path));
+            forced.extend(files.flat_map(|it| moved_with(&it.path, path, aside)));
+        }
         let mut paths = forced.clone();
         paths.extend(restored.iter().chain(&self.state.stack_changes()).map(|it| it.path.clone()));
         let near = self.near_local_work(&changes, paths.iter().cloned().collect())?;
@@ -416,14 +422,25 @@ impl WorkingCopy<'_> {
             let waiting =
                 stopped.iter().flat_map(|it| &it.waiting).flat_map(|it| it.changes.iter());
             let written = steps.iter().map(|step| &step.path).chain(waiting.map(|it| &it.path));
-            let written = Selection::from_iter(written.cloned());
-            let near = all.iter().filter(|edit| is_stopped && written.overlaps(&edit.path));
-            in_the_way.extend(near.map(|edit| edit.path.clone()));
-            for (from, to) in self.renames(&all) {
-                if in_the_way.contains(&from) || in_the_way.contains(&to) {
-                    in_the_way.extend([from.clone(), to.clone()]);
-                    sources.insert(to, from);
+            let (mut written, renames) =
+                (Selection::from_iter(written.cloned()), self.renames(&all));
+            loop {
+                let near = all.iter().filter(|edit| is_stopped && written.overlaps(&edit.path));
+                in_the_way.extend(near.map(|edit| edit.path.clone()));
+                let mut other_names = Vec::new();
+                for (from, to) in &renames {
+                    if in_the_way.contains(from) || in_the_way.contains(to) {
+                        let added =
+                            [from, to].into_iter().filter(|&it| in_the_way.insert(it.clone()));
+                        other_names.extend(added.cloned());
+                        sources.insert(to.clone(), from.clone());
+                    }
                 }
+                if other_names.is_empty() {
+                    break;
+                }
+                // Setting a rename aside writes at both names, where further edits may be in the way.
+                written = other_names.into();
             }
             // While a pull is stopped, any edit can be amended into a commit that an abort discards.
             let needed =

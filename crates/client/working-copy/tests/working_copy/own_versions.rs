@@ -111,3 +111,56 @@ fn a_folder_is_not_moved_aside_to_a_name_that_an_abort_needs() {
     sandbox.open().abort_pull().unwrap();
     assert_eq!(sandbox.texts(), before);
 }
+
+/// Outside the checkout's paths, a commit has a file where the trunk has made a folder.
+#[test]
+fn an_edit_does_not_follow_a_rename_to_a_path_beneath_a_committed_file() {
+    let sandbox = Sandbox::new(&[("in/old", &numbers(1)), ("other/file", "text\n")]);
+    let select = |path: &str| Selection::from(vec![path.parse().unwrap()]);
+    sandbox.open().narrow(&Selection::everything()).unwrap();
+    sandbox.open().widen(&select("in")).unwrap();
+    let moved = ("out/new", Some(&*numbers(1)), Some("in/old"));
+    sandbox.trunk.land_texts(&[("in/old", None, None), moved]);
+    sandbox.write("out", "a file\n");
+    sandbox.commit("Add");
+    sandbox.replace("in/old", "1", "first");
+
+    assert_eq!(sandbox.open().pull().unwrap().unresolved, ["in/old".parse().unwrap()]);
+    assert_eq!(sandbox.texts()["out"], "a file\n");
+}
+
+#[test]
+fn a_folder_at_the_old_name_of_a_renamed_file_is_set_aside_with_that_rename() {
+    let sandbox = Sandbox::new(&[("list", "old\n"), ("old", &numbers(1))]);
+    sandbox.trunk.land_texts(&[("list", Some("theirs\n"), None), ("new/file", Some("x\n"), None)]);
+    sandbox.write("list", "ours\n");
+    sandbox.commit("Edit");
+    fs::rename(sandbox.path("old"), sandbox.path("new")).unwrap();
+    sandbox.write("old/inner", "work\n");
+    let before = sandbox.texts();
+
+    let unresolved = sandbox.open().pull().unwrap().unresolved;
+    sandbox.open().abort_pull().unwrap();
+    assert_eq!(sandbox.texts(), before);
+    assert_eq!(unresolved, ["list".parse().unwrap()]);
+}
+
+#[test]
+fn an_abort_leaves_no_copy_of_an_uncommitted_file_that_was_moved_aside() {
+    let sandbox = Sandbox::new(&[("in/list", "old\n"), ("in/old", &numbers(1))]);
+    sandbox.open().narrow(&Selection::everything()).unwrap();
+    sandbox.open().widen(&vec!["in".parse().unwrap()].into()).unwrap();
+    let moved = ("out/new", Some(&*format!("first\n{}", numbers(1))), Some("in/old"));
+    sandbox.trunk.land_texts(&[("in/list", Some("theirs\n"), None), ("in/old", None, None), moved]);
+    sandbox.write("in/list", "ours\n");
+    sandbox.commit("Edit");
+    fs::remove_file(sandbox.path("in/old")).unwrap();
+    sandbox.write("out", "a file\n");
+    let before = sandbox.texts();
+
+    sandbox.open().pull().unwrap();
+    sandbox.resolve_all();
+    assert!(matches!(sandbox.open().continue_pull(), Err(Error::Unresolved(..))));
+    sandbox.open().abort_pull().unwrap();
+    assert_eq!(sandbox.texts(), before);
+}
