@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_set_aside_edit_is_kept_if_it_cannot_be_merged_with_an_edit_during_the_stop` in `crates/client/working-copy/tests/working_copy/own_versions.rs`. It failed with the fix taken out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran six stops in which the set-aside file was edited, deleted, or replaced by a folder, with text, binary files and a symlink, and once aborted. Each version was in the files or in `displaced` afterwards.
 
 **Cost.** One more copy of the file.

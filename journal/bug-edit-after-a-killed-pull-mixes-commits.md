@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `an_edit_after_a_killed_pull_does_not_bring_a_later_commit_into_a_conflict` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed with the program of 90c934e0. The seed above passes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran 36 pulls that stop, 24 of them killed at a rename or a sync. It then edited or deleted a file, and continued or aborted. No line of the later commit went into the earlier one, and no edit was lost.
 
 **Cost.** The plan has one more optional field. An older program refuses the working copy while such a plan is unfinished.

@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `an_edit_stays_with_its_commit_if_that_does_not_follow_a_rename` in `crates/client/working-copy/tests/working_copy/own_versions.rs`. It failed with the fix taken out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A review ran an edit on top of a commit, on top of commits that cancel out, and beside commits that add and delete the new name. The edit followed the rename in the first two, and was set aside behind a conflict in the third. Random days found [a rename that should not be followed](bug-pull-follows-a-rename-beneath-a-committed-file.md).
 
 **Cost.** None.
