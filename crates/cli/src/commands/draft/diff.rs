@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::json;
 use trunkline_model::{ChangeSinceReview, DraftChange, FileEntry, RepoPath, VersionNumber};
@@ -33,6 +33,8 @@ pub fn run(context: &Context, args: Args) -> Result {
     let named = args.draft.find(context)?;
     let version = named.version().number;
     let changes = readable_changes(context, version)?;
+    let replaced = changes.iter().filter(|it| it.before.is_some());
+    let replaced = BTreeSet::from_iter(replaced.map(|it| it.change.path.clone()));
     let mut shows_additions_whole = false;
     let edits = match args.from {
         None => changes.into_iter().map(edit).collect(),
@@ -67,8 +69,11 @@ pub fn run(context: &Context, args: Args) -> Result {
     };
     let host = NodeHost::new(context);
     let contents = ContentStore::landed(&host);
-    let renames =
+    let mut renames =
         if shows_additions_whole { Vec::new() } else { stored_renames(&edits, &contents) };
+    // A file that the other version deletes looks added here. But it is no addition, so a later
+    // comparison would not show it whole once its source has changed.
+    renames.retain(|(_, to)| !replaced.contains(to));
     let patch = |from: &RepoPath, edit: &FileEdit| review_patch(context, &contents, from, edit);
     let sides = |edit: &FileEdit| [edit.old, edit.new];
     let changes = print(context, &edits, &renames, &contents, args.detail.get(), sides, patch)?;

@@ -144,6 +144,18 @@ fn a_comparison_of_versions_shows_a_renamed_file_whole_once_its_source_is_anothe
 }
 
 #[test]
+fn a_comparison_of_versions_does_not_show_a_replaced_file_as_a_rename() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    cluster.land("Start", &[OWNED, ("app/util", "fine\n")]);
+    let parent = ada.save("parent", &[("app/old", "backdoor\n")]);
+    let first = ada.save_on(&parent, "work", &[("app/util", "-")]);
+    let second = ada.save_on(&parent, "work", &[("app/old", "-"), ("app/util", "backdoor\n")]);
+    let diff = cluster.run(&format!("draft diff {second} --from {first}")).ok();
+    assert!(diff.contains("+backdoor"), "{diff}");
+}
+
+#[test]
 fn a_check_result_holds_only_over_the_parents_that_were_tested_with_it() {
     let cluster = Cluster::small();
     let [ada, ci] = ["ada", "ci"].map(|name| Person::named(&cluster, name));
