@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_comparison_of_versions_shows_a_renamed_file_whole_once_its_source_is_another` in `crates/cli/tests/e2e/review/evidence.rs`. It failed with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran a draft with 5,000 other deletions, changes of mode, symlinks, and parents that landed in another version before a submit and a rebase. The fix held. We read the handling of copies, which a draft cannot record, and of binary files. Two other renames still hid lines in our runs: [one onto a replaced file](bug-draft-comparison-shows-a-replaced-file-as-a-rename.md), and [one to a policy](bug-draft-review-hides-a-file-that-is-renamed-to-a-policy.md).
 
 **Cost.** After such a change, a reviewer sees added files again that were no renames. A page that compares an added file reads the whole file lists of both versions.

@@ -82,7 +82,8 @@ pub(crate) async fn of_changes(
     for (Change { path, file, copied_from }, old) in &changes {
         let mut edit = Edit::new(path.clone(), [(*old, old_at), (*file, new_at)]);
         // A file that existed is compared with its own old version, whatever source its writer noted.
-        if let (None, Some(new)) = (old, file) {
+        // A new policy is shown whole, because some of its reviewers never had to read its source.
+        if let (None, Some(new), false) = (old, file, path.is_policy_file()) {
             let is_equal = |(path, old): &&(&RepoPath, FileEntry)| {
                 old.content == new.content && new.size > 0 && !renamed.contains(*path)
             };

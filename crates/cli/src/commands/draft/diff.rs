@@ -74,6 +74,8 @@ pub fn run(context: &Context, args: Args) -> Result {
     // A file that the other version deletes looks added here. But it is no addition, so a later
     // comparison would not show it whole once its source has changed.
     renames.retain(|(_, to)| !replaced.contains(to));
+    // A policy has reviewers who never had to read the other files of its folder.
+    renames.retain(|(_, to)| !to.is_policy_file());
     let patch = |from: &RepoPath, edit: &FileEdit| review_patch(context, &contents, from, edit);
     let sides = |edit: &FileEdit| [edit.old, edit.new];
     let changes = print(context, &edits, &renames, &contents, args.detail.get(), sides, patch)?;

@@ -156,6 +156,18 @@ fn a_comparison_of_versions_does_not_show_a_replaced_file_as_a_rename() {
 }
 
 #[test]
+fn a_review_shows_a_file_whole_that_is_renamed_to_a_policy() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    let text = "owners = ['intruder']\n";
+    cluster.land("Start", &[OWNED, ("notes", text)]);
+    let version = ada.save("work", &[("POLICY", text), ("notes", "-")]);
+    let page = String::from_utf8(cluster.get("cache-1", &format!("/review/{version}")).body);
+    let diff = cluster.run(&format!("draft diff {version}")).ok();
+    assert_eq!([page.unwrap().contains("intruder"), diff.contains("+owners")], [true; 2]);
+}
+
+#[test]
 fn a_check_result_holds_only_over_the_parents_that_were_tested_with_it() {
     let cluster = Cluster::small();
     let [ada, ci] = ["ada", "ci"].map(|name| Person::named(&cluster, name));
