@@ -34,6 +34,23 @@ def older_program_restores_a_revocation(it):
     older_program_backs_up_a_revocation(it, restores=True)
 
 
+def older_cache_meets_a_revocation(it):
+    """A regional cache is the last machine to be upgraded. Watches of drafts and backups through it must go on."""
+    rig, cache = it.rig, it.rig.caches[0]
+    need(Operations(rig, it, []).has_risen(), "the feature level did not rise")
+    with rig.killed(cache, how=signal.SIGTERM):
+        cache["command"][0] = str(rig.older_program)
+    need(rig.settle(), "the cluster did not settle")
+    for moment in "before", "after":
+        if moment == "after":
+            void_evidence(it)
+        id, _ = it.propose({moment: "text\n"})
+        is_reported = any(event["id"] == id for event in it.events("drafts/watch", 1, cache, 20))
+        it.observe("P51", f"whether a watch through an older cache reported a new draft, {moment} a revocation", is_reported)
+        event = it.command(rig.program, "backup", rig.tmp / "backup", "--url", cache["url"])[0]
+        it.observe("P51", f"the exit code of a backup through an older cache, {moment} a revocation", event["code"], 0, event["said"])
+
+
 def go_back_before_the_last_upgrade(it):
     """All nodes but one replica are upgraded under load. Each then goes back to the older program, and forth again."""
     rig, last = it.rig, it.rng.choice(it.rig.replicas)
@@ -74,4 +91,5 @@ def older_program_meets_a_newer_working_copy(it):
         it.observe("P105", "what landed after an older program had run in a newer working copy", landed, wanted, f"{method}: it exited {codes}")
 
 
-ALONE = [older_program_backs_up_a_revocation, older_program_restores_a_revocation, go_back_before_the_last_upgrade, older_program_meets_a_newer_working_copy]
+ALONE = [older_program_backs_up_a_revocation, older_program_restores_a_revocation, older_cache_meets_a_revocation,
+         go_back_before_the_last_upgrade, older_program_meets_a_newer_working_copy]
