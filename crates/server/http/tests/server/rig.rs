@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::future::pending;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -89,8 +90,7 @@ pub async fn start<const N: usize>() -> [Arc<Node>; N] {
 pub async fn start_with(limits: Limits) -> Arc<Node> {
     let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", link.local_addr().unwrap());
-    let server =
-        Server::bind(&ListenConfig { listen: "127.0.0.1:0".parse().unwrap(), tls: None }).unwrap();
+    let server = Server::bind(&ListenConfig { listen: own_address(), tls: None }).unwrap();
     let server_address = server.address().to_string();
     let node = Arc::new(Node { url, server_address, ..Node::default() });
     node.script.lock().head = HEAD;
@@ -102,9 +102,17 @@ pub async fn start_with(limits: Limits) -> Arc<Node> {
             .route("/hoard/read/{mib}", auth.protect(Workload::Read, get(hoard)))
             .route("/hoard/history/{mib}", auth.protect(Workload::History, get(hoard)))
     });
-    tokio::spawn(relay(link, server.address(), node.clone()));
+    tokio::spawn(relay(link, server.address(), node.silence.clone()));
     tokio::spawn(server.serve(node.clone(), KEY.public(), node.shutdown.clone()));
     node
+}
+
+/// Any port on a loopback address of its own. Once the server has stopped, its link still connects
+/// there, and must not find another test's server.
+fn own_address() -> SocketAddr {
+    static TAKEN: AtomicU8 = AtomicU8::new(2);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    SocketAddr::from(([127, high, low, TAKEN.fetch_add(1, Ordering::Relaxed)], 0))
 }
 
 /// Has the caller hold all but this much of its share of memory for good.
@@ -117,17 +125,13 @@ async fn hoard(Extension(repo): Extension<Repo>, Path(mib_left): Path<usize>) {
     drop(left);
 }
 
-async fn relay(link: TcpListener, server: SocketAddr, node: Arc<Node>) {
+async fn relay(link: TcpListener, server: SocketAddr, silence: CancellationToken) {
     while let Ok((mut outer, _)) = link.accept().await {
-        let node = node.clone();
+        let silence = silence.clone();
         tokio::spawn(async move {
-            // The server has given up its port, which another test's server may have by now.
-            if node.shutdown.is_cancelled() {
-                return;
-            }
             let Ok(mut inner) = TcpStream::connect(server).await else { return };
             let copy = tokio::io::copy_bidirectional(&mut outer, &mut inner);
-            if node.silence.run_until_cancelled(copy).await.is_none() {
+            if silence.run_until_cancelled(copy).await.is_none() {
                 pending().await
             }
         });
