@@ -10,6 +10,6 @@ Tier 3. Cases: `git-gateway-drops-a-new-connection-when-it-starts-afresh`.
 
 **Test.** `shutdown_answers_a_connection_that_was_accepted_but_not_yet_read` in `crates/server/http/tests/server/limits.rs`. It failed when all connections were closed at once. The case holds.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We stopped a replica, a cache and a gateway, with and without TLS, each with four new connections. A read and a land that were sent 0.3 s later got 503. A silent connection and half a TLS handshake delayed the stop by 1 s. Half a request delayed it by 5 s, as at 90c934e. Over HTTP/2 only the first request was refused, which is [now fixed](bug-stopping-node-serves-a-new-http2-connection.md).
 
 **Cost.** A connection that sends nothing delays a stop or a fresh start by 1 s. A connection whose first request takes longer is still closed without an answer. A regional cache still closes its port while it starts afresh, as in any restart.

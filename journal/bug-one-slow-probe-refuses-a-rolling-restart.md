@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_restart_waits_for_a_replica_that_is_slow_to_answer` in `crates/cli/tests/e2e/operations.rs`. It failed with a single round of probes. The load had fallen by then, so we have not seen the first test pass at a load of 500.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran `cluster restart` with one of three replicas paused. It refused after 11 s if the replica stayed paused, and succeeded if the replica woke after 4 s. We read that it still needs as many ready replicas as before, and all in one round. We found no fault.
 
 **Cost.** If too few replicas are ready, the refusal comes after 10 s.

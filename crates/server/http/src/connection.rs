@@ -164,7 +164,7 @@ impl ConnectionHandler {
                 return Either::Left(ready(Err(cause)));
             }
         }
-        let is_too_late = self.app.shutdown.is_cancelled() && !state.has_had_request();
+        let is_too_late = state.is_too_late(&self.app.shutdown);
         let Some(mut open) = self.app.connections.open_request(state) else {
             state.record_early_refusal();
             return Either::Left(ready(Err(io::Error::other("too many requests are open"))));

@@ -100,6 +100,8 @@ struct Progress {
     /// The streams that were reset since the connection last had nothing left to write.
     unsent_resets: usize,
     has_had_request: bool,
+    /// Whether the first request came after the server had been told to stop.
+    is_too_late: bool,
     /// The open requests that have no long response under way.
     unanswered_requests: usize,
     last_progress: Instant,
@@ -125,6 +127,7 @@ impl ConnectionState {
             open_requests: 0,
             unsent_resets: 0,
             has_had_request: false,
+            is_too_late: false,
             unanswered_requests: 0,
             last_progress: Instant::now(),
             head_began: None,
@@ -288,6 +291,13 @@ impl ConnectionState {
 
     pub(crate) fn has_had_request(&self) -> bool {
         self.progress.lock().has_had_request
+    }
+
+    /// Whether the first request came after `shutdown`. Call this before each request is opened.
+    pub(crate) fn is_too_late(&self, shutdown: &CancellationToken) -> bool {
+        let progress = &mut *self.progress.lock();
+        progress.is_too_late |= !progress.has_had_request && shutdown.is_cancelled();
+        progress.is_too_late
     }
 
     /// Whether the connection has had a request, and has none now.

@@ -40,20 +40,28 @@ fn request(flags: u8, stream: u32, method: &str, path: &str, caller: Option<&str
 
 /// The connection bypasses the node's link, which would pass on the frames in small pieces.
 async fn http2(node: &Node, frames: &[u8]) -> TcpStream {
-    let mut socket = TcpStream::connect(&node.server_address).await.unwrap();
+    begin_http2(TcpStream::connect(&node.server_address).await.unwrap(), frames).await
+}
+
+async fn begin_http2(mut socket: TcpStream, frames: &[u8]) -> TcpStream {
     let settings = [frame(SETTINGS, 0, 0, b""), frame(SETTINGS, 1, 0, b"")].concat();
     let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
     socket.write_all(&[preface, &settings[..], frames].concat()).await.unwrap();
     socket
 }
 
+/// The header and the payload of the next frame, unless the connection ends first.
+async fn next_frame(socket: &mut TcpStream) -> Option<([u8; 9], Vec<u8>)> {
+    let mut header = [0; 9];
+    socket.read_exact(&mut header).await.ok()?;
+    let mut payload = vec![0; u32::from_be_bytes([0, header[0], header[1], header[2]]) as usize];
+    socket.read_exact(&mut payload).await.unwrap();
+    Some((header, payload))
+}
+
 /// Reads until the answer on a stream begins. Returns false if the connection ends first.
 async fn is_answered(socket: &mut TcpStream, stream: u32) -> bool {
-    let mut header = [0; 9];
-    while socket.read_exact(&mut header).await.is_ok() {
-        let mut payload =
-            vec![0; u32::from_be_bytes([0, header[0], header[1], header[2]]) as usize];
-        socket.read_exact(&mut payload).await.unwrap();
+    while let Some((header, _)) = next_frame(socket).await {
         if header[3] == HEADERS && header[5..] == stream.to_be_bytes() {
             return true;
         }
@@ -86,6 +94,27 @@ async fn a_body_in_tiny_frames_is_taken_as_it_arrives_and_never_queues() {
 async fn headers_that_never_end_close_an_http2_connection() {
     let [node] = start().await;
     expect_closed(http2(&node, &request(0, 1, "GET", "/healthz", None)).await).await;
+}
+
+#[tokio::test]
+async fn shutdown_refuses_every_request_on_a_new_http2_connection() {
+    let [node] = start().await;
+    let unread = TcpStream::connect(&node.server_address).await.unwrap();
+    // Connections are accepted in order.
+    assert_eq!(http1(&node, "/v1/head", &token("ada")).await.0, 200);
+    let head = |stream| request(END_HEADERS | END_STREAM, stream, "GET", "/v1/head", Some("ada"));
+    let requests = [head(1), head(3)].concat();
+    // The server shares this thread, so it finds the shutdown and the requests together.
+    node.shutdown.cancel();
+    let mut socket = begin_http2(unread, &requests).await;
+    let mut bodies = Vec::new();
+    while bodies.len() < 2 {
+        let (header, payload) = next_frame(&mut socket).await.expect("a request has no answer");
+        if header[3] == DATA && !payload.is_empty() {
+            bodies.push(String::from_utf8(payload).unwrap());
+        }
+    }
+    assert!(bodies.iter().all(|body| body.contains("is stopping")), "{bodies:?}");
 }
 
 #[tokio::test]
