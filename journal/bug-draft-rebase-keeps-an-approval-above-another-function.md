@@ -1,11 +1,22 @@
-# A rebase kept an approval although the trunk had put another function beneath the edited decorator (open)
+# A rebase kept an approval although the trunk had put another function beneath the edited decorator
 
 Tier 1. Cases: `draft-rebase-keeps-an-approval-above-another-function`.
 
 **How it showed.** An approved draft removed `@login`, the second of three decorators of a help page. Another approved land put an admin page beneath those decorators. A rebase kept the approval, and the admin page lost its login.
 
-**Cause.** The merge compares the text [up to the nearest unique line](bug-draft-rebase-follows-a-line-into-another-function.md) on each side of an edit, and [the headers above it](bug-draft-rebase-keeps-an-approval-under-a-new-header.md). If the edited line is itself part of a header, nothing compares the rest of that header beyond the next unique line.
+**Cause.** The merge compares the text [up to the nearest unique line](bug-draft-rebase-follows-a-line-into-another-function.md) on each side of an edit, and [the headers above it](bug-draft-rebase-keeps-an-approval-under-a-new-header.md). If the edited line was itself part of a header, nothing compared the rest of that header beyond the next unique line.
 
-**Attempt.** None yet.
+**Fix.** The merge also reads both bases once from the bottom. It takes the runs of equally indented lines that go on beneath an edit, at the edit's indentation and at each smaller one. Each run must be equal in both bases down to its last line that heads a deeper line, or the rebase is a conflict. The smaller indentations cover an argument of a decorator that has several lines. A function on a single line heads nothing, so it remains [a header that indentation does not mark](bug-draft-rebase-keeps-an-approval-under-an-unindented-header.md).
 
-**A fix to try.** If an edit ends in a run of equally indented lines that leads up to a deeper line, the rest of that run must be equal in both bases. A scan from each edit would take quadratic time in a long flat file, so each run must be read only once. The rule would also refuse some merges of plain statements above an `if`, and those should be counted on real history.
+**Test.** `an_edit_of_a_decorator_does_not_merge_above_another_function` in `crates/server/replica/src/service/drafts/text_merge.rs`. It failed in a copy of the module without the new comparison. The module's property test passed 2,000,000 cases. In a million random merges of indented texts, each result was either the same as before or a conflict.
+
+**Attempt to break it.** None yet.
+
+**Cost.** More rebases are conflicts, such as an edit of a statement if the trunk has changed an `if` further down in its paragraph. We took 3,617 pairs of successive edits of one file from this repository's history, in which `git merge-file` can undo the first edit alone.
+
+| What must stay the same beneath an edit | Pairs that merge | Fewer than before |
+|---|---|---|
+| Only the passage, as before | 3,201 | |
+| Also the rest of a header of the edit's indentation | 3,108 | 2.9% |
+| Also the rest of the less indented headers, which we chose | 3,090 | 3.5% |
+| Also the lines of those runs that head nothing | 2,749 | 14% |

@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `an_edit_of_a_header_and_its_body_does_not_merge_under_another_decorator` in `crates/server/replica/src/service/drafts/text_merge.rs`. It failed in a copy of the module without the new comparison. Its texts merged in a rebase by the binary from before the fix, and are a conflict now.
 
-**Attempt to break it.** We ran six edits of a signature and its body against a changed, added or removed decorator. All were conflicts, and one merged with an unrelated change. An edit of the header alone still merges, [even above another function](bug-draft-rebase-keeps-an-approval-above-another-function.md).
+**Attempt to break it.** We ran six edits of a signature and its body against a changed, added or removed decorator. All were conflicts, and one merged with an unrelated change. An edit of the header alone still merged, [even above another function](bug-draft-rebase-keeps-an-approval-above-another-function.md).
 
 **Cost.** A few more rebases are conflicts. We did not count them.

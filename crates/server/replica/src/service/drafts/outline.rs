@@ -58,12 +58,58 @@ impl<'a> Outline<'a> {
             return;
         };
         while self.open.pop_if(|it| it.indentation > indentation).is_some() {}
-        let continues_run = !self.follows_blank_line || b"{}()[]".contains(&line[indentation]);
+        let continues_run = !self.follows_blank_line || is_bracket(line[indentation]);
         let run = self.open.pop_if(|it| it.indentation == indentation).filter(|_| continues_run);
         let above = run.or(self.open.last().copied()).map(|it| it.hash);
         self.open.push(Header { indentation, hash: self.hasher.hash_one((above, line)) });
         self.follows_blank_line = false;
     }
+}
+
+/// Reads one text from bottom to top, to find how a header goes on beneath one of its lines.
+pub(super) struct HeaderEnds<'a> {
+    unread: &'a [u8],
+    hasher: &'a RandomState,
+    /// The indentation of each run that can go on upwards, outermost first. Its hash covers its lines
+    /// down to the last that heads a deeper line, and is `None` if no line does.
+    runs: Vec<(usize, Option<u64>)>,
+    precedes_bracket: bool,
+}
+
+impl<'a> HeaderEnds<'a> {
+    pub(super) fn new(text: &'a [u8], hasher: &'a RandomState) -> Self {
+        HeaderEnds { unread: text, hasher, runs: Vec::new(), precedes_bracket: false }
+    }
+
+    /// How the headers go on beneath `offset` that a line with this indentation would belong to or
+    /// lie under. The offset must be the end of a line, and must not increase from call to call.
+    pub(super) fn beneath(&mut self, offset: usize, indentation: usize) -> Vec<u64> {
+        let (above, beneath) = self.unread.split_at(offset);
+        lines(beneath).rev().for_each(|line| self.read(line));
+        self.unread = above;
+        self.runs.iter().take_while(|it| it.0 <= indentation).filter_map(|it| it.1).collect()
+    }
+
+    fn read(&mut self, line: &[u8]) {
+        let Some(indentation) = indentation_of(line) else {
+            if let Some((_, hash)) = self.runs.last_mut().filter(|_| !self.precedes_bracket) {
+                *hash = None;
+            }
+            return;
+        };
+        let mut heads_a_line = false;
+        while self.runs.pop_if(|it| it.0 > indentation).is_some() {
+            heads_a_line = true;
+        }
+        let rest = self.runs.pop_if(|it| it.0 == indentation).and_then(|it| it.1);
+        let hash = (heads_a_line || rest.is_some()).then(|| self.hasher.hash_one((rest, line)));
+        self.runs.push((indentation, hash));
+        self.precedes_bracket = is_bracket(line[indentation]);
+    }
+}
+
+fn is_bracket(byte: u8) -> bool {
+    b"{}()[]".contains(&byte)
 }
 
 /// The lines of a text, with their ends.

@@ -9,7 +9,8 @@
 //! passages are in the same order. The result replaces exactly those passages, as the edit did.**
 //! A passage that already has the edit's result in the new base stays as it is.
 //!
-//! Each edit must also lie under the same [headers](super::outline) in both bases.
+//! Each edit must also lie under the same [headers](super::outline) in both bases. If it lies
+//! within a header, the rest of that header must be the same too.
 
 use std::collections::HashMap;
 use std::hash::RandomState;
@@ -19,7 +20,7 @@ use gix_imara_diff::{Algorithm, Diff, InternedInput};
 use gix_merge::blob::Resolution;
 use gix_merge::blob::builtin_driver::text;
 
-use super::outline::{Outline, indentation_of, lines};
+use super::outline::{HeaderEnds, Outline, indentation_of, lines};
 
 /// Lines, each with its offset in one text.
 type LineOffsets<'a> = HashMap<&'a [u8], usize>;
@@ -39,7 +40,7 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
     let (mut anchors, unique_in_ancestor) = (unique_lines(theirs), unique_lines(ancestor));
     anchors.retain(|line, _| unique_in_ancestor.contains_key(line));
 
-    let (mut remaining, mut previous_end) = (Vec::new(), 0);
+    let (mut remaining, mut edit_ends, mut previous_end) = (Vec::new(), Vec::new(), 0);
     let hasher = RandomState::new();
     let [mut old_outline, mut new_outline] = [ancestor, theirs].map(|it| Outline::new(it, &hasher));
     for (old_start, passage) in changed_passages([ancestor, ours], &anchors, theirs.len()) {
@@ -48,17 +49,28 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
             return None;
         }
         let (offset, indentation) = passage.first_edit();
+        let edits = passage.edits_from(offset);
         // An edited line can head a later one, together with lines from above the passage.
         if old_outline.headers_at(old_start + offset, indentation)
             != new_outline.headers_at(passage.place.start + offset, indentation)
-            || (passage.edits_from(offset).iter())
+            || (edits.iter())
                 .any(|it| old_outline.headers_within(it).ne(new_outline.headers_within(it)))
         {
             return None;
         }
+        let kept_bytes = passage.before.len() - offset - edits[0].len();
+        let ends = [old_start + passage.before.len(), passage.place.end];
+        let deepest = edits.into_iter().flat_map(lines).filter_map(indentation_of).max();
+        edit_ends.extend(deepest.map(|it| (ends.map(|end| end - kept_bytes), it)));
         previous_end = passage.place.end;
         if found == passage.before {
             remaining.push(passage);
+        }
+    }
+    let [mut old_ends, mut new_ends] = [ancestor, theirs].map(|it| HeaderEnds::new(it, &hasher));
+    for ([old_end, new_end], indentation) in edit_ends.into_iter().rev() {
+        if old_ends.beneath(old_end, indentation) != new_ends.beneath(new_end, indentation) {
+            return None;
         }
     }
     // The next rebase starts from the new diff, which may take a block's move for its neighbour's.
@@ -76,7 +88,7 @@ struct Passage<'a> {
     after: &'a [u8],
 }
 
-impl Passage<'_> {
+impl<'a> Passage<'a> {
     /// The offset in the passage at which the edit begins, and its indentation there.
     fn first_edit(&self) -> (usize, usize) {
         let kept = lines(self.before).zip(lines(self.after)).take_while(|(old, new)| old == new);
@@ -87,7 +99,7 @@ impl Passage<'_> {
     }
 
     /// The lines from `offset` to the end of the edit, before and after it.
-    fn edits_from(&self, offset: usize) -> [&[u8]; 2] {
+    fn edits_from(&self, offset: usize) -> [&'a [u8]; 2] {
         let sides = [self.before, self.after].map(|it| &it[offset..]);
         let [old, new] = sides.map(|it| lines(it).rev());
         let kept = old.zip(new).take_while(|(old, new)| old == new);
@@ -273,6 +285,23 @@ mod tests {
             merge_texts([old, &ours, &old.replace(from, to)].map(str::as_bytes)).is_some()
         };
         assert_eq!([merges("help", "admin"), merges("home", "start")], [false, true]);
+    }
+
+    #[test]
+    fn an_edit_of_a_decorator_does_not_merge_above_another_function() {
+        for old in [
+            "@cached\nlogin\n@timed\nhelp():\n  greet\n",
+            "login\n@route(\n  path\n)\nhelp():\n  greet\n",
+            "@route(\n  login\n  path\n)\nhelp():\n  greet\n",
+            "class Pages:\n  login\n  @timed\n  help()\n\n  {\n    greet\n  }\n",
+        ] {
+            let old = format!("{old}\nhome():\n  index\n");
+            assert!(!merges_over(&old, ["help", "admin"]), "{old}");
+            assert!(!merges_over(&old, ["help", "admin():\n    erase\n\nhelp"]), "{old}");
+            for trunk in [["greet", "wave"], ["home", "start"]] {
+                assert!(merges_over(&old, trunk), "{old} {trunk:?}");
+            }
+        }
     }
 
     #[test]
