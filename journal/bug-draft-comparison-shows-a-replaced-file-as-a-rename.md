@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_comparison_of_versions_does_not_show_a_replaced_file_as_a_rename` in `crates/cli/tests/e2e/review/evidence.rs`. It failed with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran about 600 random versions of drafts over changing parents, each compared with the one before by the command and by the page. No line was hidden, but such runs missed this bug on an older binary too. So we searched a model of the command exhaustively: every series of versions over three paths of one folder, with two texts. It hid lines without this fix, and none with it. The model leaves out rebases and renames with edits.
 
 **Cost.** Such a comparison is longer.

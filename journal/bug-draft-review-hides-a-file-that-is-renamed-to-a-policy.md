@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_review_shows_a_file_whole_that_is_renamed_to_a_policy` in `crates/cli/tests/e2e/review/evidence.rs`. It failed with the binary from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran renames to `POLICY` with an edit, from another folder, to the root, from two equal sources, beside a second copy, into a folder of the source's name, over two versions, and over two drafts of a stack. The page and the command always showed the owners. A symlink named `POLICY` was refused. Random versions hid a policy three times in 604 on an older binary, and never in 290 with the fix.
 
 **Cost.** A moved `POLICY` file appears as a deletion and an addition, also on the page of a land.
