@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_folder_at_the_old_name_of_a_renamed_file_is_set_aside_with_that_rename` and `an_abort_leaves_no_copy_of_an_uncommitted_file_that_was_moved_aside` in `crates/client/working-copy/tests/working_copy/own_versions.rs`. Each failed before its part of the fix was written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A second reader ran aborts in a checkout and in a mount: of a moved folder with new, edited and ignored files, of a moved file that was edited during the stop, and of a chain of two renames with folders at both old names. Each went back, and the late edit was kept. The chain fails at 90c934e.
 
 **Cost.** None.

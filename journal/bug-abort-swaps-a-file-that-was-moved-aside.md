@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `a_folder_is_not_moved_aside_to_a_name_that_an_abort_needs` in `crates/client/working-copy/tests/working_copy/own_versions.rs`. It failed with the fix taken out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A second reader read the change, and ran aborts in a checkout and in a mount. The name with `~local` was a folder that the pull deleted, a file that the pull deleted, and a file that the user had deleted. Each abort went back, and the first two fail at 90c934e. An abort after a plan that finished without the trunk was not run.
 
 **Cost.** One request for each file or folder that a pull moves aside.

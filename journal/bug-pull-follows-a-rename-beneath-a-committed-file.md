@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `an_edit_does_not_follow_a_rename_to_a_path_beneath_a_committed_file` in `crates/client/working-copy/tests/working_copy/own_versions.rs`. It failed before the fix was written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A second reader read the change, and ran no variants by hand. It only turns a followed rename into a conflict, and only for local work outside the checkout's paths.
 
 **Cost.** The edit then becomes a conflict under its old name.

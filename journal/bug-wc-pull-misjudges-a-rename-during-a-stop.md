@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_conflicted_file_that_is_reverted_and_then_renamed_stays_in_its_commit`, `a_conflicted_file_may_be_renamed_to_a_path_whose_edit_is_set_aside` and `a_file_from_before_a_pull_stays_uncommitted_although_it_is_renamed` in `crates/client/working-copy/tests/working_copy/resolutions.rs`. Each failed before the fix was written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A second reader ran seven variants in a checkout and in a mount. Four held, with `revert`, `resolve`, `commit --amend` and `land` in other orders. [Three failed, and are fixed](bug-wc-pull-knows-older-files-by-their-paths.md).
 
 **Cost.** None. A similar file that the user both renames and edits during the stop cannot be told from the conflicted file under a new name, and counts as that.

@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_file_made_during_a_stop_is_noted_if_a_waiting_commit_hides_it` in `crates/client/working-copy/tests/working_copy/resolutions.rs`. It failed before the fix was written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A second reader ran variants in a checkout and in a mount. The rule arrived through `land`, `pull`, `pull --abort`, a second stop and an edit that was set aside. The file was noted each time, and at 90c934e never. A file that was ignored before the pull neither landed nor held up `release`.
 
 **Cost.** `pull --continue` scans the working copy once more if the waiting work changes a `.gitignore`.

@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_conflicted_file_that_is_resolved_as_deleted_obeys_the_rules_again` in `crates/client/working-copy/tests/working_copy/resolutions.rs`. It failed before the fix was written.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A second reader ran variants in a checkout and in a mount, with the edit committed or not, and with `pull --continue` or `pull --abort` after `resolve`. They held, and a file that the trunk still tracks could be written again and landed. If the user resolves the conflict by keeping the file, and later deletes it and writes it anew, it stays tracked. That is as after `track`, since it looks like an edit.
 
 **Cost.** None.

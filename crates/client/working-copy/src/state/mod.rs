@@ -249,7 +249,7 @@ pub(crate) struct Rebase {
     /// The new files that stayed uncommitted when the previous stop was resolved. It is `None` rather
     /// than empty.
     #[n(5)]
-    pub(crate) older_files: Option<Vec<RepoPath>>,
+    pub(crate) older_files: Option<Vec<FileChange>>,
 }
 
 #[derive(Debug, Clone, Default, Encode, Decode)]

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use trunkline_model::{FileEntry, RepoPath, Selection};
+use trunkline_model::{FileChange, FileEntry, RepoPath, Selection};
 
 use super::WorkingCopy;
 use crate::disk::DiskEntry;
@@ -162,7 +162,7 @@ impl WorkingCopy<'_> {
             let is_left =
                 |it: &FileEdit| edits.binary_search_by(|edit| edit.path.cmp(&it.path)).is_err();
             let left = all.into_iter().filter(|it| it.old.is_none() && is_left(it));
-            let left = Vec::from_iter(left.map(|edit| edit.path));
+            let left = Vec::from_iter(left.map(|edit| edit.outcome()));
             let mut by_commit: BTreeMap<_, Vec<_>> = BTreeMap::new();
             for edit in self.prepare_edits(edits)? {
                 let newest = self.state.stack.len() - 1;
@@ -219,11 +219,31 @@ impl WorkingCopy<'_> {
         let set_aside = HashSet::<_>::from_iter(set_aside);
         let older = self.state.before_pull.iter().flat_map(|before| &before.uncommitted);
         let older = older.filter(|it| it.file.is_some() && !set_aside.contains(&it.path));
-        let moved = older.clone().filter(|it| matches!(self.disk.stat(&it.path), Ok(None)));
-        let moved = HashSet::<_>::from_iter(moved.map(|it| it.file));
         let at_last_stop = rebase.flat_map(|it| it.older_files.iter().flatten());
-        let paths = HashSet::<_>::from_iter(older.map(|it| &it.path).chain(at_last_stop));
-        added.filter(|it| !paths.contains(&it.path) && !moved.contains(&it.new)).cloned().collect()
+        let (mut in_place, mut moved) = (HashSet::new(), HashSet::new());
+        let added = BTreeMap::from_iter(added.map(|edit| (&edit.path, edit)));
+        for FileChange { path, file } in older.chain(at_last_stop) {
+            if let Some(now) = added.get(path) {
+                in_place.extend((!self.has_replaced(now, *file)).then_some(path));
+            } else if matches!(self.disk.stat(path), Ok(None)) {
+                moved.insert(*file);
+            }
+        }
+        // A copy of a committed version holds nothing private, and the conflicted file may equal it.
+        let commits = self.state.before_pull.iter().flat_map(|before| &before.stack);
+        for change in commits.flat_map(|commit| commit.changes.iter()) {
+            moved.remove(&change.file);
+        }
+        let is_new = |it: &&FileEdit| !in_place.contains(&it.path) && !moved.contains(&it.new);
+        added.into_values().filter(is_new).cloned().collect()
+    }
+
+    /// Whether the added file is known to be too unlike the older one at its path to be an edit of it.
+    fn has_replaced(&self, added: &FileEdit, older: Option<FileEntry>) -> bool {
+        let deleted = FileEdit { path: added.path.clone(), old: older, new: None };
+        added.new != older
+            && older.is_some_and(|file| self.contents.is_local(&file))
+            && self.renames(&[deleted, added.clone()]).is_empty()
     }
 
     /// Records that the markers in these files are intended. That includes markers which only came

@@ -57,6 +57,49 @@ fn a_file_from_before_a_pull_stays_uncommitted_although_it_is_renamed() {
 }
 
 #[test]
+fn a_file_from_an_earlier_stop_stays_uncommitted_although_it_is_renamed() {
+    let sandbox = stopped_after(|sandbox| {
+        sandbox.replace("list", "ours", "ours again");
+        sandbox.commit("Edit again");
+    });
+    sandbox.write("list", &format!("both\n{}", numbers(1)));
+    sandbox.write("notes", &format!("both\nours again\n{}private\n", numbers(1)));
+    assert!(matches!(sandbox.open().continue_pull(), Err(Error::Unresolved(..))));
+    rename(&sandbox, "notes", "kept");
+    fs::remove_file(sandbox.path("list")).unwrap();
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), ["kept"]);
+}
+
+#[test]
+fn a_file_from_before_a_pull_stays_uncommitted_although_it_is_edited() {
+    let notes = format!("theirs\nours\n{}private\n", numbers(1));
+    let sandbox = stopped_after(|sandbox| sandbox.write("notes", &notes));
+    sandbox.replace("notes", "private", "secret");
+    fs::remove_file(sandbox.path("list")).unwrap();
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), ["notes"]);
+}
+
+#[test]
+fn a_conflicted_file_may_be_renamed_over_an_unrelated_file() {
+    let sandbox = stopped_after(|sandbox| sandbox.write("moved", "scratch\n"));
+    sandbox.resolve_all();
+    rename(&sandbox, "list", "moved");
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), [""; 0]);
+}
+
+#[test]
+fn a_conflicted_file_that_is_restored_from_a_copy_may_be_renamed() {
+    let sandbox = stopped_after(|sandbox| sandbox.write("copy", &sandbox.texts()["list"]));
+    rename(&sandbox, "copy", "list");
+    rename(&sandbox, "list", "moved");
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), [""; 0]);
+}
+
+#[test]
 fn a_conflicted_file_that_is_resolved_as_deleted_obeys_the_rules_again() {
     let sandbox = Sandbox::new(&[("secret", "sample\n")]);
     sandbox.trunk.land_texts(&[(".gitignore", Some("secret\n"), None), ("secret", None, None)]);
