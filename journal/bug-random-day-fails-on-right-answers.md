@@ -25,7 +25,7 @@ A failed day now prints its seed last too.
 
 **Test.** The `a_day_*` tests themselves. `TRUNKLINE_SEED=12863457722327193205` failed in a mount for want of the first rule. At 90c934e0, 5 of 355 days failed. At 7e881781, none of 289 did. A faster copy of the day, which drives a plain checkout over a trunk in memory, failed on 6 of 678 days before and on none of about 9,000 after. It had found a new cause every few thousand days until then, so rarer causes probably remain.
 
-**Attempt to break it.** A second reader compared each changed rule with the old one. Eleven of the twelve correct a rule that refused a right answer. The exception is the edit after a pull that was killed after its last write. There the old rule was right, and the new one excuses [a real bug](bug-wc-edit-resolves-a-conflict-that-a-killed-pull-never-reported.md), which now has a case. It applies to a file of any kind if that edit has left no conflict open, or if `status` lists the file as resolved. The exception stays until that bug is fixed, since the day would otherwise fail by chance.
+**Attempt to break it.** A second reader compared each changed rule with the old one. Eleven of the twelve correct a rule that refused a right answer. The exception is the edit after a pull that was killed after its last write. There the old rule was right, and the new one excused [a real bug](bug-wc-edit-resolves-a-conflict-that-a-killed-pull-never-reported.md). That bug has since been fixed, and the exception has gone.
 
 Three exceptions are wider than their reasons, because patches do not show the words of a binary file. If the user's two versions have met and any commit changes a binary file, committed words and the late word may leave the files without proof that a commit has them. A word may move to any earlier commit that changes a binary file. The exception for a change that follows a moved file does not check where that file went. With the first and the third taken out, one of about 4,000 days failed, and its word was indeed in a binary file of a commit.
 

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io;
 
 use serde_json::{Value, json};
-use trunkline_model::InvalidPath;
+use trunkline_model::{InvalidPath, RepoPath};
 use trunkline_protocol::{Error, ErrorBody, ErrorCode};
 
 /// What a command's handler returns.
@@ -18,6 +18,8 @@ pub struct CommandError {
     pub message: String,
     /// Suggested next steps, one per line.
     pub hints: Vec<String>,
+    /// Whether the paths that this lists are conflicts in the current working copy.
+    pub lists_local_conflicts: bool,
 }
 
 #[derive(Debug)]
@@ -36,7 +38,8 @@ enum Kind {
 
 impl CommandError {
     fn new(kind: Kind, message: impl Display) -> Self {
-        CommandError { kind, message: message.to_string(), hints: Vec::new() }
+        let message = message.to_string();
+        CommandError { kind, message, hints: Vec::new(), lists_local_conflicts: false }
     }
 
     /// A mistake in the command line or the settings: exit code 2.
@@ -75,6 +78,14 @@ impl CommandError {
         match &self.kind {
             Kind::Api(error) => Some(error.code),
             _ => None,
+        }
+    }
+
+    /// The conflicts in the current working copy that this reports.
+    pub fn local_conflicts(&self) -> &[RepoPath] {
+        match &self.kind {
+            Kind::Api(error) if self.lists_local_conflicts => &error.paths,
+            _ => &[],
         }
     }
 
@@ -138,7 +149,10 @@ impl From<Error> for CommandError {
         let readable = error.seq.filter(|_| error.code == ErrorCode::Unavailable);
         let hint = readable.map(|seq| format!("the newest number that can be read is {seq}"));
         let message = error.message.clone();
-        CommandError { kind: Kind::Api(Box::new(error)), message, hints: Vec::from_iter(hint) }
+        CommandError {
+            hints: Vec::from_iter(hint),
+            ..CommandError::new(Kind::Api(Box::new(error)), message)
+        }
     }
 }
 

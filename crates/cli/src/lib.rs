@@ -65,7 +65,10 @@ pub fn main() -> ExitCode {
     };
     let context = Context::new(Ui::new(&cli.ui), cli.settings);
     let outcome = cli.command.run(&context);
-    context.finish(outcome)
+    let conflicts = outcome.as_ref().err().map_or(&[][..], CommandError::local_conflicts).to_vec();
+    let exit_code = context.finish(outcome);
+    working_copy::mark_conflicts_reported(&conflicts);
+    exit_code
 }
 
 fn is_help(error: &clap::Error) -> bool {

@@ -155,6 +155,7 @@ fn advice(trouble: ConflictKind) -> &'static str {
     match trouble {
         ConflictKind::Markers => "edit it until the markers are gone",
         ConflictKind::NotMerged => "change it, `revert` it, or `resolve` it as it is",
+        ConflictKind::Unreported => "`revert` it, or `resolve` it as it is",
         ConflictKind::MovedAside => "it was in the trunk's way; move it, remove it or `resolve` it",
     }
 }

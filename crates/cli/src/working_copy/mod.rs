@@ -41,6 +41,16 @@ pub fn current_root() -> Result<&'static Path> {
     Ok(root.or_else(|error| dead_mount().ok_or(error))?)
 }
 
+/// Records that these conflicts of the current working copy have been printed. If that fails, they
+/// stay open until the user runs `resolve` or `revert`, or another command reports them.
+pub fn mark_conflicts_reported(paths: &[RepoPath]) {
+    if !paths.is_empty()
+        && let Ok(root) = current_root()
+    {
+        let _ = trunkline_working_copy::mark_conflicts_reported(root, paths);
+    }
+}
+
 /// A working copy whose files can be reached: a mount that had gone has been brought back.
 pub struct CurrentWorkingCopy<'a> {
     context: &'a Context,

@@ -64,5 +64,6 @@ pub use state::{
 pub use working_copy::{
     ConflictKind, DraftStatus, LandOutcome, LineSource, LocalHistory, LocalRevision, MarkerPolicy,
     PowerCutRecovery, PullOutcome, SaveOptions, SaveOutcome, WorkingCopy, WorkingCopyStatus,
-    find_root, has_unlanded_work, mark_as_overlay, mark_unsynced, mark_untrusted, reattach,
+    find_root, has_unlanded_work, mark_as_overlay, mark_conflicts_reported, mark_unsynced,
+    mark_untrusted, reattach,
 };

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use super::{Kind, elsewhere, kill_daemon};
-use crate::harness::{Cluster, needs, wait_until};
+use crate::harness::{Cluster, Run, needs, wait_until};
 
 /// Every lasting effect of a command is one of these calls, or comes just before one.
 pub(super) const CALLS: [&str; 8] =
@@ -35,6 +35,11 @@ pub(super) fn was_killed(cluster: &Cluster, killer: &str, command: &str) -> bool
     let run = cluster.shell(&format!("cd work; {killer} trunkline {command} || exit"));
     assert!([0, 3, 137].contains(&run.code()), "{run}");
     run.code() == 137
+}
+
+/// A command may be killed after it has printed its conflicts.
+pub(super) fn has_reported_conflicts(run: &Run) -> bool {
+    run.to_string().contains("`trunkline resolve PATH`")
 }
 
 fn land_killed_anywhere_lands_once(kind: Kind) {
@@ -99,6 +104,41 @@ fn pull_killed_anywhere_is_finished(kind: Kind, [start, theirs, ours]: Work) {
         assert_eq!(finish(), undisturbed, "{killer}");
         was_killed
     });
+}
+
+#[test]
+fn an_edit_resolves_a_binary_conflict_only_once_that_has_been_reported() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("logo", "\0old")]);
+    cluster.land("Theirs", &[("logo", "\0theirs")]);
+    let begin = || {
+        cluster.shell(&format!("{} work --at 1", Kind::Plain.command())).ok();
+        cluster.write("work/logo", "\0ours");
+    };
+    // `log` finishes a killed pull, and says nothing of its conflicts.
+    for between in ["true", "trunkline log"] {
+        for killer in (1..).map(|count| killer("fsync", count)) {
+            begin();
+            let pull = cluster.shell(&format!("cd work; {killer} trunkline pull || exit"));
+            if !has_reported_conflicts(&pull) {
+                cluster.shell(&format!("cd work; {between}")).ok();
+                cluster.write("work/logo", "\0ours again");
+                let land = cluster.run_in("work", "land -m Ours");
+                assert_eq!(land.code(), 3, "{killer}: {land}");
+            }
+            cluster.run("release --force work").ok();
+            if pull.code() != 137 {
+                break;
+            }
+        }
+    }
+    begin();
+    assert_eq!(cluster.run_in("work", "pull").code(), 3);
+    cluster.write("work/logo", "\0merged");
+    cluster.run_in("work", "land -m Ours").ok();
 }
 
 /// The pull stops at the first of two commits, and sets an uncommitted edit aside.

@@ -204,6 +204,10 @@ pub(crate) enum OpenWhile {
     /// The conflict is resolved, whatever the file holds.
     #[n(3)]
     Never,
+    /// The conflict has no markers, and the user may not know of it. So it is open, whatever the
+    /// file holds. It becomes `Unchanged` once a command has reported it.
+    #[n(4)]
+    Unreported,
 }
 
 /// What `pull --abort` goes back to.

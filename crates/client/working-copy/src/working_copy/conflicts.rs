@@ -4,10 +4,11 @@
 //! file does not get its markers into a commit.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::path::Path;
 
 use trunkline_model::{FileChange, FileEntry, RepoPath, Selection};
 
-use super::WorkingCopy;
+use super::{WorkingCopy, lock_and_load};
 use crate::disk::DiskEntry;
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList, Rename, can_be_text};
@@ -24,6 +25,9 @@ pub enum ConflictKind {
     Markers,
     /// The user must choose a version.
     NotMerged,
+    /// The user must choose a version, and an edit does not count as a choice yet. See
+    /// [`mark_conflicts_reported`].
+    Unreported,
     /// The file was in the way of the trunk's files, and has been given a name that ends in
     /// `~local`.
     MovedAside,
@@ -36,6 +40,21 @@ pub enum MarkerPolicy {
     Refuse,
     /// The markers are intended, and may be committed.
     Keep,
+}
+
+/// Records that the user has been told of the conflicts at `paths` in the working copy at `root`.
+/// Call this only after the report has been printed. From then on, an edit resolves such a conflict
+/// even if it has no markers.
+pub fn mark_conflicts_reported(root: &Path, paths: &[RepoPath]) -> Result<()> {
+    let (_lock, disk, mut state) = lock_and_load(root)?;
+    let (paths, mut has_changed) = (HashSet::<_>::from_iter(paths), false);
+    for conflict in &mut state.conflicts {
+        if conflict.open_while == OpenWhile::Unreported && paths.contains(&conflict.path) {
+            conflict.open_while = OpenWhile::Unchanged(disk.file(&conflict.path)?);
+            has_changed = true;
+        }
+    }
+    if has_changed { state.save(&disk.state_folder()) } else { Ok(()) }
 }
 
 impl WorkingCopy<'_> {
@@ -85,6 +104,7 @@ impl WorkingCopy<'_> {
                 let kind = match conflict.open_while {
                     OpenWhile::HasMarkers => ConflictKind::Markers,
                     OpenWhile::Exists => ConflictKind::MovedAside,
+                    OpenWhile::Unreported => ConflictKind::Unreported,
                     _ => ConflictKind::NotMerged,
                 };
                 open_conflicts.insert(conflict.path.clone(), kind);
@@ -127,6 +147,7 @@ impl WorkingCopy<'_> {
                 let mut rechunker = Rechunker::new(&self.disk, Some(&self.contents));
                 left == now.map(|found| rechunker.recognize(found, &[left]))
             }
+            (OpenWhile::Unreported, _) => true,
             (OpenWhile::Exists, _) => self.disk.stat(path)?.is_some(),
         })
     }

@@ -37,7 +37,7 @@ use crate::staging::Staging;
 use crate::state::{LandStatus, Layout, Origin, State, hide_from_git};
 use crate::{checked_files, renames};
 
-pub use self::conflicts::{ConflictKind, MarkerPolicy};
+pub use self::conflicts::{ConflictKind, MarkerPolicy, mark_conflicts_reported};
 pub use self::drafts::{DraftStatus, SaveOptions, SaveOutcome};
 pub use self::history::{LineSource, LocalHistory, LocalRevision};
 pub use self::land::LandOutcome;

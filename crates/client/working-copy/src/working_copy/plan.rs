@@ -306,7 +306,7 @@ impl WorkingCopy<'_> {
             let file = file.map(|file| {
                 Rechunker::new(&self.disk, Some(&self.contents)).recognize(file, &[step.new])
             });
-            self.state.note_conflict(&step.path, OpenWhile::Unchanged(file), file);
+            self.state.note_conflict(&step.path, OpenWhile::Unreported, file);
             self.save()?;
         }
         let base = self.state.origin.base;
@@ -402,7 +402,7 @@ impl WorkingCopy<'_> {
                     && progress.uncertain.contains(&step.path)
                     && self.state.conflict_at(&step.path).is_none()
                 {
-                    self.state.note_conflict(&step.path, OpenWhile::Unchanged(new), new);
+                    self.state.note_conflict(&step.path, OpenWhile::Unreported, new);
                 }
                 (step.old, step.new) = (ours, new);
                 replanned.push(step.clone());
@@ -477,7 +477,7 @@ impl WorkingCopy<'_> {
             Merged::Markers(file) => (Some(file), OpenWhile::HasMarkers),
             Merged::Impossible => {
                 self.keep_unwritten_version(step)?;
-                (ours, OpenWhile::Unchanged(ours))
+                (ours, OpenWhile::Unreported)
             }
         };
         self.state.note_conflict(&step.path, open_while, file);

@@ -387,7 +387,7 @@ impl WorkingCopy<'_> {
             self.state.force_tracked.extend(ours.file.map(|_| path.clone()));
             let open_while = match kind {
                 UnmergedKind::Markers => OpenWhile::HasMarkers,
-                UnmergedKind::Impossible => OpenWhile::Unchanged(file),
+                UnmergedKind::Impossible => OpenWhile::Unreported,
                 UnmergedKind::MovedAside => OpenWhile::Exists,
                 UnmergedKind::OtherName => OpenWhile::Never,
             };

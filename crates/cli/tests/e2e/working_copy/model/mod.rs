@@ -22,11 +22,11 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::Kind;
-use super::interrupted::{CALLS, killer};
+use super::interrupted::{CALLS, has_reported_conflicts, killer};
 use super::random::{SeedReminder, Snapshot, random, snapshot};
 use crate::harness::{Cluster, Run, needs};
 use hands::{Hands, NAMES, Words, is_marker, removed_words, words_in, words_of, words_under};
-use seen::{Patches, Seen, is_binary, patches, replaces_symlink, signed};
+use seen::{Patches, Seen, is_binary, patches, signed};
 
 /// The only ways in which a command may fail here with the exit code 1.
 const REFUSALS: [&str; 8] = [
@@ -206,7 +206,7 @@ impl Day {
         let mut before = Seen::now(&self.cluster);
         log(killer);
         let run = self.cluster.shell(&format!("cd work; {killer} trunkline pull || exit"));
-        if run.code() == 3 {
+        if run.code() == 3 || has_reported_conflicts(&run) {
             self.note_choices(&Seen::now(&self.cluster));
         }
         let between = words_under(&self.work);
@@ -218,27 +218,11 @@ impl Day {
                 fs::read(self.work.join(file)).is_ok_and(|bytes| bytes.contains(&0));
         }
         let inserted = &words_under(&self.work) - &between;
-        // The edit resolves a conflict without markers, if the pull was killed after its last write.
-        let seen = Seen::now(&self.cluster);
-        let may_have_resolved = |(path, patch): &(&String, &String)| {
-            let at = |seq| self.cluster.run(&format!("cat {path} --at {seq}")).output.stdout;
-            run.code() == 137
-                && seen.is_pulling
-                && seen.has_any(path, &inserted)
-                && !seen.conflicts.contains(*path)
-                && (seen.conflicts.is_empty()
-                    || seen.resolved.contains(*path)
-                    || (is_binary(patch) || replaces_symlink(patch))
-                        && at(before.base) != at(seen.base))
-        };
-        let resolved =
-            Vec::from_iter(seen.since_base.iter().filter(may_have_resolved).map(|it| it.0));
-        self.note_choices_about(&seen, resolved);
         // Editing a binary conflict resolves it, or needs `resolve` too if the pull had not reported
         // it yet. The word then goes into that commit, whose patch cannot show it, and the user's
         // later version of the file takes its place in the folder.
         let is_resolution = is_in_binary_file && {
-            let mut seen = seen;
+            let mut seen = Seen::now(&self.cluster);
             let unreported =
                 self.marked_and_others(&seen).1.into_iter().find(|it| seen.has_any(it, &inserted));
             if let Some(path) = unreported.filter(|_| seen.is_stopped) {
@@ -500,10 +484,7 @@ impl Day {
     /// Where there are no markers the user has been asked, and whatever they do next is their choice.
     fn note_choices(&mut self, seen: &Seen) {
         self.has_chosen_own_version |= self.opposes_own_versions(seen);
-        self.note_choices_about(seen, self.marked_and_others(seen).1);
-    }
-
-    fn note_choices_about<'s>(&mut self, seen: &'s Seen, mut asked_about: Vec<&'s String>) {
+        let mut asked_about = self.marked_and_others(seen).1;
         // A file that the base lacks may have been merged with one of another name.
         let in_base = |path: &String| self.cluster.run(&format!("cat {path} --at {}", seen.base));
         if asked_about.iter().any(|path| in_base(path).code() != 0) {

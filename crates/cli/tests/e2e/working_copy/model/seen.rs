@@ -30,10 +30,6 @@ pub fn is_binary(patch: &str) -> bool {
     patch.contains("\nBinary files ")
 }
 
-pub fn replaces_symlink(patch: &str) -> bool {
-    patch.contains("\ndeleted file mode 120000")
-}
-
 /// A file that becomes a link, or the reverse, is both deleted and added.
 fn deletes(patch: &str) -> bool {
     patch.contains("\ndeleted file mode")
