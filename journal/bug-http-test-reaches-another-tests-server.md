@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** Both tests then passed 300 times, with 30 copies running at once.
 
-**Attempt to break it.** At first the relay closed each new connection once its server had been told to stop. We read that the tests would then pass even if a stopped server went on serving, so we replaced that with the fix above. We also read how the other tests choose ports, and found no sibling. They keep their sockets, use an address of their own, use port 1, or take ports below the kernel's ephemeral range.
+**Attempt to break it.** At first the relay closed each new connection once its server had been told to stop. We read that the tests would then pass even if a stopped server went on serving, so we replaced that with the fix above. We also read how the other tests choose ports, and found no sibling. They keep their sockets, use an address of their own, use port 1, or take ports below the kernel's ephemeral range. A third person read the final rig. Only the server's address differs from 90c934e, so its tests are as strict as they were.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `shutdown_refuses_every_request_on_a_new_http2_connection` in `crates/server/http/tests/server/connections.rs`. Before the fix, its second request got the head.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Somebody else read the change, and ran nothing. The mark is set only by a connection's first request, so a request on a connection that was in use before the stop is served as before.
 
 **Cost.** None.
