@@ -10,6 +10,6 @@ Tier 1. Cases: `wc-edit-resolves-a-conflict-that-a-killed-pull-never-reported`.
 
 **Test.** `an_edit_resolves_a_binary_conflict_only_once_that_has_been_reported` kills a pull at each `fsync`, with and without a `log` afterwards. It failed with the program from before the fix. The random day no longer has the excuse `may_have_resolved`. It counts a conflict as seen if the killed pull had printed it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A second reader ran 27 variants in a checkout and in a mount, and all held. `pull`, `pull --continue`, `land` and `backout` were killed at their first write to standard error. Then other commands ran, or the file was edited, deleted or renamed. After a report, plain or in JSON, an edit resolved the conflict, and an untouched file of 20 MB did not. The reader also read the change to the random day. It is stricter than before, because it now excuses only a conflict that the pull has printed.
 
 **Cost.** Reporting such a conflict reads its file and saves the state once more. If only `status` or a warning of `land` has shown the conflict, an edit does not resolve it, and the next `commit`, `land` or `pull` refuses. Older programs refuse a working copy while it holds an unreported conflict.
