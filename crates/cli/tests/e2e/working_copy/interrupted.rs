@@ -141,6 +141,30 @@ fn an_edit_resolves_a_binary_conflict_only_once_that_has_been_reported() {
     cluster.run_in("work", "land -m Ours").ok();
 }
 
+#[test]
+fn a_killed_pull_in_a_mount_replaces_a_folder_by_a_file_without_a_conflict() {
+    if !(needs::programs(&["strace"]) && needs::fuse()) {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("other", "text")]);
+    Kind::Mount.make(&cluster, "work");
+    for count in 1.. {
+        let folder = format!("folder{count}");
+        let ours = format!("cd work; mkdir {folder}; echo 1 > {folder}/a; trunkline land -m Ours");
+        cluster.shell(&ours).ok();
+        elsewhere(&cluster, &format!("rm -r {folder}; printf theirs > {folder}"));
+        let was_killed = was_killed(&cluster, &killer("fsync", count), "pull");
+        let status = cluster.run_in("work", "status --json").json();
+        assert_eq!([&status["conflicts"], &status["changes"]], [&json!([]); 2], "fsync {count}");
+        cluster.run_in("work", "pull").ok();
+        assert_eq!(cluster.read(&format!("work/{folder}")), "theirs");
+        if !was_killed {
+            break;
+        }
+    }
+}
+
 /// The pull stops at the first of two commits, and sets an uncommitted edit aside.
 fn stopped_pull_survives_a_kill_anywhere(kind: Kind, command: &str) {
     let cluster = Cluster::small();

@@ -460,12 +460,19 @@ impl WorkingCopy<'_> {
     }
 
     /// The changes that need steps. A mount makes a change itself, unless the change is near `paths`
-    /// or near a path where the mount is touched.
+    /// or near a path where the mount is touched, or replaces a folder by a file.
     fn near_local_work(&self, changes: &[FileChange], paths: Selection) -> Result<Vec<FileChange>> {
         if self.state.origin.layout == Layout::Checkout {
             return Ok(changes.to_vec());
         }
-        let local = Selection::from([self.touched_in_mount()?.paths(), paths.paths()].concat());
+        // A folder in which the user once wrote is not touched, but would hide the file. Without steps,
+        // a command that finishes a killed pull could not tell the folder's removal from an edit.
+        let deleted = changes.iter().filter(|it| it.file.is_none()).map(|it| &it.path);
+        let emptied = folders_above(deleted);
+        let replaced = changes.iter().filter(|it| it.file.is_some() && emptied.contains(&it.path));
+        let replaced = Vec::from_iter(replaced.map(|change| change.path.clone()));
+        let touched = self.touched_in_mount()?;
+        let local = Selection::from([touched.paths(), paths.paths(), &replaced].concat());
         Ok(changes.iter().filter(|change| local.overlaps(&change.path)).cloned().collect())
     }
 
