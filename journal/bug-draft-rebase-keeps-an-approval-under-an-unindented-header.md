@@ -6,7 +6,7 @@ Tier 1. Cases: `draft-rebase-keeps-an-approval-under-an-unindented-header`.
 
 **Cause.** The server knows no language. It [compares the headers that indentation marks](bug-draft-rebase-keeps-an-approval-under-a-new-header.md), and here nothing marks one. In indented code, an unindented comment, label or `#ifdef` after a blank line is taken for the header of what follows, and hides the real one in the same way.
 
-The case shows four more forms. In each, the draft removes the decorator `@login`, and the trunk turns the help page into an admin page. All but the first also hide a change above an edit.
+The case shows four more forms. In each, the draft removes the decorator `@login`, and the trunk turns the help page into an admin page. Each form also hides such a change above an edit.
 
 | Form | Why indentation does not tell |
 |---|---|

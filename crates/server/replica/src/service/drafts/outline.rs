@@ -48,6 +48,15 @@ impl<'a> Outline<'a> {
         })
     }
 
+    /// A hash of the header that would end with `edit`, if it stood at the last offset. An edit of
+    /// blank lines has none.
+    pub(super) fn header_ending_with(&self, edit: &[u8]) -> Option<u64> {
+        lines(edit).find_map(indentation_of)?;
+        let mut outline = self.clone();
+        lines(edit).for_each(|line| outline.read(line));
+        outline.headers(usize::MAX)
+    }
+
     fn headers(&self, indentation: usize) -> Option<u64> {
         self.open.iter().rfind(|it| it.indentation < indentation).map(|it| it.hash)
     }
@@ -88,6 +97,13 @@ impl<'a> HeaderEnds<'a> {
         lines(beneath).rev().for_each(|line| self.read(line));
         self.unread = above;
         self.runs.iter().take_while(|it| it.0 <= indentation).filter_map(|it| it.1).collect()
+    }
+
+    /// Whether a line with this indentation, just above the last offset, would be part of a header.
+    pub(super) fn is_in_header(&self, indentation: usize) -> bool {
+        self.runs
+            .last()
+            .is_some_and(|it| it.0 > indentation || it.0 == indentation && it.1.is_some())
     }
 
     fn read(&mut self, line: &[u8]) {

@@ -61,15 +61,24 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
         let kept_bytes = passage.before.len() - offset - edits[0].len();
         let ends = [old_start + passage.before.len(), passage.place.end];
         let deepest = edits.into_iter().flat_map(lines).filter_map(indentation_of).max();
-        edit_ends.extend(deepest.map(|it| (ends.map(|end| end - kept_bytes), it)));
+        let is_run_changed = (edits.iter())
+            .any(|it| old_outline.header_ending_with(it) != new_outline.header_ending_with(it));
+        edit_ends.extend(deepest.map(|deepest| EditEnd {
+            offsets: ends.map(|end| end - kept_bytes),
+            deepest,
+            changed_run: is_run_changed.then_some(indentation),
+        }));
         previous_end = passage.place.end;
         if found == passage.before {
             remaining.push(passage);
         }
     }
     let [mut old_ends, mut new_ends] = [ancestor, theirs].map(|it| HeaderEnds::new(it, &hasher));
-    for ([old_end, new_end], indentation) in edit_ends.into_iter().rev() {
-        if old_ends.beneath(old_end, indentation) != new_ends.beneath(new_end, indentation) {
+    for EditEnd { offsets: [old_end, new_end], deepest, changed_run } in edit_ends.into_iter().rev()
+    {
+        if old_ends.beneath(old_end, deepest) != new_ends.beneath(new_end, deepest)
+            || changed_run.is_some_and(|it| old_ends.is_in_header(it) || new_ends.is_in_header(it))
+        {
             return None;
         }
     }
@@ -77,6 +86,16 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
     let new_edit = changed_passages([theirs, &merged], &anchors, theirs.len());
     let is_same_edit = remaining.iter().eq(new_edit.iter().map(|(_, passage)| passage));
     is_same_edit.then_some(merged)
+}
+
+/// The end of an edit, for the comparison of what lies beneath it.
+struct EditEnd {
+    /// In the old base and in the new one.
+    offsets: [usize; 2],
+    /// The greatest indentation of the edit's lines.
+    deepest: usize,
+    /// The edit's indentation, if the bases differ in the equally indented lines that lead up to it.
+    changed_run: Option<usize>,
 }
 
 /// The text between two neighbouring anchors.
@@ -301,6 +320,23 @@ mod tests {
             for trunk in [["greet", "wave"], ["home", "start"]] {
                 assert!(merges_over(&old, trunk), "{old} {trunk:?}");
             }
+        }
+    }
+
+    #[test]
+    fn an_edit_of_a_header_does_not_merge_beneath_another_decorator() {
+        for old in [
+            "@help\n@cached\nlogin\npage():\n  greet\n",
+            "@help\n@cached\nlogin\n@route(\n  path\n)\npage():\n  greet\n",
+            "@help\n@cached\nlogin\n  greet\n",
+            "class Pages:\n  @help\n  @cached\n  login\n  page():\n    greet\n",
+        ] {
+            let old = format!("home():\n  index\n\n{old}");
+            assert!(!merges_over(&old, ["help", "admin"]), "{old}");
+            assert!(merges_over(&old, ["home", "start"]), "{old}");
+        }
+        for old in ["home():\n  index\n\nlogin\npage():\n  greet\n", "home\nopen\nlogin\nshow\n"] {
+            assert!(merges_over(old, ["home", "start"]), "{old}");
         }
     }
 
