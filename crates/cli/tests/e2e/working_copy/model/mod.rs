@@ -330,14 +330,14 @@ impl Day {
         self.maybe_resolve(&after);
     }
 
-    /// Whether a conflict without markers is at a path that a replayed commit or a late edit has
+    /// Whether an unmerged conflict is at a path that a replayed commit or a late edit has
     /// written too. That happens when the trunk renames one of the user's files onto another.
     fn opposes_own_versions(&self, seen: &Seen) -> bool {
         let is_written = |path: &&String| {
             seen.replayed_commits().iter().any(|(_, patches)| patches.contains_key(*path))
                 || seen.has_any(path, &self.late_word)
         };
-        self.marked_and_others(seen).1.iter().any(is_written)
+        self.unmerged(seen).iter().any(is_written)
     }
 
     /// The words that have left the files in such a conflict. They must still be in a commit, on the
@@ -481,10 +481,21 @@ impl Day {
         seen.conflicts.iter().partition(|it| is_marked(it))
     }
 
-    /// Where there are no markers the user has been asked, and whatever they do next is their choice.
+    /// The conflicts in which the file is only the user's version. It has no markers, or it has met a
+    /// symlink or a binary file, so that its markers are from an earlier conflict.
+    fn unmerged<'s>(&self, seen: &'s Seen) -> Vec<&'s String> {
+        let (marked, mut unmerged) = self.marked_and_others(seen);
+        unmerged.extend(marked.into_iter().filter(|path| seen.replaces_link_or_binary_file(path)));
+        unmerged
+    }
+
+    /// Where nothing was merged the user has been asked, and whatever they do next is their choice.
     fn note_choices(&mut self, seen: &Seen) {
         self.has_chosen_own_version |= self.opposes_own_versions(seen);
-        let mut asked_about = self.marked_and_others(seen).1;
+        let mut asked_about = self.unmerged(seen);
+        // The trunk's version may have followed a local rename. `diff` shows it beneath the user's.
+        let beneath = signed(asked_about.iter().filter_map(|it| seen.uncommitted.get(*it)), '-');
+        self.discarded.extend(&beneath & &self.landed);
         // A file that the base lacks may have been merged with one of another name.
         let in_base = |path: &String| self.cluster.run(&format!("cat {path} --at {}", seen.base));
         if asked_about.iter().any(|path| in_base(path).code() != 0) {

@@ -146,6 +146,12 @@ impl Seen {
         self.since_base.get(path).is_some_and(|patch| deletes(patch) && !adds(patch))
     }
 
+    /// Whether the tip has a symlink or a binary file at the path of this working text file.
+    pub fn replaces_link_or_binary_file(&self, path: &str) -> bool {
+        let patch = self.uncommitted.get(path);
+        patch.is_some_and(|it| is_binary(it) || it.contains("\ndeleted file mode 120000"))
+    }
+
     /// Whether the tip lacks the file, so that an ignore rule may hide it.
     pub fn is_new(&self, path: &str) -> bool {
         self.uncommitted.get(path).is_some_and(|patch| adds(patch) && !deletes(patch))
