@@ -10,6 +10,6 @@ Tier 2. Cases: `wc-killed-pull-in-a-mount-invents-a-conflict`.
 
 **Test.** `a_killed_pull_in_a_mount_replaces_a_folder_by_a_file_without_a_conflict` kills a pull at each `fsync`. It failed with the program from before the fix. The random run that had shown the `~local` variant now holds too, but that variant has no test of its own.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A second reader killed a pull at each `fsync` in five variants. A file replaced a folder with subfolders, an inner folder, a folder that the user had never touched, and a folder that also held a colleague's file. In the fifth, a folder replaced a file. None left a conflict, a change or a wrong file.
 
 **Cost.** When a file replaces a folder, a pull in a mount fetches that file, and reads and removes the folder's files one by one, even if the user has never touched them.
