@@ -33,6 +33,6 @@ The new model ran about 1,150 days on the working copy of 90c934e, and still fai
 
 Two more days with that complaint were traced later, and the model was wrong in both. Each time a pull had reported a conflict with the trunk's symlink, and the user had resolved it with their own file. In one, that file still held the markers of an earlier conflict, so the model did not count the resolution as a choice. In the other, the symlink had followed a local rename, and a later commit had put a new file at the old name. The model looked only under old names that were gone. The first gap also failed one of 6,200 later days with "have left the files", about a binary file whose word was safe in a commit. While such a file holds markers, `status` only advises removing them, and does not say that the trunk has a version that cannot be merged.
 
-Two rules now close those gaps. A conflicted file with markers counts as the user's choice if `diff` shows that it replaces a symlink or a binary file. In any such choice, the user may give up the landed words that `diff` shows as removed at the conflicted path. The three days failed before this change and pass with it. About 3,700 more days in one process passed too, and so did 60 with the real program.
+Two rules now close those gaps. A conflicted file with markers counts as the user's choice if `diff` shows that it replaces a symlink or a binary file. In any such choice, the user may give up the landed words that `diff` shows as removed at the conflicted path. The three days failed before this change and pass with it. About 3,700 more days in one process passed too, and so did 60 with the real program. Somebody else read both rules. They excuse only words that `diff` showed to the user at a path whose conflict had been reported.
 
 **Cost.** None.

@@ -12,4 +12,4 @@ Tier 1. It has no case.
 
 **Attempt to break it.** A review ran renames of the conflicted file and of the older file during the stop. It found two ways in which the fix split a real rename, and one in which an older file was still committed. [All three are fixed](bug-wc-pull-misjudges-a-rename-during-a-stop.md).
 
-**Cost.** If the user moves a conflicted file over a similar file of that kind, the result stays uncommitted. The state of a stopped pull has one more optional field, which older versions skip.
+**Cost.** If the user moves a conflicted file over a similar file of that kind, [the pull refuses to continue](bug-wc-pull-drops-a-conflicted-file-moved-over-an-older-one.md). The state of a stopped pull has one more optional field, which older versions skip.

@@ -22,6 +22,8 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [An approval of a harmless move let any code land](bug-draft-approval-of-a-harmless-move-lands-any-code.md)
 - [Half of an approved change could land alone](bug-draft-approval-stays-when-files-are-dropped.md)
 - [A check result outlived the parent that made it pass](bug-draft-check-passes-with-a-parent-that-never-lands.md)
+- [A comparison of versions hid a file whose lines no review had shown](bug-draft-comparison-hides-a-file-that-was-reviewed-as-a-rename.md)
+- [A comparison of versions showed a replaced file as a rename, and its lines landed unseen](bug-draft-comparison-shows-a-replaced-file-as-a-rename.md)
 - [A draft's id stood for files that were edited through its parent](bug-draft-id-stands-for-files-edited-through-a-parent.md)
 - [An author could choose the old contents that a review shows](bug-draft-planted-receipt-hides-code-from-the-review.md)
 - [A rebase could make a draft add lines that its author never wrote](bug-draft-rebase-adds-lines-that-the-author-never-wrote.md)
@@ -29,12 +31,16 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A rebase brought back what a parent that had landed directly removed](bug-draft-rebase-brings-back-what-a-landed-parent-removed.md)
 - [A rebase dropped the drafts beneath a parent that had landed directly](bug-draft-rebase-drops-the-drafts-beneath-a-direct-land.md)
 - [A rebase followed a unique line into another function](bug-draft-rebase-follows-a-line-into-another-function.md)
+- [A rebase kept an approval although the trunk had put another function beneath the edited decorator](bug-draft-rebase-keeps-an-approval-above-another-function.md)
+- [A rebase kept an approval although the trunk had changed a decorator above the edited one](bug-draft-rebase-keeps-an-approval-beneath-another-decorator.md)
 - [A rebase kept an approval although the trunk had put the edited lines under another header](bug-draft-rebase-keeps-an-approval-under-a-new-header.md)
 - [A rebase kept an approval although the trunk had put the edited lines into another section (open)](bug-draft-rebase-keeps-an-approval-under-an-unindented-header.md)
+- [A rebase missed a changed decorator if the draft also edited the header beneath it](bug-draft-rebase-misses-the-decorator-of-an-edited-header.md)
 - [A rebase moved an approved edit to another function or rule whose name came beneath it](bug-draft-rebase-moves-an-edit-whose-name-comes-beneath-it.md)
 - [A rebase of a named version rebased somebody's later save](bug-draft-rebase-of-a-named-version-rebases-a-later-save.md)
 - [A rebase over a swap of two functions with new headers moved an approved line](bug-draft-rebase-over-a-swap-with-new-headers-moves-a-line.md)
 - [Rebases carried an approved line into another function](bug-draft-rebases-move-an-approved-line.md)
+- [A review hid the lines of a file that was renamed to `POLICY`](bug-draft-review-hides-a-file-that-is-renamed-to-a-policy.md)
 - [A stranger's draft could take the short id of a local commit](bug-draft-short-commit-id-names-a-strangers-draft.md)
 - [A draft counted as landed when other files landed under its id](bug-draft-stranger-marks-an-approved-fix-as-landed.md)
 - [`submit ID` landed whichever files had been saved last](bug-draft-submit-by-id-lands-a-strangers-files.md)
@@ -90,6 +96,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A copied working copy reported a land that did not happen](bug-wc-copied-working-copy-reports-a-land-that-did-not-happen.md)
 - [`land` in a copy of an old overlay's upper folder deleted every unchanged file](bug-wc-copy-of-an-old-upper-folder-deletes-every-file.md)
 - [A draft's id could make `pull` write a file anywhere on the disk](bug-wc-draft-id-makes-pull-write-outside-the-working-copy.md)
+- [An edit resolved a conflict that a killed pull had never reported](bug-wc-edit-resolves-a-conflict-that-a-killed-pull-never-reported.md)
 - [Edits from a shell beneath a mount were missed](bug-wc-edits-from-beneath-a-remounted-mount-are-missed.md)
 - [A file that a power cut had damaged landed if the user edited it before the first command](bug-wc-file-damaged-by-a-power-cut-lands-after-an-edit.md)
 - [Git's global ignore file was not found for many ways of writing its setting](bug-wc-global-ignore-file-is-not-found.md)
@@ -103,19 +110,24 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`pull` brought back a backed-out change if its land had another name for the file](bug-wc-pull-brings-back-a-land-of-a-renamed-file.md)
 - [`pull` made a commit of a colleague's backed-out line](bug-wc-pull-brings-back-a-land-that-was-backed-out.md)
 - [`pull --continue` put an uncommitted file from before the pull into a commit](bug-wc-pull-commits-an-older-file-as-a-resolution.md)
+- [A stopped pull guessed whether a file was a renamed conflicted file or an older one](bug-wc-pull-drops-a-conflicted-file-moved-over-an-older-one.md)
 - [A pull dropped a commit's change to a submodule link that the trunk had changed too](bug-wc-pull-drops-a-conflicting-submodule-change.md)
 - [`pull` dropped committed work that another version of its draft had not landed](bug-wc-pull-drops-work-that-a-replaced-draft-did-not-land.md)
 - [`pull` kept a backed-out change that it could not take out of the stack](bug-wc-pull-keeps-a-backed-out-land-of-a-later-commit.md)
 - [`pull` brought back a backed-out new file that had landed under another name](bug-wc-pull-keeps-a-new-file-that-landed-under-another-name.md)
 - [`pull` brought back a backed-out new file that had landed in the place of an existing file](bug-wc-pull-keeps-a-new-file-that-replaced-another.md)
 - [`pull` brought back backed-out lines that had landed in another file](bug-wc-pull-keeps-lines-that-landed-in-another-file.md)
+- [`pull --continue` still confused a renamed conflicted file with an older file](bug-wc-pull-knows-older-files-by-their-paths.md)
 - [`pull` lost an amendment that undid part of a saved change](bug-wc-pull-loses-an-undoing-when-another-version-lands.md)
 - [A pull wrote into another working copy, whose files then landed](bug-wc-pull-makes-a-nested-working-copy-land.md)
+- [`pull --continue` committed only the deletion of a conflicted file that had been renamed](bug-wc-pull-misjudges-a-rename-during-a-stop.md)
 - [`pull` kept a change that had landed and been backed out](bug-wc-pull-replays-a-landed-change-that-was-backed-out.md)
 - [A pull took an uncommitted edit for the resolution of a conflict](bug-wc-pull-silently-discards-a-colleagues-change-to-a-renamed-binary.md)
 - [A refused pull left another base's ignore rules in force](bug-wc-refused-pull-leaves-the-wrong-ignore-rules.md)
 - [`release` deleted a new file that a backout had hidden](bug-wc-release-deletes-a-file-that-a-backout-has-hidden.md)
+- [`release` deleted a new file that `pull --continue` had hidden](bug-wc-release-deletes-a-file-that-a-continued-pull-has-hidden.md)
 - [A file that was removed to resolve a conflict left its path exempt from the ignore rules](bug-wc-removed-conflict-leaves-its-path-tracked.md)
+- [`resolve` left the path of a deleted file exempt from the ignore rules](bug-wc-resolve-leaves-a-deleted-file-tracked.md)
 - [A resent land that failed its `--unchanged` condition was sent again without it](bug-wc-retried-land-forgets-unchanged.md)
 - [`revert` deleted ignored files when it also restored their `.gitignore`](bug-wc-revert-deletes-ignored-files.md)
 - [A commit counted as saved although the cluster had lost its draft's version](bug-wc-submit-and-pull-lose-work-after-a-restore.md)
@@ -277,13 +289,14 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`verify` missed a lost content while the replicas held an upload of the same bytes](bug-use-verify-takes-a-held-upload-for-a-lost-content.md)
 - [A vote or a check result was refused for good, and still took effect](bug-vote-is-refused-and-takes-effect.md)
 - [The command after a killed pull undid the user's edit of a pulled file](bug-wc-edit-after-a-killed-pull-is-undone.md)
+- [A killed pull in a mount invented a conflict](bug-wc-killed-pull-in-a-mount-invents-a-conflict.md)
 - [A landed symlink could block every command in a mount](bug-wc-landed-symlink-blocks-every-command-in-a-mount.md)
 - [On a kernel without `close_range`, a mount missed a write to a file that was mapped](bug-wc-mount-misses-a-mapped-write-without-close-range.md)
 - [On a kernel without `openat2`, a mount still missed a write to a file that was mapped](bug-wc-mount-misses-a-mapped-write-without-openat2.md)
 - [A mount missed an edit that came through a bind mount](bug-wc-mount-misses-an-edit-by-an-unseen-way.md)
 - [A mount showed old bytes after an edit from beneath that kept the size and the mtime](bug-wc-mount-misses-an-edit-that-keeps-the-size-and-the-mtime.md)
 - [A mount showed a file's old bytes after an edit from beneath it](bug-wc-mount-shows-old-bytes-after-an-edit-from-beneath.md)
-- [A file that was open in a mount missed an edit from beneath](bug-wc-open-file-in-a-mount-misses-an-edit-from-beneath.md)
+- [A file that was open in a mount missed an edit from beneath (open)](bug-wc-open-file-in-a-mount-misses-an-edit-from-beneath.md)
 - [A pull in a mount lost a write through a memory map](bug-wc-pull-in-a-mount-loses-a-mapped-write.md)
 - [A pull lost a write to a file that it was replacing](bug-wc-pull-loses-a-write-to-a-file-that-it-replaces.md)
 - [`release` deleted a file that was saved while it ran](bug-wc-release-deletes-a-file-saved-while-it-runs.md)
@@ -306,6 +319,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [After a recovery with mixed versions, a node could refuse every request until it restarted](bug-a-node-waits-for-a-mark-that-the-log-never-gets.md)
 - [Revoking one token cut the watches and downloads of other tokens](bug-a-revocation-cuts-another-tokens-responses.md)
 - [A waiting submit of a lost content never ended](bug-a-waiting-submit-of-a-lost-content-never-ends.md)
+- [`pull --abort` left a second copy of an uncommitted file](bug-abort-leaves-a-copy-that-was-moved-aside.md)
 - [An administrator's lands ran so far ahead of derivation that nobody could read the head](bug-an-administrators-lands-outrun-derivation.md)
 - [An import failed while a replica could not derive its trees](bug-an-import-fails-while-derivation-is-stopped.md)
 - [A record that was listed but could not be read stopped a cluster, and `accept-data-loss` too](bug-an-unreadable-record-blocks-the-override.md)
@@ -314,6 +328,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [Compaction read dead values, trusted their lengths, and failed on their damage again and again](bug-compaction-reads-damaged-dead-values.md)
 - [A draft was said to need nothing although it could not replace a folder](bug-draft-landed-parent-hides-a-conflict-in-a-replaced-folder.md)
 - [A large draft could be saved but never submitted](bug-draft-large-draft-can-be-saved-but-never-submitted.md)
+- [An older cache stopped serving the feed of drafts during an upgrade (open)](bug-draft-older-cache-is-refused-the-feed-of-drafts.md)
 - [The review page of an expired draft failed](bug-draft-review-page-of-an-expired-draft-is-lost.md)
 - [A save that waited for a slow blob store started its writes again with each week](bug-draft-slow-save-starts-over-each-week.md)
 - [A draft that expired during its submit got the wrong error](bug-draft-that-expires-during-its-submit-is-called-invalid.md)
@@ -327,6 +342,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`export git` changed the id of a tree with the mode `100664`, and the import had not said so](bug-git-export-changes-trees-with-mode-100664.md)
 - [After a fetch with a filter, `git log` failed at an imported merge (open)](bug-git-filtered-fetch-lacks-the-end-of-the-history.md)
 - [A Git gateway with a full disk refused connections](bug-git-gateway-closes-its-port-on-a-full-disk.md)
+- [A node that stopped or started afresh closed new connections without an answer](bug-git-gateway-drops-a-new-connection-when-it-starts-afresh.md)
 - [A Git gateway exited when its disk was full](bug-git-gateway-exits-on-a-full-disk.md)
 - [`import git --skip-invalid-files` stopped at a file over the size limit](bug-git-import-cannot-skip-a-large-file.md)
 - [`--skip-invalid-files` could not skip an invalid symlink](bug-git-import-cannot-skip-bad-symlink.md)
@@ -342,6 +358,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A cluster without caches knew of no Git gateway](bug-git-show-denies-an-id-without-caches.md)
 - [A stack that could never land was told to retry (open)](bug-git-too-long-stack-is-told-to-retry.md)
 - [After a loss, `git-url` printed a URL that an older gateway did not know](bug-git-url-fails-on-an-older-gateway-after-a-loss.md)
+- [A test of failover could reach another test's server, and then failed by chance](bug-http-test-reaches-another-tests-server.md)
 - [A node cache that had filled its disk never recovered](bug-job-cache-fills-its-disk-and-never-evicts.md)
 - [A command exited 1 instead of 75 if the node cache of its mount was killed](bug-job-checkout-into-a-dead-mount-exits-1.md)
 - [A very deep path used up the descriptors of a plain checkout](bug-job-deep-path-fails-plain-checkouts.md)
@@ -372,7 +389,9 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A log with a gap between two files crashed the replica at every start](bug-log-short-log-file-crashes-the-replica-at-every-start.md)
 - [Upgraded replicas refused all requests until they had read the blob store, if an older version had accepted a loss (open)](bug-log-upgrade-after-a-loss-needs-the-blob-store.md)
 - [A land that a half-upgraded cluster could not judge froze its working copy](bug-mix-half-upgraded-cluster-freezes-a-working-copy.md)
+- [One slow answer made `cluster restart` refuse a healthy cluster](bug-one-slow-probe-refuses-a-rolling-restart.md)
 - [A token with too many open requests cut the responses of other tokens](bug-open-requests-cut-another-tokens-responses.md)
+- [`pull` left a commit that could not land](bug-pull-follows-a-rename-beneath-a-committed-file.md)
 - [The quota counted each copy of a land, and missed a land whose verdict was unknown](bug-quota-counts-copies-and-misses-unknown-verdicts.md)
 - [A cache that restarted while all replicas were down served nothing (open)](bug-read-cache-cannot-start-without-a-replica.md)
 - [A token's open watches kept its own large land out](bug-read-watches-get-their-tokens-large-land-refused.md)
@@ -381,6 +400,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [One restart during a change of membership stopped lands while the blob store was down (open)](bug-runs-one-restart-during-a-change-of-members-needs-the-blob-store.md)
 - [The simulation blamed the product for an upload that expired after a jump of the leader's clock](bug-simulation-ignores-a-jump-of-the-leaders-clock.md)
 - [The simulation took the answer to a retry for a land without a majority](bug-simulation-takes-a-retry-for-a-new-land.md)
+- [A stopping node refused only the first request on a new HTTP/2 connection](bug-stopping-node-serves-a-new-http2-connection.md)
 - [The tree nodes that a request fetched were charged late or never](bug-tree-nodes-are-charged-late.md)
 - [A cache that had lost one peer read from the origin when a second peer stalled for a moment](bug-two-briefly-silent-caches-send-reads-to-the-origin.md)
 - [The replicas still held uploads after some runs, which was no fault](bug-uploads-stay-on-the-replicas.md)

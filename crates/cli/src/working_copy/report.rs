@@ -124,6 +124,12 @@ impl From<Error> for CommandError {
                     "edit them until no `<<<<<<<` or `>>>>>>>` line is left, or pass --keep-markers",
                 );
             }
+            Error::UnclearRenames(paths) => {
+                return listing(message, paths).hint(
+                    "give a conflicted file its old name back, or move an older file out of the \
+                     working copy; run `trunkline pull --continue`, and then move the file again",
+                );
+            }
             Error::IgnoredInTheWay(paths) => {
                 return naming(message, &paths).hint("move them elsewhere, and try again");
             }

@@ -124,6 +124,12 @@ pub enum Error {
     /// These files cannot be declared resolved, because they still hold markers.
     #[error("these files still hold conflict markers")]
     Markers(Vec<RepoPath>),
+    /// A conflicted file is gone, and these files resemble both it and an uncommitted file that has
+    /// changed since before the conflict.
+    #[error(
+        "cannot tell whether these are conflicted files under new names, or older uncommitted files"
+    )]
+    UnclearRenames(Vec<RepoPath>),
     /// The operation would destroy or mix up local work on these paths.
     #[error("these files have local changes")]
     LocalChanges(Vec<RepoPath>),

@@ -42,6 +42,16 @@ pub enum MarkerPolicy {
     Keep,
 }
 
+/// What the working files say about the conflicts that commits wait for.
+pub(super) struct Resolutions {
+    /// The edits that go into those commits.
+    pub(super) edits: Vec<FileEdit>,
+    /// The conflicted files that the user has moved to another name.
+    renames: Vec<Rename>,
+    /// The files that may be a conflicted file under a new name, or an edit of an older file.
+    unclear: Vec<RepoPath>,
+}
+
 /// Records that the user has been told of the conflicts at `paths` in the working copy at `root`.
 /// Call this only after the report has been printed. From then on, an edit resolves such a conflict
 /// even if it has no markers.
@@ -179,7 +189,10 @@ impl WorkingCopy<'_> {
         }
         if self.state.conflicts.iter().any(|conflict| conflict.commit.is_some()) {
             let all = self.edits(&Selection::everything())?;
-            let (edits, renames) = self.resolutions_among(&all);
+            let Resolutions { edits, renames, unclear } = self.resolutions_among(&all);
+            if !unclear.is_empty() {
+                return Err(Error::UnclearRenames(unclear));
+            }
             let is_left =
                 |it: &FileEdit| edits.binary_search_by(|edit| edit.path.cmp(&it.path)).is_err();
             let left = all.into_iter().filter(|it| it.old.is_none() && is_left(it));
@@ -204,9 +217,8 @@ impl WorkingCopy<'_> {
         Ok(())
     }
 
-    /// Those of `edits` that resolve a commit's conflicts, and the conflicted files that the user has
-    /// moved to another name.
-    pub(super) fn resolutions_among(&self, edits: &[FileEdit]) -> (Vec<FileEdit>, Vec<Rename>) {
+    /// Picks out those of `edits` that resolve a commit's conflicts.
+    pub(super) fn resolutions_among(&self, edits: &[FileEdit]) -> Resolutions {
         let awaited = self
             .state
             .conflicts
@@ -219,8 +231,13 @@ impl WorkingCopy<'_> {
             Some(FileEdit { path: it.path.clone(), old: Some(it.merged_file?), new: None })
         });
         let added = edits.iter().filter(|edit| edit.old.is_none() && !paths.contains(&edit.path));
-        let added = self.made_since_the_stop(added);
-        let renames = self.renames(&Vec::from_iter(gone.chain(added)));
+        let (added, untraced) = self.without_older_files(added);
+        let is_unclear = |(_, to): &Rename| {
+            let mut at_new_name = added.iter().filter(|it| it.path == *to);
+            at_new_name.any(|now| untraced.iter().any(|older| self.may_be_edit_of(now, *older)))
+        };
+        let renames = self.renames(&Vec::from_iter(gone.chain(added.iter().cloned())));
+        let (unclear, renames): (Vec<_>, Vec<_>) = renames.into_iter().partition(is_unclear);
         paths.extend(renames.iter().map(|(_, to)| to.clone()));
 
         // A file cannot be committed without deleting the files above or beneath its path.
@@ -228,43 +245,60 @@ impl WorkingCopy<'_> {
         let written = FileList::of_manifest(written.map(FileEdit::outcome).collect());
         let is_needed =
             |edit: &&FileEdit| paths.contains(&edit.path) || written.obstructs(&edit.path);
-        (edits.iter().filter(is_needed).cloned().collect(), renames)
+        let unclear = unclear.into_iter().map(|(_, to)| to).collect();
+        Resolutions { edits: edits.iter().filter(is_needed).cloned().collect(), renames, unclear }
     }
 
-    /// Leaves out the added files that were there before the present conflict. Such a file is not the
-    /// new name of a conflicted one, however similar it is.
-    fn made_since_the_stop<'e>(&self, added: impl Iterator<Item = &'e FileEdit>) -> Vec<FileEdit> {
+    /// Leaves out the added files that were there before the present conflict, and are unchanged. Such
+    /// a file is not the new name of a conflicted one, however similar it is.
+    ///
+    /// Also returns the older contents that no added file holds any more. The user has edited, replaced
+    /// or deleted those, and the files do not show which.
+    fn without_older_files<'e>(
+        &self,
+        added: impl Iterator<Item = &'e FileEdit>,
+    ) -> (Vec<FileEdit>, Vec<FileEntry>) {
         let rebase = self.state.rebase.iter();
         // These have left the working files, so a file at one of their paths is a newer one.
         let set_aside = rebase.clone().flat_map(|it| &it.set_aside).map(|it| &it.path);
         let set_aside = HashSet::<_>::from_iter(set_aside);
         let older = self.state.before_pull.iter().flat_map(|before| &before.uncommitted);
-        let older = older.filter(|it| it.file.is_some() && !set_aside.contains(&it.path));
+        let older = older.filter(|it| !set_aside.contains(&it.path));
         let at_last_stop = rebase.flat_map(|it| it.older_files.iter().flatten());
-        let (mut in_place, mut moved) = (HashSet::new(), HashSet::new());
-        let added = BTreeMap::from_iter(added.map(|edit| (&edit.path, edit)));
-        for FileChange { path, file } in older.chain(at_last_stop) {
-            if let Some(now) = added.get(path) {
-                in_place.extend((!self.has_replaced(now, *file)).then_some(path));
-            } else if matches!(self.disk.stat(path), Ok(None)) {
-                moved.insert(*file);
-            }
-        }
-        // A copy of a committed version holds nothing private, and the conflicted file may equal it.
         let commits = self.state.before_pull.iter().flat_map(|before| &before.stack);
-        for change in commits.flat_map(|commit| commit.changes.iter()) {
-            moved.remove(&change.file);
+        let committed = commits.flat_map(|commit| commit.changes.iter()).map(|it| it.file);
+        let committed = HashSet::<_>::from_iter(committed);
+
+        let mut added = BTreeMap::from_iter(added.map(|edit| (&edit.path, edit)));
+        let (mut in_place, mut displaced) = (Vec::new(), HashSet::new());
+        for FileChange { path, file } in older.chain(at_last_stop) {
+            let is_displaced = match added.get(path) {
+                Some(now) if now.new == *file => {
+                    in_place.push(path);
+                    false
+                }
+                Some(_) => true,
+                // A copy of a committed version holds nothing private, and the conflicted file may equal it.
+                None => matches!(self.disk.stat(path), Ok(None)) && !committed.contains(file),
+            };
+            displaced.extend(file.filter(|_| is_displaced));
         }
-        let is_new = |it: &&FileEdit| !in_place.contains(&it.path) && !moved.contains(&it.new);
-        added.into_values().filter(is_new).cloned().collect()
+        for path in in_place {
+            added.remove(path);
+        }
+        let (moved, newer): (Vec<_>, Vec<_>) = (added.into_values().cloned()).partition(|it| {
+            it.new.is_some_and(|file| displaced.contains(&file)) && !committed.contains(&it.new)
+        });
+        for file in moved.iter().filter_map(|it| it.new) {
+            displaced.remove(&file);
+        }
+        (newer, Vec::from_iter(displaced))
     }
 
-    /// Whether the added file is known to be too unlike the older one at its path to be an edit of it.
-    fn has_replaced(&self, added: &FileEdit, older: Option<FileEntry>) -> bool {
-        let deleted = FileEdit { path: added.path.clone(), old: older, new: None };
-        added.new != older
-            && older.is_some_and(|file| self.contents.is_local(&file))
-            && self.renames(&[deleted, added.clone()]).is_empty()
+    /// Whether the added file resembles the older content, or that content is not at hand.
+    fn may_be_edit_of(&self, added: &FileEdit, older: FileEntry) -> bool {
+        let deleted = FileEdit { path: added.path.clone(), old: Some(older), new: None };
+        !self.contents.is_local(&older) || !self.renames(&[deleted, added.clone()]).is_empty()
     }
 
     /// Records that the markers in these files are intended. That includes markers which only came

@@ -246,7 +246,7 @@ impl<'a> WorkingCopy<'a> {
     pub fn status(&self, selection: &Selection) -> Result<WorkingCopyStatus> {
         let Differences { edits, filled_links, nested, lacks_rules, .. } =
             self.differences(selection)?;
-        let (unresolved, awaited) = (self.open_conflicts()?, self.resolutions_among(&edits).0);
+        let (unresolved, awaited) = (self.open_conflicts()?, self.resolutions_among(&edits).edits);
         let awaited = awaited.into_iter().map(|edit| edit.path);
         let resolutions = awaited.filter(|path| !unresolved.contains_key(path)).collect();
         Ok(WorkingCopyStatus { edits, unresolved, resolutions, filled_links, nested, lacks_rules })

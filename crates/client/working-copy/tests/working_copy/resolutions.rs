@@ -27,6 +27,26 @@ fn uncommitted(sandbox: &Sandbox) -> Vec<String> {
     edits.iter().map(|edit| edit.path.to_string()).collect()
 }
 
+#[track_caller]
+fn assert_unclear(sandbox: &Sandbox, path: &str) {
+    match sandbox.open().continue_pull() {
+        Err(Error::UnclearRenames(paths)) => {
+            assert_eq!(Vec::from_iter(paths.iter().map(ToString::to_string)), [path]);
+        }
+        other => panic!("the pull did not ask about {path}: {other:?}"),
+    }
+}
+
+/// Takes the unclear file away while the pull continues, as the refusal advises.
+#[track_caller]
+fn continue_without(sandbox: &Sandbox, path: &str) {
+    assert_unclear(sandbox, path);
+    let text = fs::read_to_string(sandbox.path(path)).unwrap();
+    fs::remove_file(sandbox.path(path)).unwrap();
+    sandbox.open().continue_pull().unwrap();
+    sandbox.write(path, &text);
+}
+
 #[test]
 fn a_conflicted_file_that_is_reverted_and_then_renamed_stays_in_its_commit() {
     let sandbox = stopped_after(|_| {});
@@ -77,8 +97,57 @@ fn a_file_from_before_a_pull_stays_uncommitted_although_it_is_edited() {
     let sandbox = stopped_after(|sandbox| sandbox.write("notes", &notes));
     sandbox.replace("notes", "private", "secret");
     fs::remove_file(sandbox.path("list")).unwrap();
-    sandbox.open().continue_pull().unwrap();
+    continue_without(&sandbox, "notes");
     assert_eq!(uncommitted(&sandbox), ["notes"]);
+}
+
+#[test]
+fn a_file_from_before_a_pull_stays_uncommitted_although_it_is_renamed_and_edited() {
+    let notes = format!("theirs\nours\n{}private\n", numbers(1));
+    let sandbox = stopped_after(|sandbox| sandbox.write("notes", &notes));
+    rename(&sandbox, "notes", "kept");
+    sandbox.replace("kept", "private", "secret");
+    fs::remove_file(sandbox.path("list")).unwrap();
+    continue_without(&sandbox, "kept");
+    assert_eq!(uncommitted(&sandbox), ["kept"]);
+}
+
+#[test]
+fn a_file_from_before_a_pull_stays_uncommitted_although_the_conflicted_file_takes_its_name() {
+    let notes = format!("theirs\nours\n{}private\n", numbers(1));
+    let sandbox = stopped_after(|sandbox| sandbox.write("notes", &notes));
+    sandbox.write("list", &format!("both\n{}", numbers(1)));
+    rename(&sandbox, "notes", "kept");
+    rename(&sandbox, "list", "notes");
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), ["kept"]);
+}
+
+#[test]
+fn a_conflicted_file_that_is_moved_over_a_similar_file_is_not_committed_as_deleted() {
+    let attempt = format!("an older attempt\n{}", numbers(1));
+    let sandbox = stopped_after(|sandbox| sandbox.write("moved", &attempt));
+    sandbox.resolve_all();
+    rename(&sandbox, "list", "moved");
+    assert_unclear(&sandbox, "moved");
+    rename(&sandbox, "moved", "list");
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), [""; 0]);
+    assert!(sandbox.texts().contains_key("list"));
+}
+
+#[test]
+fn a_conflicted_file_that_is_moved_over_a_file_from_an_earlier_stop_is_not_committed_as_deleted() {
+    let sandbox = stopped_after(|sandbox| {
+        sandbox.replace("list", "ours", "ours again");
+        sandbox.commit("Edit again");
+    });
+    sandbox.write("list", &format!("both\n{}", numbers(1)));
+    sandbox.write("moved", "scratch\n");
+    assert!(matches!(sandbox.open().continue_pull(), Err(Error::Unresolved(..))));
+    sandbox.resolve_all();
+    rename(&sandbox, "list", "moved");
+    assert_unclear(&sandbox, "moved");
 }
 
 #[test]
