@@ -109,6 +109,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [Moving a mount guessed afterwards what the mount had shown](bug-wc-pull-abort-in-a-mount-deletes-committed-files.md)
 - [`pull` brought back a backed-out change if its land had another name for the file](bug-wc-pull-brings-back-a-land-of-a-renamed-file.md)
 - [`pull` made a commit of a colleague's backed-out line](bug-wc-pull-brings-back-a-land-that-was-backed-out.md)
+- [A backup made a stopped pull commit an edited older file](bug-wc-pull-commits-an-edited-older-file-that-has-a-backup.md)
 - [`pull --continue` put an uncommitted file from before the pull into a commit](bug-wc-pull-commits-an-older-file-as-a-resolution.md)
 - [A stopped pull guessed whether a file was a renamed conflicted file or an older one](bug-wc-pull-drops-a-conflicted-file-moved-over-an-older-one.md)
 - [A pull dropped a commit's change to a submodule link that the trunk had changed too](bug-wc-pull-drops-a-conflicting-submodule-change.md)

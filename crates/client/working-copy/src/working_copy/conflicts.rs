@@ -252,8 +252,8 @@ impl WorkingCopy<'_> {
     /// Leaves out the added files that were there before the present conflict, and are unchanged. Such
     /// a file is not the new name of a conflicted one, however similar it is.
     ///
-    /// Also returns the older contents that no added file holds any more. The user has edited, replaced
-    /// or deleted those, and the files do not show which.
+    /// Also returns the older contents that the user may have edited, replaced or deleted. The files do
+    /// not show which.
     fn without_older_files<'e>(
         &self,
         added: impl Iterator<Item = &'e FileEdit>,
@@ -270,14 +270,17 @@ impl WorkingCopy<'_> {
         let committed = HashSet::<_>::from_iter(committed);
 
         let mut added = BTreeMap::from_iter(added.map(|edit| (&edit.path, edit)));
-        let (mut in_place, mut displaced) = (Vec::new(), HashSet::new());
+        let (mut in_place, mut displaced, mut rewritten) = (Vec::new(), HashSet::new(), Vec::new());
         for FileChange { path, file } in older.chain(at_last_stop) {
             let is_displaced = match added.get(path) {
                 Some(now) if now.new == *file => {
                     in_place.push(path);
                     false
                 }
-                Some(_) => true,
+                Some(_) => {
+                    rewritten.extend(*file);
+                    true
+                }
                 // A copy of a committed version holds nothing private, and the conflicted file may equal it.
                 None => matches!(self.disk.stat(path), Ok(None)) && !committed.contains(file),
             };
@@ -292,6 +295,8 @@ impl WorkingCopy<'_> {
         for file in moved.iter().filter_map(|it| it.new) {
             displaced.remove(&file);
         }
+        // What looks like the moved file may be a backup of one that was edited in place.
+        displaced.extend(rewritten);
         (newer, Vec::from_iter(displaced))
     }
 

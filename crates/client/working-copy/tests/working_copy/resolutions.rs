@@ -119,8 +119,20 @@ fn a_file_from_before_a_pull_stays_uncommitted_although_the_conflicted_file_take
     sandbox.write("list", &format!("both\n{}", numbers(1)));
     rename(&sandbox, "notes", "kept");
     rename(&sandbox, "list", "notes");
+    assert_unclear(&sandbox, "notes");
+    rename(&sandbox, "notes", "list");
     sandbox.open().continue_pull().unwrap();
     assert_eq!(uncommitted(&sandbox), ["kept"]);
+}
+
+#[test]
+fn an_edited_file_from_before_a_pull_stays_uncommitted_although_it_has_a_backup() {
+    let notes = format!("theirs\nours\n{}private\n", numbers(1));
+    let sandbox = stopped_after(|sandbox| sandbox.write("notes", &notes));
+    sandbox.write("notes.bak", &notes);
+    sandbox.replace("notes", "private", "secret");
+    fs::remove_file(sandbox.path("list")).unwrap();
+    assert_unclear(&sandbox, "notes");
 }
 
 #[test]
