@@ -388,6 +388,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [With one replica dead, the restart of a second stops lands although a majority is up (open)](bug-log-restart-beside-a-dead-replica-stops-lands.md)
 - [A majority of the replicas restarted while the blob store was down, and took no lands until it was back (open)](bug-log-restart-without-the-blob-store-stops-lands.md)
 - [A log with a gap between two files crashed the replica at every start](bug-log-short-log-file-crashes-the-replica-at-every-start.md)
+- [Two overrides at once left the survivors without a leader (open)](bug-log-two-overrides-at-once-stop-the-survivors.md)
 - [Upgraded replicas refused all requests until they had read the blob store, if an older version had accepted a loss (open)](bug-log-upgrade-after-a-loss-needs-the-blob-store.md)
 - [A land that a half-upgraded cluster could not judge froze its working copy](bug-mix-half-upgraded-cluster-freezes-a-working-copy.md)
 - [One slow answer made `cluster restart` refuse a healthy cluster](bug-one-slow-probe-refuses-a-rolling-restart.md)
