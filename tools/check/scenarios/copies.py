@@ -1,7 +1,7 @@
 """Scenarios in working copies: backouts, older bases, ignore rules, `release`, and commands that run at once."""
-import mmap, os, shutil, time
+import itertools, mmap, os, shutil, time
 from harness import each, need, run
-from scenarios.actor import numbered
+from scenarios.actor import METHODS, numbered
 
 
 def back_out(it, seq):
@@ -54,6 +54,27 @@ def pull_after_the_backout_of_a_stack(it):
         work.do("pull")
         work.do("land")
     it.observe("P97 P103", "the trunk after a saved commit was backed out and the next one landed", it.trunk(), {"file": numbered(l20="good")}, work.method)
+
+
+def move_a_conflict_over_an_uncommitted_file(it):
+    """The uncommitted file is older than the pull. The commands may refuse, but must not land the move as a deletion."""
+    ours, theirs, both = numbered(l7="ours"), numbered(l7="theirs"), numbered(l7="ours and theirs")
+    for n, (older, resolved, method) in enumerate(itertools.product([ours, both, "notes\n"], [ours, both], METHODS)):
+        it.folder = it.mark()
+        it.put({"old": numbered(), "other": "other\n"})
+        with it.copy(method) as work:
+            work.commit({"old": ours})
+            work.write({"new": older})
+            it.put({"old": theirs})
+            need(work.attempt("pull")[0] == 3, "the pull did not stop")
+            work.write({"old": resolved})
+            (work.top / "old").replace(work.top / "new")
+            codes = [work.attempt(*args)[0] for args in [["pull", "--continue"]] * (n % 2) + [["land"]]]
+            details = f"{method}, the two files were {'equal' if older == resolved else 'different'}, the commands exited {codes}"
+            it.observe("P95", "the moved file in the folder after a stopped pull", work.texts().get("new"), resolved, details)
+        landed = {path: text for path, text in it.trunk().items() if path != "other"}
+        is_right = landed in ({"new": resolved}, {"old": resolved}) if codes[-1] == 0 else landed == {"old": theirs}
+        it.observe("P92 P94", "whether the trunk kept a conflicted file that was moved over an uncommitted one", is_right, True, f"{details}, the trunk has {list(landed)}")
 
 
 def land_from_an_older_base(it):
@@ -198,3 +219,4 @@ def symlinks_lead_nowhere(it):
 UNDER_FAULTS = [backout_keeps_later_changes, pull_after_a_backout, pull_after_the_backout_of_a_stack, land_from_an_older_base,
                 ignore_rules_agree_with_git, ignore_rules_change, release_keeps_work, release_is_interrupted, save_during_a_release,
                 commands_at_once, write_through_a_memory_map, rescue_an_upper_folder, symlinks_lead_nowhere]
+ALONE = [move_a_conflict_over_an_uncommitted_file]

@@ -1,5 +1,5 @@
 """Scenarios in which something is gone: the newest disk of a single replica, the blob store or its records, or most of the replicas."""
-import contextlib, re, signal, time
+import contextlib, re, signal, threading, time
 from harness import each, need, run, until
 from record import now
 from scenarios.servers import add_replicas, copy_disk, landing, more_lands, note_fault, put_in_the_store, read_ledger, use_older_disk
@@ -111,6 +111,39 @@ def two_overrides_beside_a_cut(it):
     two_overrides_at_once(it, are_apart=True)
 
 
+def two_overrides_at_the_same_moment(it):
+    """Two commands seldom start close enough together, so this sends their request itself. Each round begins on the
+    disks that the survivors had at the loss, and gives up the lands of the round before."""
+    rig, request = it.rig, bytes([0x82, 5, 0x80])
+    it.put({"file": "kept\n"})
+    time.sleep(3)
+    survivors = rig.ranked()[-2:]
+    rig.kill(*rig.nodes)
+    rig.nodes = rig.replicas[:] = survivors
+    for node in survivors:
+        run("cp", "-a", node["data_dir"], rig.tmp / node["name"])
+    def override(node):
+        together.wait()
+        return rig.cluster.http(node, "/rpc/admin", request).status
+    for _ in range(30):
+        rig.start(*survivors)
+        together = threading.Barrier(2)
+        answers = until(lambda: 200 in (got := each(override, survivors)) and got, "an override", 60)
+        note_fault(it, "two_overrides")
+        with landing(it, survivors) as acknowledged:
+            deadline = now() + 20
+            while len(acknowledged) < 20 and now() < deadline:
+                time.sleep(0.1)
+        it.observe("P34 P60", "whether the survivors took lands within 20 s after one of two simultaneous overrides had succeeded", bool(acknowledged), True, answers)
+        if not acknowledged:
+            return
+        read_ledger(it, "P60", acknowledged)
+        rig.kill(*survivors)
+        for node in survivors:
+            run("cp", "-a", rig.tmp / node["name"], node["data_dir"] + ".older")
+            use_older_disk(node)
+
+
 def restart_without_the_store(it):
     """A replica does not start without the blob store's folder, so each is paused until the folder has gone."""
     rig = it.rig
@@ -175,5 +208,5 @@ def restart_a_cache_without_the_replicas(it):
 
 
 REPLICAS = {single_replica_on_an_older_disk: 1, single_replica_forgets_during_an_outage: 1, all_records_vanish: 1, newest_record_vanishes: 1,
-            two_overrides_at_once: 5, two_overrides_beside_a_cut: 5}
+            two_overrides_at_once: 5, two_overrides_beside_a_cut: 5, two_overrides_at_the_same_moment: 5}
 ALONE = [*REPLICAS, restart_without_the_store, rename_without_the_store, revoke_beside_a_cache_that_reaches_nothing, restart_a_cache_without_the_replicas]

@@ -4,11 +4,11 @@ from harness import each
 from operations import Operations
 from record import now
 from rig import Rig
-from scenarios import access, copies, git, losses, node_cache, older_programs, overload, reviews, servers, views
+from scenarios import access, copies, git, large_submits, losses, node_cache, older_programs, overload, restarts, reviews, servers, views
 from scenarios.actor import Actor, ScenarioRecord
 
 UNDER_FAULTS = [it for module in (copies, node_cache, reviews, access, git) for it in module.UNDER_FAULTS]
-ALONE = [it for module in (servers, losses, older_programs, node_cache, reviews, access, views, git, overload) for it in module.ALONE]
+ALONE = [it for module in (servers, losses, restarts, large_submits, older_programs, copies, node_cache, reviews, access, views, git, overload) for it in module.ALONE]
 REPLICAS = {servers.first_replica_on_an_older_disk: 1, **losses.REPLICAS}  # The other scenarios that are alone get three.
 FAULTS = ("kill_leader stop_leader kill_minority pause_leader kill_majority empty_disk roll_back cut_leader".split(),
           "kill_cache pause_cache empty_caches kill_gateway cut_cache".split())
@@ -71,7 +71,7 @@ class Stage:
     def alone(self, scenario):
         if scenario in older_programs.ALONE and not self.older_program:
             return
-        first_program = self.older_program if scenario is older_programs.go_back_before_the_last_upgrade else None
+        first_program = self.older_program if scenario in older_programs.BEGIN_OLDER else None
         self.on_a_cluster(f"s{ALONE.index(scenario)}", REPLICAS.get(scenario, 3), lambda rig: scenario(Actor(rig, scenario.__name__)), first_program)
 
     def start(self):

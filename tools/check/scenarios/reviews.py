@@ -59,6 +59,31 @@ def rebase_under_a_new_header(it):
     it.observe("P66", "the file after a submit of an edit that was approved in another function", it.trunk()["file"], split)
 
 
+# A text in which the line with "login" belongs to a page of help, and the trunk's edit that gives that line to another page.
+HEADERS = {
+    "new-section": ("[help]\nport = 1\nlog = on\nlogin = on\nzone = a\n", "log = on\n", "[admin]\nlog = on\n"),
+    "renamed-section": ("[help]\n" + numbered(12) + "login = on\nzone = a\n", "help", "admin"),
+    "heading": ("# Help\n\nIt is public.\n\nAsk for a login.\n\nThe end.\n", "Help", "Admin"),
+    "directive": ("#ifdef HELP\nopen();\nlog();\nlogin();\nrun();\n#endif\n", "HELP", "ADMIN"),
+    "label": ("switch (page) {\n  case HELP:\n  open();\n  log();\n  login();\n  break;\n}\n", "HELP", "ADMIN"),
+    "single-line": ("@login\n@cached\n@traced\ndef help(): pass\n", "help", "admin"),
+    "blank-line": ("@login\n@cached\n\n\ndef help():\n    pass\n", "help", "admin"),
+    "comment": ("#[login]\n#[cached]\n// A page.\nfn help() {\n    run();\n}\n", "help", "admin"),
+    "argument": ("page(\n    login,\n    cached,\n    '/help',\n)\n", "help", "admin"),
+}
+
+
+def rebase_under_a_changed_header(it):
+    """The approved edit removes the line with "login". The trunk changes whose line that is, and no line beside it."""
+    ada, olga, _ = govern(it, {name: text for name, (text, _, _) in HEADERS.items()})
+    for name, (text, old, new) in HEADERS.items():
+        id, version = it.propose({name: "".join(line for line in text.splitlines(True) if "login" not in line)}, ada)
+        it.approve(id, version, olga)
+        it.put({name: (theirs := text.replace(old, new))}, override="A colleague")
+        answers = [it.post(id, action, ada) for action in ("rebase", "submit")]
+        it.observe("P66", "the file after a submit of an edit that was approved under another header", it.trunk()[name], theirs, f"{name}: {answers}")
+
+
 def void_evidence(it):
     """Returns a draft whose approver or whose check's token has been revoked, and which token that was."""
     ada, olga, ci = govern(it, {"file": numbered()}, has_check=True)
@@ -141,4 +166,5 @@ def two_tokens_fill_the_room_for_policies(it):
 
 
 UNDER_FAULTS = [rebase_again_and_again, rebase_over_rearrangements, revoke_an_approver, agents_do_not_approve, change_a_policy]
-ALONE = [restore_after_a_revocation, strangers_fill_a_draft, rebase_under_a_new_header, two_tokens_fill_the_room_for_policies]
+ALONE = [restore_after_a_revocation, strangers_fill_a_draft, rebase_under_a_new_header, rebase_under_a_changed_header,
+         two_tokens_fill_the_room_for_policies]
