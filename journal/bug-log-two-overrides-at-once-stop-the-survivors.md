@@ -1,15 +1,15 @@
-# Two overrides at once left the survivors without a leader (open)
+# Two overrides at once left the survivors without a leader
 
 Tier 3. Cases: `log-two-overrides-at-once-stop-the-survivors`.
 
-**How it showed.** Two requests to accept a loss reached the two survivors of five replicas at the same moment. One got 200 and the other 503, and nothing landed for 30 s. On a busy machine, 10 of 32 runs of the case showed this, each within 40 tries. A third request ended the stall every time, and no run of the earlier case gave one number to two lands.
+**How it showed.** Two requests to accept a loss reached the two survivors of five replicas at the same moment. One got 200 and the other 503, and nothing landed for 30 s. On a busy machine, 10 of 32 runs of the case showed this, each within 40 tries. A third request ended the stall every time.
 
-**Cause.** The first override makes one survivor the sole voter. The second surveys it before it has a leader, finds that it is a majority by itself, and claims the next era. The logs show that much. From reading `begin_era_with_majority` in `crates/server/consensus/src/guard/forced.rs`, the second override then stops the replicas, finds that the log has changed since its survey, and gives up without letting them go on.
+**Cause.** The first override made one survivor the sole voter. The second surveyed that survivor just before its election, found that it was a majority by itself, and stopped it just after the election. The new leader had written an entry by then. So `begin_era_with_majority` in `crates/server/consensus/src/guard/forced.rs` found a changed log, and gave up without letting the replicas go on.
 
-**Fix.** None has been tried. An override that has stopped the replicas could survey them again, instead of returning.
+**Fix.** An override that fails after it may have stopped a replica starts over by itself, for at most four attempts in all. Each attempt makes every check that a new request would make, so it is refused if there is a leader by then. A later attempt never makes a sole voter, because a replica that has just answered is not switched off. The wait for a replica to stop also ends at once if that replica has begun to rebuild itself. An override whose caller hangs up must still be repeated.
 
-**Test.** The case shows the bug, and is expected to fail. It is a race.
+**Test.** `an_override_does_not_leave_the_survivor_of_another_stopped` in `tools/simulation/tests/simulation/overrides.rs` failed without the fix. `an_override_that_starts_over_does_not_give_up_its_majority` failed with a first version of the fix, which could make a sole voter. Another 900 simulated pairs of overrides, up to 400 ms apart and with slow disks and links, all left the cluster taking lands.
 
-**Attempt to break it.** There is no fix to break.
+**Attempt to break it.** None yet.
 
-**Cost.** None.
+**Cost.** An override that starts over answers 1.2 s later for each further attempt, and uses another era.

@@ -181,10 +181,11 @@ impl Consensus {
 
     /// Like [`Self::accept_data_loss`], for a caller that may know of overrides which the replicas
     /// within reach have missed. `choose_era` gets the lowest possible era and the survivor's name.
+    /// It is called again if the override has to start over.
     pub async fn accept_data_loss_in<Era: Future<Output = Result<u64, Error>>>(
         &self,
         asker: Bytes,
-        choose_era: impl FnOnce(u64, String) -> Era,
+        choose_era: impl Fn(u64, String) -> Era,
     ) -> Result<(), Error> {
         guard::accept_data_loss(&self.node, asker, choose_era).await
     }

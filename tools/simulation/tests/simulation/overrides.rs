@@ -7,7 +7,7 @@ use trunkline_consensus::{Consensus, Error, Role};
 use trunkline_model::{
     Actor, ChangeId, ChangesDigest, DraftVersion, RetryId, Seq, Timestamp, VersionNumber,
 };
-use trunkline_simulation::{Image, Options, World};
+use trunkline_simulation::{Image, Options, Violation, World};
 use trunkline_state::{
     Command, DraftCommand, DraftOperation, FEATURE_LEVEL, NewVersion, decode_reply,
 };
@@ -176,7 +176,8 @@ fn two_overrides_at_once_choose_the_same_survivor() -> Outcome {
     (1..=8).try_for_each(two_overrides_at_once)
 }
 
-fn two_overrides_at_once(seed: u64) -> Outcome {
+/// Three replicas of five are dead, and the two survivors have equal logs.
+fn two_survivors(seed: u64) -> Result<(World, [usize; 2]), Violation> {
     let (mut world, hosts) = busy_cluster::<5>(seed, Options::new(5))?;
     let [leader, first, second, ..] = hosts;
     // The survivors' logs become equal, because no client reaches a running replica.
@@ -187,6 +188,11 @@ fn two_overrides_at_once(seed: u64) -> Outcome {
     world.kill(leader);
     world.run_for_ms(2000);
     world.direct_clients_to(&[first, second]);
+    Ok((world, [first, second]))
+}
+
+fn two_overrides_at_once(seed: u64) -> Outcome {
+    let (mut world, [first, second]) = two_survivors(seed)?;
     let orders = [first, second].map(|host| {
         world.start_call(host, |replica| async move {
             replica.accept_data_loss(Default::default()).await
@@ -196,6 +202,56 @@ fn two_overrides_at_once(seed: u64) -> Outcome {
     assert_lands(&mut world);
     let leads = |host| world.status(host).is_some_and(|status| status.role == Role::Leader);
     assert!(leads(first) != leads(second));
+    world.finish()
+}
+
+/// The second override surveys the sole voter just before its election, and stops it just afterwards.
+/// Neither override is repeated.
+#[test]
+fn an_override_does_not_leave_the_survivor_of_another_stopped() -> Outcome {
+    let accept =
+        |replica: Consensus| async move { replica.accept_data_loss(Default::default()).await };
+    for seed in 1..=2 {
+        let (mut rehearsal, [first, _]) = two_survivors(seed)?;
+        let began = rehearsal.now();
+        let _order = rehearsal.start_call(first, accept);
+        rehearsal.run_until("a survivor leads", |world| world.leader().is_some())?;
+        let election_ms = (rehearsal.now() - began).as_millis() as u64;
+        for delay_ms in (election_ms.saturating_sub(48)..election_ms).step_by(6) {
+            let (mut world, [first, second]) = two_survivors(seed)?;
+            let earlier = world.start_call(first, accept);
+            world.run_for_ms(delay_ms);
+            let later = world.call(second, accept);
+            assert_eq!(world.wait_for(earlier), Ok(()));
+            let lands = lands_within_ms(&mut world, 3000);
+            assert!(lands > 0, "seed {seed}, {delay_ms} ms apart: {later:?}");
+            world.finish()?;
+        }
+    }
+    Ok(())
+}
+
+/// The operator has accepted the loss of one replica, and the other may only be cut off.
+#[test]
+fn an_override_that_starts_over_does_not_give_up_its_majority() -> Outcome {
+    let (mut world, [leader, restarted, dead]) = cluster()?;
+    world.kill(dead);
+    world.kill(restarted);
+    world.start(restarted);
+    world.run_for_ms(3000);
+    let choose_slowly = |lowest, _| async move {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        Ok(lowest)
+    };
+    let order = world.start_call(leader, move |replica| async move {
+        replica.accept_data_loss_in(Default::default(), choose_slowly).await
+    });
+    world.run_for_ms(500);
+    world.cut(&[leader], &[restarted]);
+    assert!(matches!(world.wait_for(order), Err(Error::Unavailable(_))));
+    world.heal();
+    needs_the_override(&mut world, leader);
+    world.start(dead);
     world.finish()
 }
 

@@ -24,11 +24,35 @@ const TERM_LEAP: u64 = 1 << 20;
 /// A replica that has just found a leader may never obey, so the wait for it must end.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
 const ORDER_INTERVAL: Duration = Duration::from_millis(20);
+const ATTEMPTS_MAX: usize = 4;
 
+/// Replicas that an attempt has stopped elect nobody until an override begins a new era, although
+/// another override may have reported success. So a failed attempt that may have stopped any is repeated.
 pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
     node: &Node,
     asker: Bytes,
+    choose_era: impl Fn(u64, String) -> Era,
+) -> Result<(), Error> {
+    let mut has_stopped = false;
+    for _ in 1..ATTEMPTS_MAX {
+        match attempt(node, &asker, &choose_era, &mut has_stopped).await {
+            Err(Error::Unavailable(cause)) if has_stopped => {
+                tracing::warn!(cause, "the override has stopped replicas, and will start over");
+            }
+            outcome => return outcome,
+        }
+        // Meanwhile, a leader that has lost its majority steps down, and the replicas that another
+        // override has let go on elect a leader.
+        sleep(node.config.election_timeout * 3).await;
+    }
+    attempt(node, &asker, &choose_era, &mut has_stopped).await
+}
+
+async fn attempt<Era: Future<Output = Result<u64, Error>>>(
+    node: &Node,
+    asker: &Bytes,
     choose_era: impl FnOnce(u64, String) -> Era,
+    has_stopped: &mut bool,
 ) -> Result<(), Error> {
     // Every disk within reach may be older than the witness's record, which the new history must pass.
     let recorded_term = Record::newest_term(node).await.map_err(|cause| {
@@ -51,14 +75,19 @@ pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
         let advice = "no replica within reach has a log to go on from; restore from a backup";
         return Err(Error::Refused(advice.into()));
     };
+    let as_sole_voter = !is_quorum(&best.membership, |id| reports.iter().any(|r| r.id == Some(id)));
+    // A replica that has just answered is not switched off, so only the operator may give it up.
+    if as_sole_voter && *has_stopped {
+        return Err(changed_meanwhile());
+    }
     let term = reports.iter().map(|report| report.term).fold(recorded_term, u64::max) + TERM_LEAP;
     let term = term.max(choose_era(era(term), best.member.name.clone()).await? * TERM_LEAP);
-    let as_sole_voter = !is_quorum(&best.membership, |id| reports.iter().any(|r| r.id == Some(id)));
     let order =
         Override { floor: Floor { term, log: best.log }, as_sole_voter, follows_loss: None };
     tracing::warn!(from = best.member.name, as_sole_voter, "the operator accepts a loss of data");
 
     if !as_sole_voter && best.can_follow_loss == Some(true) {
+        *has_stopped = true;
         return begin_era_with_majority(node, &reports, best, term).await;
     }
     for receiver in reports.iter().filter(|report| !as_sole_voter || report.id == best.id) {
@@ -86,7 +115,9 @@ async fn begin_era_with_majority(
     }
     let wanted = era(term);
     for receiver in receivers() {
-        let stopped = order_until(node, receiver, stop, |it| era(it.term) >= wanted).await?;
+        // A replica that has begun to rebuild itself obeys no order.
+        let is_settled = |it: &Report| era(it.term) >= wanted || it.id != receiver.id;
+        let stopped = order_until(node, receiver, stop, is_settled).await?;
         if stopped.id != receiver.id || stopped.log != receiver.log {
             return Err(changed_meanwhile());
         }
