@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `trees_with_repeated_or_unsorted_names_lose_no_file` in `crates/cli/tests/e2e/git.rs`. Without the fix, it found an empty trunk.
 
-**Attempt to break it.** An independent review ran 37 random histories with repeated and unsorted names, each imported in two runs, and compared the paths with Git's. No import that succeeded had lost a file. A tree that uses one name for both a file and a folder stops the import with an error, even with `--skip-invalid-files`. A real history of 904 commits kept its Git ids, also when the program of 978f3a5 began the import.
+**Attempt to break it.** An independent review ran 37 random histories with repeated and unsorted names, each imported in two runs, and compared the paths with Git's. No import that succeeded had lost a file. A tree that uses one name for both a file and a folder stopped the import even with `--skip-invalid-files`, which [has been fixed since](bug-git-import-stops-at-a-file-with-a-folders-name.md). A real history of 904 commits kept its Git ids, also when the program of 978f3a5 began the import.
 
 **Cost.** A resumed import reads the old version of each changed tree too. So does any import after its first unusual tree. The time for that has not been measured.

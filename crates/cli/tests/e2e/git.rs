@@ -440,6 +440,45 @@ fn trees_with_repeated_or_unsorted_names_lose_no_file() {
 }
 
 #[test]
+fn a_file_with_the_name_of_a_folder_stops_an_import_or_is_skipped() {
+    // The file `a.c` sorts between the file `a` and the folder `a`.
+    let (file, folder) = (r#""100644 a=$x" "100644 a.c=$y""#, r#""100644 a.c=$y" "40000 a=$d""#);
+    let both = r#""100644 a=$x" "100644 a.c=$y" "40000 a=$d""#;
+    let cluster = Cluster::small();
+    in_source(&cluster, "save empty");
+    let commit = |entries: &str| in_source(&cluster, &format!("{RAW_TREES}; raw {entries}"));
+    commit(file);
+    commit(both);
+    let refusal = cluster.run("import git source --json").error_json(1);
+    let message = refusal["message"].as_str().unwrap();
+    assert!(message.contains(r#""a" is both a file and a folder"#), "{message}");
+    assert!(message.contains("--skip-invalid-files"), "{message}");
+
+    // Each step is made within one run, and as the first step of a run.
+    let runs: [&[&str]; _] = [
+        &[],
+        &[file],
+        &[both],
+        &[folder],
+        &[both],
+        &[file, both, file],
+        &[folder, both, folder],
+        &[both, r#""100644 a=$y" "100644 a.c=$y" "40000 a=$d""#],
+    ];
+    for run in runs {
+        for entries in run {
+            commit(entries);
+        }
+        cluster.run("import git source --skip-invalid-files").ok();
+        let listed = cluster.run("ls -R").ok();
+        let mut files = Vec::from_iter(listed.lines());
+        files.sort();
+        let expected = if run.last() == Some(&file) { ["a", "a.c"] } else { ["a.c", "a/f"] };
+        assert_eq!(files, expected, "{run:?}");
+    }
+}
+
+#[test]
 fn a_submodule_link_may_have_the_id_of_a_file() {
     let cluster = Cluster::small();
     in_source(

@@ -2,9 +2,10 @@
 //!
 //! `git diff-tree` walks two trees side by side, and relies on their order. Some old programs wrote
 //! trees whose names are unsorted or repeated. For those, it reports deletions of files that still
-//! exist, so such a commit is compared by its whole list of files.
+//! exist, so such a commit is compared by its whole list of files. So is a commit whose tree gives one
+//! name to both a file and a folder.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 
 use trunkline_git_format::tree::EntryKind;
@@ -15,16 +16,26 @@ use super::repository::{DiffRecord, GitId, ObjectReader, Repository};
 /// A file's mode, and the id of its blob or of its submodule's commit.
 pub(super) type Version = (Mode, GitId);
 
-/// One path before and after a commit. A side has several versions only if its trees repeat the path.
+/// The files that one commit has at one path.
+#[derive(Default, PartialEq)]
+pub(super) struct FilesAtPath {
+    /// There are several only if the commit's trees repeat the path.
+    pub(super) versions: Vec<Version>,
+    /// Whether the path is that of a file, and other files lie beneath it.
+    pub(super) is_also_folder: bool,
+}
+
+/// One path before and after a commit.
 pub(super) struct PathChange {
     pub(super) path: Vec<u8>,
-    pub(super) old: Vec<Version>,
-    pub(super) new: Vec<Version>,
+    pub(super) old: FilesAtPath,
+    pub(super) new: FilesAtPath,
 }
 
 impl PathChange {
     pub(super) fn of_record(record: DiffRecord) -> io::Result<Self> {
-        let [old, new] = parse_versions(&record.summary)?.map(Vec::from_iter);
+        let [old, new] = parse_versions(&record.summary)?
+            .map(|it| FilesAtPath { versions: Vec::from_iter(it), is_also_folder: false });
         Ok(PathChange { path: record.path, old, new })
     }
 }
@@ -58,9 +69,9 @@ pub(super) fn are_trees_in_order(
     Ok(true)
 }
 
-/// Whether each entry has a single name, which sorts after the one before it.
+/// Whether each entry has a single name of its own, which sorts after the one before it.
 fn is_in_order(mut tree: &[u8], id_bytes: usize) -> bool {
-    let mut previous = Vec::new();
+    let (mut previous, mut names) = (Vec::new(), HashSet::new());
     while let Some(end) = tree.iter().position(|byte| *byte == 0) {
         let mut fields = tree[..end].splitn(2, |byte| *byte == b' ');
         let (Some(mode), Some(name)) = (fields.next(), fields.next()) else { return false };
@@ -68,7 +79,7 @@ fn is_in_order(mut tree: &[u8], id_bytes: usize) -> bool {
         // Git sorts a folder as if its name ended in a slash.
         let is_folder = mode.is_some_and(|mode| mode & 0o170000 == 0o040000);
         let key = [name, if is_folder { b"/" } else { b"" }].concat();
-        if name.contains(&b'/') || key <= previous {
+        if name.contains(&b'/') || key <= previous || !names.insert(name) {
             return false;
         }
         (previous, tree) = (key, tree.get(end + 1 + id_bytes..).unwrap_or_default());
@@ -97,15 +108,22 @@ pub(super) fn compare_lists(
 fn versions_by_path(
     repository: &Repository,
     commit: &GitId,
-) -> io::Result<BTreeMap<Vec<u8>, Vec<Version>>> {
-    let mut files = BTreeMap::<_, Vec<_>>::new();
+) -> io::Result<BTreeMap<Vec<u8>, FilesAtPath>> {
+    let mut files = BTreeMap::<_, FilesAtPath>::new();
     for line in repository.list_files(commit)? {
         let unexpected = || io::Error::other(format!("git listed \"{}\"", line.escape_ascii()));
         let (version, path) = parse_listed(&line).ok_or_else(unexpected)?;
-        let versions = files.entry(path.to_vec()).or_default();
+        let versions = &mut files.entry(path.to_vec()).or_default().versions;
         if !versions.contains(&version) {
             versions.push(version);
         }
+    }
+    let is_folder = |path: &&Vec<u8>| {
+        let prefix = [path, &b"/"[..]].concat();
+        files.range(prefix.clone()..).next().is_some_and(|(next, _)| next.starts_with(&prefix))
+    };
+    for path in Vec::from_iter(files.keys().filter(is_folder).cloned()) {
+        files.entry(path).and_modify(|it| it.is_also_folder = true);
     }
     Ok(files)
 }

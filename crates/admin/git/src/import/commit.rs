@@ -8,7 +8,7 @@ use trunkline_git_format::fsck::{self, CHECKED_FILE_BYTES_MAX};
 use trunkline_model::{Mode, RepoPath, SYMLINK_BYTES_MAX, Timestamp, is_git_commit_id};
 use trunkline_protocol::Authorship;
 
-use super::changes::{self, PathChange, Version};
+use super::changes::{self, FilesAtPath, PathChange, Version};
 use super::fidelity;
 use super::repository::{DiffRecord, GitId, ObjectReader, Repository, SizeReader, TreeDiffer};
 use crate::GitError;
@@ -120,13 +120,16 @@ impl CommitReader {
                 .changed_paths
                 .as_mut()
                 .is_some_and(|all| all.insert(blake3::hash(&change.path)));
-            let mut check = |versions: &[Version]| match versions {
+            let mut check = |files: &FilesAtPath| match &files.versions[..] {
                 [] => Ok(None),
+                _ if files.is_also_folder => {
+                    Ok(Some(Err(format!("{:?} is both a file and a folder", shown_path()))))
+                }
                 [version] => self.check(&change.path, version).map(Some),
                 _ => Ok(Some(Err(format!("it holds several versions of {:?}", shown_path())))),
             };
             let (old_verdict, new_verdict) = (check(&change.old)?, check(&change.new)?);
-            let new = change.new.first().cloned();
+            let new = change.new.versions.first().cloned();
             let new_path = match (new_verdict.transpose(), &mut self.skipped) {
                 (Ok(path), _) => path,
                 (Err(_), Some(skipped)) => {

@@ -58,7 +58,7 @@ pub(super) fn writes_replaced_object(
     changes: &[PathChange],
 ) -> bool {
     let root = GitCommit::parse(raw).ok().map(|commit| GitId(commit.tree.to_string().into()));
-    let versions = changes.iter().flat_map(|change| &change.new);
+    let versions = changes.iter().flat_map(|change| &change.new.versions);
     let mut blobs = versions.filter(|(mode, _)| *mode != Mode::Gitlink);
     new_folder_ids(folders).chain(root).any(|id| replaced.contains(&id))
         || blobs.any(|(_, id)| replaced.contains(id))
