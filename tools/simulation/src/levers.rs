@@ -26,6 +26,15 @@ impl World {
         self.hosts[host].kill();
     }
 
+    /// `SIGTERM`: a leader hands over, and the log is closed before the process ends.
+    pub fn stop(&mut self, host: usize) {
+        self.call(host, |replica| async move {
+            replica.hand_over().await.ok();
+            replica.shutdown().await;
+        });
+        self.kill(host);
+    }
+
     /// Connections go silent, and unsynced writes are lost.
     pub fn cut_power(&mut self, host: usize) {
         self.kill(host);

@@ -1,6 +1,7 @@
 //! Random seeds, planted bugs, and a scripted run for each rare schedule. All times are simulated.
 
 mod availability;
+mod clean_stops;
 mod contents;
 mod disks;
 mod membership;
