@@ -112,8 +112,8 @@ def two_overrides_beside_a_cut(it):
 
 
 def two_overrides_at_the_same_moment(it):
-    """Two commands seldom start close enough together, so this sends their request itself. Each round begins on the
-    disks that the survivors had at the loss, and gives up the lands of the round before."""
+    """Two commands seldom start close enough together, so this sends their request itself. The delays make one arrive
+    during the election that the other has caused. Each round begins on the disks that the survivors had at the loss."""
     rig, request = it.rig, bytes([0x82, 5, 0x80])
     it.put({"file": "kept\n"})
     time.sleep(3)
@@ -124,8 +124,9 @@ def two_overrides_at_the_same_moment(it):
         run("cp", "-a", node["data_dir"], rig.tmp / node["name"])
     def override(node):
         together.wait()
+        time.sleep(delay * (node is survivors[0]))
         return rig.cluster.http(node, "/rpc/admin", request).status
-    for _ in range(30):
+    for delay in [milliseconds / 1000 for milliseconds in range(0, 90, 3)]:
         rig.start(*survivors)
         together = threading.Barrier(2)
         answers = until(lambda: 200 in (got := each(override, survivors)) and got, "an override", 60)
@@ -134,7 +135,7 @@ def two_overrides_at_the_same_moment(it):
             deadline = now() + 20
             while len(acknowledged) < 20 and now() < deadline:
                 time.sleep(0.1)
-        it.observe("P34 P60", "whether the survivors took lands within 20 s after one of two simultaneous overrides had succeeded", bool(acknowledged), True, answers)
+        it.observe("P34 P60", "whether the survivors took lands within 20 s after one of two simultaneous overrides had succeeded", bool(acknowledged), True, f"{answers}, {delay} s apart")
         if not acknowledged:
             return
         read_ledger(it, "P60", acknowledged)
