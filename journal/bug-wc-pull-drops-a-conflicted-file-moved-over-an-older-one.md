@@ -19,6 +19,6 @@ Tier 1. Cases: `wc-pull-drops-a-conflicted-file-moved-over-an-older-one`, `wc-pu
 
 **Attempt to break it.** We ran 43 variants. `pull --continue`, `land` and `commit` each refused in a plain checkout, an overlay and a mount. Both ways out worked there, and `pull --abort` kept both texts. If the user had renamed the conflicted file and also edited a similar older one, only giving back the old name helped. A rename beside an unchanged or unrelated file from before the pull was not refused, and nor was a resolution in place. A rename at a second stop was refused after the deletion of an unrelated file from the first stop. We read the changed test: it still fails if the edited file is committed.
 
-Two variants broke it. [One is fixed](bug-wc-pull-commits-an-edited-older-file-that-has-a-backup.md). In the other, `wc-pull-drops-a-conflicted-file-moved-over-an-equal-one`, the conflicted file is moved over a file with the same content, which looks like its deletion. That case holds at 90c934e, so [the earlier fix](bug-wc-pull-commits-an-older-file-as-a-resolution.md) caused it. It is open, and no fix has been tried. The pull could refuse whenever a conflicted file is gone and an unchanged older file resembles it.
+Two variants broke it. [One is fixed](bug-wc-pull-commits-an-edited-older-file-that-has-a-backup.md). In the other, `wc-pull-drops-a-conflicted-file-moved-over-an-equal-one`, the conflicted file is moved over a file with the same content, which looks like its deletion. That case holds at 90c934e, so [the earlier fix](bug-wc-pull-commits-an-older-file-as-a-resolution.md) caused it. [It is fixed too](bug-wc-pull-drops-a-conflicted-file-moved-over-an-equal-one.md).
 
 **Cost.** In those situations the user must move a file once more before the pull continues.

@@ -8,7 +8,7 @@ Tier 1. It has no case.
 
 **Fix.** A file at an older file's path counts as new if it is too unlike the older content to be an edit of it. The content of a committed version never marks a file as older. A stop records the files that it leaves uncommitted together with their content ids.
 
-**Test.** `a_conflicted_file_may_be_renamed_over_an_unrelated_file`, `a_conflicted_file_that_is_restored_from_a_copy_may_be_renamed` and `a_file_from_an_earlier_stop_stays_uncommitted_although_it_is_renamed` in `crates/client/working-copy/tests/working_copy/resolutions.rs`. Each failed with the fix taken out.
+**Test.** `a_conflicted_file_may_be_renamed_over_an_unrelated_file`, `a_conflicted_file_that_is_restored_from_a_copy_and_renamed_is_not_committed_as_deleted` and `a_file_from_an_earlier_stop_stays_uncommitted_although_it_is_renamed` in `crates/client/working-copy/tests/working_copy/resolutions.rs`. Each failed with the fix taken out.
 
 **Attempt to break it.** A second reader ran nine variants with the real program. The conflicted file entered the commit when it was moved to a free name, or over an unrelated, an empty or a binary file. The unrelated file was also tried in a mount. An older file that was rewritten in place stayed uncommitted. The other four variants showed [two bugs, which are fixed](bug-wc-pull-drops-a-conflicted-file-moved-over-an-older-one.md).
 

@@ -126,8 +126,9 @@ impl From<Error> for CommandError {
             }
             Error::UnclearRenames(paths) => {
                 return listing(message, paths).hint(
-                    "give a conflicted file its old name back, or move an older file out of the \
-                     working copy; run `trunkline pull --continue`, and then move the file again",
+                    "give a conflicted file its old name back, and move any other of these out of \
+                     the working copy; run `trunkline pull --continue`, and move them again when \
+                     the pull has finished",
                 );
             }
             Error::IgnoredInTheWay(paths) => {

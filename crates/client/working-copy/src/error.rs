@@ -127,7 +127,7 @@ pub enum Error {
     /// A conflicted file is gone, and these files resemble both it and an uncommitted file that has
     /// changed since before the conflict.
     #[error(
-        "cannot tell whether these are conflicted files under new names, or older uncommitted files"
+        "cannot tell whether these are conflicted files under new names, or other uncommitted files"
     )]
     UnclearRenames(Vec<RepoPath>),
     /// The operation would destroy or mix up local work on these paths.

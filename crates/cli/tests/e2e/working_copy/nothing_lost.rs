@@ -189,6 +189,16 @@ fn a_file_that_was_removed_to_resolve_its_conflict_is_ignored_again() {
     }
 }
 
+/// Deletes a conflicted file, and does what the pull advises about the similar files that it names.
+fn delete_and_continue_without(cluster: &Cluster, conflicted: &str, similar: &[&str]) {
+    let refused = cluster.shell(&format!("cd work; rm {conflicted}; trunkline pull --continue"));
+    assert_eq!(refused.code(), 3, "{refused}");
+    assert!(similar.iter().all(|name| refused.to_string().contains(name)), "{refused}");
+    let similar = similar.join(" ");
+    let advice = format!("mv {similar} ..; trunkline pull --continue; cd ..; mv {similar} work");
+    cluster.shell(&format!("set -e; cd work; {advice}")).ok();
+}
+
 #[test]
 fn a_new_file_from_before_a_pull_is_not_taken_for_the_new_name_of_a_conflicted_file() {
     let cluster = Kind::Plain.in_new_cluster(FILES);
@@ -196,7 +206,7 @@ fn a_new_file_from_before_a_pull_is_not_taken_for_the_new_name_of_a_conflicted_f
     cluster.shell(&format!("set -e; cd work; {mine}")).ok();
     elsewhere(&cluster, "rm list");
     assert_eq!(cluster.run_in("work", "pull").code(), 3);
-    cluster.shell("set -e; cd work; rm list; trunkline pull --continue").ok();
+    delete_and_continue_without(&cluster, "list", &["notes"]);
     let changes = &cluster.run_in("work", "status --json").json()["changes"];
     assert_eq!(changes[0]["path"], "notes", "{changes}");
 }
@@ -212,7 +222,7 @@ fn a_copy_made_during_a_pull_is_not_taken_for_the_new_name_of_a_conflicted_file(
     let copies = "seq 9 > list.bak; trunkline revert list; (seq 5; echo mine) > other.bak";
     cluster.shell(&format!("set -e; cd work; {copies}")).ok();
     assert_eq!(cluster.run_in("work", "pull --continue").code(), 3);
-    cluster.shell("set -e; cd work; rm other; trunkline pull --continue").ok();
+    delete_and_continue_without(&cluster, "other", &["list.bak", "other.bak"]);
     let changes = &cluster.run_in("work", "status --json").json()["changes"];
     assert_eq!([&changes[0]["path"], &changes[1]["path"]], ["list.bak", "other.bak"], "{changes}");
 }

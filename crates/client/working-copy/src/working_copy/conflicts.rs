@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
-use trunkline_model::{FileChange, FileEntry, RepoPath, Selection};
+use trunkline_model::{BLOB_BYTES_MAX, FileEntry, RepoPath, Selection};
 
 use super::{WorkingCopy, lock_and_load};
 use crate::disk::DiskEntry;
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList, Rename, can_be_text};
 use crate::hash_cache::Rechunker;
-use crate::limits::TEXT_BYTES_MAX;
+use crate::limits::{COMPARED_FILES_MAX, TEXT_BYTES_MAX};
 use crate::merge::count_markers;
 use crate::parallel;
 use crate::state::{Conflict, OpenWhile};
@@ -48,7 +48,7 @@ pub(super) struct Resolutions {
     pub(super) edits: Vec<FileEdit>,
     /// The conflicted files that the user has moved to another name.
     renames: Vec<Rename>,
-    /// The files that may be a conflicted file under a new name, or an edit of an older file.
+    /// The files that may be a conflicted file under a new name, or an older uncommitted file.
     unclear: Vec<RepoPath>,
 }
 
@@ -189,14 +189,15 @@ impl WorkingCopy<'_> {
         }
         if self.state.conflicts.iter().any(|conflict| conflict.commit.is_some()) {
             let all = self.edits(&Selection::everything())?;
-            let Resolutions { edits, renames, unclear } = self.resolutions_among(&all);
-            if !unclear.is_empty() {
-                return Err(Error::UnclearRenames(unclear));
-            }
-            let is_left =
-                |it: &FileEdit| edits.binary_search_by(|edit| edit.path.cmp(&it.path)).is_err();
-            let left = all.into_iter().filter(|it| it.old.is_none() && is_left(it));
-            let left = Vec::from_iter(left.map(|edit| edit.outcome()));
+            let resolutions = self.resolutions_among(&all);
+            let is_left = |it: &FileEdit| {
+                resolutions.edits.binary_search_by(|edit| edit.path.cmp(&it.path)).is_err()
+            };
+            let left =
+                Vec::from_iter(all.iter().filter(|it| it.old.is_none() && is_left(it)).cloned());
+            self.refuse_unclear_renames(&resolutions, &left, &all)?;
+            let Resolutions { edits, renames, .. } = resolutions;
+            let left = Vec::from_iter(left.iter().map(FileEdit::outcome));
             let mut by_commit: BTreeMap<_, Vec<_>> = BTreeMap::new();
             for edit in self.prepare_edits(edits)? {
                 let newest = self.state.stack.len() - 1;
@@ -219,25 +220,12 @@ impl WorkingCopy<'_> {
 
     /// Picks out those of `edits` that resolve a commit's conflicts.
     pub(super) fn resolutions_among(&self, edits: &[FileEdit]) -> Resolutions {
-        let awaited = self
-            .state
-            .conflicts
-            .iter()
-            .filter(|it| self.state.commit_waiting_for(&it.path).is_some());
-        let mut paths = BTreeSet::from_iter(awaited.clone().map(|it| it.path.clone()));
-        let gone =
-            awaited.filter(|it| !matches!(self.disk.stat(&it.path), Ok(Some(DiskEntry::File(_)))));
-        let gone = gone.filter_map(|it| {
-            Some(FileEdit { path: it.path.clone(), old: Some(it.merged_file?), new: None })
-        });
+        let mut paths = BTreeSet::from_iter(self.awaited_conflicts().map(|it| it.path.clone()));
+        let gone = self.gone_conflicts().map(|it| deletion(&it.path, it.merged_file));
         let added = edits.iter().filter(|edit| edit.old.is_none() && !paths.contains(&edit.path));
-        let (added, untraced) = self.without_older_files(added);
-        let is_unclear = |(_, to): &Rename| {
-            let mut at_new_name = added.iter().filter(|it| it.path == *to);
-            at_new_name.any(|now| untraced.iter().any(|older| self.may_be_edit_of(now, *older)))
-        };
-        let renames = self.renames(&Vec::from_iter(gone.chain(added.iter().cloned())));
-        let (unclear, renames): (Vec<_>, Vec<_>) = renames.into_iter().partition(is_unclear);
+        let mut renames = self.renames(&Vec::from_iter(gone.chain(added.cloned())));
+        let unclear = renames.extract_if(.., |(_, to)| self.may_be_older_file(to, edits));
+        let unclear = unclear.map(|(_, to)| to).collect();
         paths.extend(renames.iter().map(|(_, to)| to.clone()));
 
         // A file cannot be committed without deleting the files above or beneath its path.
@@ -245,19 +233,76 @@ impl WorkingCopy<'_> {
         let written = FileList::of_manifest(written.map(FileEdit::outcome).collect());
         let is_needed =
             |edit: &&FileEdit| paths.contains(&edit.path) || written.obstructs(&edit.path);
-        let unclear = unclear.into_iter().map(|(_, to)| to).collect();
         Resolutions { edits: edits.iter().filter(is_needed).cloned().collect(), renames, unclear }
     }
 
-    /// Leaves out the added files that were there before the present conflict, and are unchanged. Such
-    /// a file is not the new name of a conflicted one, however similar it is.
+    /// The conflicts that a commit waits for.
+    fn awaited_conflicts(&self) -> impl Iterator<Item = &Conflict> {
+        self.state.conflicts.iter().filter(|it| self.state.commit_waiting_for(&it.path).is_some())
+    }
+
+    /// Those of them whose file the user has deleted or renamed.
+    fn gone_conflicts(&self) -> impl Iterator<Item = &Conflict> {
+        self.awaited_conflicts().filter(|it| {
+            it.merged_file.is_some()
+                && !matches!(self.disk.stat(&it.path), Ok(Some(DiskEntry::File(_))))
+        })
+    }
+
+    /// Fails if the resolutions depend on a guess about where a conflicted file has gone. Moving that
+    /// file over a similar one leaves the same files as deleting it, but calls for another commit.
     ///
-    /// Also returns the older contents that the user may have edited, replaced or deleted. The files do
-    /// not show which.
-    fn without_older_files<'e>(
+    /// So a new file that resembles it must be the only such file, and must not be an older one.
+    /// `left` has the new files that would stay uncommitted, and `all` has every edit.
+    fn refuse_unclear_renames(
         &self,
-        added: impl Iterator<Item = &'e FileEdit>,
-    ) -> (Vec<FileEdit>, Vec<FileEntry>) {
+        Resolutions { renames, unclear, .. }: &Resolutions,
+        left: &[FileEdit],
+        all: &[FileEdit],
+    ) -> Result<()> {
+        let mut unclear = BTreeSet::from_iter(unclear.iter().cloned());
+        // A file that keeps only one side of its conflict may be unlike the merged file.
+        let mut versions = Vec::new();
+        for Conflict { path, commit, merged_file, .. } in self.gone_conflicts() {
+            let commits = self.state.before_pull.iter().flat_map(|before| &before.stack);
+            let stopped = commits.filter(|it| Some(&it.change_id) == commit.as_ref());
+            let ours = stopped.flat_map(|it| it.changes.iter()).find(|it| it.path == *path);
+            let theirs = all.iter().find(|edit| edit.path == *path).and_then(|it| it.old);
+            let files = [*merged_file, ours.and_then(|it| it.file), theirs].into_iter().flatten();
+            versions.extend(files.map(|file| deletion(path, Some(file))));
+        }
+        if !left.is_empty() {
+            // The search for renames finds nothing if it cannot read a version.
+            let files = versions.iter().filter_map(|it| it.old);
+            self.contents.prefetch(files.filter(|it| it.size <= BLOB_BYTES_MAX as u64))?;
+        }
+        for versions in versions.chunks(COMPARED_FILES_MAX) {
+            for files in left.chunks(COMPARED_FILES_MAX) {
+                // One search gives each conflicted file at most one new name.
+                loop {
+                    let files = files.iter().filter(|it| !unclear.contains(&it.path));
+                    let edits = Vec::from_iter(files.chain(versions).cloned());
+                    let found = self.renames(&edits);
+                    if found.is_empty() {
+                        break;
+                    }
+                    for (from, to) in found {
+                        let rivals = renames.iter().filter(|it| it.0 == from);
+                        unclear.extend(rivals.map(|it| it.1.clone()).chain([to]));
+                    }
+                }
+            }
+        }
+        if unclear.is_empty() {
+            Ok(())
+        } else {
+            Err(Error::UnclearRenames(Vec::from_iter(unclear)))
+        }
+    }
+
+    /// Whether the added file at `path` may be an uncommitted file from before the present conflict.
+    /// The user may have edited or renamed that file since.
+    fn may_be_older_file(&self, path: &RepoPath, edits: &[FileEdit]) -> bool {
         let rebase = self.state.rebase.iter();
         // These have left the working files, so a file at one of their paths is a newer one.
         let set_aside = rebase.clone().flat_map(|it| &it.set_aside).map(|it| &it.path);
@@ -265,44 +310,21 @@ impl WorkingCopy<'_> {
         let older = self.state.before_pull.iter().flat_map(|before| &before.uncommitted);
         let older = older.filter(|it| !set_aside.contains(&it.path));
         let at_last_stop = rebase.flat_map(|it| it.older_files.iter().flatten());
-        let commits = self.state.before_pull.iter().flat_map(|before| &before.stack);
-        let committed = commits.flat_map(|commit| commit.changes.iter()).map(|it| it.file);
-        let committed = HashSet::<_>::from_iter(committed);
 
-        let mut added = BTreeMap::from_iter(added.map(|edit| (&edit.path, edit)));
-        let (mut in_place, mut displaced, mut rewritten) = (Vec::new(), HashSet::new(), Vec::new());
-        for FileChange { path, file } in older.chain(at_last_stop) {
-            let is_displaced = match added.get(path) {
-                Some(now) if now.new == *file => {
-                    in_place.push(path);
-                    false
-                }
-                Some(_) => {
-                    rewritten.extend(*file);
-                    true
-                }
-                // A copy of a committed version holds nothing private, and the conflicted file may equal it.
-                None => matches!(self.disk.stat(path), Ok(None)) && !committed.contains(file),
-            };
-            displaced.extend(file.filter(|_| is_displaced));
-        }
-        for path in in_place {
-            added.remove(path);
-        }
-        let (moved, newer): (Vec<_>, Vec<_>) = (added.into_values().cloned()).partition(|it| {
-            it.new.is_some_and(|file| displaced.contains(&file)) && !committed.contains(&it.new)
-        });
-        for file in moved.iter().filter_map(|it| it.new) {
-            displaced.remove(&file);
-        }
-        // What looks like the moved file may be a backup of one that was edited in place.
-        displaced.extend(rewritten);
-        (newer, Vec::from_iter(displaced))
+        let edit_at = |path| edits.binary_search_by(|it| it.path.cmp(path)).map(|at| &edits[at]);
+        let added = edit_at(path).expect("a new name is among the edits");
+        older.chain(at_last_stop).any(|older| {
+            if edit_at(&older.path).is_ok_and(|now| now.new == older.file) {
+                older.path == *path
+            } else {
+                older.file.is_some_and(|file| self.may_be_edit_of(added, file))
+            }
+        })
     }
 
     /// Whether the added file resembles the older content, or that content is not at hand.
     fn may_be_edit_of(&self, added: &FileEdit, older: FileEntry) -> bool {
-        let deleted = FileEdit { path: added.path.clone(), old: Some(older), new: None };
+        let deleted = deletion(&added.path, Some(older));
         !self.contents.is_local(&older) || !self.renames(&[deleted, added.clone()]).is_empty()
     }
 
@@ -339,4 +361,8 @@ impl WorkingCopy<'_> {
         })?;
         Ok(marked.into_iter().flatten().collect())
     }
+}
+
+fn deletion(path: &RepoPath, old: Option<FileEntry>) -> FileEdit {
+    FileEdit { path: path.clone(), old, new: None }
 }

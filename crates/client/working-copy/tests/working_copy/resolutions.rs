@@ -28,23 +28,33 @@ fn uncommitted(sandbox: &Sandbox) -> Vec<String> {
 }
 
 #[track_caller]
-fn assert_unclear(sandbox: &Sandbox, path: &str) {
+fn assert_unclear(sandbox: &Sandbox, expected: &[&str]) {
     match sandbox.open().continue_pull() {
         Err(Error::UnclearRenames(paths)) => {
-            assert_eq!(Vec::from_iter(paths.iter().map(ToString::to_string)), [path]);
+            assert_eq!(Vec::from_iter(paths.iter().map(ToString::to_string)), expected);
         }
-        other => panic!("the pull did not ask about {path}: {other:?}"),
+        other => panic!("the pull did not ask about {expected:?}: {other:?}"),
     }
 }
 
 /// Takes the unclear file away while the pull continues, as the refusal advises.
 #[track_caller]
 fn continue_without(sandbox: &Sandbox, path: &str) {
-    assert_unclear(sandbox, path);
+    assert_unclear(sandbox, &[path]);
     let text = fs::read_to_string(sandbox.path(path)).unwrap();
     fs::remove_file(sandbox.path(path)).unwrap();
     sandbox.open().continue_pull().unwrap();
     sandbox.write(path, &text);
+}
+
+/// Gives `list` its old name back while the pull continues, as the refusal advises.
+#[track_caller]
+fn continue_under_the_old_name(sandbox: &Sandbox, new_name: &str) {
+    assert_unclear(sandbox, &[new_name]);
+    rename(sandbox, new_name, "list");
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(sandbox), [""; 0]);
+    assert!(sandbox.texts().contains_key("list"));
 }
 
 #[test]
@@ -72,7 +82,7 @@ fn a_file_from_before_a_pull_stays_uncommitted_although_it_is_renamed() {
     let sandbox = stopped_after(|sandbox| sandbox.write("notes", &notes));
     rename(&sandbox, "notes", "kept");
     fs::remove_file(sandbox.path("list")).unwrap();
-    sandbox.open().continue_pull().unwrap();
+    continue_without(&sandbox, "kept");
     assert_eq!(uncommitted(&sandbox), ["kept"]);
 }
 
@@ -87,7 +97,7 @@ fn a_file_from_an_earlier_stop_stays_uncommitted_although_it_is_renamed() {
     assert!(matches!(sandbox.open().continue_pull(), Err(Error::Unresolved(..))));
     rename(&sandbox, "notes", "kept");
     fs::remove_file(sandbox.path("list")).unwrap();
-    sandbox.open().continue_pull().unwrap();
+    continue_without(&sandbox, "kept");
     assert_eq!(uncommitted(&sandbox), ["kept"]);
 }
 
@@ -119,7 +129,7 @@ fn a_file_from_before_a_pull_stays_uncommitted_although_the_conflicted_file_take
     sandbox.write("list", &format!("both\n{}", numbers(1)));
     rename(&sandbox, "notes", "kept");
     rename(&sandbox, "list", "notes");
-    assert_unclear(&sandbox, "notes");
+    assert_unclear(&sandbox, &["kept", "notes"]);
     rename(&sandbox, "notes", "list");
     sandbox.open().continue_pull().unwrap();
     assert_eq!(uncommitted(&sandbox), ["kept"]);
@@ -132,7 +142,7 @@ fn an_edited_file_from_before_a_pull_stays_uncommitted_although_it_has_a_backup(
     sandbox.write("notes.bak", &notes);
     sandbox.replace("notes", "private", "secret");
     fs::remove_file(sandbox.path("list")).unwrap();
-    assert_unclear(&sandbox, "notes");
+    assert_unclear(&sandbox, &["notes", "notes.bak"]);
 }
 
 #[test]
@@ -141,11 +151,75 @@ fn a_conflicted_file_that_is_moved_over_a_similar_file_is_not_committed_as_delet
     let sandbox = stopped_after(|sandbox| sandbox.write("moved", &attempt));
     sandbox.resolve_all();
     rename(&sandbox, "list", "moved");
-    assert_unclear(&sandbox, "moved");
-    rename(&sandbox, "moved", "list");
-    sandbox.open().continue_pull().unwrap();
-    assert_eq!(uncommitted(&sandbox), [""; 0]);
-    assert!(sandbox.texts().contains_key("list"));
+    continue_under_the_old_name(&sandbox, "moved");
+}
+
+#[test]
+fn a_conflicted_file_that_is_moved_over_an_equal_file_is_not_committed_as_deleted() {
+    let sandbox = stopped_after(|sandbox| sandbox.write("moved", &sandbox.texts()["list"]));
+    sandbox.write("list", &sandbox.texts()["moved"]);
+    rename(&sandbox, "list", "moved");
+    continue_under_the_old_name(&sandbox, "moved");
+}
+
+#[test]
+fn a_conflicted_file_that_is_renamed_with_only_one_short_side_is_not_committed_as_deleted() {
+    for (ours, theirs, kept) in
+        [("ours\n", &*numbers(1), "ours\n"), (&*numbers(1), "theirs\n", "theirs\n")]
+    {
+        let sandbox = Sandbox::new(&[("list", "first\n")]);
+        sandbox.trunk.land_texts(&[("list", Some(theirs), None)]);
+        sandbox.write("list", ours);
+        sandbox.commit("Edit");
+        assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+        sandbox.write("list", kept);
+        rename(&sandbox, "list", "moved");
+        continue_under_the_old_name(&sandbox, "moved");
+    }
+}
+
+#[test]
+fn a_conflicted_file_that_is_renamed_among_many_new_files_is_not_committed_as_deleted() {
+    let sandbox = stopped_after(|_| {});
+    sandbox.resolve_all();
+    rename(&sandbox, "list", "moved");
+    (0..250).for_each(|number| sandbox.write(&format!("logs/{number}"), "started\n"));
+    assert_unclear(&sandbox, &["moved"]);
+}
+
+#[test]
+fn a_copy_of_a_renamed_conflicted_file_is_not_taken_for_its_new_name() {
+    let sandbox = stopped_after(|_| {});
+    sandbox.resolve_all();
+    sandbox.write("copy", &sandbox.texts()["list"]);
+    sandbox.replace("list", "9", "nine");
+    rename(&sandbox, "list", "moved");
+    assert_unclear(&sandbox, &["copy", "moved"]);
+}
+
+#[test]
+fn a_file_from_before_a_pull_stays_uncommitted_although_a_folder_takes_its_name() {
+    let notes = format!("theirs\nours\n{}private\n", numbers(1));
+    let sandbox = stopped_after(|sandbox| sandbox.write("notes", &notes));
+    fs::remove_file(sandbox.path("notes")).unwrap();
+    sandbox.write("notes/kept", &notes);
+    fs::remove_file(sandbox.path("list")).unwrap();
+    continue_without(&sandbox, "notes/kept");
+    assert_eq!(uncommitted(&sandbox), ["notes/kept"]);
+}
+
+#[test]
+fn a_conflicted_file_may_be_deleted_or_renamed_beside_an_unrelated_file() {
+    for is_renamed in [false, true] {
+        let sandbox = stopped_after(|sandbox| sandbox.write("notes", "private\n"));
+        sandbox.resolve_all();
+        match is_renamed {
+            true => rename(&sandbox, "list", "moved"),
+            false => fs::remove_file(sandbox.path("list")).unwrap(),
+        }
+        sandbox.open().continue_pull().unwrap();
+        assert_eq!(uncommitted(&sandbox), ["notes"]);
+    }
 }
 
 #[test]
@@ -159,7 +233,7 @@ fn a_conflicted_file_that_is_moved_over_a_file_from_an_earlier_stop_is_not_commi
     assert!(matches!(sandbox.open().continue_pull(), Err(Error::Unresolved(..))));
     sandbox.resolve_all();
     rename(&sandbox, "list", "moved");
-    assert_unclear(&sandbox, "moved");
+    assert_unclear(&sandbox, &["moved"]);
 }
 
 #[test]
@@ -172,12 +246,11 @@ fn a_conflicted_file_may_be_renamed_over_an_unrelated_file() {
 }
 
 #[test]
-fn a_conflicted_file_that_is_restored_from_a_copy_may_be_renamed() {
+fn a_conflicted_file_that_is_restored_from_a_copy_and_renamed_is_not_committed_as_deleted() {
     let sandbox = stopped_after(|sandbox| sandbox.write("copy", &sandbox.texts()["list"]));
     rename(&sandbox, "copy", "list");
     rename(&sandbox, "list", "moved");
-    sandbox.open().continue_pull().unwrap();
-    assert_eq!(uncommitted(&sandbox), [""; 0]);
+    continue_under_the_old_name(&sandbox, "moved");
 }
 
 #[test]
