@@ -35,6 +35,6 @@ Two more days with that complaint were traced later, and the model was wrong in 
 
 Two rules now close those gaps. A conflicted file with markers counts as the user's choice if `diff` shows that it replaces a symlink or a binary file. In any such choice, the user may give up the landed words that `diff` shows as removed at the conflicted path. The three days failed before this change and pass with it. About 3,700 more days in one process passed too, and so did 60 with the real program. Somebody else read both rules. They excuse only words that `diff` showed to the user at a path whose conflict had been reported.
 
-Of about 34,000 further days in one process, one failed, with "the abort did not go back". An ignored file that held old markers was moved aside by a pull, and the model removed those markers before it aborted. The abort kept that edit, which the model does not expect. This gap is still in the model.
+Of about 34,000 further days in one process, one failed, with "the abort did not go back". An ignored file that held old markers was moved aside by a pull, and the model removed those markers before it aborted. The abort kept that edit, which the model does not expect. The abort was right, because the pull does not store such a file, and no other place has the edit. The test `an_abort_keeps_an_edit_of_an_ignored_file_that_was_moved_aside` now shows that. In the model, the user now takes that one edit back before the abort, and the comparison of all files is unchanged. The day with the in-process seed 104450400746 failed before this change and passes with it.
 
 **Cost.** None.

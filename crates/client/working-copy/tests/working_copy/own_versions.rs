@@ -164,3 +164,15 @@ fn an_abort_leaves_no_copy_of_an_uncommitted_file_that_was_moved_aside() {
     sandbox.open().abort_pull().unwrap();
     assert_eq!(sandbox.texts(), before);
 }
+
+/// No other place has that edit, because the pull does not store the file.
+#[test]
+fn an_abort_keeps_an_edit_of_an_ignored_file_that_was_moved_aside() {
+    let sandbox = Sandbox::new(&[(".gitignore", "out\n")]);
+    sandbox.trunk.land_texts(&[("out/new", Some("theirs\n"), None)]);
+    sandbox.write("out", "before the pull\n");
+    assert_eq!(sandbox.open().pull().unwrap().unresolved, ["out~local".parse().unwrap()]);
+    sandbox.write("out~local", "during the pull\n");
+    sandbox.open().abort_pull().unwrap();
+    assert_eq!(sandbox.texts()["out"], "during the pull\n");
+}

@@ -69,6 +69,14 @@ fn assert_all_among(words: &Words, places: &[&Words], complaint: &str) {
     assert!(missing.is_empty(), "{missing:?} {complaint}");
 }
 
+fn without_markers(text: &str) -> String {
+    text.split_inclusive('\n').filter(|line| !is_marker(line)).collect()
+}
+
+fn is_moved_aside(path: &Path) -> bool {
+    path.to_str().unwrap().contains("~local")
+}
+
 impl Day {
     fn step(&mut self) {
         let random = &mut self.hands.random;
@@ -159,11 +167,21 @@ impl Day {
         // Sometimes the user gives up only at the second conflict.
         if seen.is_stopped && self.hands.random.random() {
             self.note_choices(&seen);
+            let ignored = self.ignored_texts_with_markers(before, &seen);
             self.resolve(&seen);
             let run = self.cluster.run_in("work", "pull --continue");
             seen = Seen::now(&self.cluster);
             if !seen.is_pulling {
                 return self.check("pull", &run, before);
+            }
+            // An abort keeps an edit of an ignored file, so the user takes that edit back first.
+            let aside = seen.files.iter().filter(|(path, _)| is_moved_aside(path));
+            for (path, (_, bytes)) in aside {
+                if let Some(text) =
+                    ignored.iter().find(|it| without_markers(it).as_bytes() == bytes)
+                {
+                    fs::write(self.work.join(path), text).unwrap();
+                }
             }
         }
         log(format!("$ pull; pull --abort at {:?}", seen.conflicts));
@@ -174,6 +192,20 @@ impl Day {
             (seen.base, &seen.commits, &seen.uncommitted, files, &seen.conflicts, seen.is_pulling)
         });
         assert_eq!(was, is, "the abort did not go back");
+    }
+
+    /// The texts of the conflicted files that the pull has only moved aside. They were ignored
+    /// before it, and their markers are from an earlier conflict.
+    fn ignored_texts_with_markers(&self, before: &Seen, stopped: &Seen) -> Vec<String> {
+        let was_ignored = |text: &String| {
+            before.files.iter().any(|(path, (_, bytes))| {
+                bytes == text.as_bytes() && !before.uncommitted.contains_key(path.to_str().unwrap())
+            })
+        };
+        let marked = self.marked_and_others(stopped).0.into_iter().map(Path::new);
+        let aside = marked.filter(|path| is_moved_aside(path));
+        let texts = aside.map(|path| fs::read_to_string(self.work.join(path)).unwrap());
+        texts.filter(was_ignored).collect()
     }
 
     /// Resolves and continues until the pull has replayed every commit, and gives the result.
@@ -528,8 +560,7 @@ impl Day {
     fn resolve(&mut self, seen: &Seen) {
         for path in self.marked_and_others(seen).0 {
             let text = fs::read_to_string(self.work.join(path)).unwrap();
-            let lines = text.split_inclusive('\n').filter(|line| !is_marker(line));
-            fs::write(self.work.join(path), lines.collect::<String>()).unwrap();
+            fs::write(self.work.join(path), without_markers(&text)).unwrap();
         }
         log(format!("resolve {:?}", seen.conflicts));
         self.cluster.run_in("work", "resolve .").ok();
