@@ -581,8 +581,33 @@ pub(crate) fn later_names<'p>(
     Ok(names)
 }
 
-/// Where the lands after `since`, up to `at`, have moved the file at `path`, if it still exists.
+/// Those of `paths` whose file one of the lands in `range` has deleted, under whatever name.
+pub(crate) fn deleted_by_lands<'p>(
+    host: &dyn WorkingCopyHost,
+    paths: impl Iterator<Item = &'p RepoPath>,
+    range: (Seq, Seq),
+) -> Result<Vec<RepoPath>> {
+    let (mut lands, mut deleted) = (HashMap::new(), Vec::new());
+    for path in paths {
+        if surviving_name(host, &mut lands, path, range)?.is_none() {
+            deleted.push(path.clone());
+        }
+    }
+    Ok(deleted)
+}
+
+/// Where the lands in `range` have moved the file at `path`, if it still exists.
 fn landed_name(
+    host: &dyn WorkingCopyHost,
+    lands: &mut HashMap<Seq, Deletions>,
+    path: &RepoPath,
+    range: (Seq, Seq),
+) -> Result<Option<RepoPath>> {
+    Ok(surviving_name(host, lands, path, range)?.filter(|name| name != path))
+}
+
+/// The name of the file at `path` after the lands from `since` up to `at`, unless they delete it.
+fn surviving_name(
     host: &dyn WorkingCopyHost,
     lands: &mut HashMap<Seq, Deletions>,
     path: &RepoPath,
@@ -596,7 +621,7 @@ fn landed_name(
             Some(seq) => seq,
             None => match first_deletion(host, &name, since, at)? {
                 Some(seq) => lands.insert(seq, deletions(&host.changes(seq)?)).map_or(seq, |_| seq),
-                None => return Ok(Some(name).filter(|name| name != path)),
+                None => return Ok(Some(name)),
             },
         };
         let Some(Some(next)) = lands[&seq].get(&name) else { return Ok(None) };

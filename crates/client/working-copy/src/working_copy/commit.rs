@@ -17,7 +17,7 @@ use crate::files::{FileEdit, FileList};
 use crate::host::{WorkingCopyHost, edits_between};
 use crate::ignores::is_rules_path;
 use crate::limits::NEW_FILE_BYTES_MAX;
-use crate::rebase::{later_names, short_id};
+use crate::rebase::{deleted_by_lands, later_names, short_id};
 use crate::state::{LandStatus, OpenWhile, Plan};
 use crate::{parallel, renames};
 
@@ -371,6 +371,21 @@ impl WorkingCopy<'_> {
             !(step_at(from).is_ok_and(|it| it.new.is_none())
                 && step_at(to).is_ok_and(|it| it.old.is_none()))
         });
+        // Once a land has deleted a file, a local commit may have renamed another file of that name.
+        // Only the content tells whether it is the deleted file, restored.
+        let committed = FileList::of_manifest(self.state.stack_changes());
+        let local = names.iter().filter(|(_, to)| committed.get(to).is_some());
+        for from in deleted_by_lands(self.host, local.map(|(from, _)| from), lands)? {
+            let (old, to) = (step_at(&from).ok().and_then(|step| step.old), names[&from].clone());
+            let new = committed.get(&to);
+            // The comparison finds no rename if it cannot read a file.
+            self.contents.prefetch(old.into_iter().chain(new))?;
+            let deleted = FileEdit { path: from.clone(), old, new: None };
+            let added = FileEdit { path: to, old: None, new };
+            if renames::stored_renames(&[deleted, added], &self.contents).is_empty() {
+                names.remove(&from);
+            }
+        }
         for step in steps.iter_mut() {
             step.path = names.get(&step.path).unwrap_or(&step.path).clone();
         }

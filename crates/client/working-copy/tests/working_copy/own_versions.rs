@@ -176,3 +176,41 @@ fn an_abort_keeps_an_edit_of_an_ignored_file_that_was_moved_aside() {
     sandbox.open().abort_pull().unwrap();
     assert_eq!(sandbox.texts()["out"], "during the pull\n");
 }
+
+/// Land 2 changed `list` and `other`, and land 3 deleted `list`. A commit has added `text` there.
+fn with_a_new_file_at_a_deleted_name(text: &str) -> Sandbox {
+    let sandbox = Sandbox::new(&[("list", &numbers(1)), ("other", "good\n")]);
+    let bad = format!("bad\n{}", numbers(1));
+    sandbox.trunk.land_texts(&[("list", Some(&bad), None), ("other", Some("bad\n"), None)]);
+    sandbox.trunk.land_texts(&[("list", None, None)]);
+    sandbox.open().pull().unwrap();
+    sandbox.write("list", text);
+    sandbox.commit("Add");
+    sandbox
+}
+
+#[test]
+fn a_backout_does_not_follow_the_rename_of_another_file_that_had_the_same_name() {
+    for new_name in ["moved", "other"] {
+        let sandbox = with_a_new_file_at_a_deleted_name("unrelated\n");
+        fs::remove_file(sandbox.path("other")).unwrap();
+        sandbox.commit("Delete");
+        fs::rename(sandbox.path("list"), sandbox.path(new_name)).unwrap();
+        sandbox.commit("Rename");
+        match sandbox.open().back_out(Seq(2), "Undo") {
+            Err(Error::Unresolved(paths, _)) => {
+                assert_eq!(paths, ["list".parse().unwrap(), "other".parse().unwrap()]);
+            }
+            other => panic!("the backout did not report the deleted files: {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_backout_follows_the_rename_of_a_file_that_was_deleted_and_restored() {
+    let sandbox = with_a_new_file_at_a_deleted_name(&format!("bad\n{}more\n", numbers(1)));
+    fs::rename(sandbox.path("list"), sandbox.path("moved")).unwrap();
+    sandbox.commit("Rename");
+    sandbox.open().back_out(Seq(2), "Undo").unwrap();
+    assert_eq!(sandbox.texts()["moved"], format!("{}more\n", numbers(1)));
+}
