@@ -31,7 +31,7 @@ Three exceptions are wider than their reasons, because patches do not show the w
 
 The new model ran about 1,150 days on the working copy of 90c934e, and still failed with "has left its commit" and "have left the files". About 10,000 days on the fixed code had six failures. Three were [a commit that could not land](bug-pull-follows-a-rename-beneath-a-committed-file.md) and [a leftover copy](bug-abort-leaves-a-copy-that-was-moved-aside.md), which are now fixed. The other three said that words "were taken off the trunk unseen", and remain. In two of them the answer was right: a backout removed its land's words from a file outside the checkout, and a colleague removed a word that the user's commit had copied. The third seems to be the open bug above, in a renamed file. These days ran in one process, over a trunk in memory.
 
-Two more days with that complaint were traced later, and the model was wrong in both. Each time a pull had reported a conflict with the trunk's symlink, and the user had resolved it with their own file. In one, that file still held the markers of an earlier conflict, so the model did not count the resolution as a choice. In the other, the symlink had followed a local rename, and a later commit had put a new file at the old name. The model looked only under old names that were gone. The first gap also failed one of 6,200 later days with "have left the files", about a binary file whose word was safe in a commit. While such a file holds markers, `status` only advises removing them, and does not say that the trunk has a version that cannot be merged.
+Two more days with that complaint were traced later, and the model was wrong in both. Each time a pull had reported a conflict with the trunk's symlink, and the user had resolved it with their own file. In one, that file still held the markers of an earlier conflict, so the model did not count the resolution as a choice. In the other, the symlink had followed a local rename, and a later commit had put a new file at the old name. The model looked only under old names that were gone. The first gap also failed one of 6,200 later days with "have left the files", about a binary file whose word was safe in a commit. While such a file held markers, `status` only advised removing them, [which is fixed](bug-status-takes-older-markers-for-a-merge.md).
 
 Two rules now close those gaps. A conflicted file with markers counts as the user's choice if `diff` shows that it replaces a symlink or a binary file. In any such choice, the user may give up the landed words that `diff` shows as removed at the conflicted path. The three days failed before this change and pass with it. About 3,700 more days in one process passed too, and so did 60 with the real program. Somebody else read both rules. They excuse only words that `diff` showed to the user at a path whose conflict had been reported.
 

@@ -156,6 +156,9 @@ fn advice(trouble: ConflictKind) -> &'static str {
         ConflictKind::Markers => "edit it until the markers are gone",
         ConflictKind::NotMerged => "change it, `revert` it, or `resolve` it as it is",
         ConflictKind::Unreported => "`revert` it, or `resolve` it as it is",
+        ConflictKind::NotMergedWithMarkers => {
+            "the other version is not in it; `revert` it, or remove its older markers and `resolve` it"
+        }
         ConflictKind::MovedAside => "it was in the trunk's way; move it, remove it or `resolve` it",
     }
 }

@@ -598,3 +598,14 @@ fn a_rename_lands_with_its_content_while_the_blob_store_is_down() {
     cluster.shell("mv away cluster/blobs").ok();
     crate::harness::wait_until("the content is in the blob store again", || stored.exists());
 }
+
+#[test]
+fn status_does_not_take_older_markers_for_a_merge_with_a_symlink() {
+    let cluster = Kind::Plain.in_new_cluster("seq 9 > list");
+    elsewhere(&cluster, "rm list; ln -s theirs list");
+    let markers = r"printf '%s\n' '<<<<<<< ours' 1 ======= 2 '>>>>>>> theirs' > work/list";
+    cluster.shell(markers).ok();
+    assert_eq!(cluster.run_in("work", "pull").code(), 3);
+    let status = cluster.run_in("work", "status").ok();
+    assert!(status.contains("list: the other version is not in it; `revert` it"), "{status}");
+}

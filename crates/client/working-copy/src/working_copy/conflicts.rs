@@ -28,6 +28,8 @@ pub enum ConflictKind {
     /// The user must choose a version, and an edit does not count as a choice yet. See
     /// [`mark_conflicts_reported`].
     Unreported,
+    /// The user must choose a version, and theirs holds the markers of an earlier conflict.
+    NotMergedWithMarkers,
     /// The file was in the way of the trunk's files, and has been given a name that ends in
     /// `~local`.
     MovedAside,
@@ -125,7 +127,15 @@ impl WorkingCopy<'_> {
             let edits = self.edits(&Selection::everything())?;
             let marked =
                 self.adding_markers(&edits, |path, file| self.disk.read(path, file.mode))?;
-            open_conflicts.extend(marked.into_iter().map(|path| (path, ConflictKind::Markers)));
+            for path in marked {
+                let kind = match open_conflicts.get(&path) {
+                    Some(ConflictKind::NotMerged | ConflictKind::Unreported) => {
+                        ConflictKind::NotMergedWithMarkers
+                    }
+                    _ => ConflictKind::Markers,
+                };
+                open_conflicts.insert(path, kind);
+            }
         }
         Ok(open_conflicts)
     }
