@@ -2,7 +2,7 @@
 
 Tier 1. Cases: `wc-pull-drops-a-conflicted-file-moved-over-an-equal-one`.
 
-**How it showed.** During a stopped pull, a user moved the resolved file over an uncommitted file with the same content. The commit got only the deletion, and `land` took the file off the trunk. Tests found four siblings. The commit also got only the deletion if the renamed file kept just the short side of its conflict, or if there were more than 200 new files. A copy of the renamed file could be taken for its new name. An older file was committed if it was moved into a folder of its own name.
+**How it showed.** During a stopped pull, a user moved the resolved file over an uncommitted file with the same content. The commit got only the deletion, and `land` took the file off the trunk. It had siblings. The commit also got only the deletion if the renamed file kept just the short side of its conflict, or if there were more than 200 new files. A copy of the renamed file could be taken for its new name. An older file, or a copy of it, was committed in [six more ways](bug-wc-pull-commits-an-edited-older-file-that-has-a-backup.md).
 
 **Cause.** [Earlier fixes](bug-wc-pull-drops-a-conflicted-file-moved-over-an-older-one.md) still took a file with an older file's exact content for that older file, with exceptions for committed contents and backups. The files do not show whether that is so.
 
@@ -15,6 +15,7 @@ Tier 1. Cases: `wc-pull-drops-a-conflicted-file-moved-over-an-equal-one`.
 - `a_conflicted_file_that_is_renamed_among_many_new_files_is_not_committed_as_deleted`
 - `a_copy_of_a_renamed_conflicted_file_is_not_taken_for_its_new_name`
 - `a_file_from_before_a_pull_stays_uncommitted_although_a_folder_takes_its_name`
+- `a_backup_of_a_file_from_before_a_pull_stays_uncommitted`
 
 Three older tests there and two in `nothing_lost.rs` now expect the refusal, follow its advice, and then check what they checked before. Two more expect a longer list of files.
 

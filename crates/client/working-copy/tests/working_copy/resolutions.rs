@@ -146,6 +146,15 @@ fn an_edited_file_from_before_a_pull_stays_uncommitted_although_it_has_a_backup(
 }
 
 #[test]
+fn a_backup_of_a_file_from_before_a_pull_stays_uncommitted() {
+    let notes = format!("theirs\nours\n{}private\n", numbers(1));
+    let sandbox = stopped_after(|sandbox| sandbox.write("notes", &notes));
+    sandbox.write("notes.bak", &notes);
+    fs::remove_file(sandbox.path("list")).unwrap();
+    assert_unclear(&sandbox, &["notes", "notes.bak"]);
+}
+
+#[test]
 fn a_conflicted_file_that_is_moved_over_a_similar_file_is_not_committed_as_deleted() {
     let attempt = format!("an older attempt\n{}", numbers(1));
     let sandbox = stopped_after(|sandbox| sandbox.write("moved", &attempt));
