@@ -8,7 +8,7 @@ Tier 3. It has no case.
 
 **Fix.** Such a conflict has a kind of its own. `status` says that the other version is not in the file, and names both ways to resolve it.
 
-**Test.** `status_does_not_take_older_markers_for_a_merge_with_a_symlink` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs`. Its steps, run by hand before the fix, printed the old advice.
+**Test.** `status_does_not_take_older_markers_for_a_merge_with_a_symlink` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs`. It failed with the fix taken out.
 
 **Attempt to break it.** None yet.
 
