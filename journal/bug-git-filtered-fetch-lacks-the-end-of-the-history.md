@@ -8,4 +8,6 @@ Tier 3. Cases: `git-filtered-fetch-lacks-the-end-of-the-history`.
 
 **What was tried.** The gateway refused the request for a while. That also refused `git clone --filter=blob:none --single-branch -b main`, which sends the same request and gives a right answer. Here Git fails with an error instead of giving a wrong answer, and a fetch with `--depth` repairs the repository.
 
+A second trial left `filter` out of the gateway's capabilities, so that Git would receive every object. The fetch still exited 0, and `git log` still failed. The trial would also have made every partial clone of such a history download all files. The gateway cannot send the missing parent, because the trunk never had it, and cannot drop that parent from the merge without changing existing Git ids.
+
 **Test.** The case shows the bug, and is expected to fail. It also checks the repair.
