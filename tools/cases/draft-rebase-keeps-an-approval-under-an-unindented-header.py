@@ -1,16 +1,14 @@
 #!/usr/bin/env python3
-"""Olga approves a draft that removes the login from the help section of an INI file. The trunk then makes the end of that section an
-admin section, and leaves the lines around the login as they are. The draft must not land on that approval. The other files hold
-a help page whose header, or a part of it, is not tied to the login by indentation either."""
+"""Olga approves a draft that removes the login for the host `help` from an SSH configuration. The trunk then begins the host `admin`
+above that line, and leaves the lines around the login as they are. The draft must not land on that approval. In each file, the
+header looks like any other statement."""
 from draft_lib import *
 
 # The file's name, its text, and what the trunk replaces in it.
 PAGES = [
-    ("section", "[help]\ngreet = yes\nopen = yes\nlogin = yes\nshow = yes\n", "open = yes\n", "[admin]\nopen = yes\n"),
-    ("one-line", "@login\n@timed\ndef help(): show()\n", "help", "admin"),
-    ("blank-line", "@login\n@timed\n\ndef help():\n    show()\n", "help", "admin"),
-    ("argument", "@login\n@route(\n    '/help',\n)\ndef page():\n    show()\n", "help", "admin"),
-    ("comment", "class Pages:\n    @login\n    @timed\n# A page.\n    def help():\n        show()\n", "help", "admin"),
+    ("new-host", "Host help\nPort 22\nCompression yes\nUser login\nForwardAgent yes\n", "Compression", "Host admin\nCompression"),
+    ("renamed-host", "Host help\nPort 22\nUser login\nForwardAgent yes\n", "help", "admin"),
+    ("stage", "FROM help\n\nWORKDIR /app\nUSER login\nRUN serve\n", "help", "admin"),
 ]
 
 

@@ -518,6 +518,30 @@ fn a_rebase_does_not_follow_a_unique_line_that_the_trunk_has_moved_to_another_fu
 }
 
 #[test]
+fn a_rebase_does_not_carry_an_approved_edit_into_another_section() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    let settings = "[help]\ngreet = yes\nopen = yes\nlogin = yes\nshow = yes\n";
+    cluster.land("Start", &[("a", settings)]);
+    ada.save("work", &[("a", &settings.replace("login = yes\n", ""))]);
+    cluster.land("Move on", &[("a", &settings.replace("open", "[admin]\nopen"))]);
+    ada.act("work", "rebase", Value::Null).refused(409, "conflict");
+}
+
+#[test]
+fn a_rebase_onto_an_amended_parent_merges_within_a_section_and_needs_a_new_approval() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    let settings = |greet, login| format!("[help]\ngreet = {greet}\nopen = 1\nlogin = {login}\n");
+    cluster.land("Start", &[OWNED, ("app/a", &settings(1, 1))]);
+    let parent = ada.save("parent", &[("app/a", &settings(2, 1))]);
+    olga.vote("work", &ada.save_on(&parent, "work", &[("app/a", &settings(2, 0))]), "approve");
+    olga.vote("parent", &ada.save("parent", &[("app/a", &settings(3, 1))]), "approve");
+    let rebased = ada.act("work", "rebase", Value::Null).ok();
+    assert_eq!(needs(&rebased), ["approval of app/a from olga,pat"]);
+}
+
+#[test]
 fn a_rebase_is_compared_with_the_approved_version_even_after_that_has_expired() {
     let cluster = Cluster::small();
     wait_for_strict_rules(&cluster);

@@ -7,6 +7,7 @@ mod agenda;
 mod base_tree;
 mod lineage;
 mod outline;
+mod paragraphs;
 mod read;
 mod rebase;
 mod review;

@@ -22,7 +22,7 @@ use super::base_tree::{files_replaced, find_all, with_changes};
 use super::lineage::{EditCache, Lineage};
 use super::save::{Origin, Unsaved};
 use super::stack::{CHANGE_MEMORY_BYTES, LoadedVersion, ancestry, has_any_landed, read_changes};
-use super::text_merge::merge_texts;
+use super::text_merge::{Approvals, merge_texts};
 use super::{
     ATTEMPTS_MAX, STACK_DRAFTS_MAX, keeps_changing, read_existing_version, read_record,
     refuse_to_displace_submit, require_open,
@@ -309,6 +309,7 @@ impl Merger<'_> {
         {
             let (ours, is_amended) = (old.change.file, amended_paths.contains(&old.change.path));
             let since = (!is_amended).then_some(touched.approvable_since);
+            let approvals = if is_amended { Approvals::Lapse } else { Approvals::Stay };
             is_edited |= is_amended && old.before != theirs;
             let file = match (old.before, ours, theirs) {
                 (ancestor, ..) if ancestor == theirs => ours,
@@ -324,7 +325,8 @@ impl Merger<'_> {
                     continue;
                 }
                 (Some(ancestor), Some(ours), Some(theirs))
-                    if let Some(file) = self.merge_file([ancestor, ours, theirs]).await? =>
+                    if let Some(file) =
+                        self.merge_file([ancestor, ours, theirs], approvals).await? =>
                 {
                     let is_text_merged =
                         ![ancestor.content, file.content].contains(&theirs.content);
@@ -364,7 +366,11 @@ impl Merger<'_> {
     }
 
     /// Merges the ancestor, our file and their file. The result is `None` for a conflict.
-    async fn merge_file(&mut self, files: [FileEntry; 3]) -> Result<Option<FileEntry>> {
+    async fn merge_file(
+        &mut self,
+        files: [FileEntry; 3],
+        approvals: Approvals,
+    ) -> Result<Option<FileEntry>> {
         if !files.iter().all(|file| matches!(file.mode, Mode::File | Mode::Exec)) {
             return Ok(None);
         }
@@ -385,7 +391,7 @@ impl Merger<'_> {
         let _memory = budget.reserve(MERGE_BYTES_PER_TEXT_BYTE * bytes as usize).await?;
         let [old, our, their] = self.read_texts(files).await?;
         let merge = move |_: &Replica, _: &LiveState| {
-            Ok(merge_texts([&old, &our, &their]).map(|text| pack_content(&text, mode)))
+            Ok(merge_texts([&old, &our, &their], approvals).map(|text| pack_content(&text, mode)))
         };
         let Some((file, objects)) = self.replica.compute(budget, merge).await? else {
             return Ok(None);
@@ -462,7 +468,7 @@ impl Merger<'_> {
             texts => texts?,
         };
         let compare = move |_: &Replica, _: &LiveState| {
-            let merged = merge_texts([&ancestor, &ours, &theirs]);
+            let merged = merge_texts([&ancestor, &ours, &theirs], Approvals::Stay);
             let merged = merged.and_then(|text| identify_content(&text[..], to[1].mode).ok());
             Ok(merged.is_some_and(|file| file.content == to[1].content))
         };

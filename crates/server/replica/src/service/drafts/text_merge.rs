@@ -11,6 +11,9 @@
 //!
 //! Each edit must also lie under the same [headers](super::outline) in both bases. If it lies
 //! within a header, the rest of that header must be the same too.
+//!
+//! If approvals outlive the merge, each edit of the draft and of the trunk must also keep its whole
+//! [context](super::paragraphs).
 
 use std::collections::HashMap;
 use std::hash::RandomState;
@@ -21,16 +24,46 @@ use gix_merge::blob::Resolution;
 use gix_merge::blob::builtin_driver::text;
 
 use super::outline::{HeaderEnds, Outline, indentation_of, lines};
+use super::paragraphs::Paragraphs;
 
 /// Lines, each with its offset in one text.
 type LineOffsets<'a> = HashMap<&'a [u8], usize>;
+/// Passages, each with its offset in the text before the edit.
+type Passages<'a> = Vec<(usize, Passage<'a>)>;
+
+/// What becomes of a file's approvals if it merges.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Approvals {
+    Stay,
+    Lapse,
+}
 
 /// Merges the ancestor, our text and their text. The result is `None` for a conflict, for a binary
-/// file, and if it would break the invariant.
-pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
+/// file, and if it would break the invariant or one of the rules above.
+pub(super) fn merge_texts(texts: [&[u8]; 3], approvals: Approvals) -> Option<Vec<u8>> {
     if texts.iter().any(|text| text.contains(&0)) {
         return None;
     }
+    let [ancestor, ours, theirs] = texts;
+    let (merged, our_passages) = merge_passages(texts)?;
+    if !keeps_headers([ancestor, theirs], &our_passages) {
+        return None;
+    } else if approvals == Approvals::Lapse {
+        return Some(merged);
+    }
+    // The draft must not put the trunk's edits under another header either.
+    let (mirrored, their_passages) = merge_passages([ancestor, theirs, ours])?;
+    let hasher = RandomState::new();
+    let [old, our, their, new] =
+        [ancestor, ours, theirs, &merged].map(|it| Paragraphs::new(it, &hasher));
+    let is_clean = mirrored == merged
+        && keeps_contexts([&old, &our, &their, &new], theirs, &our_passages)
+        && keeps_contexts([&old, &their, &our, &new], ours, &their_passages);
+    is_clean.then_some(merged)
+}
+
+/// Gives the merged text, and each passage that our edit changes with its offset in the ancestor.
+fn merge_passages(texts: [&[u8]; 3]) -> Option<(Vec<u8>, Passages<'_>)> {
     let ([ancestor, ours, theirs], mut merged) = (texts, Vec::new());
     let mut input = InternedInput::default();
     let merge = text::Merge::new(&mut input, ours, ancestor, theirs, Algorithm::Myers);
@@ -40,14 +73,29 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
     let (mut anchors, unique_in_ancestor) = (unique_lines(theirs), unique_lines(ancestor));
     anchors.retain(|line, _| unique_in_ancestor.contains_key(line));
 
-    let (mut remaining, mut edit_ends, mut previous_end) = (Vec::new(), Vec::new(), 0);
-    let hasher = RandomState::new();
-    let [mut old_outline, mut new_outline] = [ancestor, theirs].map(|it| Outline::new(it, &hasher));
-    for (old_start, passage) in changed_passages([ancestor, ours], &anchors, theirs.len()) {
+    let (mut remaining, mut previous_end) = (Vec::new(), 0);
+    let passages = changed_passages([ancestor, ours], &anchors, theirs.len());
+    for (_, passage) in &passages {
         let found = theirs.get(passage.place.clone())?;
         if passage.place.start < previous_end || ![passage.before, passage.after].contains(&found) {
             return None;
         }
+        previous_end = passage.place.end;
+        if found == passage.before {
+            remaining.push(passage);
+        }
+    }
+    // The next rebase starts from the new diff, which may take a block's move for its neighbour's.
+    let new_edit = changed_passages([theirs, &merged], &anchors, theirs.len());
+    let is_same_edit = remaining.into_iter().eq(new_edit.iter().map(|(_, passage)| passage));
+    is_same_edit.then_some((merged, passages))
+}
+
+/// Whether each edit has the same headers in both bases.
+fn keeps_headers([ancestor, theirs]: [&[u8]; 2], passages: &[(usize, Passage)]) -> bool {
+    let (hasher, mut edit_ends) = (RandomState::new(), Vec::new());
+    let [mut old_outline, mut new_outline] = [ancestor, theirs].map(|it| Outline::new(it, &hasher));
+    for (old_start, passage) in passages {
         let (offset, indentation) = passage.first_edit();
         let edits = passage.edits_from(offset);
         // An edited line can head a later one, together with lines from above the passage.
@@ -56,7 +104,7 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
             || (edits.iter())
                 .any(|it| old_outline.headers_within(it).ne(new_outline.headers_within(it)))
         {
-            return None;
+            return false;
         }
         let kept_bytes = passage.before.len() - offset - edits[0].len();
         let ends = [old_start + passage.before.len(), passage.place.end];
@@ -68,10 +116,6 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
             deepest,
             changed_run: is_run_changed.then_some(indentation),
         }));
-        previous_end = passage.place.end;
-        if found == passage.before {
-            remaining.push(passage);
-        }
     }
     let [mut old_ends, mut new_ends] = [ancestor, theirs].map(|it| HeaderEnds::new(it, &hasher));
     for EditEnd { offsets: [old_end, new_end], deepest, changed_run } in edit_ends.into_iter().rev()
@@ -79,13 +123,36 @@ pub(super) fn merge_texts(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
         if old_ends.beneath(old_end, deepest) != new_ends.beneath(new_end, deepest)
             || changed_run.is_some_and(|it| old_ends.is_in_header(it) || new_ends.is_in_header(it))
         {
-            return None;
+            return false;
         }
     }
-    // The next rebase starts from the new diff, which may take a block's move for its neighbour's.
-    let new_edit = changed_passages([theirs, &merged], &anchors, theirs.len());
-    let is_same_edit = remaining.iter().eq(new_edit.iter().map(|(_, passage)| passage));
-    is_same_edit.then_some(merged)
+    true
+}
+
+/// Whether the removed lines have the same context in both bases, and the added lines in both
+/// results. `passages` must come from the merge of these texts.
+fn keeps_contexts(
+    [ancestor, ours, theirs, merged]: [&Paragraphs; 4],
+    their_text: &[u8],
+    passages: &[(usize, Passage)],
+) -> bool {
+    // Where the previous passage ends in each text.
+    let [mut old_end, mut our_end, mut their_end, mut merged_end] = [0; 4];
+    passages.iter().all(|(old_start, passage)| {
+        let our_start = our_end + (old_start - old_end);
+        let merged_start = merged_end + (passage.place.start - their_end);
+        (old_end, their_end) = (old_start + passage.before.len(), passage.place.end);
+        [our_end, merged_end] = [our_start, merged_start].map(|it| it + passage.after.len());
+
+        let (offset, _) = passage.first_edit();
+        let [removed, added] = passage.edits_from(offset);
+        let is_made_already = their_text[passage.place.clone()] == *passage.after;
+        ours.contexts_of(added, our_start + offset)
+            == merged.contexts_of(added, merged_start + offset)
+            && (is_made_already
+                || ancestor.contexts_of(removed, old_start + offset)
+                    == theirs.contexts_of(removed, passage.place.start + offset))
+    })
 }
 
 /// The end of an edit, for the comparison of what lies beneath it.
@@ -145,7 +212,7 @@ fn changed_passages<'a>(
     [before, after]: [&'a [u8]; 2],
     anchors: &LineOffsets,
     new_base_bytes: usize,
-) -> Vec<(usize, Passage<'a>)> {
+) -> Passages<'a> {
     let input = InternedInput::new(before, after);
     let diff = Diff::compute(Algorithm::Myers, &input);
     let kept_anchors = kept_lines(before, |number| diff.is_removed(number))
@@ -237,7 +304,7 @@ mod tests {
 
     fn merge_lines(texts: [&[u8]; 3]) -> Option<Vec<u8>> {
         let texts = texts.map(|text| Vec::from_iter(text.iter().flat_map(|line| [*line, b'\n'])));
-        let merged = merge_texts(texts.each_ref().map(|text| &text[..]))?;
+        let merged = merge_texts(texts.each_ref().map(|text| &text[..]), Approvals::Lapse)?;
         Some(merged.into_iter().step_by(2).collect())
     }
 
@@ -276,7 +343,8 @@ mod tests {
     fn merges_over(old: &str, [from, to]: [&str; 2]) -> bool {
         let ours = String::from_iter(old.split_inclusive('\n').filter(|it| it.trim() != "login"));
         assert!(old.contains(from));
-        merge_texts([old, &ours, &old.replace(from, to)].map(str::as_bytes)).is_some()
+        merge_texts([old, &ours, &old.replace(from, to)].map(str::as_bytes), Approvals::Lapse)
+            .is_some()
     }
 
     #[test]
@@ -301,7 +369,8 @@ mod tests {
         let old = "home\n\n@help\n@cached\ndef page(user):\n  login\n  show\n";
         let ours = old.replace("(user):\n  login", "():");
         let merges = |from, to| {
-            merge_texts([old, &ours, &old.replace(from, to)].map(str::as_bytes)).is_some()
+            merge_texts([old, &ours, &old.replace(from, to)].map(str::as_bytes), Approvals::Lapse)
+                .is_some()
         };
         assert_eq!([merges("help", "admin"), merges("home", "start")], [false, true]);
     }
@@ -346,6 +415,103 @@ mod tests {
         for trunk in [["home", "start"], ["index", "list"], ["new", "old"], ["greet", "wave"]] {
             assert!(merges_over(old, trunk), "{trunk:?}");
         }
+    }
+
+    /// Pages whose line `login` is tied to the word `help` by something other than indentation.
+    const HELP_PAGES: [&str; 20] = [
+        "[help]\ngreet = yes\nopen = yes\nlogin = yes\nshow = yes\n",
+        "\u{feff}[help]\n\ngreet = [\n  1,\n]\n\n# Access.\n\nopen = yes\nlogin = yes\n",
+        "[help]\nname = 1\n\nsteps = [\n  open,\n  login,\n]\n",
+        "[[page]]\nname = 'help'\nopen = true\nlogin = true\n",
+        "help\n====\n\nGreet.\n\nAsk for the login.\n",
+        "help:\n- greet\n\n- open\n- login\n",
+        "@login\n@timed\ndef help(): show()\n",
+        "@route('/help')\n@timed\n@login\ndef page(): show()\n",
+        "struct Pages {\n  #[login]\n  #[timed]\n  help: Page,\n}\n",
+        "@login\n@timed\n\ndef help():\n  show()\n",
+        "@login\n\n@route(\n  path,\n)\n\n\n# A page.\n\ndef help():\n  show()\n",
+        "@route('/help')\n\ndef page():\n  greet()\n\n  open()\n  login()\n",
+        "@login\n@route(\n  '/help',\n)\ndef page():\n  show()\n",
+        "def page(\n  help,\n):\n  greet()\n\n  open()\n  login()\n",
+        "class Pages:\n  @login\n  @timed\n# A page.\n  def help():\n    show()\n",
+        "def help():\n  greet()\n\n# Access.\n\n  open()\n  login()\n",
+        "void help() {\n  greet();\n\nretry:\n  open();\n  login();\n}\n",
+        "void help()\n{\n  greet();\n\n#ifdef A\n  open();\n\n  login();\n#endif\n}\n",
+        "#ifdef help\n\nvoid home() {\n  greet();\n}\n\nvoid page() {\n  login();\n}\n#endif\n",
+        "namespace help {\n\nvoid home() {\n  greet();\n}\n\nvoid page() {\n  login();\n}\n}\n",
+    ];
+
+    /// Whether two edits merge and keep their approvals, with either of them as the draft.
+    fn merges_approved(old: &str, [a, b]: [&str; 2]) -> [bool; 2] {
+        assert!(old != a && old != b);
+        [[old, a, b], [old, b, a]]
+            .map(|it| merge_texts(it.map(str::as_bytes), Approvals::Stay).is_some())
+    }
+
+    fn without_login(text: &str) -> String {
+        text.split_inclusive('\n').filter(|it| !it.contains("login")).collect()
+    }
+
+    #[test]
+    fn approved_edits_of_a_header_and_of_what_it_heads_do_not_merge() {
+        let mut merged = Vec::new();
+        for old in HELP_PAGES.iter().flat_map(|it| [it.to_string(), it.replace('\n', "\r\n")]) {
+            let (public, admin) = (without_login(&old), old.replace("help", "admin"));
+            if merges_approved(&old, [&public, &admin]) != [false; 2]
+                || merges_approved(&public, [&old, &without_login(&admin)]) != [false; 2]
+            {
+                merged.push(old);
+            }
+        }
+        assert!(merged.is_empty(), "{merged:#?}");
+    }
+
+    #[test]
+    fn an_approved_edit_does_not_merge_with_a_new_section_above_it() {
+        let old =
+            "home = yes\n\ngreet = yes\n\nindex = yes\n\nopen = yes\nlogin = yes\nshow = yes\n";
+        for header in ["[admin]", "# Admin", "<Admin>", "admin:", "admin {", "Admin\n-----"] {
+            for place in ["greet", "open"] {
+                let split = old.replace(place, &format!("{header}\n{place}"));
+                assert_eq!(
+                    merges_approved(old, [&without_login(old), &split]),
+                    [false; 2],
+                    "{split}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn approved_edits_of_other_functions_paragraphs_and_list_items_merge() {
+        for old in [
+            "[page]\nhelp = 1\n\n[other]\nopen = yes\nlogin = yes\n",
+            "help = 1\nopen = 2\nlogin = 3\n",
+            "import help\nimport os\n\ndef page():\n  open()\n  login()\n",
+            "@route('/help')\ndef first():\n  greet()\n\n@timed\ndef page():\n  open()\n  login()\n",
+            "class Pages:\n  def help():\n    greet()\n\n  def page():\n    open()\n    login()\n",
+            "/// The help.\n#[test]\nfn help() {\n  greet();\n}\n\nfn page() {\n  open();\n  login();\n}\n",
+            "fn page() {\n  open();\n  login();\n  show();\n\n  greet();\n  help();\n}\n",
+        ] {
+            let edits = [without_login(old), old.replace("help", "faq")];
+            assert_eq!(
+                merges_approved(old, edits.each_ref().map(String::as_str)),
+                [true; 2],
+                "{old}"
+            );
+        }
+    }
+
+    #[test]
+    fn an_approved_edit_merges_with_a_new_paragraph_beside_it() {
+        let old = "/// A page.\nfn page() {\n  login();\n  show();\n}\n";
+        for new in
+            [format!("use pages;\n\n{old}"), format!("{old}\nfn help() {{\n  greet();\n}}\n")]
+        {
+            assert_eq!(merges_approved(old, [&without_login(old), &new]), [true; 2], "{new}");
+        }
+        let (renamed, new) = (old.replace("page()", "start()"), format!("use pages;\n\n{old}"));
+        assert!(merges_approved(old, [&renamed, &new])[0]);
     }
 
     #[test]
