@@ -12,7 +12,7 @@
 mod hands;
 mod seen;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::fs;
 use std::io::{self, Write};
@@ -55,6 +55,9 @@ struct Day {
     /// Whether the present command has had a conflict without markers between two versions that are
     /// both the user's. The user keeps the newer one.
     has_chosen_own_version: bool,
+    /// The words of the binary files that commits hold, by the commit's id and the path. No patch
+    /// shows them, and the user may have moved the working file since.
+    committed_binary_files: BTreeMap<(String, String), Words>,
 }
 
 /// The day's story is shown if the test fails.
@@ -281,6 +284,7 @@ impl Day {
             assert!(!before.files.contains_key(Path::new(path)) && !is_deleted, "{run}");
         }
         let after = self.replay_all_commits();
+        self.committed_binary_files.extend(after.committed_binary_files());
         let (verb, is_done) = (command.split(' ').next().unwrap(), run.code() == 0);
         let vanished = &before.words - &after.words;
         assert!(verb == "backout" || !run.to_string().contains(RENAMED_ONTO_ANOTHER), "{run}");
@@ -381,6 +385,9 @@ impl Day {
         let mut safe = &(&after.committed() | &after.displaced) | &self.landed;
         if after.commits.iter().any(|(id, _)| after.changes_a_binary_file(id)) {
             safe.extend(&before.in_committed_files() | &self.late_word);
+        }
+        for ((id, path), words) in &self.committed_binary_files {
+            safe.extend(words.iter().filter(|_| after.writes_binary_file(id, path)).cloned());
         }
         let given_up = &(&before.words - &after.words) & &safe;
         self.discarded.extend(given_up.iter().cloned());
@@ -574,9 +581,18 @@ fn work_for_a_day(kind: Kind) {
     let _reminder = SeedReminder;
     let (cluster, hands) = (Cluster::small(), Hands { random: random(), word_count: 0 });
     let work = cluster.path("work");
-    let (landed, discarded, late_word, has_chosen_own_version) = Default::default();
-    let mut day =
-        Day { cluster, work, hands, landed, discarded, late_word, has_chosen_own_version };
+    let (landed, discarded, late_word, has_chosen_own_version, committed_binary_files) =
+        Default::default();
+    let mut day = Day {
+        cluster,
+        work,
+        hands,
+        landed,
+        discarded,
+        late_word,
+        has_chosen_own_version,
+        committed_binary_files,
+    };
     day.cluster.land("Start", &[("a/a", "w-a\n"), ("b/b", "w-b\n")]);
     day.trunk_at(1);
     day.colleague(30);

@@ -122,6 +122,23 @@ impl Seen {
         patches.any(|patch| is_binary(patch))
     }
 
+    /// The words of the binary files that are as a commit left them, by that commit's id and the path.
+    pub fn committed_binary_files(&self) -> impl Iterator<Item = ((String, String), Words)> {
+        self.files.iter().filter_map(|(path, (_, bytes))| {
+            let path = path.to_str().unwrap();
+            let (id, patches) = self.commits.iter().rfind(|it| it.1.contains_key(path))?;
+            let is_committed = !deletes(&patches[path]) && !self.uncommitted.contains_key(path);
+            let key = (id.clone(), path.to_owned());
+            (is_committed && is_binary(&patches[path])).then(|| (key, words_in(bytes)))
+        })
+    }
+
+    /// Whether the commit `id` writes a binary file at `path`.
+    pub fn writes_binary_file(&self, id: &String, path: &String) -> bool {
+        let patch = self.commits.iter().find(|it| it.0 == *id).and_then(|it| it.1.get(path));
+        patch.is_some_and(|it| is_binary(it) && !deletes(it))
+    }
+
     pub fn committed(&self) -> Words {
         signed(self.commits.iter().flat_map(|(_, patches)| patches.values()), '+')
     }
