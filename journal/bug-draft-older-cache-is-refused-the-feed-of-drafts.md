@@ -1,11 +1,15 @@
-# An older cache stopped serving the feed of drafts during an upgrade (open)
+# An older cache stopped serving the feed of drafts during an upgrade
 
 Tier 3. Cases: `draft-older-cache-is-refused-the-feed-of-drafts`.
 
-**How it showed.** We upgraded the replicas of clusters of 978f3a5 and a0f6f1e before their regional cache and Git gateway. Once a revocation had voided a vote, a watch of drafts through either older node ended with `unsupported`, so a CI runner would get no requests. Any backup through the older cache failed too. An older `verify` gave the same refusal under the heading "there is damage". That breaks the promise that machines can be [upgraded in any order](../docs/guides/upgrades.md). Saves, submits, reads, Git clones and pushes for review went on, and so did the present `verify`.
+**How it showed.** We upgraded the replicas of clusters of 978f3a5 and a0f6f1e before their regional cache and Git gateway. Once a revocation had voided a vote, a watch of drafts through either older node ended with `unsupported`, so a CI runner would get no requests. Any backup through the older cache failed too. That broke the promise that machines can be [upgraded in any order](../docs/guides/upgrades.md).
 
-**Cause.** [Upgraded nodes refuse the feed to older programs](bug-draft-older-program-backs-up-a-voided-approval.md), whose backups would revive the vote.
+**Cause.** [Upgraded nodes refused the feed to older programs](bug-draft-older-program-backs-up-a-voided-approval.md), whose backups would revive the vote. An older node sends the same call for a watch as for a backup, so both were refused.
 
-**Why it stays.** An older node passes on only the caller's token and the number of the first event. A backup that has nothing to add asks for the feed's end, and then for its own last event. A watch that resumes at that event asks for the same. So a replica must refuse both or neither. Sparing requests at the feed's end would keep a watch alive only until two events come close together. Serving both would bring back a revoked approval after a restore, and nobody would be told. That is worse than a refusal which names its remedy.
+**Fix.** The calls differ in their request id, which an older node passes on. All calls of one watch share an id, and each call of an older backup has a new one. So a node first answers an older caller with no events, and with a cursor in place of the next event's number (`DraftFeedCursor`). The cursor is that number, masked with a hash of the request id. A watch sends it back under the same id, and gets its events. An older backup sends it back under another id, and is refused. No node remembers anything, so the two calls may reach different replicas. The present `backup` sends both calls under one id. An older cache would turn a renewal into a save, so a backup's batch ends at a renewal, and repeats its week in a field that the cache keeps. The refusal has the code `invalid`. After `unsupported`, the caller would try an older replica, and wait there for the event with the cursor's number.
 
-**What helps.** Upgrade the regional caches and the Git gateways before the replicas. A watch resumes without a gap once its node is upgraded.
+**Test.** `an_older_cache_still_gets_the_feed_of_drafts_after_a_revocation_has_voided_a_vote` in `crates/cli/tests/e2e/review/evidence.rs`, and the end of `a_version_that_is_saved_again_each_week_keeps_its_review_and_its_contents_even_in_a_backup` in `waiting.rs` beside it. Both failed with the binary from before the fix. The tests of the older backup's refusal now follow the cursor as that program does. We also ran caches and programs of a0f6f1e and 978f3a5 beside three upgraded replicas, with a voided vote, with renewals, and with both. A watch through the older cache missed and repeated no event while a replica was killed. First and later backups by the older programs were refused through both caches and at a replica. The present program's backup through the older cache restored the same events and needs.
+
+**Attempt to break it.** None yet.
+
+**Cost.** While the drafts hold a voided vote, or at a renewal, an older node needs two calls for each batch. If its second call reaches an older replica, the watch pauses without a gap until a call reaches an upgraded one. The `backup` of ad0f2c6e is still refused through an older node, and no longer tries its other nodes then. The `verify` of 978f3a5 or earlier reads the feed as its `backup` does, so it is still refused, and still lists that refusal as damage. A proxy that gave all calls of an older backup one request id would let that backup through.

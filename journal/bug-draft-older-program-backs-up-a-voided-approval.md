@@ -12,4 +12,4 @@ Tier 2. Cases: `draft-older-program-backs-up-a-voided-approval`, `draft-older-pr
 
 **Attempt to break it.** We ran rolling upgrades from 978f3a5 and a0f6f1e with a voided vote. Both older programs were refused a backup, directly and through their own cache. No older node stalled or stopped serving drafts or the trunk, but [watches of drafts through them ended](bug-draft-older-cache-is-refused-the-feed-of-drafts.md). We read that a remembered search cannot miss a vote, because only a revocation voids one. A review of the backups ran the programs of a0f6f1e and 978f3a5 through a cache and straight at a replica. Both backed up after an unrelated revocation, and both were refused once a vote was void. Both refused to restore their own backup after the present program had extended it.
 
-**Cost.** The call has a new optional field. An older program's `backup` and `verify` fail with `unsupported` from then on. An older regional cache or Git gateway sends the same call for a backup as for a watch of drafts, so both fail through that node until it is upgraded. A watch misses no event, and upgrading those nodes first avoids the pause. Refusing only at upgraded caches would spare the watches, but would let a wrong backup through an older cache or straight from a replica. A backup that an older program has taken of older replicas stays as it is, until the present program extends it.
+**Cost.** This paragraph describes commit ad0f2c6e. [A later fix](bug-draft-older-cache-is-refused-the-feed-of-drafts.md) lets watches and the present `backup` through an older node. The call has a new optional field. An older program's `backup` and `verify` fail with `unsupported` from then on. An older regional cache or Git gateway sends the same call for a backup as for a watch of drafts, so both fail through that node until it is upgraded. A watch misses no event, and upgrading those nodes first avoids the pause. Refusing only at upgraded caches would spare the watches, but would let a wrong backup through an older cache or straight from a replica. A backup that an older program has taken of older replicas stays as it is, until the present program extends it.

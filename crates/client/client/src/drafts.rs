@@ -12,15 +12,17 @@ use trunkline_protocol::wire::{
     DraftVersionCall, VoidedEventsCall,
 };
 use trunkline_protocol::{
-    Draft, DraftAction, DraftEvents, DraftFeedMark, DraftPage, DraftQuery, DraftUpdate, Error,
-    ErrorCode, Freshness, HistoryName, Result, SaveRequest, Stream, SubmitRequest, Submitted,
-    VoidedEvents, new_retry_id,
+    Draft, DraftAction, DraftEvents, DraftFeedCursor, DraftFeedMark, DraftPage, DraftQuery,
+    DraftUpdate, Error, ErrorCode, Freshness, HistoryName, RequestId, Result, SaveRequest, Stream,
+    SubmitRequest, Submitted, VoidedEvents, new_retry_id,
 };
 
 use crate::Client;
 use crate::node::ConnectionKind;
 
 const DRAFT_READS_AT_ONCE: usize = 4;
+/// A replica that is behind answers a cursor with no events for a while. An older one always does.
+const CURSOR_READS_MAX: usize = 10;
 
 impl Client {
     /// Saves a stack of drafts, and gives the newest version of each, in the order of the stack.
@@ -113,6 +115,26 @@ impl Client {
         self.with_quorum().call_on(ConnectionKind::LongPoll, call).await
     }
 
+    /// Like [`Self::draft_events`], but never gives a [`DraftFeedCursor`] as the next number. A renewal
+    /// stays a renewal even through an older node.
+    async fn draft_events_for_backup(&self, from: Option<EventNumber>) -> Result<DraftEvents> {
+        let read = async {
+            let mut batch = self.draft_events(from).await?;
+            for _ in 0..CURSOR_READS_MAX {
+                let Some(cursor) = DraftFeedCursor::from_number(batch.next) else {
+                    return Ok(batch);
+                };
+                batch = self.draft_events(Some(cursor.for_backup().to_number())).await?;
+                batch.recover_renewal();
+            }
+            Err(Error::unsupported(
+                "an older node cannot pass on the feed of drafts to a backup; upgrade the regional \
+                 caches and the replicas, or give `--url` another node",
+            ))
+        };
+        RequestId::current().scope(read).await
+    }
+
     /// One page of the votes and check results that a revocation has voided.
     pub async fn voided_events(&self, after: Option<ChangeId>) -> Result<VoidedEvents> {
         self.with_quorum().call(VoidedEventsCall(after)).await
@@ -135,7 +157,7 @@ impl Client {
         // The lists can miss a draft that has changed meanwhile.
         let end = self.draft_events(None).await?.next;
         while next < end {
-            let page = self.draft_events(Some(next)).await?;
+            let page = self.draft_events_for_backup(Some(next)).await?;
             ids.extend(page.events.into_iter().map(|event| event.draft));
             next = page.next;
         }
@@ -160,12 +182,13 @@ impl Client {
 
     /// Every event of every draft from `from` on, with none missed or repeated, across the failures
     /// of nodes. Without `from`, the feed starts with the next event to come. It ends with
-    /// `wrong_trunk` if a loss of data is accepted meanwhile.
+    /// `wrong_trunk` if a loss of data is accepted meanwhile. The caller must keep voided votes void
+    /// if it stores the events.
     pub fn draft_feed(&self, from: Option<EventNumber>) -> Stream<DraftEvent> {
         let batches = stream::try_unfold(
             (self.clone(), from, DraftFeedMark::default()),
             |(client, from, mark)| async move {
-                let batch = client.draft_events(from).await?;
+                let batch = client.draft_events_for_backup(from).await?;
                 let position = (client, Some(batch.next), batch.mark_after(mark)?);
                 Ok::<_, Error>(Some((stream::iter(batch.events).map(Ok), position)))
             },

@@ -10,7 +10,7 @@ use axum::routing::post;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::Budget;
-use trunkline_model::{DraftEventKind, Seq};
+use trunkline_model::Seq;
 use trunkline_protocol::wire::{
     Call, ChangesCall, DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall,
     DraftOverlayCall, DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall, Frame, HeadCall,
@@ -18,14 +18,14 @@ use trunkline_protocol::wire::{
     ViewCall, VoidedEventsCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
-    AdminRequest, BlameRequest, DraftEvents, DraftQuery, DraftUpdate, Error, ErrorCode,
-    LandRequest, LogRequest, ManifestRequest, PackedObject, Result, SaveRequest, Stream,
-    SubmitRequest,
+    AdminRequest, BlameRequest, DraftQuery, DraftUpdate, Error, LandRequest, LogRequest,
+    ManifestRequest, PackedObject, Result, SaveRequest, Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
 use crate::api_error::ApiResult;
 use crate::app::App;
+use crate::draft_feed;
 use crate::response_body::charge_events;
 use crate::route_policy::RoutePolicy;
 
@@ -120,12 +120,7 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             node.draft_changes(&context, number, after).await
         })
         .write(RoutePolicy::WATCH, |node, context, call: DraftEventsCall| async move {
-            let batch = node.draft_events(&context, call.from).await?;
-            // An older program takes a refusal of the feed's end to mean that there are no drafts.
-            if call.from.is_some() && call.knows_voided_and_renewed != Some(true) {
-                refuse_to_mislead_older_backup(&*node, &context, &batch).await?;
-            }
-            Ok(batch)
+            draft_feed::draft_events(&*node, &context, call).await
         })
         .write(RoutePolicy::HISTORY, |node, context, VoidedEventsCall(after)| async move {
             node.voided_events(&context, after).await
@@ -134,37 +129,6 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             node.admin(&context, request).await
         })
         .router
-}
-
-/// Every backup of drafts reads at least one event, even if it adds none. An older program would
-/// revive a voided vote, and would restore a renewal that its own replicas cannot start from.
-async fn refuse_to_mislead_older_backup(
-    node: &dyn Service,
-    context: &RequestContext,
-    batch: &DraftEvents,
-) -> Result<()> {
-    let refusal = |what| {
-        Err(Error::unsupported(format!(
-            "the drafts hold {what}, which an older program would back up wrongly; upgrade \
-             trunkline on this machine and on the regional caches"
-        )))
-    };
-    if batch.events.iter().any(|it| matches!(it.kind, DraftEventKind::Renewed { .. })) {
-        return refusal("a renewed version");
-    }
-    let mut after = None;
-    loop {
-        let page = match node.voided_events(context, after).await {
-            // The replicas are older too, and cannot tell.
-            Err(error) if error.code == ErrorCode::Unsupported => return Ok(()),
-            page => page?,
-        };
-        if !page.events.is_empty() {
-            return refusal("a vote or a result that a revocation has voided");
-        }
-        let Some(last) = page.next else { return Ok(()) };
-        after = Some(last);
-    }
 }
 
 async fn objects(repo: Repo, ObjectsCall(mut ids, asker): ObjectsCall) -> Result<Body> {

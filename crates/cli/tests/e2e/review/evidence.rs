@@ -2,6 +2,9 @@
 
 use serde_json::{Value, json};
 use trunkline_client::{Client, Config};
+use trunkline_model::{DraftEvent, DraftEventKind};
+use trunkline_protocol::wire::{DraftEventsCall, Wire};
+use trunkline_protocol::{DraftEvents, DraftFeedCursor};
 
 use super::{NONE, Person, needs};
 use crate::backups::destroy_and_restore;
@@ -332,22 +335,81 @@ pub(super) fn format_of_backup(cluster: &Cluster) -> Value {
     serde_json::from_str::<Value>(&cluster.read("safe/backup.json")).unwrap()["format"].take()
 }
 
-/// Asks for the feed's end and for its first events, as commit a0f6f1e encodes those calls.
+/// Reads the feed as a backup of commit a0f6f1e does, with a new request id for each call.
 pub(super) fn serves_events_to_older_programs(cluster: &Cluster) -> bool {
-    let [end, events] = [&[0x80][..], &[0x81, 1]].map(|call| {
-        cluster.write("call", call);
-        let (body, mut answer) = (format!("@{}", cluster.path("call").display()), None);
-        crate::harness::wait_until("the cache decides", || {
-            let got = cluster.curl("cache-1", "/rpc/draft-events", &["--data-binary", &body]);
-            ![0, 429, 503].contains(&answer.insert(got).status)
-        });
-        answer.unwrap()
-    });
-    assert_eq!(end.status, 200, "an older backup would go on without the drafts");
-    if events.status != 200 {
-        assert_eq!(events.json()["error"], "unsupported");
+    let end = older_feed_call(cluster, "cache-1", None, "end");
+    assert!(end.is_some(), "an older backup would go on without the drafts");
+    let mut from = 1;
+    for call_number in 1.. {
+        match older_feed_call(cluster, "cache-1", Some(from), &format!("call-{call_number}")) {
+            Some(batch) if batch.events.is_empty() => from = batch.next,
+            answer => return answer.is_some(),
+        }
     }
-    events.status == 200
+    unreachable!("the calls never run out")
+}
+
+/// The kinds of the first events, as a watch through a cache of commit a0f6f1e gets them: all calls have
+/// one request id. They go to two nodes in turn. With `is_backup`, the reader behind that cache is the
+/// present backup.
+pub(super) fn kinds_through_older_cache(cluster: &Cluster, is_backup: bool) -> Vec<Value> {
+    let mut from = 1;
+    for node in ["cache-1", "replica-1"].into_iter().cycle() {
+        let mut batch = older_feed_call(cluster, node, Some(from), "one-request").unwrap();
+        if !batch.events.is_empty() {
+            assert_eq!(batch.next, batch.events.len() as u64 + 1);
+            let is_renewal = |it: &&mut DraftEvent| json!(it)["kind"] == "renewed";
+            batch
+                .events
+                .iter_mut()
+                .filter(is_renewal)
+                .for_each(|it| it.kind = DraftEventKind::Saved);
+            batch.recover_renewal();
+            return batch.events.iter().map(|it| json!(it)["kind"].take()).collect();
+        }
+        let cursor = DraftFeedCursor::from_number(batch.next).filter(|_| is_backup);
+        from = cursor.map_or(batch.next, |cursor| cursor.for_backup().to_number());
+    }
+    unreachable!("the nodes never run out")
+}
+
+/// Sends one call for events as commit a0f6f1e encodes it. Gives nothing if it is refused for good.
+fn older_feed_call(
+    cluster: &Cluster,
+    node: &str,
+    from: Option<u64>,
+    request_id: &str,
+) -> Option<DraftEvents> {
+    cluster.write("call", DraftEventsCall { from, knows_voided_and_renewed: None }.encode());
+    let body = format!("@{}", cluster.path("call").display());
+    let arguments = ["--data-binary", &body, "--header", &format!("x-request-id: {request_id}")];
+    let mut answer = None;
+    crate::harness::wait_until("the node decides", || {
+        let got = cluster.curl(node, "/rpc/draft-events", &arguments);
+        ![0, 429, 503].contains(&answer.insert(got).status)
+    });
+    let answer = answer.unwrap();
+    if answer.status != 200 {
+        let refusal = answer.json();
+        assert!(refusal["message"].as_str().unwrap().contains("; upgrade "), "{refusal}");
+        assert_eq!(refusal["error"], "invalid");
+        return None;
+    }
+    Some(DraftEvents::decode(answer.body.into()).unwrap())
+}
+
+#[test]
+fn an_older_cache_still_gets_the_feed_of_drafts_after_a_revocation_has_voided_a_vote() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[OWNED]);
+    wait_for_strict_rules(&cluster);
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    olga.vote("work", &ada.save("work", &[("app/a", "new")]), "approve");
+    cluster.run("token revoke olga").ok();
+    for is_backup in [false, true] {
+        assert_eq!(kinds_through_older_cache(&cluster, is_backup), ["saved", "voted"]);
+    }
+    assert!(!serves_events_to_older_programs(&cluster));
 }
 
 /// A backup through an older node relies on this search.

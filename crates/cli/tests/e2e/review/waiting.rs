@@ -3,7 +3,10 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::evidence::{format_of_backup, serves_events_to_older_programs, wait_for_strict_rules};
+use super::evidence::{
+    format_of_backup, kinds_through_older_cache, serves_events_to_older_programs,
+    wait_for_strict_rules,
+};
 use super::{Person, needs};
 use crate::backups::destroy_and_restore;
 use crate::garbage::pass_seven_weeks;
@@ -156,6 +159,11 @@ fn a_version_that_is_saved_again_each_week_keeps_its_review_and_its_contents_eve
     // Older programs must refuse the backup from now on, even after a run that adds nothing.
     assert_eq!([format_of_backup(&cluster), format_of_backup(&cluster)], [4, 4]);
     assert!(!serves_events_to_older_programs(&cluster));
+    // An older cache passes a renewal on as a save, which is enough for a watch but not for a backup.
+    let [watched, copied] = [false, true].map(|it| kinds_through_older_cache(&cluster, it));
+    let (renewal, before) = copied.split_last().unwrap();
+    assert_eq!(renewal, "renewed");
+    assert_eq!(watched[..copied.len()], [before, &[json!("saved")]].concat());
     let cluster = destroy_and_restore(cluster, "safe");
     assert_eq!(cluster.run(&format!("cat a --at {version}")).ok(), "kept");
     let events = Person::admin(&cluster).draft("work")["events"].take();

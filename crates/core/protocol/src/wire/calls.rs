@@ -94,8 +94,8 @@ pub struct DraftEventsCall {
     /// The number of the first event.
     #[n(0)]
     pub from: Option<EventNumber>,
-    /// Set by a caller that knows renewals and voided votes. Any other caller is refused events that
-    /// it would turn into a wrong backup.
+    /// Set by a caller that knows renewals and voided votes. Any other caller first gets a
+    /// [cursor](crate::DraftFeedCursor) in place of events that it would turn into a wrong backup.
     #[n(1)]
     pub knows_voided_and_renewed: Option<bool>,
 }
