@@ -13,6 +13,10 @@ use crate::flags::repo_path;
 use crate::render::{self, harmless, table};
 use crate::working_copy::{path_text, paths_json};
 
+/// The cluster has no record of these tokens, and cannot tell whether any of them is still valid.
+const UNLISTED: &str = "This list leaves out the tokens that `init` and `up` wrote, and any that were \
+    created before the cluster reached feature level 2. `token revoke NAME` ends those too.";
+
 /// Create, list and revoke access tokens
 ///
 /// All of these commands but `print` need a token with the role `admin`.
@@ -54,8 +58,8 @@ enum Action {
     /// List the tokens that `token create` has made and that have not expired
     ///
     /// The tokens themselves are not stored, and cannot be shown again. The tokens that `init` and `up`
-    /// write into a cluster's folder are not listed. An admin token with paths sees only the tokens
-    /// that it has created.
+    /// write into a cluster's folder are not listed, nor are those that were created before the cluster
+    /// reached feature level 2. An admin token with paths sees only the tokens that it has created.
     List,
     /// Revoke every token with a given name
     ///
@@ -136,11 +140,12 @@ async fn list(context: &Context, client: &Client) -> Result {
     let mut tokens = listed_tokens(client).await?;
     tokens.sort_by(|one, other| one.grant.name.cmp(&other.grant.name));
     if context.ui.is_json() {
-        return context
-            .ui
-            .json(&json!({"tokens": tokens.iter().map(token_json).collect::<Value>()}));
+        let tokens: Value = tokens.iter().map(token_json).collect();
+        return context.ui.json(&json!({"tokens": tokens, "note": UNLISTED}));
     }
     let titles = ["NAME", "ROLE", "CREATED BY", "EXPIRES", "PATHS"].map(String::from).to_vec();
+    // The note comes first, because a pager takes over the terminal.
+    context.ui.note(UNLISTED);
     context.ui.page();
     context
         .ui

@@ -415,6 +415,14 @@ fn a_cache_checks_tokens_that_it_has_never_seen_with_no_replica_to_ask() {
 }
 
 #[test]
+fn the_list_of_tokens_says_which_tokens_it_leaves_out() {
+    let cluster = Cluster::small();
+    let note = cluster.run("token list --json").json()["note"].as_str().unwrap().to_owned();
+    assert!(note.contains("before the cluster reached feature level 2"), "{note}");
+    assert!(cluster.run("token list").to_string().contains(&note));
+}
+
+#[test]
 fn tokens_are_listed_until_they_expire_and_never_shown_again() {
     let cluster = Cluster::with("--replicas 3 --caches 1");
     let create = |flags: &str| cluster.run(&format!("token create {flags}")).ok().trim().to_owned();
@@ -428,7 +436,7 @@ fn tokens_are_listed_until_they_expire_and_never_shown_again() {
         !cluster.run("token list").ok().contains("brief")
     });
     let list = |flags: &str| {
-        let text = cluster.run(&format!("token list {flags}")).to_string();
+        let text = cluster.run(&format!("token list {flags}")).ok().to_owned();
         regex::Regex::new(r"\d{4}-.{11}")
             .unwrap()
             .replace_all(&text, "YYYY-MM-DD hh:mm")
