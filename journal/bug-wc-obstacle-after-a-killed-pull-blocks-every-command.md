@@ -10,6 +10,6 @@ Tier 3. Cases: `wc-obstacle-after-a-killed-pull-blocks-every-command`.
 
 **Test.** `the_local_work_can_be_read_while_an_obstacle_keeps_a_killed_pull_from_finishing` in `crates/cli/tests/e2e/working_copy/plans.rs`. It failed with the binary of 978f3a5.
 
-**Attempt to break it.** Read the four commands, and found none that saves the state which they adjust in memory. Ran a pull in a mount that was killed before the mount had moved, with the cluster silent. `status` failed, which is still open, as `wc-unfinished-move-of-a-mount-blocks-every-command`.
+**Attempt to break it.** Read the four commands, and found none that saves the state which they adjust in memory. Ran a pull in a mount that was killed before the mount had moved, with the cluster silent. `status` failed, which [has since been fixed](bug-wc-unfinished-move-of-a-mount-blocks-every-command.md).
 
-**Cost.** If the user edits a file that waits for its step, `diff` compares it with the new base until the plan is finished. A mount whose move to the new base is not recorded as finished still refuses every command.
+**Cost.** If the user edits a file that waits for its step, `diff` compares it with the new base until the plan is finished.

@@ -1,5 +1,6 @@
 //! Plans of file changes that meet a writer, an obstacle, or an edit after they were killed.
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use super::interrupted::{CALLS, killer};
@@ -445,6 +446,59 @@ fn the_local_work_can_be_read_while_an_obstacle_keeps_a_killed_pull_from_finishi
         shown.ok(),
         "Based on trunk 2.\nNot committed:\n  modified a\n1\na\nrefused\nLanded as 3.\nnew\n"
     );
+}
+
+/// Kills a pull in `work` after it has saved its plan and before the mount has moved. Then runs
+/// `script` while the cluster is silent, and gives what it printed.
+fn offline_before_a_mount_has_moved(cluster: &Cluster, script: &str) -> String {
+    // Only the main thread's syncs of the state's folder count, and one comes just after the save.
+    let kill = "cp .trunkline/state ../state
+        for count in 1 2 3; do
+            (strace -qq -o /dev/null -P $(pwd -P)/.trunkline -e trace=fsync \
+                -e inject=fsync:signal=KILL:when=$count trunkline pull) > /dev/null 2>&1 || code=$?
+            cmp -s .trunkline/state ../state || { echo $code; break; }
+        done";
+    assert_eq!(printed(cluster, kill), "137\n");
+    let nodes = [cluster.names("replica"), cluster.names("cache")].concat();
+    nodes.iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    let shown = printed(cluster, script);
+    nodes.iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    shown
+}
+
+#[test]
+fn the_local_work_can_be_read_without_the_cluster_before_a_mount_has_moved() {
+    if !needs::programs(&["strace"]) || !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("seq 9 | tee committed late merged same theirs > own");
+    let work = "cat late > /dev/null; echo mine >> committed; quietly commit -m Mine
+        echo mine | tee -a merged >> own; touch same; echo both > added";
+    printed(&cluster, work);
+    elsewhere(&cluster, "sed -i s/1/theirs/ committed late merged same theirs; echo both > added");
+    let script =
+        "echo mine >> late; trunkline diff 2> ../said | grep -v '^[-+][-+]' | grep '^[-+]' | xargs
+        grep -c '^warning: .*older than the base' ../said; trunkline status | tail -n +4";
+    let changes = "Not committed:\n  modified late\n  modified merged\n  modified own\n";
+    let shown = offline_before_a_mount_has_moved(&cluster, script);
+    assert_eq!(shown, format!("+mine -theirs +1 +mine +mine\n1\n{changes}"));
+
+    let script =
+        "trunkline status | tail -n +4; head -qn1 committed late merged same theirs | uniq";
+    assert_eq!(printed(&cluster, script), format!("{changes}theirs\n"));
+}
+
+#[test]
+fn a_conflict_whose_markers_are_not_written_yet_does_not_show_as_resolved() {
+    if !needs::programs(&["strace"]) || !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("echo old > a");
+    printed(&cluster, "echo mine > a; quietly commit -m Mine");
+    elsewhere(&cluster, "echo theirs > a");
+    let script = "cat a; trunkline status | grep -A1 -e ^Conflicts -e ^Resolved";
+    let expected = "mine\nConflicts to resolve:\n  a: edit it until the markers are gone\n";
+    assert_eq!(offline_before_a_mount_has_moved(&cluster, script), expected);
 }
 
 /// The target by which a mount would record a file that has been moved.

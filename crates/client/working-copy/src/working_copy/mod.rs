@@ -34,7 +34,7 @@ use crate::merge::Merger;
 use crate::rebase::short_id;
 use crate::scan::{Differences, compare};
 use crate::staging::Staging;
-use crate::state::{LandStatus, Layout, Origin, State, hide_from_git};
+use crate::state::{LandStatus, Layout, OpenWhile, Origin, Plan, State, hide_from_git};
 use crate::{checked_files, renames};
 
 pub use self::conflicts::{ConflictKind, MarkerPolicy, mark_conflicts_reported};
@@ -200,11 +200,12 @@ impl<'a> WorkingCopy<'a> {
     }
 
     fn leave_plan_unfinished(mut self, error: Error) -> Result<(Self, Option<Error>)> {
-        match (&error, State::load(&self.disk.state_folder())) {
-            // A mount that has not moved yet would answer from the wrong base.
-            (Error::PlanBlocked(_), Ok(saved))
-                if saved.plan.iter().all(|it| it.mount_move.is_none()) =>
-            {
+        let is_obstacle = match &error {
+            Error::Trunk(cause) => cause.is_retryable(),
+            other => matches!(other, Error::PlanBlocked(_)),
+        };
+        match State::load(&self.disk.state_folder()) {
+            Ok(saved) if is_obstacle => {
                 (self.state, self.is_plan_blocked) = (saved, true);
                 // A pull without conflicts waits only for its files, and not for the user.
                 if self.state.conflicts.is_empty() && self.state.rebase.is_none() {
@@ -214,6 +215,11 @@ impl<'a> WorkingCopy<'a> {
             }
             _ => Err(error),
         }
+    }
+
+    /// The saved plan, if the working copy was opened although that plan could not be finished.
+    fn blocked_plan(&self) -> Option<&Plan> {
+        self.state.plan.as_ref().filter(|_| self.is_plan_blocked)
     }
 
     /// The missing files that have just become conflicts, because this folder may be a copy of only
@@ -246,10 +252,27 @@ impl<'a> WorkingCopy<'a> {
     pub fn status(&self, selection: &Selection) -> Result<WorkingCopyStatus> {
         let Differences { edits, filled_links, nested, lacks_rules, .. } =
             self.differences(selection)?;
-        let (unresolved, awaited) = (self.open_conflicts()?, self.resolutions_among(&edits).edits);
+        let (mut unresolved, awaited) =
+            (self.open_conflicts()?, self.resolutions_among(&edits).edits);
+        for path in self.unwritten_conflicts()? {
+            unresolved.entry(path).or_insert(ConflictKind::Markers);
+        }
         let awaited = awaited.into_iter().map(|edit| edit.path);
         let resolutions = awaited.filter(|path| !unresolved.contains_key(path)).collect();
         Ok(WorkingCopyStatus { edits, unresolved, resolutions, filled_links, nested, lacks_rules })
+    }
+
+    /// The conflicts whose markers a blocked plan has yet to write. Their files would look resolved.
+    fn unwritten_conflicts(&self) -> Result<Vec<RepoPath>> {
+        let Some(plan) = self.blocked_plan() else { return Ok(Vec::new()) };
+        let conflicts = self.state.conflicts.iter();
+        let marked = conflicts.filter(|it| it.open_while == OpenWhile::HasMarkers);
+        let marked = BTreeSet::from_iter(marked.map(|conflict| &conflict.path));
+        let mut unwritten = Vec::new();
+        for step in plan.steps.iter().filter(|it| it.old != it.new && marked.contains(&it.path)) {
+            unwritten.extend((self.disk.file(&step.path)? == step.old).then(|| step.path.clone()));
+        }
+        Ok(unwritten)
     }
 
     /// Whether there are local commits or changed files.
@@ -304,7 +327,7 @@ impl<'a> WorkingCopy<'a> {
         let roots = intersect(&roots, selection);
         let found = compare(&self.state, &self.disk, base, &roots, ignores, Some(&self.contents));
         let mut found = self.lock.check_not_released().and(found)?;
-        if let Some(plan) = self.state.plan.as_ref().filter(|_| self.is_plan_blocked) {
+        if let Some(plan) = self.blocked_plan() {
             found.edits = edits_beside_plan(found.edits, &plan.steps);
         }
         Ok(found)
@@ -368,7 +391,13 @@ impl<'a> WorkingCopy<'a> {
         match self.listed_base()? {
             Some(all) => Ok(all),
             None if selection.paths().is_empty() => Ok(FileList::default()),
-            None => Ok(FileList::of_manifest(self.host.mounted_files(selection)?)),
+            None => {
+                let shown = FileList::of_manifest(self.host.mounted_files(selection)?);
+                Ok(match self.blocked_plan() {
+                    Some(plan) => shown.with(plan::base_changes_with_steps(plan)),
+                    None => shown,
+                })
+            }
         }
     }
 

@@ -656,6 +656,13 @@ fn due_steps(plan: &Plan) -> Vec<&FileEdit> {
     plan.steps.iter().filter(|step| step.old != step.new).collect()
 }
 
+/// The changes of a mount's base at the paths of the steps. A mount that has not moved yet lacks them,
+/// but the steps and the stack assume them. Any other file comes from the base that the mount shows.
+pub(super) fn base_changes_with_steps(plan: &Plan) -> impl Iterator<Item = FileChange> {
+    let changes = plan.mount_move.iter().flat_map(|it| &it.changes);
+    changes.filter(|change| has_step(&plan.steps, &change.path)).cloned()
+}
+
 fn has_step(steps: &[FileEdit], path: &RepoPath) -> bool {
     steps.binary_search_by(|step| step.path.cmp(path)).is_ok()
 }

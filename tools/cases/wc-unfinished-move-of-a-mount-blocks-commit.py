@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A pull in a mount is killed after it has saved its plan, but before the mount has moved. The cluster then falls silent. `status` must
-still list the user's edit."""
+"""A pull in a mount is killed after it has saved its plan, but before the mount has moved. The cluster then falls silent. `commit` must
+still take the user's edit."""
 from wc_lib import *
 
 KILLER = ("strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fsync", "-e")
@@ -20,9 +20,9 @@ def main(tmp):
     need(work.read("theirs") == "old\n", "the pull was not killed in time")
     for node in cluster.nodes:
         cluster.signal(node, signal.SIGSTOP)
-    status = work("status", code=None)
-    expect(status.code == 0 and "mine" in status.said, f"`status` exited {status.code}: {status.said}")
-    return "`status` listed the edit"
+    commit = work("commit", "-m", "Offline", code=None)
+    expect(commit.code == 0, f"`commit` exited {commit.code}: {commit.said}")
+    return "`commit` took the edit"
 
 
 case(main)
