@@ -16,4 +16,8 @@ After a first edit, the descriptor fails with `ESTALE` instead, as on NFS. It ca
 
 No fix in the mount can cover a map. The kernel serves a mapped page without a request, and the edit from beneath makes none either. A watch on the folder beneath would hear of the edit only after it was made. `sendfile` takes cached pages without a request too, and only giving up the page cache for every file would change that. An executable file could get `ESTALE`, but that would cut a running script short whenever its file is replaced, which a disk never does. The cause would go only if the changed files were no longer stored beneath the mount, where users are promised to find them.
 
+A second review tried the watch, as a separate process beside a mount of ad0f2c6e. At each inotify event from beneath, that process made the kernel drop the file's pages. A program wrote from beneath, and read at once. Its map gave the old bytes in 199 of 200 rounds, and `sendfile` did in 200 of 200. After 30 ms, both always gave the new bytes. So a watch shortens the time of the wrong answer, but does not remove it, and it was not built into the mount.
+
+The watch also confirmed that an unchanged file has no right answer. An edit in place and a replacement raised the same four events, although a map must follow the first and must not follow the second. A lease cannot hold the writer back either, since it acts only on `open`, and only on a file that exists. FUSE passthrough would share the pages of a changed file, but it needs root and Linux 6.9, and does nothing for an unchanged file.
+
 **Cost.** Each read or write through a descriptor costs the node cache one or two more `stat` calls. A program that reads a file while it is replaced from beneath for the first time gets an error, where a disk would go on giving the old bytes.

@@ -1,0 +1,22 @@
+# After a restore from an older backup, `pull --reattach` replayed no commits (open)
+
+Tier 3. Cases: `wc-reattach-to-an-older-backup-replays-no-commits`.
+
+**How it showed.** A cluster was restored from a backup that was older than a working copy's base. `pull --reattach` refused, and copied the files of each commit to `.trunkline/displaced/`.
+
+**Cause.** A pull replays commits from their base, and the restored trunk does not have that base.
+
+**Fix.** None was built, because each small fix can lose work.
+
+- A checkout could compare its list of files with the restored head, and move there. But its files may be the last copy of the lost lands, and the move would overwrite or delete them.
+- The difference could become a local commit instead. But the working copy knows the id of only its base, so it cannot prove where the two histories part. It would take what has landed since the restore for lost work, and that commit would undo those lands.
+- A commit that changes a file of a lost land needs that land's version as the ancestor of a merge, and the cluster no longer has it.
+- A mount has no list of its base's files, and can no longer fetch their trees.
+
+A sound fix needs working copies that record the ids of their earlier bases, and a place that keeps the files of the lost lands. Until then the command changes no working file and no commit, and the user copies the work into a new working copy.
+
+**Test.** Only the case.
+
+**Attempt to break it.** There is no fix to break.
+
+**Cost.** None.
