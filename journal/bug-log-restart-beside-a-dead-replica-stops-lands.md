@@ -23,6 +23,6 @@ Both ways read the blob store, so both could void a ticket by writing there. Old
 
 **Test.** `one_replica_is_dead_and_another_restarts` in `tools/simulation/tests/simulation/overrides.rs` shows that lands stop, and that the override loses nothing here. `a_disk_from_a_clean_stop_does_not_rejoin_a_leader_that_missed_an_override` in `clean_stops.rs` is the schedule above, and failed with the prototype.
 
-**Attempt to break it.** A review read the argument, and found no fault in it. If the blob store witnessed every election, this restart could go on while the blob store is up. But no failover could then happen during an outage of the blob store.
+**Attempt to break it.** A review read the argument, and found no fault in it. If the blob store witnessed every election, this restart could go on while the blob store is up. But no failover could then happen during an outage of the blob store. Another review read the part about the ticket, and agrees with its conclusion. It noted that a real override already writes a claim under `eras/`, which the simulated schedule leaves out. A starting replica could read that claim, and so close the first way, except after an override by commit a0f6f1e. The second way would still need a new write.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 3. Cases: `log-two-overrides-at-once-stop-the-survivors`.
 
 **Test.** `an_override_does_not_leave_the_survivor_of_another_stopped` in `tools/simulation/tests/simulation/overrides.rs` failed without the fix. `an_override_that_starts_over_does_not_give_up_its_majority` failed with a first version of the fix, which could make a sole voter. Another 900 simulated pairs of overrides, up to 400 ms apart and with slow disks and links, all left the cluster taking lands.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran real processes, and killed or paused the replica with the best log just after the survey. [A later attempt went on without that replica](bug-an-override-that-starts-over-gives-up-a-replica-that-answered.md), which is fixed. With that fix, it ran 515 simulated clusters of three and five, with one or two overrides that met power cuts, pauses, partitions and a returning replica. None lost a land or gave one number to two lands. The change to `two_overrides_at_once` only moves its first steps into a function.
 
 **Cost.** An override that starts over answers 1.2 s later for each further attempt, and uses another era.

@@ -231,6 +231,21 @@ fn an_override_does_not_leave_the_survivor_of_another_stopped() -> Outcome {
     Ok(())
 }
 
+/// The error must not be retryable, because a new request would go on without `silent`.
+fn refuses_if_cut_off_after_the_survey(world: &mut World, asker: usize, silent: usize) {
+    let choose_slowly = |lowest, _| async move {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        Ok(lowest)
+    };
+    let order = world.start_call(asker, move |replica| async move {
+        replica.accept_data_loss_in(Default::default(), choose_slowly).await
+    });
+    world.run_for_ms(500);
+    world.cut(&[silent], &world.all_but(&[silent]));
+    let outcome = world.wait_for(order);
+    assert!(matches!(outcome, Err(Error::Refused(_))), "{outcome:?}");
+}
+
 /// The operator has accepted the loss of one replica, and the other may only be cut off.
 #[test]
 fn an_override_that_starts_over_does_not_give_up_its_majority() -> Outcome {
@@ -239,19 +254,28 @@ fn an_override_that_starts_over_does_not_give_up_its_majority() -> Outcome {
     world.kill(restarted);
     world.start(restarted);
     world.run_for_ms(3000);
-    let choose_slowly = |lowest, _| async move {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        Ok(lowest)
-    };
-    let order = world.start_call(leader, move |replica| async move {
-        replica.accept_data_loss_in(Default::default(), choose_slowly).await
-    });
-    world.run_for_ms(500);
-    world.cut(&[leader], &[restarted]);
-    assert!(matches!(world.wait_for(order), Err(Error::Unavailable(_))));
+    refuses_if_cut_off_after_the_survey(&mut world, leader, restarted);
     world.heal();
     needs_the_override(&mut world, leader);
     world.start(dead);
+    world.finish()
+}
+
+/// All three replicas answer at first, but only one holds the newest lands.
+#[test]
+fn an_override_that_starts_over_does_not_give_up_the_best_log() -> Outcome {
+    let (mut world, [leader, rolled_back, behind]) = cluster()?;
+    let older_disk = world.copy_disk(rolled_back);
+    world.kill(behind);
+    assert_lands(&mut world);
+    world.kill(leader);
+    world.replace_disk(rolled_back, older_disk);
+    // Only one replica can finish its survey, so none is elected.
+    world.cut(&[leader], &[behind]);
+    [leader, rolled_back, behind].into_iter().for_each(|host| world.start(host));
+    world.run_for_ms(3000);
+    refuses_if_cut_off_after_the_survey(&mut world, rolled_back, leader);
+    world.heal();
     world.finish()
 }
 

@@ -15,7 +15,7 @@ use super::{Record, report};
 use crate::disk::Disk;
 use crate::node::Node;
 use crate::peer::{Floor, Lane, Override, Report, Request, Response};
-use crate::types::{Command, Entry, Membership, is_quorum, log_id, spent_vote};
+use crate::types::{Command, Entry, LogId, Membership, is_quorum, log_id, spent_vote};
 use crate::{Error, Machine};
 
 /// Puts the new history beyond any term of the missing replicas, so that when they return they
@@ -33,10 +33,10 @@ pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
     asker: Bytes,
     choose_era: impl Fn(u64, String) -> Era,
 ) -> Result<(), Error> {
-    let mut has_stopped = false;
+    let mut stopped_for = None;
     for _ in 1..ATTEMPTS_MAX {
-        match attempt(node, &asker, &choose_era, &mut has_stopped).await {
-            Err(Error::Unavailable(cause)) if has_stopped => {
+        match attempt(node, &asker, &choose_era, &mut stopped_for).await {
+            Err(Error::Unavailable(cause)) if stopped_for.is_some() => {
                 tracing::warn!(cause, "the override has stopped replicas, and will start over");
             }
             outcome => return outcome,
@@ -45,14 +45,23 @@ pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
         // override has let go on elect a leader.
         sleep(node.config.election_timeout * 3).await;
     }
-    attempt(node, &asker, &choose_era, &mut has_stopped).await
+    match attempt(node, &asker, &choose_era, &mut stopped_for).await {
+        // The command repeats a request that is unavailable. A new request would not know who has
+        // answered this one, and would go on without them.
+        Err(Error::Unavailable(cause)) => Err(Error::Refused(format!(
+            "the override could not finish ({cause}); bring back every replica that is not lost \
+             for good, and run the command again"
+        ))),
+        outcome => outcome,
+    }
 }
 
+/// `stopped_for` is the log that an attempt had chosen when it began to stop the replicas.
 async fn attempt<Era: Future<Output = Result<u64, Error>>>(
     node: &Node,
     asker: &Bytes,
     choose_era: impl FnOnce(u64, String) -> Era,
-    has_stopped: &mut bool,
+    stopped_for: &mut Option<LogId>,
 ) -> Result<(), Error> {
     // Every disk within reach may be older than the witness's record, which the new history must pass.
     let recorded_term = Record::newest_term(node).await.map_err(|cause| {
@@ -77,8 +86,8 @@ async fn attempt<Era: Future<Output = Result<u64, Error>>>(
     };
     let as_sole_voter = !is_quorum(&best.membership, |id| reports.iter().any(|r| r.id == Some(id)));
     // A replica that has just answered is not switched off, so only the operator may give it up.
-    if as_sole_voter && *has_stopped {
-        return Err(changed_meanwhile());
+    if stopped_for.is_some() && (as_sole_voter || best.log < *stopped_for) {
+        return Err(Error::unavailable("a replica that answered at first is now missing"));
     }
     let term = reports.iter().map(|report| report.term).fold(recorded_term, u64::max) + TERM_LEAP;
     let term = term.max(choose_era(era(term), best.member.name.clone()).await? * TERM_LEAP);
@@ -87,7 +96,7 @@ async fn attempt<Era: Future<Output = Result<u64, Error>>>(
     tracing::warn!(from = best.member.name, as_sole_voter, "the operator accepts a loss of data");
 
     if !as_sole_voter && best.can_follow_loss == Some(true) {
-        *has_stopped = true;
+        *stopped_for = best.log;
         return begin_era_with_majority(node, &reports, best, term).await;
     }
     for receiver in reports.iter().filter(|report| !as_sole_voter || report.id == best.id) {
@@ -148,7 +157,7 @@ async fn order_until(
 }
 
 fn changed_meanwhile() -> Error {
-    Error::unavailable("the replicas have changed meanwhile; try again")
+    Error::unavailable("the replicas have changed meanwhile")
 }
 
 async fn tell(node: &Node, receiver: &Report, request: Request) -> Result<Response, Error> {
