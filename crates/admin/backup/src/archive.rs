@@ -101,7 +101,7 @@ impl Backup {
         era: StartingEra<'_>,
         on_progress: OnProgress<'_>,
     ) -> Result<u64, BackupError> {
-        voided::update(&self.store, client, era.number).await?;
+        let may_have_voided = voided::update(&self.store, client, era.number).await?;
         self.index.drafts.has_renewed_or_voided |= voided::has_list(&self.store).await?;
         // Another run that gets further than this one reads its week after this run has read the
         // head. So no index that can win needs the contents that had expired by this earlier week.
@@ -120,7 +120,7 @@ impl Backup {
         let drafts = DraftCopier { client, store: &self.store, on_object: &on_object };
         drafts.retry_lost(&mut self.index.drafts).await?;
         while drafts.add_batch(&mut self.index.drafts, drafts_end, tip.seq).await? {
-            self.save_index(era).await?;
+            self.save_progress(era, may_have_voided).await?;
         }
         while tip.seq < head {
             let run = next_batch(client, &mut tip, head).await?;
@@ -132,7 +132,7 @@ impl Backup {
             let segment = Segment { through: tip, changesets, format: FORMAT_WITHOUT_DRAFTS };
             self.index.segments.push(segment);
             if tip.seq < head {
-                self.save_index(era).await?;
+                self.save_progress(era, may_have_voided).await?;
             }
             progress.add_lands(run.len());
         }
@@ -142,6 +142,19 @@ impl Backup {
             self.store.delete_staged_before(oldest_live_week(week_before_head)).await?;
         }
         Ok(progress.objects_done())
+    }
+
+    /// The list of voided votes is complete only at the end of the drafts' events. An index that
+    /// stopped earlier could hold a voided approval without the later event that replaces it.
+    async fn save_progress(
+        &self,
+        era: StartingEra<'_>,
+        may_have_voided: bool,
+    ) -> Result<(), BackupError> {
+        if may_have_voided && self.draft_event_count() > 0 {
+            return Ok(());
+        }
+        self.save_index(era).await
     }
 
     /// What was read before a loss of data need not fit what was read after it.

@@ -16,26 +16,29 @@ use crate::drafts::{event_hash, hash_of};
 
 const FOLDER: &str = "voided";
 
-/// Stores the cluster's present list, unless the backup has it.
+/// Stores the cluster's present list, unless the backup has it. Tells whether anything can ever have
+/// been voided, even if the list is empty now.
 ///
-/// Call this before asking how far the events go. A later vote hides a voided one from the list, so
-/// the backup must hold that later vote.
+/// Call this before asking how far the events go. A later vote hides a voided one from the list, and
+/// so does the draft's land. So the backup must hold that later event.
 pub(crate) async fn update(
     store: &BlobStore,
     client: &Client,
     era: u64,
-) -> Result<(), BackupError> {
+) -> Result<bool, BackupError> {
     let mut page = match client.voided_events(None).await {
         Err(error) if error.code == ErrorCode::Unsupported => {
-            return update_through_older_node(store, client, era).await;
+            return update_through_older_node(store, client, era).await.map(|()| true);
         }
         answer => answer?,
     };
+    // A restored cluster does not count the revocations of the cluster before it.
+    let may_have_voided = page.revocations_version > 0 || client.rewound_history().await?.is_some();
     let prefix = format!("{}-{era}-{}-", client.trunk(), page.revocations_version);
     if page.events.is_empty() && page.next.is_none()
         || store.list_named(FOLDER).await?.iter().any(|name| name.starts_with(&prefix))
     {
-        return Ok(());
+        return Ok(may_have_voided);
     }
     let mut hashes = Vec::new();
     loop {
@@ -43,7 +46,8 @@ pub(crate) async fn update(
         let Some(after) = page.next else { break };
         page = client.voided_events(Some(after)).await?;
     }
-    write(store, &prefix, hashes).await
+    write(store, &prefix, hashes).await?;
+    Ok(may_have_voided)
 }
 
 /// An older node does not count the revocations, so each run must search the drafts.

@@ -47,11 +47,11 @@ pub fn destroy_and_restore(cluster: Cluster, restore: &str) -> Cluster {
     cluster.start_again("")
 }
 
-fn object_file(cluster: &Cluster, store: &str, id: ObjectId) -> PathBuf {
+pub fn object_file(cluster: &Cluster, store: &str, id: ObjectId) -> PathBuf {
     cluster.path(store).join(BlobStore::key(id))
 }
 
-fn first_object(text: &str) -> ObjectId {
+pub fn first_object(text: &str) -> ObjectId {
     pack_content(text.as_bytes(), Mode::File).1[0].id()
 }
 

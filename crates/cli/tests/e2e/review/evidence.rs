@@ -7,7 +7,7 @@ use trunkline_protocol::wire::{DraftEventsCall, Wire};
 use trunkline_protocol::{DraftEvents, DraftFeedCursor};
 
 use super::{NONE, Person, needs};
-use crate::backups::destroy_and_restore;
+use crate::backups::{destroy_and_restore, first_object, object_file};
 use crate::garbage::pass_seven_weeks;
 use crate::harness::Cluster;
 
@@ -311,6 +311,36 @@ fn what_a_revocation_has_voided_stays_void_through_two_restores() {
     }
     cluster.shell("for list in second/voided/*; do echo >> $list; done").ok();
     assert_eq!(cluster.run("verify --backup second").code(), 1);
+}
+
+/// The later block hides the voided approval from the list, also in a restored cluster.
+#[test]
+fn an_interrupted_backup_does_not_end_between_a_voided_approval_and_the_next_vote() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[OWNED]);
+    wait_for_strict_rules(&cluster);
+    for place in ["first", "second"] {
+        cluster.run(&format!("backup {place}")).ok();
+    }
+    let ada = Person::named(&cluster, "ada");
+    let version = ada.save("work", &[("app/a", "backdoor")]);
+    Person::named(&cluster, "olga").vote("work", &version, "approve");
+    cluster.run("token revoke olga").ok();
+    cluster.land("Later", &[("other", "the backup stops here")]);
+    ada.save("later", &[("b", "1")]);
+    Person::named(&cluster, "olga").vote("work", &version, "block");
+
+    let interrupt = |cluster: &Cluster, place: &str| {
+        let obstacle = object_file(cluster, place, first_object("the backup stops here"));
+        std::fs::create_dir_all(obstacle.join("folder")).unwrap();
+        assert_ne!(cluster.run(&format!("backup {place}")).code(), 0);
+        let index = std::fs::read_to_string(cluster.path(place).join("backup.json")).unwrap();
+        assert!(!index.contains("drafts"), "{index}");
+        std::fs::remove_dir_all(obstacle).unwrap();
+        cluster.run(&format!("backup {place}")).ok();
+    };
+    interrupt(&cluster, "first");
+    interrupt(&destroy_and_restore(cluster, "first"), "second");
 }
 
 #[test]
