@@ -6,7 +6,7 @@ Tier 2. Cases: `git-one-token-stalls-the-trunk-repository`.
 
 **Cause.** Git has one tree object for a folder, so the gateway hashes 42 MB again for each of those lands. It may neither skip a commit nor offer an older head. Nothing charged the writer for that work.
 
-**Fix.** A replica estimates the bytes of Git trees that a land changes, from its newest derived tree, the land itself, and what the token has lately added through this replica. A token may cause 32 MiB of them a second, after a burst. A stack cannot be paced, so one of over 2 GiB is refused. The first 128 KiB of each changeset are free, so ordinary lands are never paced. The estimate never waits for derivation. So a token that filled a folder through one replica got unpaced lands from the other replicas until they had derived that folder. [A land of huge files](bug-git-one-land-of-huge-files-stalls-the-trunk-repository.md) can also still delay a gateway.
+**Fix.** A replica estimates the bytes of Git trees that a land changes, from its newest derived tree, the land itself, and what the token has lately added through this replica. A token may cause 32 MiB of them a second, after a burst. A stack cannot be paced, so one of over 2 GiB is refused. The first 128 KiB of each changeset are free, so ordinary lands are never paced. The estimate never waits for derivation. So a token that fills a folder through one replica gets unpaced lands from the other replicas until they have derived that folder. [A land of huge files](bug-git-one-land-of-huge-files-stalls-the-trunk-repository.md) can also still delay a gateway.
 
 **Test.** `a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_follows` in `crates/server/node/tests/replicas/validation.rs`. It failed when the charge was taken out.
 

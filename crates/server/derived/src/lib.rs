@@ -1,6 +1,6 @@
 //! Data that follows from history: trees, path history and the set of landed contents.
 //!
-//! Derived data has a database of its own. The log never reads it, and never waits for it. On any
+//! Derived data has a database of its own. The log never reads it, and no land waits for it. On any
 //! sign of loss or damage the database is dropped, and derivation starts again.
 //!
 //! Each kind of data has a `Deriver` with a name, a version, a cursor and a key space, and its own

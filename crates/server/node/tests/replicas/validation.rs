@@ -448,33 +448,6 @@ async fn a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_fo
     assert_eq!(verdict(&bo, filling).await, Err(TooLarge));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_folder_that_a_token_has_just_filled_through_another_replica_is_not_taken_for_empty() {
-    let mut cluster = Cluster::create(3, &[]).await;
-    cluster.configs.iter_mut().for_each(|it| it.git_gateways = vec!["https://gateway".into()]);
-    cluster.start_all().await;
-    let create =
-        AdminRequest::CreateToken { grant: grant("ada", Role::Land, &[]), lifetime_s: 3600 };
-    let Ok(AdminReply::Token(token)) = cluster.client.admin(create).await else { panic!() };
-    let leader = cluster.leader().await;
-    let [first, second] =
-        [leader, (leader + 1) % 3].map(|at| cluster.only(at).with_token(&token).unwrap());
-    let (file, objects) = pack_content(b"", Mode::File);
-    let write = |n: usize| Change::write(path(&format!("big/{n:0248}")), file);
-    let small = land_of("small", 0, vec![write(0)], objects);
-    assert_eq!(settled(async || second.land(small.clone()).await).await, Ok(Seq(1)));
-    let fill = land_of("fill", 1, (1..34_000).map(write).collect(), Vec::new());
-    // These commits change 2.6 GiB of Git's trees once the folder is full.
-    let stack = (0..300).map(|n| draft(&format!("edit-{n}"), vec![write(34_000 + n)])).collect();
-    let edits = LandRequest { base: Seq(1), stack, ..Default::default() };
-
-    assert_eq!(settled(async || first.land(fill.clone()).await).await, Ok(Seq(2)));
-    let refusal = second.land(edits).await.unwrap_err();
-    assert!(refusal.is_retryable(), "{refusal}");
-    let only_edit = land_of("one", 1, vec![write(34_000)], Vec::new());
-    assert_eq!(settled(async || second.land(only_edit.clone()).await).await, Ok(Seq(3)));
-}
-
 /// A land of three new files of almost 8 GiB.
 fn huge(number: usize) -> LandRequest {
     let file = |part| zeros(&vec![MIB; 8192 - 3 * number - part], &[]);

@@ -24,7 +24,7 @@ use super::policy_gate::{Judgement, PolicyGate, ReviewedVersion};
 use super::quota::QuotaCharge;
 use super::staging::{self, CopyProgress};
 use super::validate::validate_stack;
-use super::{Replica, disk_error, large_folders, stale_estimates, unexpected, uploads};
+use super::{Replica, disk_error, large_folders, unexpected, uploads};
 use crate::Limits;
 use crate::state::{LiveState, PreloadingTables, proposal_error, refusal_error, token_id};
 
@@ -163,7 +163,6 @@ async fn decide(
             Step::Landed(seq) => return Ok(seq),
             Step::Ready(ready) => {
                 budget.charge_rows(cost.rows as usize + asserted_rows).await?;
-                Box::pin(stale_estimates::check(replica, context, &for_gateways)).await?;
                 let mut pace = replica.folder_pacer.charge(context.caller(), for_gateways)?;
                 let bytes = ready.logged_bytes();
                 let charge = QuotaCharge::spend(replica, budget, QuotaPurpose::Land, bytes)?;

@@ -4,7 +4,6 @@
 //! each changeset that touches the folder, and must do so in order before it can offer the head. So
 //! a replica estimates those bytes for each land, and lets a token cause them only at a rate that a
 //! gateway can follow. The estimate uses the newest derived tree, and never waits for a newer one.
-//! `stale_estimates` refuses a land for which that tree was too old.
 //!
 //! A gateway must also hash every byte of a land's files, so those bytes are paced in the same way.
 
@@ -16,7 +15,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
-use trunkline_derived::DerivedTree;
 use trunkline_model::{LandCost, TreeId, TreeItem, TreeNode};
 use trunkline_protocol::{Caller, Error, NewChangeset, Result};
 
@@ -38,7 +36,7 @@ const FILES_BURST: Duration = Duration::from_secs(1024);
 const REMEMBERED_GROWTH_BYTES_MIN: u64 = 64 << 10;
 const GROWTH_REMEMBERED_FOR: Duration = Duration::from_secs(30);
 const NODE_SIZES_MAX: usize = 1 << 17;
-pub(super) const ACCOUNTS_MAX: usize = 16_384;
+const ACCOUNTS_MAX: usize = 16_384;
 
 /// A hash of a path. The root has 0.
 type PathHash = u64;
@@ -65,9 +63,7 @@ pub(super) struct GatewayCost {
     bytes: u64,
     /// The cost if every folder were empty before. Only this is the same for each copy of a request.
     own_bytes: u64,
-    pub(super) changeset_count: usize,
-    /// The tree that gave the sizes of the folders, unless the land is exempt.
-    pub(super) estimated_from: Option<DerivedTree>,
+    changeset_count: usize,
     /// The size of the land's distinct files, beyond the free bytes.
     file_bytes: u64,
     /// The most that the land adds to each folder that it changes much.
@@ -169,8 +165,7 @@ pub(super) fn estimate(
     let growth = folders.into_iter().map(|(hash, folder)| (hash, folder.added_bytes));
     let growth = growth.filter(|(_, bytes)| *bytes >= REMEMBERED_GROWTH_BYTES_MIN).collect();
     let file_bytes = file_bytes(stack).saturating_sub(FREE_BYTES);
-    let (changeset_count, estimated_from) = (stack.len(), Some(derived.newest_tree()));
-    GatewayCost { bytes, own_bytes, changeset_count, estimated_from, file_bytes, growth }
+    GatewayCost { bytes, own_bytes, changeset_count: stack.len(), file_bytes, growth }
 }
 
 fn file_bytes(stack: &[NewChangeset]) -> u64 {

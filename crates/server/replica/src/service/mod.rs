@@ -20,7 +20,6 @@ mod quota;
 mod staged_blobs;
 mod staging;
 mod staging_writes;
-mod stale_estimates;
 mod stored_revocations;
 mod token_list;
 mod uploads;
@@ -125,7 +124,6 @@ pub struct ReplicaInner {
     upload_entries: Semaphore,
     check_queues: check_batches::CheckQueues,
     folder_pacer: large_folders::FolderPacer,
-    estimate_checker: stale_estimates::EstimateChecker,
     views: views::ViewCache,
     /// A view far from its checkpoint takes much memory, so only one is built at a time.
     far_view_lock: Mutex<()>,
@@ -199,7 +197,6 @@ impl Replica {
             upload_entries: Semaphore::new(uploads::ENTRIES_AT_ONCE),
             check_queues: check_batches::CheckQueues::default(),
             folder_pacer: large_folders::FolderPacer::default(),
-            estimate_checker: stale_estimates::EstimateChecker::default(),
             views: views::cache(),
             far_view_lock: Mutex::default(),
             last_seen_era: AtomicU64::new(0),

@@ -26,9 +26,9 @@ const WORK_PER_MIB: Duration = Duration::from_millis(50);
 /// How long a large land tries for a turn before its writer is told to retry.
 const TURN_PATIENCE: Duration = Duration::from_secs(4);
 /// Twice the distance that checkpoints can have, and half of that at which reads start to wait.
-pub(super) const DERIVATION_LAG_MAX: u64 = 32_768;
+const DERIVATION_LAG_MAX: u64 = 32_768;
 /// Lands must go on, if slowly, while derivation starts over or cannot write.
-pub(super) const CHARGE_AFTER_VERDICT_MAX: Duration = Duration::from_secs(10);
+const CHARGE_AFTER_VERDICT_MAX: Duration = Duration::from_secs(10);
 
 /// Proposes the entry that judges a land. A large land waits for its turn first.
 pub(super) async fn propose_verdict(
