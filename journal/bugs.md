@@ -33,8 +33,9 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A rebase followed a unique line into another function](bug-draft-rebase-follows-a-line-into-another-function.md)
 - [A rebase kept an approval although the trunk had put another function beneath the edited decorator](bug-draft-rebase-keeps-an-approval-above-another-function.md)
 - [A rebase kept an approval although the trunk had changed a decorator above the edited one](bug-draft-rebase-keeps-an-approval-beneath-another-decorator.md)
+- [A rebase kept an approval although the trunk had put the edited lines into another section](bug-draft-rebase-keeps-an-approval-in-another-section.md)
 - [A rebase kept an approval although the trunk had put the edited lines under another header](bug-draft-rebase-keeps-an-approval-under-a-new-header.md)
-- [A rebase kept an approval although the trunk had put the edited lines into another section (open)](bug-draft-rebase-keeps-an-approval-under-an-unindented-header.md)
+- [A rebase kept an approval under a header that looks like any other statement (open)](bug-draft-rebase-keeps-an-approval-under-an-unindented-header.md)
 - [A rebase missed a changed decorator if the draft also edited the header beneath it](bug-draft-rebase-misses-the-decorator-of-an-edited-header.md)
 - [A rebase moved an approved edit to another function or rule whose name came beneath it](bug-draft-rebase-moves-an-edit-whose-name-comes-beneath-it.md)
 - [A rebase of a named version rebased somebody's later save](bug-draft-rebase-of-a-named-version-rebases-a-later-save.md)
@@ -111,6 +112,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`pull` made a commit of a colleague's backed-out line](bug-wc-pull-brings-back-a-land-that-was-backed-out.md)
 - [A backup made a stopped pull commit an edited older file](bug-wc-pull-commits-an-edited-older-file-that-has-a-backup.md)
 - [`pull --continue` put an uncommitted file from before the pull into a commit](bug-wc-pull-commits-an-older-file-as-a-resolution.md)
+- [A stopped pull committed only the deletion of a file that was moved over an equal one](bug-wc-pull-drops-a-conflicted-file-moved-over-an-equal-one.md)
 - [A stopped pull guessed whether a file was a renamed conflicted file or an older one](bug-wc-pull-drops-a-conflicted-file-moved-over-an-older-one.md)
 - [A pull dropped a commit's change to a submodule link that the trunk had changed too](bug-wc-pull-drops-a-conflicting-submodule-change.md)
 - [`pull` dropped committed work that another version of its draft had not landed](bug-wc-pull-drops-work-that-a-replaced-draft-did-not-land.md)
@@ -148,6 +150,8 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A stopped pull merged an ignored file into a commit's conflict, and its abort removed the file](bug-abort-removes-an-ignored-file.md)
 - [`pull --abort` put the wrong file in the place of one that was moved aside](bug-abort-swaps-a-file-that-was-moved-aside.md)
 - [`accept-data-loss` undid revocations, and obeyed a revoked administrator](bug-accepted-data-loss-undoes-a-revocation.md)
+- [An interrupted backup revived a revoked approval](bug-an-interrupted-backup-revives-a-revoked-approval.md)
+- [An override that started over gave up a replica that had just answered](bug-an-override-that-starts-over-gives-up-a-replica-that-answered.md)
 - [`accept-data-loss` undid revocations if the blob store's volume was unmounted](bug-an-unmounted-store-undoes-a-revocation.md)
 - [A token from another deployment could run `accept-data-loss`](bug-another-deployments-token-accepts-a-loss.md)
 - [Approvals and check results stayed in force after their token was revoked](bug-approvals-outlive-their-token.md)
@@ -196,6 +200,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`git fetch` exited 0 without the lands after an imported merge](bug-git-fetch-exits-0-without-the-lands.md)
 - [`git fetch` into an empty repository exited 0 without `main`](bug-git-fetch-into-an-empty-repository-exits-0.md)
 - [A fetch of both `HEAD` and `main` passed for a clone, and a clone of one branch passed for a fetch](bug-git-fetch-of-head-and-main-passes-for-a-clone.md)
+- [Edits that raced with the land that filled their folder were not paced (open)](bug-git-folder-filled-during-edits-is-not-paced.md)
 - [A lagging replica did not pace the edits in a folder that had just been filled (open)](bug-git-folder-filled-through-another-replica-is-not-paced.md)
 - [A forced push looked as if it had removed a commit](bug-git-forced-push-looks-like-a-removal.md)
 - [A Git gateway read a land's whole file list before it charged for the memory](bug-git-gateway-charges-file-lists-late.md)
@@ -325,11 +330,14 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [An import failed while a replica could not derive its trees](bug-an-import-fails-while-derivation-is-stopped.md)
 - [A record that was listed but could not be read stopped a cluster, and `accept-data-loss` too](bug-an-unreadable-record-blocks-the-override.md)
 - [Older trees and path history were never rebuilt while lands kept derivation busy](bug-backfill-starves-while-lands-arrive.md)
+- [`backout` followed the rename of another file that had the same name](bug-backout-follows-the-rename-of-another-file.md)
 - [A Git gateway refused the diff of 20 one-line files as too large](bug-check-gateway-refuses-ordinary-diff.md)
 - [Compaction read dead values, trusted their lengths, and failed on their damage again and again](bug-compaction-reads-damaged-dead-values.md)
+- [A draft that conflicted with a new version of its parent could not be merged in a working copy (open)](bug-draft-conflict-with-its-parent-cannot-be-merged.md)
 - [A draft was said to need nothing although it could not replace a folder](bug-draft-landed-parent-hides-a-conflict-in-a-replaced-folder.md)
 - [A large draft could be saved but never submitted](bug-draft-large-draft-can-be-saved-but-never-submitted.md)
-- [An older cache stopped serving the feed of drafts during an upgrade (open)](bug-draft-older-cache-is-refused-the-feed-of-drafts.md)
+- [An older cache stopped serving the feed of drafts during an upgrade](bug-draft-older-cache-is-refused-the-feed-of-drafts.md)
+- [The refused submit of a very large draft left its contents in the blob store for good (open)](bug-draft-refused-submit-leaves-bytes-for-good.md)
 - [The review page of an expired draft failed](bug-draft-review-page-of-an-expired-draft-is-lost.md)
 - [A save that waited for a slow blob store started its writes again with each week](bug-draft-slow-save-starts-over-each-week.md)
 - [A draft that expired during its submit got the wrong error](bug-draft-that-expires-during-its-submit-is-called-invalid.md)
@@ -349,6 +357,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`--skip-invalid-files` could not skip an invalid symlink](bug-git-import-cannot-skip-bad-symlink.md)
 - [An import was very slow on many edited moves, and could not finish an older program's split commit](bug-git-import-chooses-sources-again-in-huge-commits.md)
 - [An import gave a moved file another source than `git log --follow` does](bug-git-import-pairs-equal-files-otherwise-than-git.md)
+- [An import could not get past a tree that gave one name to a file and a folder](bug-git-import-stops-at-a-file-with-a-folders-name.md)
 - [An interrupted bootstrap could not be repeated](bug-git-killed-bootstrap-cannot-be-repeated.md)
 - [A first backup that was killed could not be run again](bug-git-killed-first-backup-cannot-be-repeated.md)
 - [Attempts to land while there was no leader used up a token's pace](bug-git-lands-without-a-leader-use-up-the-pace.md)
@@ -388,7 +397,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [With one replica dead, the restart of a second stops lands although a majority is up (open)](bug-log-restart-beside-a-dead-replica-stops-lands.md)
 - [A majority of the replicas restarted while the blob store was down, and took no lands until it was back (open)](bug-log-restart-without-the-blob-store-stops-lands.md)
 - [A log with a gap between two files crashed the replica at every start](bug-log-short-log-file-crashes-the-replica-at-every-start.md)
-- [Two overrides at once left the survivors without a leader (open)](bug-log-two-overrides-at-once-stop-the-survivors.md)
+- [Two overrides at once left the survivors without a leader](bug-log-two-overrides-at-once-stop-the-survivors.md)
 - [Upgraded replicas refused all requests until they had read the blob store, if an older version had accepted a loss (open)](bug-log-upgrade-after-a-loss-needs-the-blob-store.md)
 - [A land that a half-upgraded cluster could not judge froze its working copy](bug-mix-half-upgraded-cluster-freezes-a-working-copy.md)
 - [One slow answer made `cluster restart` refuse a healthy cluster](bug-one-slow-probe-refuses-a-rolling-restart.md)
@@ -402,6 +411,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [One restart during a change of membership stopped lands while the blob store was down (open)](bug-runs-one-restart-during-a-change-of-members-needs-the-blob-store.md)
 - [The simulation blamed the product for an upload that expired after a jump of the leader's clock](bug-simulation-ignores-a-jump-of-the-leaders-clock.md)
 - [The simulation took the answer to a retry for a land without a majority](bug-simulation-takes-a-retry-for-a-new-land.md)
+- [`status` took the markers of an earlier conflict for a merge](bug-status-takes-older-markers-for-a-merge.md)
 - [A stopping node refused only the first request on a new HTTP/2 connection](bug-stopping-node-serves-a-new-http2-connection.md)
 - [The tree nodes that a request fetched were charged late or never](bug-tree-nodes-are-charged-late.md)
 - [A cache that had lost one peer read from the origin when a second peer stalled for a moment](bug-two-briefly-silent-caches-send-reads-to-the-origin.md)
@@ -419,14 +429,18 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A mount went on serving a draft's version after it had expired](bug-wc-mount-serves-an-expired-draft.md)
 - [Starting a mount waited for a search of every open file on the machine](bug-wc-mount-waits-for-a-search-of-all-open-files.md)
 - [An obstacle after a killed pull blocked even the commands that only read](bug-wc-obstacle-after-a-killed-pull-blocks-every-command.md)
+- [Without the cluster, `status` and `commit` waited for a deleted file (open)](bug-wc-offline-commands-wait-for-a-deleted-file.md)
 - [Without the cluster, `status` waited for a file that it did not need](bug-wc-offline-status-waits-for-a-deleted-file.md)
 - [A power cut left a volatile checkout without its state](bug-wc-power-cut-empties-a-volatile-checkout.md)
 - [A pull beside a program that was writing left every command failing](bug-wc-pull-beside-a-writer-breaks-every-command.md)
 - [A pull in a mount raised no event for a deleted file that a program was looking for](bug-wc-pull-in-a-mount-misses-an-inotify-event.md)
 - [A plan that could not be carried out was saved, and blocked every command](bug-wc-pull-that-does-not-fit-blocks-every-command.md)
+- [After a restore from an older backup, `pull --reattach` replayed no commits (open)](bug-wc-reattach-to-an-older-backup-replays-no-commits.md)
 - [`release` refused to remove unchanged files that had several names](bug-wc-release-fails-on-hard-links.md)
 - [Commands in a mount failed after a folder above it was renamed](bug-wc-renamed-folder-above-a-mount-stops-its-commands.md)
 - [A working copy took its own renumbered version for another working copy's](bug-wc-renumbered-save-is-taken-for-anothers.md)
+- [Without the cluster, a killed pull in a mount blocked `commit` (open)](bug-wc-unfinished-move-of-a-mount-blocks-commit.md)
+- [Without the cluster, a killed pull in a mount blocked even `status`](bug-wc-unfinished-move-of-a-mount-blocks-every-command.md)
 - [A write to a large file that was being reverted left every command failing](bug-write-during-a-revert-of-a-large-file-blocks-every-command.md)
 
 ## Found by racing commands in a working copy
