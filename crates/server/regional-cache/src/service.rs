@@ -175,11 +175,15 @@ impl WriteService for RegionalCache {
     }
 
     async fn land(&self, context: &RequestContext, request: LandRequest) -> Result<Seq> {
-        let client = self.replicas.client_for(context.caller())?;
+        let mut client = self.replicas.client_for(context.caller())?;
+        if self.background.must_yield_for(context.budget.caller()) {
+            client = client.reporting_overload();
+        }
         charge_for_copy(context, &request.objects).await?;
         context.budget.keep(context.budget.reserve(request.refusal_bytes()).await?);
         let known = self.trunk.newest();
-        let seq = within(time_allowed(&request), client.land(request)).await?;
+        let answer = within(time_allowed(&request), client.land(request));
+        let seq = context.budget.forward_land(answer).await?;
         // An old number nearly always means a retried land, but the replicas could also have lost
         // lands and reused the number.
         if seq <= known {
