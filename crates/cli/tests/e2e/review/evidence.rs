@@ -621,6 +621,27 @@ fn a_rebase_does_not_carry_an_approved_edit_into_another_section() {
 }
 
 #[test]
+fn a_rebase_that_keeps_check_results_is_strict_even_if_the_file_has_left_the_parent() {
+    let cluster = Cluster::small();
+    let [ada, ci] = ["ada", "ci"].map(|name| Person::named(&cluster, name));
+    let old = "[help]\ngreet = no\nopen = yes\nlogin = yes\nshow = yes\n";
+    let settings = old.replace("no", "yes");
+    cluster.land("Start", &[("a", old), ("b", old)]);
+    let parent = ada.save("parent", &[("a", &settings), ("b", &settings), ("c", "new")]);
+    let edited = settings.replace("login = yes\n", "");
+    let work = ada.save_on(&parent, "work", &[("a", &edited), ("b", "-")]);
+    ci.check("work", "test", &work, true).ok();
+
+    // The trunk makes the parent's edits too, so the parent's rebase leaves those files out.
+    cluster.land("Greet", &[("a", &settings), ("b", &settings)]);
+    ada.act("parent", "rebase", Value::Null).ok();
+    cluster.land("Move on", &[("a", &settings.replace("open", "[admin]\nopen"))]);
+    cluster.land_changes("Delete", json!([{"path": "b", "delete": true}]));
+    let refusal = ada.act("work", "rebase", Value::Null).refused(409, "conflict");
+    assert_eq!(refusal["paths"], json!(["a", "b"]));
+}
+
+#[test]
 fn a_rebase_onto_an_amended_parent_merges_within_a_section_and_needs_a_new_approval() {
     let cluster = Cluster::small();
     let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));

@@ -53,7 +53,7 @@ impl Lineage {
     }
 
     /// Whether the same saves lie beneath both versions, in the same order.
-    fn has_same_saves(&self) -> bool {
+    pub(super) fn has_same_saves(&self) -> bool {
         self.old.iter().map(DraftVersion::saved_as).eq(self.new.iter().map(DraftVersion::saved_as))
     }
 

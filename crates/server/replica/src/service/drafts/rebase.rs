@@ -90,7 +90,7 @@ async fn try_rebase(
         let authors_of =
             |at: &usize| drafts[*at].reviewed.record.authors.iter().chain(&lists[*at].authors);
         let amenders = amended.parents.iter().flat_map(authors_of).cloned().collect();
-        let merged = merger.merge_version(&tree, draft, &amended.paths, amenders).await?;
+        let merged = merger.merge_version(&tree, draft, amended, amenders).await?;
         let changes = Changes::new(merged.changes.iter().map(|it| it.change.clone()).collect())?;
         // The trunk may have put a folder where the draft adds a file, or the reverse.
         files_replaced(replica, budget, &tree, &changes).await.map_err(|error| {
@@ -243,6 +243,9 @@ struct Amended {
     paths: BTreeSet<RepoPath>,
     /// The places of the amended parents in the stack.
     parents: Vec<usize>,
+    /// Whether the results of checks outlive the rebase. They can even if `paths` is not empty,
+    /// because an earlier rebase may have taken a file out of a parent.
+    keeps_results: bool,
 }
 
 /// The amendments beneath each draft of a stack that is rebased onto `head`.
@@ -258,6 +261,7 @@ fn amended_beneath(
         let lineage = Lineage::new(live, &draft.reviewed.version, head, parents)?;
         Ok(Amended {
             parents: lineage.amended_parents().collect(),
+            keeps_results: lineage.has_same_saves(),
             paths: lineage.amended_paths(live, budget, &mut cache, &draft.changes)?,
         })
     };
@@ -291,12 +295,12 @@ struct MergedEdit {
 }
 
 impl Merger<'_> {
-    /// `amenders` are the authors of the parents that were amended at `amended_paths`.
+    /// `amenders` are the authors of the amended parents.
     async fn merge_version(
         &mut self,
         tree: &View,
         draft: &LoadedVersion,
-        amended_paths: &BTreeSet<RepoPath>,
+        amended: &Amended,
         amenders: BTreeSet<String>,
     ) -> Result<Merged> {
         let find = |trees: &dyn TreeSource, it: &DraftChange| tree.file(trees, &it.change.path);
@@ -307,15 +311,19 @@ impl Merger<'_> {
         let (mut oldest_approvable, mut is_edited) = (Some(VersionNumber::default()), false);
         for ((old, theirs), touched) in draft.changes.iter().zip(entries).zip(&draft.reviewed.files)
         {
-            let (ours, is_amended) = (old.change.file, amended_paths.contains(&old.change.path));
+            let (ours, is_amended) = (old.change.file, amended.paths.contains(&old.change.path));
             let since = (!is_amended).then_some(touched.approvable_since);
-            let approvals = if is_amended { Approvals::Lapse } else { Approvals::Stay };
+            let approvals = if is_amended && !amended.keeps_results {
+                Approvals::Lapse
+            } else {
+                Approvals::Stay
+            };
             is_edited |= is_amended && old.before != theirs;
             let file = match (old.before, ours, theirs) {
                 (ancestor, ..) if ancestor == theirs => ours,
                 // Either deletion may be half of a rename. The file would then live on under its new
                 // name, although the other side has deleted it, and no reviewer has seen its lines.
-                (_, None, None) if !is_amended => {
+                (_, None, None) if approvals == Approvals::Stay => {
                     conflicts.push(old.change.path.clone());
                     continue;
                 }
