@@ -18,6 +18,20 @@ use super::outline::{indentation_of, lines};
 /// The marks that are known to begin no section: decorators, attributes and comments.
 const LOCAL_MARKS: [&[u8]; 5] = [b"@", b"#[", b"//", b"/*", b"*"];
 
+/// What begins a comment at the end of a line of code.
+const COMMENT_STARTS: [&[u8]; 3] = [b" //", b" /*", b" #"];
+/// What begins and ends a string of several lines.
+const LONG_QUOTES: [&[u8]; 2] = [b"\"\"\"", b"'''"];
+
+/// Either reading can be wrong for a text, so an edit must keep its context in both.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Reading {
+    Plain,
+    /// A comment may follow the brace or the colon that opens a block. The lines of a long string lie
+    /// deeper than the line that begins it, however they are indented.
+    Code,
+}
+
 /// The paragraphs of one text, in order. The first one starts at offset 0.
 pub(super) struct Paragraphs {
     starts: Vec<usize>,
@@ -26,16 +40,20 @@ pub(super) struct Paragraphs {
 
 impl Paragraphs {
     /// The hasher's key must be secret, so that nobody can craft two contexts with one hash.
-    pub(super) fn new(text: &[u8], hasher: &RandomState) -> Self {
+    pub(super) fn new(text: &[u8], reading: Reading, hasher: &RandomState) -> Self {
         let (mut starts, mut contexts) = (vec![0], Vec::new());
         let mut blocks = Blocks { hasher, open: Vec::new(), sections: None };
         let (mut paragraph, mut follows_blank_line, mut end) = (Paragraph::default(), false, 0);
+        let mut open_string = None;
         for bytes in lines(text) {
             end += bytes.len();
-            let Some(line) = Line::parse(bytes) else {
+            let Some(mut line) = Line::parse(bytes) else {
                 follows_blank_line = true;
                 continue;
             };
+            if reading == Reading::Code {
+                line.read_as_code(&mut open_string);
+            }
             if std::mem::take(&mut follows_blank_line) && paragraph.is_complete() {
                 contexts.push(std::mem::take(&mut paragraph).context(&blocks));
                 starts.push(end - bytes.len());
@@ -64,6 +82,14 @@ struct Line<'a> {
     /// Has no whitespace at either end.
     text: &'a [u8],
     kind: Kind,
+    opener: Opener,
+}
+
+/// A long string that has not ended yet.
+struct OpenString {
+    quote: &'static [u8],
+    /// That of the line which begins it.
+    indentation: usize,
 }
 
 #[derive(PartialEq)]
@@ -88,20 +114,34 @@ impl<'a> Line<'a> {
             [first, ..] if first.is_ascii_punctuation() => Kind::Mark,
             _ => Kind::Statement,
         };
-        Some(Line { indentation, text, kind })
+        Some(Line { indentation, text, kind, opener: Opener::of(text) })
     }
 
-    fn opener(&self) -> Opener {
-        match self.text.last() {
-            Some(b'{') => Opener::Brace,
-            Some(b':') => Opener::Label,
-            _ => Opener::Statement,
+    fn read_as_code(&mut self, open_string: &mut Option<OpenString>) {
+        let (text, indentation) = (self.text, self.indentation);
+        let is_comment = |at: &usize| COMMENT_STARTS.iter().any(|it| text[*at..].starts_with(it));
+        if let Some(string) = open_string {
+            self.indentation += string.indentation + 1;
+        } else if self.opener == Opener::Statement
+            && let Some(comment) = (0..text.len()).find(is_comment)
+        {
+            self.opener = Opener::of(text[..comment].trim_ascii_end());
+        }
+        let mut rest = text;
+        while !rest.is_empty() {
+            let quote = LONG_QUOTES.into_iter().find(|it| rest.starts_with(it));
+            rest = &rest[quote.map_or(1, <[u8]>::len)..];
+            if let Some(quote) = quote
+                && open_string.take_if(|it| it.quote == quote).is_none()
+            {
+                open_string.get_or_insert(OpenString { quote, indentation });
+            }
         }
     }
 
     fn shape(&self) -> Option<Shape> {
         let is_syntax = |it: &u8| it.is_ascii_punctuation() && !b"_-.,/'\"".contains(it);
-        (self.kind == Kind::Statement && self.opener() == Opener::Statement)
+        (self.kind == Kind::Statement && self.opener == Opener::Statement)
             .then(|| (self.indentation, self.text.iter().copied().find(is_syntax)))
     }
 }
@@ -176,6 +216,16 @@ enum Opener {
     Section,
 }
 
+impl Opener {
+    fn of(code: &[u8]) -> Self {
+        match code.last() {
+            Some(b'{') => Opener::Brace,
+            Some(b':') => Opener::Label,
+            _ => Opener::Statement,
+        }
+    }
+}
+
 impl Blocks<'_> {
     /// `text_hash` covers the mark's paragraph up to the mark, which may underline a title.
     fn read_mark(&mut self, line: &Line, text_hash: u64) {
@@ -203,7 +253,7 @@ impl Blocks<'_> {
         }
         let around = self.hasher.hash_one((self.hash(), continued));
         let hash = self.hasher.hash_one((continued, text_hash));
-        self.push(Block { indentation: line.indentation, opener: line.opener(), hash });
+        self.push(Block { indentation: line.indentation, opener: line.opener, hash });
         around
     }
 

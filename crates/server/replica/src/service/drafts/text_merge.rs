@@ -24,14 +24,14 @@ use gix_merge::blob::Resolution;
 use gix_merge::blob::builtin_driver::text;
 
 use super::outline::{HeaderEnds, Outline, indentation_of, lines};
-use super::paragraphs::Paragraphs;
+use super::paragraphs::{Paragraphs, Reading};
 
 /// Lines, each with its offset in one text.
 type LineOffsets<'a> = HashMap<&'a [u8], usize>;
 /// Passages, each with its offset in the text before the edit.
 type Passages<'a> = Vec<(usize, Passage<'a>)>;
 
-/// What becomes of a file's approvals if it merges.
+/// What becomes of a file's approvals if it merges. The results of checks count as approvals.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Approvals {
     Stay,
@@ -54,11 +54,13 @@ pub(super) fn merge_texts(texts: [&[u8]; 3], approvals: Approvals) -> Option<Vec
     // The draft must not put the trunk's edits under another header either.
     let (mirrored, their_passages) = merge_passages([ancestor, theirs, ours])?;
     let hasher = RandomState::new();
-    let [old, our, their, new] =
-        [ancestor, ours, theirs, &merged].map(|it| Paragraphs::new(it, &hasher));
     let is_clean = mirrored == merged
-        && keeps_contexts([&old, &our, &their, &new], theirs, &our_passages)
-        && keeps_contexts([&old, &their, &our, &new], ours, &their_passages);
+        && [Reading::Plain, Reading::Code].into_iter().all(|reading| {
+            let [old, our, their, new] =
+                [ancestor, ours, theirs, &merged].map(|it| Paragraphs::new(it, reading, &hasher));
+            keeps_contexts([&old, &our, &their, &new], theirs, &our_passages)
+                && keeps_contexts([&old, &their, &our, &new], ours, &their_passages)
+        });
     is_clean.then_some(merged)
 }
 
@@ -464,6 +466,32 @@ mod tests {
             }
         }
         assert!(merged.is_empty(), "{merged:#?}");
+    }
+
+    #[test]
+    fn a_comment_or_a_long_string_does_not_hide_a_header() {
+        let texts = [
+            "switch (page) {\n  case help: // A page.\n  greet();\n\n  open();\n  login();\n}\n",
+            "void help() { /* A page. */\n  greet();\n\nretry:\n  open();\n  login();\n}\n",
+            "help: # A page.\n- greet\n\n- open\n- login\n",
+            "def help():\n  text = \"\"\"\nOne\n\nTwo\n\"\"\"\n  open()\n  login()\n",
+            "def help():\n  text = '''\nOne \"\"\"\n\nTwo'''\n  open()\n  login()\n",
+        ];
+        let merged = Vec::from_iter(texts.into_iter().filter(|old| {
+            merges_approved(old, [&without_login(old), &old.replace("help", "admin")]) != [false; 2]
+        }));
+        assert!(merged.is_empty(), "{merged:#?}");
+    }
+
+    #[test]
+    fn approved_edits_of_two_functions_with_comments_and_long_strings_merge() {
+        for old in [
+            "def help():\n  '''One.\n\n  Two.\n  '''\n\ndef page(): # A page.\n  open()\n  login()\n",
+            "void help() { // A page.\n  greet();\n}\n\nvoid page() {\n  open();\n  login();\n}\n",
+        ] {
+            let edits = [&without_login(old)[..], &old.replace("help", "faq")];
+            assert_eq!(merges_approved(old, edits), [true; 2], "{old}");
+        }
     }
 
     #[test]
