@@ -8,8 +8,8 @@ Tier 3. It has no case.
 
 **Fix.** A commit with such a tree is compared by its whole list of files. The file is invalid for as long as other files lie beneath its path. So the import stops with an error that names the commit and the path, or skips the file on request. The folder is kept, and the file lands once the folder has gone.
 
-**Test.** `a_file_with_the_name_of_a_folder_stops_an_import_or_is_skipped` in `crates/cli/tests/e2e/git.rs`. It was not run without the fix, but the program of ad0f2c6e failed on three such histories, with and without the flag.
+**Test.** `a_file_with_the_name_of_a_folder_stops_an_import_or_is_skipped` in `crates/cli/tests/e2e/git.rs`. Without the fix, it failed with the replica's error.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran 150 random histories of 12 commits, with such clashes at three depths, unsorted and repeated names, empty folders and invalid names. Each was imported in several runs, some of them by the program of ad0f2c6e. At every commit, the gateway had exactly the expected files and modes. In the 50 histories that were imported at the root, no commit got a new id without a warning. If a later file is a copy of the skipped one, its `log` also lists the folder's commits, as `git log --follow` does.
 
 **Cost.** If all files of such a folder are invalid, the file is now skipped too. It used to land.

@@ -479,6 +479,16 @@ fn a_file_with_the_name_of_a_folder_stops_an_import_or_is_skipped() {
 }
 
 #[test]
+fn an_import_stops_at_a_file_whose_id_is_that_of_a_folder() {
+    let cluster = Cluster::small();
+    in_source(&cluster, &format!(r#"save empty; {RAW_TREES}; raw "100644 a=$d""#));
+    let refusal = cluster.run("import git source --json").error_json(1);
+    let message = refusal["message"].as_str().unwrap();
+    assert!(message.contains("is a tree, but is listed as a file"), "{message}");
+    assert_eq!(cluster.run("ls -R").ok(), "");
+}
+
+#[test]
 fn a_submodule_link_may_have_the_id_of_a_file() {
     let cluster = Cluster::small();
     in_source(

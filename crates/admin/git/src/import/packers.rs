@@ -56,7 +56,7 @@ fn pack_blob(reader: &mut ObjectReader, id: GitId, chunks: &Sender) -> io::Resul
     let emit = |chunk| {
         chunks.blocking_send(Ok(Packed::Chunk(chunk))).map_err(|_| io::ErrorKind::BrokenPipe.into())
     };
-    let (entry, named) =
-        reader.read(&id, |blob| pack_content_with(Compression::Dense, blob, Mode::File, emit))?;
+    let (entry, named) = reader
+        .read_blob(&id, |blob| pack_content_with(Compression::Dense, blob, Mode::File, emit))?;
     Ok(Packed::File(id, entry, named))
 }

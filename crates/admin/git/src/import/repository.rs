@@ -180,11 +180,13 @@ impl Plumbing {
         self.input.write_all(lines.as_bytes())
     }
 
-    /// Names an object to `git cat-file`, whose answer starts with the object's size.
-    fn ask_size(&mut self, id: &GitId) -> io::Result<u64> {
+    /// Names an object to `git cat-file`, whose answer starts with the object's type and size.
+    fn ask_type_and_size(&mut self, id: &GitId) -> io::Result<(String, u64)> {
         self.ask(&format!("{id}\n"))?;
-        let size = String::from_utf8_lossy(&self.field(b'\n')?).parse();
-        size.map_err(|_| io::Error::other(format!("object {id} is missing")))
+        let line = String::from_utf8_lossy(&self.field(b'\n')?).into_owned();
+        line.split_once(' ')
+            .and_then(|(kind, size)| Some((kind.to_owned(), size.parse().ok()?)))
+            .ok_or_else(|| io::Error::other(format!("object {id} is missing")))
     }
 
     /// The next byte, left unread.
@@ -218,7 +220,7 @@ pub(super) struct ObjectReader(Plumbing);
 
 impl ObjectReader {
     pub(super) fn new(repository: &Repository) -> io::Result<Self> {
-        repository.serve(["cat-file", "--batch=%(objectsize)"]).map(ObjectReader)
+        repository.serve(["cat-file", "--batch=%(objecttype) %(objectsize)"]).map(ObjectReader)
     }
 
     /// Streams an object through `consume`, which must read all of it.
@@ -227,7 +229,31 @@ impl ObjectReader {
         id: &GitId,
         consume: impl FnOnce(&mut dyn Read) -> io::Result<T>,
     ) -> io::Result<T> {
-        let size = self.0.ask_size(id)?;
+        let (_, size) = self.0.ask_type_and_size(id)?;
+        self.read_body(size, consume)
+    }
+
+    /// Like [`Self::read`], for a file's content. A damaged tree can give a file the id of any
+    /// object. The reader cannot be used after an error.
+    pub(super) fn read_blob<T>(
+        &mut self,
+        id: &GitId,
+        consume: impl FnOnce(&mut dyn Read) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let (kind, size) = self.0.ask_type_and_size(id)?;
+        if kind != "blob" {
+            return Err(io::Error::other(format!(
+                "object {id} is a {kind}, but is listed as a file"
+            )));
+        }
+        self.read_body(size, consume)
+    }
+
+    fn read_body<T>(
+        &mut self,
+        size: u64,
+        consume: impl FnOnce(&mut dyn Read) -> io::Result<T>,
+    ) -> io::Result<T> {
         let consumed = consume(&mut (&mut self.0.output).take(size))?;
         // A truncated object looks complete to `consume`, but lacks the newline that follows it.
         self.0.field(b'\n')?;
@@ -240,11 +266,11 @@ pub(super) struct SizeReader(Plumbing);
 
 impl SizeReader {
     pub(super) fn new(repository: &Repository) -> io::Result<Self> {
-        repository.serve(["cat-file", "--batch-check=%(objectsize)"]).map(SizeReader)
+        repository.serve(["cat-file", "--batch-check=%(objecttype) %(objectsize)"]).map(SizeReader)
     }
 
     pub(super) fn size_bytes(&mut self, id: &GitId) -> io::Result<u64> {
-        self.0.ask_size(id)
+        self.0.ask_type_and_size(id).map(|(_, size)| size)
     }
 }
 
