@@ -12,7 +12,7 @@ use trunkline_protocol::ErrorCode;
 use trunkline_store::BlobStore;
 
 use crate::BackupError;
-use crate::drafts::{event_hash, hash_of};
+use crate::drafts::{DraftsEnd, event_hash, hash_of};
 
 const FOLDER: &str = "voided";
 
@@ -56,11 +56,12 @@ async fn update_through_older_node(
     client: &Client,
     era: u64,
 ) -> Result<(), BackupError> {
-    let events = match client.search_voided_events().await {
-        // The node knows no drafts. The backup then fails later, unless the cluster has none.
-        Err(error) if error.code == ErrorCode::Unsupported => Vec::new(),
-        answer => answer?,
-    };
+    // A refusal of the search does not show that there are no drafts. The backup could get their
+    // events a moment later, from a node that has been upgraded.
+    if DraftsEnd::of_cluster(client).await?.last_event == 0 {
+        return Ok(());
+    }
+    let events = client.search_voided_events().await?;
     if events.is_empty() {
         return Ok(());
     }

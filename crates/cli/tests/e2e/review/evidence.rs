@@ -492,7 +492,7 @@ fn a_program_that_would_drop_an_author_from_its_backup_is_refused_that_version()
     assert_eq!(Person::admin(&cluster).draft("work")["authors"], draft["authors"]);
 }
 
-pub(super) fn wait_for_strict_rules(cluster: &Cluster) {
+pub fn wait_for_strict_rules(cluster: &Cluster) {
     crate::harness::wait_until("the cluster has the newest feature level", || {
         let replica = &cluster.run("cluster status --dir cluster --json").json()["nodes"][0];
         // A replica that did not answer has neither level.

@@ -1,7 +1,7 @@
 //! Drafts, their review and `POLICY` files, as people with nothing but curl see them.
 
 mod drafts;
-mod evidence;
+pub mod evidence;
 mod hostile;
 pub mod lost_data;
 mod names;

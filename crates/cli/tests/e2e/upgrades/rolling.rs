@@ -6,8 +6,9 @@ use std::process::Command;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Cluster, Load, Sandbox, needs, repository, wait_until};
+use crate::harness::{Cluster, Load, Sandbox, needs, relay_with_upgrade, repository, wait_until};
 use crate::operations::wait_for_voters;
+use crate::review::evidence::wait_for_strict_rules;
 use crate::review::{Person, changes};
 
 /// One version of the `trunkline` binary.
@@ -257,6 +258,28 @@ fn a_backup_through_an_old_cache_does_not_leave_out_the_drafts() {
     let refusal = cluster.run("backup safe");
     assert!(refusal.code() == 1 && refusal.to_string().contains("name the replicas"), "{refusal}");
     cluster.shell(&format!("{at_replica}; trunkline backup safe")).ok();
+}
+
+#[test]
+fn a_backup_through_a_cache_that_is_upgraded_meanwhile_does_not_leave_out_a_voided_vote() {
+    let Some(old) = Version::oldest() else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 2");
+    for name in ["replica-1", "cache-2"] {
+        cluster.stop(name, Signal::TERM);
+        Version::newest().start_node(&cluster, name);
+    }
+    wait_for_strict_rules(&cluster);
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    olga.vote("work", &ada.save("work", &[("a", "new")]), "approve");
+    let [old_cache, new_cache] = ["cache-1", "cache-2"].map(|name| cluster.node(name).url);
+    cluster.run(&format!("token revoke olga --url {new_cache}")).ok();
+
+    // The old cache refuses the list of voided votes, and then the search for them.
+    let url = relay_with_upgrade(&old_cache, &new_cache, &["voided-events", "draft-events"]);
+    if cluster.run(&format!("backup safe --url {url}")).code() != 0 {
+        cluster.run(&format!("backup safe --url {new_cache}")).ok();
+    }
+    assert!(cluster.path("safe/voided").exists(), "a restore would revive the vote");
 }
 
 #[test]
