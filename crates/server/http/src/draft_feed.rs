@@ -45,6 +45,10 @@ async fn events_at_cursor(
         ));
     };
     let mut batch = node.draft_events(context, Some(from)).await?;
+    // A gateway that reads through an older cache gets a cursor itself. The caller's is valid there too.
+    if DraftFeedCursor::from_number(batch.next).is_some() {
+        batch = node.draft_events(context, Some(cursor.to_number())).await?;
+    }
     if cursor.is_for_backup() && is_older {
         batch.end_at_renewal();
     }

@@ -1,5 +1,7 @@
 //! Callers and nodes of different versions.
 
+use futures::TryStreamExt;
+use trunkline_model::{Actor, ChangeId, DraftEvent, DraftEventKind, Timestamp, VersionNumber};
 use trunkline_protocol::ErrorCode;
 
 use crate::limits::{head, hear, send};
@@ -54,4 +56,19 @@ async fn a_server_that_states_no_version_is_reported_as_too_old() {
     let error = trunkline_client::Client::new(config).unwrap().status().await.unwrap_err();
     assert_eq!(error.code, ErrorCode::Unsupported);
     assert!(error.message.contains("too old"), "{error}");
+}
+
+#[tokio::test]
+async fn a_backup_gets_a_renewal_from_a_gateway_that_reads_through_an_older_cache() {
+    let gateway = start::<1>().await;
+    let renewal = DraftEvent {
+        number: 1,
+        draft: ChangeId::new("work").unwrap(),
+        version: VersionNumber(1),
+        actor: Actor { name: "ada".into(), acts_for: None },
+        time: Timestamp(0),
+        kind: DraftEventKind::Renewed { week: 7 },
+    };
+    gateway[0].script.lock().renewal = Some(renewal.clone());
+    assert_eq!(client(&gateway).draft_feed(Some(1)).try_next().await.unwrap(), Some(renewal));
 }
