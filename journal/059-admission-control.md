@@ -10,7 +10,7 @@ This decision supersedes the journal's earlier pages on fair shares without queu
   threads and upstream fetches. Every pool follows one rule: a caller may take more only if, afterwards, the free amount is at least what that caller holds.
 - A caller's memory also has [one bound over all pools](087-one-memory-bound-for-a-caller.md).
 - An admitted request waits up to 2 s in a fair queue. A caller that already has its maximum of open requests is refused at once.
-- A node decides from its own pools. The only signal about load between nodes is [a cache's report to the leader](bug-runs-overload-keeps-under-80-percent.md).
+- A node decides from its own pools. No signal about load passes between nodes.
 - Work that no caller waits for has the lowest priority. While a node refuses lands, or its lands wait over 1 s, a cache stops prefetching that caller's lands and
   stops deriving trees, and the leader stops copying to the blob store until the backlog reaches an eighth of its limit.
 - The cluster withstands all ten attacks of `trunkline-faults attacks` ([report](../reports/attacks.txt)).

@@ -3,7 +3,7 @@
 ## What holds today
 
 - A caller *overloads* a node for 2 s after one of its lands was refused, or waited over 1 s. Only then does background work yield, and only then is the caller's queue shortened.
-- A regional cache does not queue lands. It forwards each land that it admits. Since [a later change](bug-runs-overload-keeps-under-80-percent.md), it admits fewer under overload, and tells the leader of a flood.
+- A regional cache does not queue lands. It forwards each land that it admits, so the leader sees the excess and learns of a flood from its own refusals. No signal about load passes between nodes.
 - A replica checks up to 32 small lands of one caller for each hand-over to a blocking thread. A land that arrives alone does not wait.
 - Drafts still give way as soon as lands wait 100 ms.
 - With 256 and 1,024 waiting writers, the land rate is level with 914f062 again. A land costs the replicas 13% less CPU ([report](../reports/against-914f062.md)).

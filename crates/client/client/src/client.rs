@@ -67,7 +67,6 @@ pub struct Client {
     retry_policy: Option<RetryPolicy>,
     /// If set, counts what this client and its clones receive.
     pub(crate) meter: Option<Arc<AtomicU64>>,
-    pub(crate) reports_overload: bool,
 }
 
 /// How long a call keeps trying.
@@ -180,7 +179,6 @@ impl Client {
             trunk,
             retry_policy: None,
             meter: None,
-            reports_overload: false,
         })
     }
 
@@ -218,12 +216,6 @@ impl Client {
     /// A client that shows another token of the same trunk, as a cache does to forward a write.
     pub fn with_token(&self, token: &str) -> Result<Self> {
         Ok(Client { authorization: bearer(token)?, ..self.clone() })
-    }
-
-    /// A client whose requests tell the replicas that their caller overloads this regional cache.
-    #[must_use]
-    pub fn reporting_overload(self) -> Self {
-        Client { reports_overload: true, ..self }
     }
 
     /// A client that adds the bytes of every answer, as they are on the wire, to `meter`.

@@ -11,8 +11,8 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 use trunkline_protocol::wire::{
-    Call, ERA_HEADER, Frame, FrameReader, OVERLOAD_HEADER, REQUEST_ID_HEADER, TRUNK_HEADER,
-    UploadCall, VERSION_HEADER,
+    Call, ERA_HEADER, Frame, FrameReader, REQUEST_ID_HEADER, TRUNK_HEADER, UploadCall,
+    VERSION_HEADER,
 };
 use trunkline_protocol::{
     Error, ErrorBody, ErrorCode, LandRequest, RequestId, Result, SaveRequest, VersionRange,
@@ -82,15 +82,11 @@ impl Client {
         node: &Arc<Node>,
         encoded: &EncodedCall,
     ) -> Result<ResponseBody> {
-        let mut request = Request::post(format!("{}{}", node.url(), encoded.route))
+        let request = Request::post(format!("{}{}", node.url(), encoded.route))
             .header(AUTHORIZATION, &self.authorization)
             .header(VERSION_HEADER, encoded.versions.to_string())
             .header(TRUNK_HEADER, self.trunk.to_string())
-            .header(REQUEST_ID_HEADER, encoded.id.as_str());
-        if self.reports_overload {
-            request = request.header(OVERLOAD_HEADER, "1");
-        }
-        let request = request
+            .header(REQUEST_ID_HEADER, encoded.id.as_str())
             .body(Full::new(encoded.body.clone()))
             .expect("the URL and the headers were checked");
         self.ask(node, encoded.kind, request).await

@@ -7,8 +7,7 @@ use tokio::time::sleep_until;
 use crate::land_queue::LandQueues;
 
 /// Tells a node's background work when to yield to lands: while this node refuses a caller's lands,
-/// or those lands wait for half of `queue_wait_ms`, or a regional cache reports that it refuses them.
-/// Work that yields must bound how much it puts off.
+/// or those lands wait for half of `queue_wait_ms`. Work that yields must bound how much it puts off.
 ///
 /// Clones share their state. The default belongs to no node, and never yields.
 #[derive(Clone, Default)]
@@ -21,7 +20,7 @@ impl BackgroundPriority {
         self.0.is_overloaded_by(caller)
     }
 
-    /// Waits while any caller's lands overload the node or its caches, for as long as `can_wait` allows.
+    /// Waits while any caller's lands overload the node, for as long as `can_wait` says that it may.
     pub async fn yield_while(&self, can_wait: impl Fn() -> bool) {
         while let Some(time) = self.0.overloaded_until().filter(|_| can_wait()) {
             sleep_until(time).await;

@@ -116,19 +116,6 @@ impl Budget {
         turn
     }
 
-    /// Awaits the replicas' answer to a land. While the caller overloads this node, the time that the
-    /// answer takes limits the caller's open lands, as a wait for a turn does on a replica.
-    pub async fn forward_land<T>(&self, answer: impl Future<Output = T>) -> T {
-        let (requests, caller) = self.pool(Resource::Requests);
-        let (began, open) = (Instant::now(), requests.held_by(caller));
-        let answer = answer.await;
-        if let Some(Request { node, workload: Workload::Land, .. }) = self.0.as_deref() {
-            let target = node.queue_wait.mul_f64(LAND_WAIT_TARGET);
-            node.land_queues.record_forwarding(caller, open, began.elapsed(), target);
-        }
-        answer
-    }
-
     /// Charges memory for as long as the permit lives, and waits briefly if that is necessary.
     pub async fn reserve(&self, bytes: usize) -> Result<Permit, Refusal> {
         let (began, (bytes, size)) = (Instant::now(), self.chargeable(bytes)?);

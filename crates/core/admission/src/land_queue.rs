@@ -9,8 +9,6 @@
 //! each long wait is used as a measurement: it shows how many lands the queue can hold within the
 //! target time. Lands beyond that number are refused on arrival, which is cheap. The number of
 //! running lands is never lowered, so a short queue costs no throughput.
-//!
-//! A regional cache has no queue of its own. It measures how long the replicas take to answer.
 
 use std::time::Duration;
 
@@ -29,17 +27,10 @@ const MEMORY: Duration = Duration::from_secs(1);
 /// How long overload lasts. Refusals come in bursts, because clients and caches hold back for a
 /// second after one. Background work must not resume between two bursts.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
-/// However slowly the replicas answer, a regional cache forwards this many lands of a caller at once.
-/// A long link is slow without any queue, and a lower limit would not make it faster.
-const FORWARDED_LANDS_MIN: usize = 256;
 
+/// The callers whose lands were recently refused, or waited long.
 #[derive(Default)]
-pub(crate) struct LandQueues {
-    /// The callers whose lands were recently refused, or waited long.
-    callers: Mutex<HashMap<CallerName, Congestion>>,
-    /// Until when a regional cache in front of this node counts as overloaded.
-    cache_overloaded_until: Mutex<Option<Instant>>,
-}
+pub(crate) struct LandQueues(Mutex<HashMap<CallerName, Congestion>>);
 
 struct Congestion {
     queueing_until: Instant,
@@ -58,7 +49,7 @@ pub(crate) struct QueuePosition {
 impl LandQueues {
     /// How many lands the caller may have open, as far as its recent waits limit that.
     pub(crate) fn open_max(&self, caller: &str) -> usize {
-        let limit = self.callers.lock().get(caller).and_then(|congestion| congestion.open_max);
+        let limit = self.0.lock().get(caller).and_then(|congestion| congestion.open_max);
         limit.filter(|(_, until)| *until > Instant::now()).map_or(usize::MAX, |(limit, _)| limit)
     }
 
@@ -89,56 +80,28 @@ impl LandQueues {
         });
     }
 
-    /// Records how long the replicas took to answer a land that was one of `open` forwarded lands.
-    /// A slow answer alone is not overload.
-    pub(crate) fn record_forwarding(
-        &self,
-        caller: &str,
-        open: usize,
-        took: Duration,
-        target: Duration,
-    ) {
-        let (now, mut callers) = (Instant::now(), self.callers.lock());
-        let Some(congestion) = callers.get_mut(caller).filter(|it| it.overloaded_until > now)
-        else {
-            return;
-        };
-        let fitting = open as f64 * target.div_duration_f64(took.max(LONG_WAIT));
-        let open_max = FORWARDED_LANDS_MIN.max(fitting.ceil() as usize);
-        // A quick answer shows that at least this many fit, and so can only raise the limit.
-        let is_raised = |(limit, until)| until > now && open_max > limit;
-        if took > target || congestion.open_max.is_some_and(is_raised) {
-            congestion.open_max = Some((open_max, now + MEMORY));
-        }
-    }
-
-    pub(crate) fn record_overloaded_cache(&self) {
-        *self.cache_overloaded_until.lock() = Some(Instant::now() + OVERLOAD_MEMORY);
-    }
-
     pub(crate) fn is_queueing_for(&self, caller: &str) -> bool {
-        self.callers.lock().get(caller).is_some_and(|it| it.queueing_until > Instant::now())
+        self.0.lock().get(caller).is_some_and(|it| it.queueing_until > Instant::now())
     }
 
     pub(crate) fn is_any_queueing(&self) -> bool {
         let now = Instant::now();
-        self.callers.lock().values().any(|congestion| congestion.queueing_until > now)
+        self.0.lock().values().any(|congestion| congestion.queueing_until > now)
     }
 
     pub(crate) fn is_overloaded_by(&self, caller: &str) -> bool {
-        self.callers.lock().get(caller).is_some_and(|it| it.overloaded_until > Instant::now())
+        self.0.lock().get(caller).is_some_and(|it| it.overloaded_until > Instant::now())
     }
 
-    /// When neither the node nor its caches will count as overloaded, unless that is so already.
+    /// When no caller will count as overloading the node any more, unless that is so already.
     pub(crate) fn overloaded_until(&self) -> Option<Instant> {
-        let until =
-            self.callers.lock().values().map(|congestion| congestion.overloaded_until).max();
-        until.max(*self.cache_overloaded_until.lock()).filter(|until| *until > Instant::now())
+        let until = self.0.lock().values().map(|congestion| congestion.overloaded_until).max();
+        until.filter(|until| *until > Instant::now())
     }
 
     /// Marks the caller's lands as queueing, and applies a further change.
     fn record(&self, caller: &CallerName, change: impl FnOnce(&mut Congestion, Instant)) {
-        let (now, mut callers) = (Instant::now(), self.callers.lock());
+        let (now, mut callers) = (Instant::now(), self.0.lock());
         let queueing_until = now + MEMORY;
         if let Some(known) = callers.get_mut(caller) {
             known.queueing_until = queueing_until;
@@ -152,10 +115,8 @@ impl LandQueues {
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-
     use tokio::task::JoinSet;
-    use tokio::time::{sleep, sleep_until};
+    use tokio::time::sleep;
 
     use super::*;
     use crate::{Admission, Limits, Workload};
@@ -205,58 +166,5 @@ mod tests {
             });
         }
         writers.join_all().await;
-    }
-
-    /// Offers a cache some lands in each of 15,000 milliseconds. `answer_at` is told how many of those have
-    /// passed. Returns how long each land took that was admitted in the `measured` ones.
-    async fn forward(
-        lands_per_ms: usize,
-        measured: Range<u64>,
-        mut answer_at: impl FnMut(u64) -> Instant,
-    ) -> Vec<Duration> {
-        let (cache, mut lands) =
-            (Admission::new(&Limits::default().without_land_queue()), JoinSet::new());
-        for ms in 0..15_000 {
-            sleep(Duration::from_millis(1)).await;
-            for _ in 0..lands_per_ms {
-                let Ok(land) = cache.admit(&"ada".into(), Workload::Land, false) else { continue };
-                let (arrived, due, is_measured) =
-                    (Instant::now(), answer_at(ms), measured.contains(&ms));
-                lands.spawn(async move {
-                    land.forward_land(sleep_until(due)).await;
-                    is_measured.then(|| arrived.elapsed())
-                });
-            }
-        }
-        lands.join_all().await.into_iter().flatten().collect()
-    }
-
-    /// The replicas answer 1,000 lands a second, and the cache is offered 5,000.
-    #[tokio::test(start_paused = true)]
-    async fn a_flooded_cache_forwards_only_what_the_replicas_answer_soon() {
-        let mut free_at = Instant::now();
-        let times = forward(5, 5000..15_000, |_| {
-            free_at = free_at.max(Instant::now()) + Duration::from_millis(1);
-            free_at
-        });
-        let times = times.await;
-        assert!(times.len() >= 9500, "only {} lands were forwarded", times.len());
-        assert!(times.iter().all(|time| *time < Duration::from_secs(1)));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_flooded_cache_keeps_forwarding_to_slow_replicas_and_speeds_up_with_them() {
-        let answer_at =
-            |ms| Instant::now() + Duration::from_millis(if ms < 10_000 { 1000 } else { 200 });
-        let while_slow = forward(10, 6000..10_000, answer_at).await.len();
-        assert!(while_slow >= 3 * FORWARDED_LANDS_MIN, "only {while_slow} lands were forwarded");
-        let afterwards = forward(10, 13_000..15_000, answer_at).await.len();
-        assert!(afterwards >= 19_000, "only {afterwards} lands were forwarded");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn slow_answers_alone_make_a_cache_refuse_nothing() {
-        let times = forward(1, 0..15_000, |_| Instant::now() + Duration::from_millis(1500)).await;
-        assert_eq!(times.len(), 15_000);
     }
 }

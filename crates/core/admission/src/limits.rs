@@ -230,8 +230,8 @@ impl Limits {
 
     /// The limits for a node that only forwards lands, so that every land which it admits runs at once.
     ///
-    /// Lands then queue in one place, at the leader. Under overload, [`crate::Budget::forward_land`]
-    /// keeps that queue short.
+    /// Lands then queue in one place, at the leader. The leader sees their whole excess, and learns
+    /// of a flood from its own refusals.
     #[must_use]
     pub fn without_land_queue(self) -> Self {
         Limits { land_running: self.land_requests, ..self }

@@ -82,12 +82,6 @@ impl Admission {
         }
     }
 
-    /// Notes that a regional cache is refusing lands which would otherwise come here. This node's
-    /// background work then yields, as it does after a refusal of its own.
-    pub fn record_overloaded_cache(&self) {
-        self.land_queues.record_overloaded_cache();
-    }
-
     /// Drafts give way while lands are queueing. A few of each caller's still get in, because under a
     /// policy a draft is the only way to land, and one caller must not stop everyone else's work.
     fn must_drafts_yield(&self, caller: &CallerName) -> bool {

@@ -14,7 +14,7 @@ use futures::future::{BoxFuture, Either};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use http::request::Parts;
-use http::{HeaderName, Request, StatusCode};
+use http::{Request, StatusCode};
 use hyper::body::{Body, Incoming};
 use hyper::rt::Executor;
 use hyper_util::rt::TokioIo;
@@ -27,7 +27,6 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
-use trunkline_protocol::wire::OVERLOAD_HEADER;
 use trunkline_protocol::{Error, grow_receive_buffer};
 use trunkline_repo::RequestContext;
 
@@ -64,8 +63,6 @@ const SHORT_BYTES_MAX: u64 = 1024;
 const FRAME_BYTES_MAX: u32 = 64 << 10;
 /// A regional cache forwards the lands of all its writers on one connection.
 const STREAMS_MAX: u32 = 8192;
-
-static OVERLOAD: HeaderName = HeaderName::from_static(OVERLOAD_HEADER);
 
 /// What a server needs to serve any of its connections.
 pub(crate) struct ConnectionHandler {
@@ -193,9 +190,6 @@ impl ConnectionHandler {
         };
         // Lands are limited by their queue, and are woken too seldom to crowd the runtime.
         let is_land = refusal.is_some() || request.extensions().get::<RequestContext>().is_some();
-        if is_land && state.is_regional_cache() && request.headers().contains_key(&OVERLOAD) {
-            self.app.admission.record_overloaded_cache();
-        }
         let throttle = token.filter(|_| !is_land).map(|it| self.app.connections.poll_throttle(&it));
         if throttle.as_ref().is_some_and(PollThrottle::is_caller_busy) || state.is_anonymous() {
             state.keep_newest_request_in_task();

@@ -153,10 +153,6 @@ impl ConnectionState {
         matches!(*self.owner.lock(), Owner::Anonymous)
     }
 
-    pub(crate) fn is_regional_cache(&self) -> bool {
-        matches!(*self.owner.lock(), Owner::RegionalCache)
-    }
-
     pub(crate) fn record_first_bytes(&self) {
         self.has_sent_bytes.store(true, Ordering::Relaxed);
     }

@@ -175,15 +175,11 @@ impl WriteService for RegionalCache {
     }
 
     async fn land(&self, context: &RequestContext, request: LandRequest) -> Result<Seq> {
-        let mut client = self.replicas.client_for(context.caller())?;
-        if self.background.must_yield_for(context.budget.caller()) {
-            client = client.reporting_overload();
-        }
+        let client = self.replicas.client_for(context.caller())?;
         charge_for_copy(context, &request.objects).await?;
         context.budget.keep(context.budget.reserve(request.refusal_bytes()).await?);
         let known = self.trunk.newest();
-        let answer = within(time_allowed(&request), client.land(request));
-        let seq = context.budget.forward_land(answer).await?;
+        let seq = within(time_allowed(&request), client.land(request)).await?;
         // An old number nearly always means a retried land, but the replicas could also have lost
         // lands and reused the number.
         if seq <= known {

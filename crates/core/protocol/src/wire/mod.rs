@@ -32,8 +32,6 @@ pub const VERSION_HEADER: &str = "trunkline-wire";
 pub const TRUNK_HEADER: &str = "trunkline-trunk";
 /// Carries the [era](crate::Revocations::era) in the answer to a call, unless that is 0.
 pub const ERA_HEADER: &str = "trunkline-era";
-/// Marks a land that a regional cache forwards while the same caller overloads that cache.
-pub const OVERLOAD_HEADER: &str = "trunkline-overload";
 /// Carries a [`RequestId`](crate::RequestId), both ways.
 pub const REQUEST_ID_HEADER: &str = "x-request-id";
 

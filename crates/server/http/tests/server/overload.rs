@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use futures::future::join_all;
 use http::{Request, Response, StatusCode};
 use http_body_util::BodyExt;
@@ -13,7 +12,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use trunkline_admission::Limits;
-use trunkline_protocol::{ErrorBody, ErrorCode, Grant, Revocations};
+use trunkline_protocol::{ErrorBody, ErrorCode, Revocations};
 
 use crate::rig::{Fault, Node, client, empty_land, start, start_with, token};
 
@@ -106,31 +105,6 @@ async fn a_flood_that_is_refused_further_on_is_soon_refused_here() {
             assert_eq!(refusal.unwrap_err().code, ErrorCode::Overloaded);
         }
         sent += 100;
-    }
-}
-
-#[tokio::test]
-async fn background_work_yields_to_an_overload_that_a_cache_reports_and_not_to_one_that_a_writer_does()
- {
-    let nodes = start::<1>().await;
-    let is_yielding = || nodes[0].background.yield_while(|| true).now_or_never().is_none();
-    let writer = client(&nodes);
-    let reporting = writer.clone().reporting_overload();
-    reporting.land(empty_land()).await.unwrap();
-    assert!(!is_yielding());
-
-    // These clients share a connection, which becomes a cache's once it has shown a cache's token.
-    let cache = writer.with_token(&token(&format!("{}1", Grant::CACHE_PREFIX))).unwrap();
-    cache.quorum_head().await.unwrap();
-    writer.land(empty_land()).await.unwrap();
-    assert!(!is_yielding());
-    // A report lapses after 2 s, which a busy machine may let pass before the check.
-    for attempt in 0.. {
-        reporting.land(empty_land()).await.unwrap();
-        if is_yielding() {
-            break;
-        }
-        assert!(attempt < 100, "the report has no effect");
     }
 }
 

@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
-use trunkline_admission::{BackgroundPriority, Limits, Workload};
+use trunkline_admission::{Limits, Workload};
 use trunkline_auth::{ListenConfig, SigningKey};
 use trunkline_client::Client;
 use trunkline_http::Server;
@@ -82,7 +82,6 @@ pub struct Node {
     pub script: Mutex<Script>,
     pub silence: CancellationToken,
     pub shutdown: CancellationToken,
-    pub background: BackgroundPriority,
 }
 
 pub async fn start<const N: usize>() -> [Arc<Node>; N] {
@@ -94,11 +93,10 @@ pub async fn start_with(limits: Limits) -> Arc<Node> {
     let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", link.local_addr().unwrap());
     let server = Server::bind(&ListenConfig { listen: own_address(), tls: None }).unwrap();
-    let server = server.with_limits(limits);
-    let (server_address, background) = (server.address().to_string(), server.background_priority());
-    let node = Arc::new(Node { url, server_address, background, ..Node::default() });
+    let server_address = server.address().to_string();
+    let node = Arc::new(Node { url, server_address, ..Node::default() });
     node.script.lock().head = HEAD;
-    let server = server.merge(|auth| {
+    let server = server.with_limits(limits).merge(|auth| {
         axum::Router::new()
             .route("/extra", auth.protect(Workload::Read, get("more")))
             .route("/large", auth.protect(Workload::Read, get(async || vec![0_u8; 1 << 20])))
