@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_backout_does_not_follow_the_rename_of_another_file_that_had_the_same_name` in `crates/client/working-copy/tests/working_copy/own_versions.rs` failed before the fix was written. `a_backout_follows_the_rename_of_a_file_that_was_deleted_and_restored` passes before and after it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran eight variants with the real program, each in a plain checkout and a mount. The new file was unrelated, empty, binary or restored. It was committed or landed, and renamed once or twice. The backout followed only the restored file, and otherwise reported a conflict at the old name. An uncommitted file beside it stayed uncommitted.
 
 **Cost.** The backout asks once more for the history of each renamed file that a local commit has written. A file that was deleted, restored, renamed and mostly rewritten counts as another file.

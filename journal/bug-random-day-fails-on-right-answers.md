@@ -37,6 +37,8 @@ Two rules now close those gaps. A conflicted file with markers counts as the use
 
 Of about 34,000 further days in one process, one failed, with "the abort did not go back". An ignored file that held old markers was moved aside by a pull, and the model removed those markers before it aborted. The abort kept that edit, which the model does not expect. The abort was right, because the pull does not store such a file, and no other place has the edit. The test `an_abort_keeps_an_edit_of_an_ignored_file_that_was_moved_aside` now shows that. In the model, the user now takes that one edit back before the abort, and the comparison of all files is unchanged. The day with the in-process seed 104450400746 failed before this change and passes with it.
 
-Of about 10,600 days after that, one failed with "have left the files", as it does on older code. The user had moved a committed binary file to an ignored name, and wrote at that name while a pull had set the file aside. The pull reported the conflict, and a commit still had the binary file, so the answer was right. The model knew the words of a committed binary file only while the file was in its place. It now remembers them for as long as the commit writes a binary file at that path. They count only in a conflict between two of the user's own versions. The day with the in-process seed 120230202398 failed before this change and passes with it. Nobody else has read these last two changes yet.
+Of about 10,600 days after that, one failed with "have left the files", as it does on older code. The user had moved a committed binary file to an ignored name, and wrote at that name while a pull had set the file aside. The pull reported the conflict, and a commit still had the binary file, so the answer was right. The model knew the words of a committed binary file only while the file was in its place. It now remembers them for as long as the commit writes a binary file at that path. They count only in a conflict between two of the user's own versions. The day with the in-process seed 120230202398 failed before this change and passes with it.
+
+Somebody else read these last two changes, and planted four losses in the working copy. An abort did not move files back, a pull dropped set-aside binary files, or a file that could not be merged took the trunk's version, with or without a report. Over the same 150 days, the models from before and after the changes failed on exactly the same days: 3, 3, 13 and 13 of them. The new model also caught a planted loss on each of the two days that had prompted the changes. The second change is slightly wider than its reason. If a commit gets another binary file at the same path while the working file is elsewhere, the words of the earlier file stay excused in a conflict between the user's own versions.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `status_does_not_take_older_markers_for_a_merge_with_a_symlink` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs`. It failed with the fix taken out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran it with the real program against a symlink and a binary file, and `status` gave the new advice for both. `revert` took the trunk's version. `resolve` refused until the markers were gone or `--keep-markers` was given, and the user's version then landed.
 
 **Cost.** None.

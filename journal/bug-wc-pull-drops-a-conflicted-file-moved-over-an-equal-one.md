@@ -19,6 +19,8 @@ Tier 1. Cases: `wc-pull-drops-a-conflicted-file-moved-over-an-equal-one`.
 
 Three older tests there and two in `nothing_lost.rs` now expect the refusal, follow its advice, and then check what they checked before. Two more expect a longer list of files.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran 14 variants with the real program, in a plain checkout, an overlay and a mount. Eleven landed only the deletion of a file that had been moved, [which is fixed](bug-wc-pull-drops-a-conflicted-file-that-it-cannot-recognize.md). Two rightly landed a deletion, and in one `commit --amend` took all edits. Four more variants, in which the trunk had made the file a submodule link, behaved as at ad0f2c6e. With the later fix, we ran 150 random series of moves, copies, edits and deletions during a stop, beside a private file. No private text landed or was lost, no land left out a resolution that was still in the files, and the advice ended each of the 80 refusals. In 24 series the pull then stopped at another conflict, and we went no further. After a rename of the conflicted file, we also killed `pull --continue`, `land` and `backout` at 46 points. The next `land` always landed both commits under the new name, and kept the uncommitted edits.
 
-**Cost.** A user who deletes a conflicted file and keeps a similar uncommitted file must move that file away until the pull has finished. To compare the files, the pull may have to fetch the trunk's version of the conflicted file, and it fails if it cannot. As in any commit, a file that is moved over a tracked file, or rewritten beyond recognition, counts as deleted. Its text then stays in the working copy as an uncommitted edit.
+We read the changed tests. Each still checks what it checked before. The test of a file that is restored from a copy and renamed now expects the refusal, and still fails if the commit deletes the file.
+
+**Cost.** A user who deletes a conflicted file and keeps a similar uncommitted file must move that file away until the pull has finished. To compare the files, the pull may have to fetch the trunk's version of the conflicted file, and it fails if it cannot.

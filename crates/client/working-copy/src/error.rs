@@ -124,8 +124,7 @@ pub enum Error {
     /// These files cannot be declared resolved, because they still hold markers.
     #[error("these files still hold conflict markers")]
     Markers(Vec<RepoPath>),
-    /// A conflicted file is gone, and these files resemble both it and an uncommitted file that has
-    /// changed since before the conflict.
+    /// A conflicted file is gone, and each of these uncommitted files may be it under a new name.
     #[error(
         "cannot tell whether these are conflicted files under new names, or other uncommitted files"
     )]

@@ -263,16 +263,19 @@ impl WorkingCopy<'_> {
     /// file over a similar one leaves the same files as deleting it, but calls for another commit.
     ///
     /// So a new file that resembles it must be the only such file, and must not be an older one.
+    /// A file may also have been rewritten beyond recognition. So a commit gains a deletion only if no
+    /// file that would stay uncommitted has been written since the conflict.
+    ///
     /// `left` has the new files that would stay uncommitted, and `all` has every edit.
     fn refuse_unclear_renames(
         &self,
-        Resolutions { renames, unclear, .. }: &Resolutions,
+        Resolutions { edits, renames, unclear }: &Resolutions,
         left: &[FileEdit],
         all: &[FileEdit],
     ) -> Result<()> {
         let mut unclear = BTreeSet::from_iter(unclear.iter().cloned());
         // A file that keeps only one side of its conflict may be unlike the merged file.
-        let mut versions = Vec::new();
+        let (mut versions, mut gains_deletion) = (Vec::new(), false);
         for Conflict { path, commit, merged_file, .. } in self.gone_conflicts() {
             let commits = self.state.before_pull.iter().flat_map(|before| &before.stack);
             let stopped = commits.filter(|it| Some(&it.change_id) == commit.as_ref());
@@ -280,6 +283,9 @@ impl WorkingCopy<'_> {
             let theirs = all.iter().find(|edit| edit.path == *path).and_then(|it| it.old);
             let files = [*merged_file, ours.and_then(|it| it.file), theirs].into_iter().flatten();
             versions.extend(files.map(|file| deletion(path, Some(file))));
+            gains_deletion |= theirs.is_some()
+                && ours.is_none_or(|it| it.file.is_some())
+                && renames.iter().all(|(from, _)| from != path);
         }
         if !left.is_empty() {
             // The search for renames finds nothing if it cannot read a version.
@@ -303,11 +309,26 @@ impl WorkingCopy<'_> {
                 }
             }
         }
+        if gains_deletion && unclear.is_empty() {
+            unclear.extend(self.written_since_conflict(all, edits));
+        }
         if unclear.is_empty() {
             Ok(())
         } else {
             Err(Error::UnclearRenames(Vec::from_iter(unclear)))
         }
+    }
+
+    /// The files that `all` writes, apart from `resolutions` and the unchanged older files.
+    fn written_since_conflict(&self, all: &[FileEdit], resolutions: &[FileEdit]) -> Vec<RepoPath> {
+        let older = self.state.before_pull.iter().flat_map(|before| &before.uncommitted);
+        let at_last_stop = self.state.rebase.iter().flat_map(|it| it.older_files.iter().flatten());
+        let known = older.chain(at_last_stop).map(|it| (&it.path, it.file));
+        let known: HashSet<_> =
+            known.chain(resolutions.iter().map(|it| (&it.path, it.new))).collect();
+        let written =
+            all.iter().filter(|it| it.new.is_some() && !known.contains(&(&it.path, it.new)));
+        written.map(|it| it.path.clone()).collect()
     }
 
     /// Whether the added file at `path` may be an uncommitted file from before the present conflict.

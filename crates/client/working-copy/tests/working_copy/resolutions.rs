@@ -287,3 +287,55 @@ fn a_file_made_during_a_stop_is_noted_if_a_waiting_commit_hides_it() {
     let hidden = sandbox.open().newly_ignored().unwrap();
     assert_eq!(Vec::from_iter(hidden.iter().map(ToString::to_string)), ["notes"]);
 }
+
+/// A commit and the trunk have each replaced the only line of `list`, and the pull has stopped there.
+fn stopped_at_a_short_file(ours: Option<&str>) -> Sandbox {
+    let sandbox = Sandbox::new(&[("list", "first\n"), ("tracked", "tracked\n")]);
+    sandbox.trunk.land_texts(&[("list", Some("theirs\n"), None)]);
+    match ours {
+        Some(text) => sandbox.write("list", text),
+        None => fs::remove_file(sandbox.path("list")).unwrap(),
+    }
+    sandbox.commit("Change");
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+    sandbox
+}
+
+#[test]
+fn a_conflicted_file_that_is_rewritten_and_renamed_is_not_committed_as_deleted() {
+    let sandbox = stopped_at_a_short_file(Some("ours\n"));
+    sandbox.write("list", "both\n");
+    rename(&sandbox, "list", "moved");
+    continue_under_the_old_name(&sandbox, "moved");
+}
+
+#[test]
+fn a_conflicted_file_that_is_moved_over_a_tracked_file_is_not_committed_as_deleted() {
+    let sandbox = stopped_at_a_short_file(Some("ours\n"));
+    sandbox.write("list", "ours\n");
+    rename(&sandbox, "list", "tracked");
+    assert_unclear(&sandbox, &["tracked"]);
+    rename(&sandbox, "tracked", "list");
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), ["tracked"]);
+}
+
+#[test]
+fn a_conflicted_file_may_be_deleted_once_the_files_written_since_are_out_of_the_way() {
+    let sandbox = stopped_at_a_short_file(Some("ours\n"));
+    fs::remove_file(sandbox.path("list")).unwrap();
+    sandbox.write("tracked", "edited\n");
+    continue_without(&sandbox, "tracked");
+    let seq = sandbox.open().land(None).unwrap().seq;
+    let landed = sandbox.trunk.texts_at(seq);
+    assert_eq!(Vec::from_iter(landed), [("tracked".to_owned(), "tracked\n".to_owned())]);
+}
+
+#[test]
+fn a_commit_keeps_its_own_deletion_although_other_files_are_written_during_the_stop() {
+    let sandbox = stopped_at_a_short_file(None);
+    fs::remove_file(sandbox.path("list")).unwrap();
+    sandbox.write("tracked", "tracked\ntheirs\n");
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), ["tracked"]);
+}

@@ -1,0 +1,20 @@
+# A stopped pull committed only the deletion of a moved file that it could not recognize
+
+Tier 1. It has no case.
+
+**How it showed.** During a stopped pull, a user resolved a file and moved it. `land` printed only "Landed", and the trunk had the file under neither name. Its text stayed in the working copy as an uncommitted edit. That happened if the file was moved over a tracked file, rewritten, or split into three. It also happened after an ordinary resolution of a file of one line, or of over 1 MiB. `status` called the old name resolved, and did not say that it would be deleted.
+
+**Cause.** [The earlier fix](bug-wc-pull-drops-a-conflicted-file-moved-over-an-equal-one.md) took the file for deleted if no new file resembled it. A comparison cannot show that a file has not been moved.
+
+**Fix.** The pull refuses if it finds no new name for a conflicted file, the commit would gain the deletion of that file, and the user has written another file since the conflict. It lists the written files. Giving the conflicted file its old name back ends the refusal, and so does moving the listed files out of the working copy. A commit that had deleted that path before the pull keeps its deletion without this refusal.
+
+**Test.** These tests are in `crates/client/working-copy/tests/working_copy/resolutions.rs`. The first three failed before the fix was written. The last passes before and after it.
+
+- `a_conflicted_file_that_is_rewritten_and_renamed_is_not_committed_as_deleted`
+- `a_conflicted_file_that_is_moved_over_a_tracked_file_is_not_committed_as_deleted`
+- `a_conflicted_file_may_be_deleted_once_the_files_written_since_are_out_of_the_way`
+- `a_commit_keeps_its_own_deletion_although_other_files_are_written_during_the_stop`
+
+**Attempt to break it.** None yet.
+
+**Cost.** A user who resolves a conflict by deleting a file that the trunk still has, and who edits other files during that stop, must move those files away until the pull has continued. A file that is moved to an ignored name, or out of the working copy, still counts as deleted.
