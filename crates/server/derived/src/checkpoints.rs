@@ -16,7 +16,7 @@ use trunkline_state::{LandRecord, StateInfo, Tables};
 
 use crate::limits::{
     FAST_FORWARD_INTERVALS, FAST_FORWARD_LANDS_MIN, FIRST_FAST_FORWARD_INTERVALS, INTERVAL_LANDS,
-    INTERVAL_WEIGHT, INTERVALS_PER_CHECKPOINT_MAX, SKIPPED_INTERVAL_LANDS_MIN,
+    INTERVAL_WEIGHT, INTERVALS_PER_CHECKPOINT_MAX, SKIPPED_INTERVAL_LANDS_MIN, TREE_DISTANCE_MAX,
 };
 
 /// A place in one particular history. The default is trunk 0.
@@ -69,6 +69,12 @@ impl Position {
         let intervals =
             if is_first { FIRST_FAST_FORWARD_INTERVALS } else { FAST_FORWARD_INTERVALS };
         self.intervals_until(head) >= intervals && head.seq.0 >= self.seq.0 + FAST_FORWARD_LANDS_MIN
+    }
+
+    /// Whether a view at `later` would be too large if it were built on a tree at this position.
+    pub(crate) fn is_too_old_for(&self, later: Position) -> bool {
+        let lands = later.seq.0.saturating_sub(self.seq.0);
+        later.total_weight.saturating_sub(self.total_weight).max(lands) > TREE_DISTANCE_MAX
     }
 
     /// About how many intervals fit between the two positions.

@@ -31,7 +31,7 @@ pub(crate) trait Deriver: Send + Sync {
 
     /// Whether the data at a checkpoint builds on the data at the one before, as a tree does.
     ///
-    /// A fast-forward gives such a deriver all the skipped lands in one derivation. Any other
+    /// A fast-forward gives such a deriver all the skipped lands in a few derivations. Any other
     /// deriver sees those lands only later, when the gap is backfilled.
     fn is_cumulative(&self) -> bool {
         false
@@ -48,7 +48,7 @@ pub(crate) trait Derivation: Send {
     /// changes has one empty page.
     fn add(&mut self, batch: &mut Batch, land: &LandRecord, page: Vec<Change>) -> io::Result<()>;
 
-    /// Writes the remaining rows. They are committed together with the cursor.
+    /// Writes the remaining rows. They are committed with the cursor, or before it.
     fn finish(&mut self, _batch: &mut Batch, _checkpoint: Position) -> io::Result<()> {
         Ok(())
     }

@@ -8,7 +8,8 @@
 //! is far behind *fast-forwards*: it derives the newest checkpoint first, and records the lands
 //! that it skipped as a [`Gap`]. It backfills the gap whenever no new checkpoint is due, and in every
 //! fifth step otherwise. The kinds do not wait for each other, so a new kind, or a new version of
-//! one, is backfilled alone.
+//! one, is backfilled alone. A fast-forward of trees also derives a checkpoint shortly before
+//! the newest, so the files at recent numbers can be read as soon as those at the head.
 //!
 //! To add a kind, copy `contents.rs`, which is the smallest. List the new deriver in
 //! [`Derived::open`], and give [`DerivedData`] a method that reads its rows.
@@ -40,6 +41,7 @@ use trunkline_state::{StateInfo, Tables};
 
 use deriver::{Deriver, Kind};
 pub use deriver::{Gap, Progress};
+pub use limits::TREE_DISTANCE_MAX;
 use store::{DerivedStore, KeySpace};
 pub use trees::DerivedTree;
 use trees::Trees;

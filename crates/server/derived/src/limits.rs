@@ -26,6 +26,9 @@ pub(crate) const FAST_FORWARD_INTERVALS: u64 = 256;
 pub(crate) const FIRST_FAST_FORWARD_INTERVALS: u64 = 8;
 /// A few huge lands span many intervals but few checkpoints, so there is little to skip.
 pub(crate) const FAST_FORWARD_LANDS_MIN: u64 = 64;
+/// After a fast-forward, each number that is at most this far before the head has a tree at most
+/// this far before it. The unit is that of [`crate::DerivedTree::distance_to`].
+pub const TREE_DISTANCE_MAX: u64 = 65_536;
 
 /// While new checkpoints keep a deriver busy, its gap still gets one step after this many.
 pub(crate) const HEAD_STEPS_PER_BACKFILL: u64 = 4;

@@ -121,6 +121,38 @@ fn the_gap_is_filled_although_a_new_checkpoint_is_always_due() {
     assert_eq!(derived.current().trees().gap(), None);
 }
 
+/// A replica without a majority can ask nobody else for the numbers in its gap.
+#[test]
+fn a_fast_forward_leaves_a_tree_near_every_recent_number() {
+    const LANDS: u64 = 100;
+    const FILES: u64 = 2048;
+    let (folder, mut trunk) = (TempDir::new().unwrap(), Trunk::default());
+    for seq in 1..=LANDS {
+        trunk.land((0..FILES).map(|n| write(&format!("d{}/f{n}", seq % 50), seq)).collect());
+    }
+    let derived = open(&folder);
+    let mut worker = derived.workers().remove(0);
+    while derived.current().trees().gap().is_none() {
+        worker.step(&trunk).unwrap();
+    }
+    let tree_for = |seq| derived.current().tree_at_or_before(seq).unwrap();
+    let recent = LANDS - TREE_DISTANCE_MAX / FILES..=LANDS;
+    let mut trees = Vec::from_iter(recent.clone().map(Seq).map(tree_for));
+    for (tree, seq) in trees.iter().zip(recent) {
+        let distance = tree.distance_to(Seq(seq), seq * FILES);
+        assert!(distance <= TREE_DISTANCE_MAX, "{seq} is {distance} changes past a tree");
+    }
+    trees.dedup();
+    assert_eq!(Vec::from_iter(trees.iter().map(|tree| tree.checkpoint.seq.0)), [67, 99, LANDS]);
+    assert_eq!(tree_for(Seq(66)), DerivedTree::default(), "older trees must not delay the head");
+
+    // The backfill derives the same checkpoints one by one.
+    while worker.step(&trunk).unwrap() == Step::Worked {}
+    for tree in trees {
+        assert_eq!(tree_for(tree.checkpoint.seq), tree);
+    }
+}
+
 /// Writes a row for each land, and counts the lands that it is given.
 #[derive(Clone)]
 struct Probe {

@@ -36,6 +36,8 @@ pub(crate) enum Step {
 struct Run {
     derivation: Box<dyn Derivation>,
     batch: Batch,
+    /// The checkpoint that the derivation builds on.
+    start: Position,
     /// Always a checkpoint, so that other replicas derive the same data.
     reached: Position,
 }
@@ -141,7 +143,8 @@ impl Worker {
     /// Moves a fast-forward on by one checkpoint, or ends it at the newest checkpoint.
     ///
     /// Reading a land costs far less than deriving from it. So a deriver that is far behind derives
-    /// only the newest checkpoint at first, and records the lands that it skipped as its gap.
+    /// only the newest checkpoint at first, and records the lands that it skipped as its gap. A
+    /// cumulative deriver also derives the checkpoints that views of recent numbers need.
     fn fast_forward(
         &self,
         context: &mut Context<'_>,
@@ -155,6 +158,12 @@ impl Worker {
         };
         if let Some(next) = next_checkpoint(tables, run.reached, context.head)? {
             if self.deriver.is_cumulative() {
+                let is_recent = !next.is_too_old_for(context.head);
+                if is_recent && run.start != run.reached && run.start.is_too_old_for(next) {
+                    run.derivation.finish(&mut run.batch, run.reached)?;
+                    run.batch.commit()?;
+                    run = self.begin(context, run.reached)?;
+                }
                 self.extend(context, &mut run, next)?;
             }
             run.reached = next;
@@ -204,7 +213,7 @@ impl Worker {
 
     fn begin(&self, context: &Context<'_>, start: Position) -> io::Result<Run> {
         let derivation = self.deriver.begin(&context.rows, start.seq)?;
-        Ok(Run { derivation, batch: context.rows.batch(), reached: start })
+        Ok(Run { derivation, batch: context.rows.batch(), start, reached: start })
     }
 
     /// Gives a run the lands up to `end`, one page at a time.

@@ -8,7 +8,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use trunkline_admission::Budget;
 use trunkline_database::damaged;
-use trunkline_derived::{DerivedData, DerivedTree, Gap};
+use trunkline_derived::{DerivedData, DerivedTree, Gap, TREE_DISTANCE_MAX};
 use trunkline_model::{
     ChangesetId, Checkpoint, DraftOverlay, RepoPath, Seq, TreeId, TreeNode, VersionNumber, View,
 };
@@ -24,6 +24,8 @@ const CACHE_BYTES: u64 = 64 << 20;
 /// If an overlay would weigh more than this, it is worth waiting for a newer checkpoint. An
 /// ordinary change weighs 1, and a change with a very long path weighs more.
 const OVERLAY_WEIGHT_USUAL: u64 = 65_536;
+// Otherwise the readers of recent numbers in a gap would have to take turns.
+const _: () = assert!(TREE_DISTANCE_MAX <= OVERLAY_WEIGHT_USUAL);
 /// The heaviest overlay that is built, since a heavier one would take too much memory. Only a
 /// restart of derivation leads to such an overlay.
 const OVERLAY_WEIGHT_MAX: u64 = 400_000;
