@@ -12,4 +12,4 @@ Tier 3. Cases: `wc-obstacle-after-a-killed-pull-blocks-every-command`.
 
 **Attempt to break it.** Read the four commands, and found none that saves the state which they adjust in memory. Ran a pull in a mount that was killed before the mount had moved, with the cluster silent. `status` failed, which [has since been fixed](bug-wc-unfinished-move-of-a-mount-blocks-every-command.md).
 
-**Cost.** If the user edits a file that waits for its step, `diff` compares it with the new base until the plan is finished.
+**Cost.** The commands [refuse](bug-wc-status-and-diff-were-wrong-beside-an-unfinished-plan.md) if a file that waits for its step has local work.

@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::interrupted::{CALLS, killer};
 use super::{Kind, elsewhere, printed};
-use crate::harness::{Cluster, hide_mounts_from_other_tests, needs};
+use crate::harness::{Cluster, hide_mounts_from_other_tests, needs, wait_until};
 
 /// Runs `script` with `$killer` set to kill at each point in turn, until the script prints nothing.
 /// Gives what it printed before.
@@ -448,19 +448,42 @@ fn the_local_work_can_be_read_while_an_obstacle_keeps_a_killed_pull_from_finishi
     );
 }
 
-/// Kills a pull in `work` after it has saved its plan and before the mount has moved. Then runs
+#[test]
+fn diff_does_not_undo_the_trunks_change_while_an_obstacle_keeps_a_merge_from_being_written() {
+    if !needs::root() || !needs::programs(&["unshare", "strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("mkdir locked; seq 9 > locked/a");
+    elsewhere(&cluster, "sed -i s/1/theirs/ locked/a");
+    let script = format!(
+        "cd work; echo mine >> locked/a; ({} trunkline pull) 2> /dev/null
+        mount --bind -o ro locked locked; trunkline diff 2> ../said || grep -c locked/a ../said
+        umount locked; trunkline diff | grep '^[-+][a-z1]'",
+        killer("renameat2", 1)
+    );
+    let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-c", &script]));
+    assert_eq!(shown.ok(), "1\n+mine\n");
+}
+
+/// Kills `command` in `work` after it has saved its plan and before the mount has moved. Then runs
 /// `script` while the cluster is silent, and gives what it printed.
-fn offline_before_a_mount_has_moved(cluster: &Cluster, script: &str) -> String {
+fn offline_before_a_mount_has_moved(cluster: &Cluster, command: &str, script: &str) -> String {
     // Only the main thread's syncs of the state's folder count, and one comes just after the save.
     let kill = "cp .trunkline/state ../state
         for count in 1 2 3; do
             (strace -qq -o /dev/null -P $(pwd -P)/.trunkline -e trace=fsync \
-                -e inject=fsync:signal=KILL:when=$count trunkline pull) > /dev/null 2>&1 || code=$?
+                -e inject=fsync:signal=KILL:when=$count trunkline $command) > /dev/null 2>&1 || code=$?
             cmp -s .trunkline/state ../state || { echo $code; break; }
         done";
-    assert_eq!(printed(cluster, kill), "137\n");
+    assert_eq!(printed(cluster, &format!("command='{command}'; {kill}")), "137\n");
     let nodes = [cluster.names("replica"), cluster.names("cache")].concat();
-    nodes.iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    for node in &nodes {
+        cluster.signal(node, Signal::STOP);
+        // The other threads go on answering until the one that takes the signal has run.
+        let pid = cluster.node(node).pid.unwrap();
+        let awake = format!("grep -sh ^State /proc/{pid}/task/*/status | grep -v stopped || true");
+        wait_until("the node has stopped", || cluster.shell(&awake).ok().is_empty());
+    }
     let shown = printed(cluster, script);
     nodes.iter().for_each(|node| cluster.signal(node, Signal::CONT));
     shown
@@ -471,21 +494,36 @@ fn the_local_work_can_be_read_without_the_cluster_before_a_mount_has_moved() {
     if !needs::programs(&["strace"]) || !needs::fuse() {
         return;
     }
-    let cluster = Kind::Mount.in_new_cluster("seq 9 | tee committed late merged same theirs > own");
-    let work = "cat late > /dev/null; echo mine >> committed; quietly commit -m Mine
-        echo mine | tee -a merged >> own; touch same; echo both > added";
+    let cluster = Kind::Mount.in_new_cluster("seq 9 | tee committed same theirs > own");
+    let work = "echo mine >> committed; quietly commit -m Mine
+        echo mine >> own; touch same; echo both > added";
     printed(&cluster, work);
-    elsewhere(&cluster, "sed -i s/1/theirs/ committed late merged same theirs; echo both > added");
-    let script =
-        "echo mine >> late; trunkline diff 2> ../said | grep -v '^[-+][-+]' | grep '^[-+]' | xargs
+    elsewhere(&cluster, "sed -i s/1/theirs/ same theirs; echo both > added");
+    let script = "trunkline diff --stack 2> ../said | grep -v '^[-+][-+]' | grep '^[-+]' | xargs
         grep -c '^warning: .*older than the base' ../said; trunkline status | tail -n +4";
-    let changes = "Not committed:\n  modified late\n  modified merged\n  modified own\n";
-    let shown = offline_before_a_mount_has_moved(&cluster, script);
-    assert_eq!(shown, format!("+mine -theirs +1 +mine +mine\n1\n{changes}"));
+    let changes = "Not committed:\n  modified own\n";
+    let shown = offline_before_a_mount_has_moved(&cluster, "pull", script);
+    assert_eq!(shown, format!("+mine +mine\n1\n{changes}"));
 
-    let script =
-        "trunkline status | tail -n +4; head -qn1 committed late merged same theirs | uniq";
+    let script = "trunkline status | tail -n +4; head -qn1 same theirs | uniq";
     assert_eq!(printed(&cluster, script), format!("{changes}theirs\n"));
+}
+
+#[test]
+fn a_file_that_waits_for_a_merge_does_not_seem_to_undo_the_trunks_change() {
+    if !needs::programs(&["strace"]) || !needs::fuse() {
+        return;
+    }
+    let edit = "echo mine >> a";
+    let commit = "echo mine >> a; quietly commit -m Mine";
+    for (before, after) in [(edit, "true"), (commit, "true"), ("touch a", edit)] {
+        let cluster = Kind::Mount.in_new_cluster("seq 9 > a");
+        printed(&cluster, before);
+        elsewhere(&cluster, "sed -i s/1/theirs/ a");
+        let script = format!("{after}; code diff --stack");
+        assert_eq!(offline_before_a_mount_has_moved(&cluster, "pull", &script), "75\n");
+        assert_eq!(printed(&cluster, "trunkline diff --stack | grep '^[-+][a-z1]'"), "+mine\n");
+    }
 }
 
 #[test]
@@ -496,9 +534,24 @@ fn a_conflict_whose_markers_are_not_written_yet_does_not_show_as_resolved() {
     let cluster = Kind::Mount.in_new_cluster("echo old > a");
     printed(&cluster, "echo mine > a; quietly commit -m Mine");
     elsewhere(&cluster, "echo theirs > a");
-    let script = "cat a; trunkline status | grep -A1 -e ^Conflicts -e ^Resolved";
-    let expected = "mine\nConflicts to resolve:\n  a: edit it until the markers are gone\n";
-    assert_eq!(offline_before_a_mount_has_moved(&cluster, script), expected);
+    let shown = offline_before_a_mount_has_moved(&cluster, "pull", "cat a; code status");
+    assert_eq!(shown, "mine\n75\n");
+    let script = "trunkline status | grep -A1 -e ^Conflicts -e ^Resolved";
+    let expected = "Conflicts to resolve:\n  a: edit it until the markers are gone\n";
+    assert_eq!(printed(&cluster, script), expected);
+}
+
+#[test]
+fn status_does_not_leave_out_an_edit_that_a_killed_abort_has_yet_to_bring_back() {
+    if !needs::programs(&["strace"]) || !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("echo old > a");
+    printed(&cluster, "echo mine > a; quietly commit -m Mine; echo edit >> a");
+    elsewhere(&cluster, "echo theirs > a");
+    assert_eq!(printed(&cluster, "code pull; echo mine > a"), "3\n");
+    assert_eq!(offline_before_a_mount_has_moved(&cluster, "pull --abort", "code status"), "75\n");
+    assert_eq!(printed(&cluster, "trunkline diff --name-only; cat a"), "a\nmine\nedit\n");
 }
 
 /// The target by which a mount would record a file that has been moved.

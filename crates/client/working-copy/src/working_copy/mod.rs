@@ -34,7 +34,7 @@ use crate::merge::Merger;
 use crate::rebase::short_id;
 use crate::scan::{Differences, compare};
 use crate::staging::Staging;
-use crate::state::{LandStatus, Layout, OpenWhile, Origin, Plan, State, hide_from_git};
+use crate::state::{LandStatus, Layout, Origin, Plan, State, hide_from_git};
 use crate::{checked_files, renames};
 
 pub use self::conflicts::{ConflictKind, MarkerPolicy, mark_conflicts_reported};
@@ -161,7 +161,7 @@ impl<'a> WorkingCopy<'a> {
 
     /// Like [`Self::open`], for a command that changes nothing. If something keeps a killed command's
     /// changes to the files from being finished, this gives that error too. The files that have yet
-    /// to be changed then do not count as edits.
+    /// to be changed then do not count as edits. It fails if one of those files has local work.
     pub fn open_to_read(
         root: &Path,
         host: &'a dyn WorkingCopyHost,
@@ -211,7 +211,10 @@ impl<'a> WorkingCopy<'a> {
                 if self.state.conflicts.is_empty() && self.state.rebase.is_none() {
                     self.state.before_pull = None;
                 }
-                Ok((self, Some(error)))
+                match self.can_be_read_beside_plan() {
+                    Ok(true) => Ok((self, Some(error))),
+                    _ => Err(error),
+                }
             }
             _ => Err(error),
         }
@@ -252,27 +255,10 @@ impl<'a> WorkingCopy<'a> {
     pub fn status(&self, selection: &Selection) -> Result<WorkingCopyStatus> {
         let Differences { edits, filled_links, nested, lacks_rules, .. } =
             self.differences(selection)?;
-        let (mut unresolved, awaited) =
-            (self.open_conflicts()?, self.resolutions_among(&edits).edits);
-        for path in self.unwritten_conflicts()? {
-            unresolved.entry(path).or_insert(ConflictKind::Markers);
-        }
+        let (unresolved, awaited) = (self.open_conflicts()?, self.resolutions_among(&edits).edits);
         let awaited = awaited.into_iter().map(|edit| edit.path);
         let resolutions = awaited.filter(|path| !unresolved.contains_key(path)).collect();
         Ok(WorkingCopyStatus { edits, unresolved, resolutions, filled_links, nested, lacks_rules })
-    }
-
-    /// The conflicts whose markers a blocked plan has yet to write. Their files would look resolved.
-    fn unwritten_conflicts(&self) -> Result<Vec<RepoPath>> {
-        let Some(plan) = self.blocked_plan() else { return Ok(Vec::new()) };
-        let conflicts = self.state.conflicts.iter();
-        let marked = conflicts.filter(|it| it.open_while == OpenWhile::HasMarkers);
-        let marked = BTreeSet::from_iter(marked.map(|conflict| &conflict.path));
-        let mut unwritten = Vec::new();
-        for step in plan.steps.iter().filter(|it| it.old != it.new && marked.contains(&it.path)) {
-            unwritten.extend((self.disk.file(&step.path)? == step.old).then(|| step.path.clone()));
-        }
-        Ok(unwritten)
     }
 
     /// Whether there are local commits or changed files.

@@ -189,6 +189,28 @@ impl WorkingCopy<'_> {
         self.forget_files_that_kept_a_rule()
     }
 
+    /// Whether all that the blocked plan has yet to do is to update files without local work. Any other
+    /// file would seem to undo the trunk's change, or would lack the work that the plan brings back.
+    pub(super) fn can_be_read_beside_plan(&self) -> Result<bool> {
+        let Some(plan) = self.blocked_plan() else { return Ok(false) };
+        if let Some(MountMove { changes, .. }) = &plan.mount_move {
+            // An edit since the plan was saved may have started from either base.
+            let touched = self.touched_in_mount()?;
+            let mut without_step = changes.iter().filter(|it| !has_step(&plan.steps, &it.path));
+            if without_step.any(|change| touched.overlaps(&change.path)) {
+                return Ok(false);
+            }
+        }
+        let due = Vec::from_iter(due_steps(plan).into_iter().cloned());
+        let tip = self.tip(&due.iter().map(|step| step.path.clone()).collect())?;
+        let committed = self.state.stack_changes().into_iter().map(|change| change.path);
+        let committed = BTreeSet::from_iter(committed);
+        let is_update =
+            |step: &FileEdit| step.new == tip.get(&step.path) && !committed.contains(&step.path);
+        let mut found = due.iter().zip(self.find_all(&due, &FoundFiles::new())?);
+        Ok(found.all(|(step, (_, file))| file == step.new || file == step.old && is_update(step)))
+    }
+
     fn recover_progress(&mut self, plan: &mut Plan) -> Result<Progress> {
         let (mut progress, due) = (Progress::default(), due_steps(plan));
         let has_slots = plan.is_staged.is_some() && !self.is_untrusted();
