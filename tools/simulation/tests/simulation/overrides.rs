@@ -279,6 +279,33 @@ fn an_override_that_starts_over_does_not_give_up_the_best_log() -> Outcome {
     world.finish()
 }
 
+/// Two of five replicas survive, so the override stops nobody. It waits for the silent ones in each
+/// round of its survey, and the better survivor is cut off during the first or the second.
+#[test]
+fn an_override_does_not_give_up_a_survivor_that_falls_silent_during_its_survey() -> Outcome {
+    for delay_ms in [500, 2500] {
+        let (mut world, [leader, behind, lost @ ..]) = cluster::<5>()?;
+        world.kill(behind);
+        assert_lands(&mut world);
+        world.cut(&lost, &[leader, behind]);
+        lost.iter().for_each(|host| world.cut_power(*host));
+        world.run_for_ms(3000);
+        world.start(behind);
+        world.run_for_ms(3000);
+        let order = world.start_call(behind, |replica| async move {
+            replica.accept_data_loss(Default::default()).await
+        });
+        world.run_for_ms(delay_ms);
+        world.cut(&[leader], &[behind]);
+        let outcome = world.wait_for(order);
+        assert!(matches!(outcome, Err(Error::Refused(_))), "{delay_ms} ms: {outcome:?}");
+        world.heal();
+        lost.iter().for_each(|host| world.start(*host));
+        world.finish()?;
+    }
+    Ok(())
+}
+
 /// Each override is repeated while it fails, as the command does.
 #[test]
 fn overrides_that_overlap_leave_a_majority_with_a_leader() -> Outcome {

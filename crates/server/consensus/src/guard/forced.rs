@@ -26,18 +26,27 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
 const ORDER_INTERVAL: Duration = Duration::from_millis(20);
 const ATTEMPTS_MAX: usize = 4;
 
-/// Replicas that an attempt has stopped elect nobody until an override begins a new era, although
-/// another override may have reported success. So a failed attempt that may have stopped any is repeated.
+/// What the attempts of one request have learned and done so far.
+#[derive(Default)]
+struct Attempts {
+    /// The best log that any replica has reported.
+    best_log: Option<LogId>,
+    has_stopped_replicas: bool,
+}
+
+/// An attempt that fails after its survey is repeated here, because a new request would not know who
+/// has answered. Also, replicas that the attempt has stopped elect nobody until an override begins a
+/// new era, although another override may have reported success.
 pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
     node: &Node,
     asker: Bytes,
     choose_era: impl Fn(u64, String) -> Era,
 ) -> Result<(), Error> {
-    let mut stopped_for = None;
+    let mut so_far = Attempts::default();
     for _ in 1..ATTEMPTS_MAX {
-        match attempt(node, &asker, &choose_era, &mut stopped_for).await {
-            Err(Error::Unavailable(cause)) if stopped_for.is_some() => {
-                tracing::warn!(cause, "the override has stopped replicas, and will start over");
+        match attempt(node, &asker, &choose_era, &mut so_far).await {
+            Err(Error::Unavailable(cause)) if so_far.best_log.is_some() => {
+                tracing::warn!(cause, "the override has failed, and will start over");
             }
             outcome => return outcome,
         }
@@ -45,7 +54,7 @@ pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
         // override has let go on elect a leader.
         sleep(node.config.election_timeout * 3).await;
     }
-    match attempt(node, &asker, &choose_era, &mut stopped_for).await {
+    match attempt(node, &asker, &choose_era, &mut so_far).await {
         // The command repeats a request that is unavailable. A new request would not know who has
         // answered this one, and would go on without them.
         Err(Error::Unavailable(cause)) => Err(Error::Refused(format!(
@@ -56,23 +65,28 @@ pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
     }
 }
 
-/// `stopped_for` is the log that an attempt had chosen when it began to stop the replicas.
 async fn attempt<Era: Future<Output = Result<u64, Error>>>(
     node: &Node,
     asker: &Bytes,
     choose_era: impl FnOnce(u64, String) -> Era,
-    stopped_for: &mut Option<LogId>,
+    so_far: &mut Attempts,
 ) -> Result<(), Error> {
     // Every disk within reach may be older than the witness's record, which the new history must pass.
     let recorded_term = Record::newest_term(node).await.map_err(|cause| {
         Error::Unavailable(format!("the blob store's record of the log cannot be read: {cause}"))
     })?;
-    // The first round only finds members that this replica has not heard of.
-    gather(node).await;
+    // The first round finds members that this replica has not heard of.
+    let first_round = gather(node).await;
     let mut reports = gather(node).await;
     reports.extend(report(node));
     if reports.iter().any(|report| report.has_leader) {
         return Err(Error::Refused("the cluster has a leader, and needs no override".into()));
+    }
+    let logs = first_round.iter().chain(&reports).map(|report| report.log);
+    so_far.best_log = logs.fold(so_far.best_log, Option::max);
+    // A replica that has just answered is not switched off, so only the operator may give it up.
+    if reports.iter().filter_map(|report| report.log).max() < so_far.best_log {
+        return Err(replica_went_missing());
     }
     // This replica's own state may be empty or old, and know nothing against the asker.
     for witness in &reports {
@@ -85,9 +99,8 @@ async fn attempt<Era: Future<Output = Result<u64, Error>>>(
         return Err(Error::Refused(advice.into()));
     };
     let as_sole_voter = !is_quorum(&best.membership, |id| reports.iter().any(|r| r.id == Some(id)));
-    // A replica that has just answered is not switched off, so only the operator may give it up.
-    if stopped_for.is_some() && (as_sole_voter || best.log < *stopped_for) {
-        return Err(Error::unavailable("a replica that answered at first is now missing"));
+    if as_sole_voter && so_far.has_stopped_replicas {
+        return Err(replica_went_missing());
     }
     let term = reports.iter().map(|report| report.term).fold(recorded_term, u64::max) + TERM_LEAP;
     let term = term.max(choose_era(era(term), best.member.name.clone()).await? * TERM_LEAP);
@@ -96,7 +109,7 @@ async fn attempt<Era: Future<Output = Result<u64, Error>>>(
     tracing::warn!(from = best.member.name, as_sole_voter, "the operator accepts a loss of data");
 
     if !as_sole_voter && best.can_follow_loss == Some(true) {
-        *stopped_for = best.log;
+        so_far.has_stopped_replicas = true;
         return begin_era_with_majority(node, &reports, best, term).await;
     }
     for receiver in reports.iter().filter(|report| !as_sole_voter || report.id == best.id) {
@@ -154,6 +167,10 @@ async fn order_until(
         }
     };
     timeout(ORDER_TIMEOUT, repeat).await.map_err(|_| changed_meanwhile())?
+}
+
+fn replica_went_missing() -> Error {
+    Error::unavailable("a replica that answered at first is now missing")
 }
 
 fn changed_meanwhile() -> Error {
