@@ -6,7 +6,7 @@ Tier 1. Cases: `draft-rebase-keeps-an-approval-under-an-unindented-header`.
 
 **Cause.** The server knows no language, and neither indentation nor punctuation marks these headers. It misses such a line in a list of lines with the same shape, and in an earlier paragraph of the same block. Other examples are `package` in Java, `private` in Ruby, and a setting that names its record. So is a header that begins like a decorator or a comment, such as `@implementation` in Objective-C.
 
-The reverse happens too. Unindented text after a blank line is taken for a header, and hides the real one. Examples are a here-document in Ruby, and the unindented arguments of a decorator. A `[section]` that is indented more than the lines beneath it is taken for a comment at the end of a block.
+The reverse happens too. Unindented text after a blank line is taken for a header, and hides the real one. Examples are a here-document in Ruby, and the unindented arguments of a decorator. A `[section]` that is indented more than the lines beneath it is taken for a comment at the end of a block. A comment hides the colon of an unindented `case` if a tab or nothing stands before that comment. Triple quotes within a short string make the server miss a later long string. The case has a form for each of these five.
 
 **Attempt.** Each edit must now [keep its whole context](bug-draft-rebase-keeps-an-approval-in-another-section.md). That ended all five earlier forms of this case, and refuses 35% more of real merges.
 

@@ -10,6 +10,6 @@ Tier 1. It has no case.
 
 **Test.** `a_comment_or_a_long_string_does_not_hide_a_header` in `crates/server/replica/src/service/drafts/text_merge.rs` failed in a copy of the module without the second reading. In 100,000 merges of random texts, nothing panicked, and nothing merged that had been a conflict.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review sent 15 hostile texts and 7 everyday ones through a cluster, with either edit as the draft. They covered CRLF, tabs, both kinds of triple quotes on one line, and marks within a string. The program of ad0f2c6e merged all of them. Four hostile texts still merged. One showed that [a colon at the end of a comment hid a brace](bug-draft-rebase-took-a-comments-colon-for-a-label.md), which is fixed. Two had no space before the comment, and one had stray triple quotes. Those belong to [the open bug](bug-draft-rebase-keeps-an-approval-under-an-unindented-header.md). One everyday text was refused, as the cost below describes.
 
-**Cost.** A merge reads its texts once more. We made 1,865 pairs of random edits of this repository's Rust and Python files, and as many merged as before.
+**Cost.** A merge reads its texts once more. We made 1,865 pairs of random edits of this repository's Rust and Python files, and as many merged as before. Triple quotes that never end, as in Rust's `r#"""#`, put the rest of the file into their function. A change of that function's header then conflicts with the edits beneath it.

@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `an_import_stops_at_a_file_whose_id_is_that_of_a_folder` in `crates/cli/tests/e2e/git.rs`. Without the fix, the import exited 0.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review imported files and symlinks with the id of a tree, the empty tree, a commit, a tag and a missing object, with and without `--skip-invalid-files`. None of them landed. A history with a file of 20 MiB, an empty file, an executable, symlinks and submodule links still imported, and a clone from the gateway had the same commit id. The links named an unknown commit, one of the repository's commits, a tree and a blob. A partial clone without blobs imported too.
 
-**Cost.** Such a repository must be repaired before it can be imported, even with `--skip-invalid-files`.
+**Cost.** Such a repository must be repaired before it can be imported, even with `--skip-invalid-files`. Only a symlink with a tree's id is skipped, because its target is invalid.

@@ -122,10 +122,11 @@ impl<'a> Line<'a> {
         let is_comment = |at: &usize| COMMENT_STARTS.iter().any(|it| text[*at..].starts_with(it));
         if let Some(string) = open_string {
             self.indentation += string.indentation + 1;
-        } else if self.opener == Opener::Statement
-            && let Some(comment) = (0..text.len()).find(is_comment)
+        } else if let Some(comment) = (0..text.len()).find(is_comment)
+            && let opener = Opener::of(text[..comment].trim_ascii_end())
+            && opener != Opener::Statement
         {
-            self.opener = Opener::of(text[..comment].trim_ascii_end());
+            self.opener = opener;
         }
         let mut rest = text;
         while !rest.is_empty() {
