@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `a_backup_gets_a_renewal_from_a_gateway_that_reads_through_an_older_cache` in `crates/server/http/tests/server/versions.rs`. We saw it fail before we made the fix. We also ran a real gateway in front of a cache of a0f6f1e, with a voided vote and with a renewal. The present `backup` made a backup of format 4, and those of 978f3a5 and ad0f2c6e were still refused.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We ran first and later backups through an upgraded gateway in front of caches of a0f6f1e, 978f3a5 and ad0f2c6e, with older and with upgraded replicas. Each succeeded, and had the list of voided votes if there was one. With a voided vote, the programs of a0f6f1e and 978f3a5 were still refused through the gateway in front of a cache of a0f6f1e. We ran no renewal, and found no bug.
 
 **Cost.** None.

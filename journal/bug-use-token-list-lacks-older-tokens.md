@@ -10,6 +10,6 @@ Tier 3. Cases: `use-token-list-lacks-older-tokens`.
 
 **Test.** The case shows the missing token. `the_list_of_tokens_says_which_tokens_it_leaves_out` in `crates/cli/tests/e2e/access.rs` checks the note, and failed with the binary from before it.
 
-**Attempt to break it.** The note is no fix, because the promise is that the list is complete. So the bug stays open, with its case. We ran the note's advice for the token that `up` writes: after `token revoke admin`, every node refused it. The note left out [a token whose record was lost](bug-use-token-list-lacks-a-token-from-before-a-loss.md), and now names it. The note does not say that an admin token with paths sees only the tokens that it has created, but the command's help does.
+**Attempt to break it.** The note is no fix, because the promise is that the list is complete. So the bug stays open, with its case. We ran the note's advice for the token that `up` writes: after `token revoke admin`, every node refused it. The note left out [a token whose record was lost](bug-use-token-list-lacks-a-token-from-before-a-loss.md), and now names it. The note does not say that an admin token with paths sees only the tokens that it has created, but the command's help does. The test of the list had stopped checking standard error, and now demands exactly the note there.
 
 **Cost.** `token list` writes one line to standard error, and its JSON has the new field `note`.

@@ -435,8 +435,11 @@ fn tokens_are_listed_until_they_expire_and_never_shown_again() {
     crate::harness::wait_until("a token has expired", || {
         !cluster.run("token list").ok().contains("brief")
     });
+    let note = cluster.run("token list --json").json()["note"].as_str().unwrap().to_owned();
     let list = |flags: &str| {
-        let text = cluster.run(&format!("token list {flags}")).ok().to_owned();
+        let run = cluster.run(&format!("token list {flags}"));
+        let text = run.ok();
+        assert_eq!(run.to_string(), format!("{text}[stderr]\n{note}\n"));
         regex::Regex::new(r"\d{4}-.{11}")
             .unwrap()
             .replace_all(&text, "YYYY-MM-DD hh:mm")
