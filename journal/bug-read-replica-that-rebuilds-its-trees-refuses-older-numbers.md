@@ -12,6 +12,6 @@ Tier 3. Cases: `read-replica-that-rebuilds-its-trees-refuses-older-numbers`.
 
 **Test.** `a_fast_forward_leaves_a_tree_near_every_recent_number` in `derived` covers the part that is fixed. With the new step disabled, it failed because trunk 68 was 139,264 changes past a tree. The case reads a recent number and an older one. Both were refused on ad0f2c6e, and only the older one is refused now.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found no wrong answer. We ran 16 histories in one process, with empty lands, lands of up to 70,000 files, folders replaced by files, and lands that end exactly at the limit of 65,536 changes. The head grew meanwhile, and the store was reopened during the fast-forward and the backfill. After every step, each tree equalled the one derived without a fast-forward, and all its nodes were in the store. We also ran three histories of 100 lands on a real replica, which was killed during the rebuild and the backfill. Either ad0f2c6e or the new program began the rebuild, and either one continued it. Files, listings and path history at every number equalled those of ad0f2c6e, and so did the head's Git id on an emptied gateway. Only the place where a recursive listing ends a page differed. It also differs during a rebuild on ad0f2c6e alone, and the joined pages were equal. We only read what happens if a snapshot of another history arrives: the cursor claims the lands before the new checkpoint is written, so the store is dropped as before. The test passed 20 times, and failed with the new step disabled. The page of promises said that such a replica "may refuse", which read as a weaker promise. It now calls that an open bug.
 
 **Cost.** A fast-forward updates the tree about twice more. With the history above, the head took 7.0 and 7.8 s, against 8.4 and 7.0 s before. All times are from debug builds on a busy machine. No format has changed.
