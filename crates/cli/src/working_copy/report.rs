@@ -125,11 +125,17 @@ impl From<Error> for CommandError {
                 );
             }
             Error::UnclearRenames(paths) => {
-                return listing(message, paths).hint(
-                    "give a conflicted file its old name back, and move any other of these out of \
-                     the working copy; run `trunkline pull --continue`, and move them again when \
-                     the pull has finished",
-                );
+                // Moving a tracked file back would overwrite what the pull has written there since.
+                return listing(message, paths)
+                    .hint(
+                        "give a conflicted file its old name back, or restore a deleted one with \
+                         `trunkline revert PATH`; run `trunkline pull --continue`, and rename or \
+                         delete the file when the pull has finished",
+                    )
+                    .hint(
+                        "if that is not enough, keep those of these that are new files outside \
+                         the working copy until then",
+                    );
             }
             Error::IgnoredInTheWay(paths) => {
                 return naming(message, &paths).hint("move them elsewhere, and try again");

@@ -200,6 +200,24 @@ fn delete_and_continue_without(cluster: &Cluster, conflicted: &str, similar: &[&
 }
 
 #[test]
+fn the_advice_for_a_deleted_conflicted_file_keeps_all_edits_of_a_tracked_file() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let mine = "seq 9 > tracked; trunkline land -m Tracked
+        echo ours >> list; trunkline commit -m First; echo later >> tracked; trunkline commit -m Second";
+    cluster.shell(&format!("set -e; cd work; {mine}")).ok();
+    elsewhere(&cluster, "echo theirs >> list");
+    assert_eq!(cluster.run_in("work", "pull").code(), 3);
+    cluster.shell("set -e; cd work; rm list; sed -i 1s/.*/during/ tracked").ok();
+    let refused = cluster.run_in("work", "pull --continue");
+    assert_eq!(refused.code(), 3, "{refused}");
+    assert!(refused.to_string().contains("restore a deleted one with `trunkline revert PATH`"));
+
+    let advice = "trunkline revert list; trunkline pull --continue; rm list";
+    let check = "(echo during; seq 2 9; echo later) | cmp - tracked";
+    cluster.shell(&format!("set -e; cd work; {advice}; trunkline land -m Third; {check}")).ok();
+}
+
+#[test]
 fn a_new_file_from_before_a_pull_is_not_taken_for_the_new_name_of_a_conflicted_file() {
     let cluster = Kind::Plain.in_new_cluster(FILES);
     let mine = "echo 10 >> list; trunkline commit -m Ours; (cat list; echo private) > notes";
