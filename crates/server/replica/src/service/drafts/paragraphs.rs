@@ -122,7 +122,8 @@ impl<'a> Line<'a> {
         let is_comment = |at: &usize| COMMENT_STARTS.iter().any(|it| text[*at..].starts_with(it));
         if let Some(string) = open_string {
             self.indentation += string.indentation + 1;
-        } else if let Some(comment) = (0..text.len()).find(is_comment)
+        } else if self.opener != Opener::Brace
+            && let Some(comment) = (0..text.len()).find(is_comment)
             && let opener = Opener::of(text[..comment].trim_ascii_end())
             && opener != Opener::Statement
         {

@@ -474,6 +474,7 @@ mod tests {
             "switch (page) {\n  case help: // A page.\n  greet();\n\n  open();\n  login();\n}\n",
             "void help() { /* A page. */\n  greet();\n\nretry:\n  open();\n  login();\n}\n",
             "void help() { // Steps:\n  greet();\n\nretry:\n  open();\n  login();\n}\n",
+            "void help(s = \"a: #b\") {\n  text = \"\"\"\n}\n\"\"\";\n\nretry:\n  open();\n  login();\n}\n",
             "help: # A page.\n- greet\n\n- open\n- login\n",
             "def help():\n  text = \"\"\"\nOne\n\nTwo\n\"\"\"\n  open()\n  login()\n",
             "def help():\n  text = '''\nOne \"\"\"\n\nTwo'''\n  open()\n  login()\n",
