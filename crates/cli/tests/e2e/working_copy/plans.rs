@@ -465,6 +465,24 @@ fn diff_does_not_undo_the_trunks_change_while_an_obstacle_keeps_a_merge_from_bei
     assert_eq!(shown.ok(), "1\n+mine\n");
 }
 
+#[test]
+fn status_does_not_leave_out_an_edit_that_undoes_a_step_of_a_blocked_plan() {
+    if !needs::root() || !needs::programs(&["unshare", "strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("mkdir locked; echo old | tee a > locked/b");
+    elsewhere(&cluster, "echo new | tee a > locked/b");
+    let script = format!(
+        "cd work; ({} trunkline pull) 2> /dev/null; mount --bind -o ro locked locked
+        cat a locked/b; trunkline status 2> /dev/null
+        echo old > a; trunkline status 2> ../said || grep -c locked/b ../said
+        umount locked; trunkline diff --name-only",
+        killer("renameat2", 2)
+    );
+    let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-c", &script]));
+    assert_eq!(shown.ok(), "new\nold\nBased on trunk 2.\nNothing to commit.\n1\na\n");
+}
+
 /// Kills `command` in `work` after it has saved its plan and before the mount has moved. Then runs
 /// `script` while the cluster is silent, and gives what it printed.
 fn offline_before_a_mount_has_moved(cluster: &Cluster, command: &str, script: &str) -> String {

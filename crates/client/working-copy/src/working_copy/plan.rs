@@ -205,8 +205,13 @@ impl WorkingCopy<'_> {
         let tip = self.tip(&due.iter().map(|step| step.path.clone()).collect())?;
         let committed = self.state.stack_changes().into_iter().map(|change| change.path);
         let committed = BTreeSet::from_iter(committed);
-        let is_update =
-            |step: &FileEdit| step.new == tip.get(&step.path) && !committed.contains(&step.path);
+        // Once a step has been made, even its old version is an edit. Only intact slots rule that out.
+        let made = self.staging().is_intact()?.then(|| self.made_steps(&due)).transpose()?;
+        let is_update = |step: &FileEdit| {
+            made.as_ref().is_some_and(|made| !made.contains(&step.path))
+                && step.new == tip.get(&step.path)
+                && !committed.contains(&step.path)
+        };
         let mut found = due.iter().zip(self.find_all(&due, &FoundFiles::new())?);
         Ok(found.all(|(step, (_, file))| file == step.new || file == step.old && is_update(step)))
     }
