@@ -10,6 +10,8 @@ Tier 1. It has no case.
 
 **Test.** `the_advice_for_a_deleted_conflicted_file_keeps_all_edits_of_a_tracked_file` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs` checks the advice and follows it. It failed with the program from before the fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We followed the advice with the real program in a plain checkout, up to the end of the pull or its next conflict. In each of seven variants, a later commit and a set-aside edit waited to change a tracked file. The user deleted the conflicted file, moved it over the tracked file, or rewrote and renamed it, and then gave it its name back or ran `revert`. No later or set-aside edit was lost. Where the user gave back the name of a file that had replaced the tracked one, the pull reported a conflict in the tracked file.
+
+The last step of the advice could still do harm. After the pull, the tracked file held the set-aside edit, so renaming the conflicted file over it again would have overwritten that edit. The refusal now also says that the pull may bring later edits to the listed paths, and advises `mv -i` and a merge by hand.
 
 **Cost.** The user deletes the file a second time, after the pull.
