@@ -10,6 +10,6 @@ Tier 2. It has no case.
 
 **Test.** `an_override_does_not_give_up_a_survivor_that_falls_silent_during_its_survey` in `tools/simulation/tests/simulation/overrides.rs` failed without the fix. Four runs of real processes all lost the lands before the fix, and none did after it.
 
-**Attempt to break it.** An independent review ran clusters of three and five. During the override, the better survivor died for good, returned after 4 s, or returned only after the command had failed. In another run, the blob store could not record the loss. Each failure ended with a second run of the command, after which the cluster took lands. Lands were lost only if their survivor stayed dead. When the chosen survivor lost its disk just before its order, the command reported success, but no leader was elected until a second run. Commit ad0f2c6e also elects none then, and the guide says to run the command again. [A crash of both survivors still loses lands without a warning](bug-log-repeated-override-gives-up-a-survivor-that-answered.md).
+**Attempt to break it.** An independent review ran clusters of three and five. During the override, the better survivor died for good, returned after 4 s, or returned only after the command had failed. In another run, the blob store could not record the loss. Each failure ended with a second run of the command, after which the cluster took lands. Lands were lost only if their survivor stayed dead. When the chosen survivor lost its disk just before its order, the command reported success, but no leader was elected until a second run. Commit ad0f2c6e also elects none then, and the guide says to run the command again. [A crash of both survivors still lost lands without a warning](bug-log-repeated-override-gives-up-a-survivor-that-answered.md), which is fixed.
 
 **Cost.** If the better survivor really dies during the override, the command fails after about 16 s, and the operator must run it again. If the blob store can be read but not written, the command now exits 1 instead of 75.

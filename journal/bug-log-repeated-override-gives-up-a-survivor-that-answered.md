@@ -1,9 +1,15 @@
-# A repeated request for an override gave up a survivor that had answered (open)
+# A repeated request for an override gave up a survivor that had answered
 
 Tier 2. Cases: `log-repeated-override-gives-up-a-survivor-that-answered`.
 
 **How it showed.** Two of five replicas survived, and only one of them held the last five lands. Both crashed while the other one ran `cluster accept-data-loss`, and only that one returned. The command reported success, and the five lands were gone. Commit ad0f2c6e does the same.
 
-**Cause.** The command repeats its request by itself when its connection breaks. The replica [remembers who has answered](bug-an-override-gives-up-a-survivor-that-answered-its-survey.md) only within one request. So the second request takes the silent survivor for a lost one.
+**Cause.** The command repeated its request by itself when its connection broke. The replica [remembers who has answered](bug-an-override-gives-up-a-survivor-that-answered-its-survey.md) only within one request. So the second request took the silent survivor for a lost one.
 
-**Attempt.** The fix above covers every failure that leaves the request running. No fix for a broken request has been tried yet. The command could fail instead of repeating a request that may have arrived, so that the operator decides.
+**Fix.** The client first asks for a status, with the usual retries and failover, to find a node that answers. It then sends the request to that node once. If no answer arrives, the command exits 1, and tells the operator to check that there is no leader and that every survivor is up. If the node answers that it is unavailable, the command exits 75 with the same advice, and does not repeat the request either. A regional cache forwards the request with the same code. An older command or cache still repeats it.
+
+**Test.** `the_override_passes_over_a_dead_node_but_is_not_repeated_after_a_lost_answer` in `crates/cli/tests/e2e/operations.rs` breaks the connection in place of the answer. It failed when the client sent this request like any other. The case holds.
+
+**Attempt to break it.** None yet.
+
+**Cost.** The command takes one more round trip. After a passing failure, such as one of the blob store, the operator must run it again. If the node freezes during the request, the command waits up to 75 s.

@@ -6,7 +6,7 @@ use insta::assert_snapshot;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Running, Sandbox, repository, wait_until};
+use crate::harness::{Cluster, Running, Sandbox, relay_losing_one_answer, repository, wait_until};
 
 fn status(cluster: &Cluster) -> Value {
     cluster.run("cluster status --json").json()
@@ -185,6 +185,18 @@ fn the_operator_can_go_on_with_a_minority() {
     assert_eq!(refusal["error"], "unauthenticated");
     cluster.run(&format!("{command} --yes")).ok();
     assert_eq!(cluster.land("Second", &[("a", "two")]), 2);
+}
+
+#[test]
+fn the_override_passes_over_a_dead_node_but_is_not_repeated_after_a_lost_answer() {
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "one")]);
+    let relay = relay_losing_one_answer(&cluster.node("replica-1").url, "needs no override");
+    let command = format!("cluster accept-data-loss --yes --json --url http://127.0.0.1:1,{relay}");
+    for expected in ["may or may not have been accepted", "the cluster has a leader"] {
+        let error = cluster.run(&command).error_json(1);
+        assert!(error["message"].as_str().unwrap().contains(expected), "{error}");
+    }
 }
 
 #[test]

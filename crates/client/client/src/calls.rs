@@ -210,9 +210,12 @@ impl Client {
         self.note_seen(seq, Ok(seq))
     }
 
-    /// Makes an administrator's request.
+    /// Makes an administrator's request. [`AdminRequest::AcceptDataLoss`] is sent at most once.
     pub async fn admin(&self, request: AdminRequest) -> Result<AdminReply> {
-        self.call(request).await
+        match request {
+            AdminRequest::AcceptDataLoss => self.accept_data_loss().await,
+            request => self.call(request).await,
+        }
     }
 
     /// Raises the floor if the call succeeded, because an answer about a number proves that it

@@ -35,6 +35,7 @@
 mod calls;
 mod client;
 mod connection;
+mod data_loss;
 mod drafts;
 mod feed;
 mod files;

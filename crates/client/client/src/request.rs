@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::AUTHORIZATION;
-use http::{Request, StatusCode};
+use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
@@ -24,7 +24,7 @@ use crate::node::{ConnectionKind, Health, Node};
 const QUICK_BYTES_MAX: usize = 256 << 10;
 const ANSWER_BYTES_MAX: usize = 2 << 30;
 /// The longest that a live node may take over a small request. Servers give up sooner.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(75);
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(75);
 const OPEN_ROUTE_TIMEOUT: Duration = Duration::from_secs(5);
 const FINISH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A large request gets more time, as if it moved at this rate.
@@ -82,6 +82,15 @@ impl Client {
         node: &Arc<Node>,
         encoded: &EncodedCall,
     ) -> Result<ResponseBody> {
+        self.receive(node, self.send(node, encoded).await?).await
+    }
+
+    /// Sends a call, and fails only if no response begins.
+    pub(crate) async fn send(
+        &self,
+        node: &Node,
+        encoded: &EncodedCall,
+    ) -> Result<Response<Incoming>> {
         let request = Request::post(format!("{}{}", node.url(), encoded.route))
             .header(AUTHORIZATION, &self.authorization)
             .header(VERSION_HEADER, encoded.versions.to_string())
@@ -89,7 +98,7 @@ impl Client {
             .header(REQUEST_ID_HEADER, encoded.id.as_str())
             .body(Full::new(encoded.body.clone()))
             .expect("the URL and the headers were checked");
-        self.ask(node, encoded.kind, request).await
+        node.send(encoded.kind, request).await
     }
 
     /// The Prometheus text of the node at `url`.
@@ -117,20 +126,22 @@ impl Client {
         let node = self.shared.node(url)?;
         let request = Request::get(format!("{}{route}", node.url())).body(Full::default());
         let request = request.expect("the URL was checked");
-        let exchange =
-            async { self.ask(&node, ConnectionKind::Interactive, request).await?.whole().await };
+        let exchange = async {
+            let response = node.send(ConnectionKind::Interactive, request).await?;
+            self.receive(&node, response).await?.whole().await
+        };
         let text =
             timeout(OPEN_ROUTE_TIMEOUT, exchange).await.map_err(|_| node.unresponsive())??;
         Ok(String::from_utf8_lossy(&text).into_owned())
     }
 
-    async fn ask(
+    /// Gives the body of a successful response, or else the error that the node has sent.
+    pub(crate) async fn receive(
         &self,
         node: &Arc<Node>,
-        kind: ConnectionKind,
-        request: Request<Full<Bytes>>,
+        response: Response<Incoming>,
     ) -> Result<ResponseBody> {
-        let (head, body) = node.send(kind, request).await?.into_parts();
+        let (head, body) = response.into_parts();
         if let Some(era) =
             head.headers.get(ERA_HEADER).and_then(|it| it.to_str().ok()?.parse().ok())
         {
@@ -198,7 +209,7 @@ impl ResponseBody {
         Ok(Some(piece))
     }
 
-    async fn whole(mut self) -> Result<Bytes> {
+    pub(crate) async fn whole(mut self) -> Result<Bytes> {
         let expected = (self.body.size_hint().lower() as usize).min(ANSWER_BYTES_MAX);
         let mut whole = Vec::with_capacity(expected);
         while let Some(piece) = self.piece().await? {

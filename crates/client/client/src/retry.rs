@@ -141,7 +141,7 @@ impl Client {
     /// Makes attempts until one succeeds or fails for good. If the newest attempt's node becomes
     /// unhealthy, another attempt starts. The earlier attempt continues, because it may still
     /// answer first.
-    async fn with_retries<'a, T, F>(
+    pub(crate) async fn with_retries<'a, T, F>(
         &'a self,
         is_large: bool,
         attempt: impl Fn(&'a Arc<Node>) -> F,

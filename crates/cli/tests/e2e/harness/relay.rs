@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 /// Relays to the node at `url`, and returns the relay's URL. Once the node sends `word` on a
 /// connection, the relay drops that word and all that follows it there. It ends with the test.
@@ -61,6 +61,26 @@ pub fn relay_with_upgrade(old: &str, new: &str, words: &'static [&str]) -> Strin
                     String::from_utf8_lossy(bytes).contains(words.get(count)?).then_some(count + 1)
                 });
                 true
+            });
+        }
+    });
+    own_url
+}
+
+/// Relays to the node at `url`, but breaks the connection in place of the first answer with `word`.
+pub fn relay_losing_one_answer(url: &str, word: &'static str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let own_url = format!("http://{}", listener.local_addr().unwrap());
+    let address = url.strip_prefix("http://").unwrap().to_owned();
+    let has_lost = Arc::new(AtomicBool::new(false));
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(node) = TcpStream::connect(&address) else { continue };
+            let has_lost = has_lost.clone();
+            copy_while(&client, &node, |_| true);
+            copy_while(&node, &client, move |bytes| {
+                !String::from_utf8_lossy(bytes).contains(word)
+                    || has_lost.swap(true, Ordering::SeqCst)
             });
         }
     });
