@@ -15,7 +15,7 @@ Tier 1. It has no case.
 - `a_conflicted_file_may_be_deleted_once_the_files_written_since_are_out_of_the_way`
 - `a_commit_keeps_its_own_deletion_although_other_files_are_written_during_the_stop`
 
-**Attempt to break it.** We ran 15 variants with the real program in a plain checkout. The refusal's advice [lost edits of a tracked file](bug-pull-advises-to-move-a-tracked-file-away.md), which is fixed. A moved file that the trunk had deleted [was still left out](bug-wc-pull-leaves-out-a-moved-file-that-the-trunk-deleted.md), which is fixed too. At that time, the pull did not refuse if the user accepted the trunk's deletion, resolved other conflicts, wrote ignored files, or had edits from before a stop that ad0f2c6e began. It did refuse because of a tracked file that was edited at an earlier stop, and if the commit had deleted a file that the trunk renamed. `revert` ended both refusals.
+**Attempt to break it.** We ran 15 variants with the real program in a plain checkout. The refusal's advice [lost edits of a tracked file](bug-pull-advises-to-move-a-tracked-file-away.md), which is fixed. A moved file that the trunk had deleted [is still left out](bug-wc-pull-leaves-out-a-moved-file-that-the-trunk-deleted.md). The pull did not refuse if the user accepted the trunk's deletion, resolved other conflicts, wrote ignored files, or had edits from before a stop that ad0f2c6e began. It did refuse because of a tracked file that was edited at an earlier stop, and if the commit had deleted a file that the trunk renamed. `revert` ended both refusals.
 
 We killed 34 pulls and edited another file afterwards, and none met the refusal. Over 2,000 random days in one process, and over 25 random end-to-end tests, passed. We read the random tests, the fault suite's developers and the clients of `tools/check`. Only the scenario `move_a_conflict_over_an_uncommitted_file` removes a conflicted file during a stop. It allows the refusal, and held when we ran it.
 
