@@ -10,6 +10,6 @@ Tier 2. Cases: `log-repeated-override-gives-up-a-survivor-that-answered`.
 
 **Test.** `the_override_passes_over_a_dead_node_but_is_not_repeated_after_a_lost_answer` in `crates/cli/tests/e2e/operations.rs` breaks the connection in place of the answer. It failed when the client sent this request like any other. The case holds.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent review ran the command directly and through a regional cache, against new replicas and against those of commit ad0f2c6e. It got through at the first try in all 24 runs that began just after the survivor had been started. It also passed over two frozen nodes at the start of its list. After a failure of the blob store it exited 75, and a second run succeeded. When both survivors of five crashed during the request, it exited 1, and a second run kept every land. The command of ad0f2c6e did the same through a new cache. One such run through a cache of ad0f2c6e failed before the crash, so it showed nothing about that cache's repeats. The review also read every caller in the tests, cases and checks, and found none that relied on the retries. Each either repeats the command itself, expects a refusal, or waits for the survivor's status, which a replica serves only once it has opened its state. The only finding is that [an error through a cache gives its advice twice](bug-use-override-through-a-cache-gives-its-advice-twice.md).
 
 **Cost.** The command takes one more round trip. After a passing failure, such as one of the blob store, the operator must run it again. If the node freezes during the request, the command waits up to 75 s.
