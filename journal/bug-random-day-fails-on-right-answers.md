@@ -41,4 +41,10 @@ Of about 10,600 days after that, one failed with "have left the files", as it do
 
 Somebody else read these last two changes, and planted four losses in the working copy. An abort did not move files back, a pull dropped set-aside binary files, or a file that could not be merged took the trunk's version, with or without a report. Over the same 150 days, the models from before and after the changes failed on exactly the same days: 3, 3, 13 and 13 of them. The new model also caught a planted loss on each of the two days that had prompted the changes. The second change is slightly wider than its reason. If a commit gets another binary file at the same path while the working file is elsewhere, the words of the earlier file stay excused in a conflict between the user's own versions.
 
+One of about 6,000 later days failed with "were taken off the trunk unseen". A commit had renamed a binary file. The user had renamed it again without committing, and had moved another file to its first name. The trunk's change followed both renames, the conflict was reported at the last name, and the user kept their own version. `diff` showed the trunk's version as a deleted file under the middle name, so the answer was right. The real program reports the same conflict, and refuses `commit` and `land` until it is resolved. The model looked only at the conflicted path and under names of the base that were gone.
+
+Now, in a conflict without markers at a path that the tip lacks, the user may also give up the landed words of a file that the commits add and that `diff` shows as deleted. The rule does not check that this is the file that was renamed. The day with the in-process seed 74110200596 failed before this change and passes with it. Another 5,000 days in one process passed too.
+
+Four losses were planted in the working copy, all without a report. A file that could not be merged took the trunk's version, or kept the user's. A renamed file kept the user's version if it could not be merged, or always. With and without the new rule, exactly the same days failed: 6 of 100, 2 of 100, 1 of 500 and 16 of 100. With the third loss, the new model also failed on the day that had prompted the change. That needed one extra random draw in place of the one for the missing conflict, so that the rest of the day stayed the same.
+
 **Cost.** None.

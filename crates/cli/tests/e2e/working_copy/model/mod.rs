@@ -535,6 +535,10 @@ impl Day {
         // The trunk's version may have followed a local rename. `diff` shows it beneath the user's.
         let beneath = signed(asked_about.iter().filter_map(|it| seen.uncommitted.get(*it)), '-');
         self.discarded.extend(&beneath & &self.landed);
+        // If a commit had renamed the file too, `diff` shows that version as a deleted file.
+        if asked_about.iter().any(|path| seen.is_new(path)) {
+            self.discarded.extend(&seen.in_deleted_files_of_commits() & &self.landed);
+        }
         // A file that the base lacks may have been merged with one of another name.
         let in_base = |path: &String| self.cluster.run(&format!("cat {path} --at {}", seen.base));
         if asked_about.iter().any(|path| in_base(path).code() != 0) {

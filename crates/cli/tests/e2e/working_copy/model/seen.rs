@@ -116,6 +116,13 @@ impl Seen {
         self.counted(|path| !self.uncommitted.contains_key(path))
     }
 
+    /// The words of the files that the commits add to the base, and that `diff` shows as deleted.
+    pub fn in_deleted_files_of_commits(&self) -> Words {
+        let deleted = self.uncommitted.iter().filter(|(_, patch)| deletes(patch));
+        let added = deleted.filter(|(path, _)| !self.since_base.contains_key(*path));
+        signed(added.map(|(_, patch)| patch), '-')
+    }
+
     /// Whether a patch of the commit `id` may add words that it does not show.
     pub fn changes_a_binary_file(&self, id: &String) -> bool {
         let mut patches = self.commits.iter().filter(|it| it.0 == *id).flat_map(|it| it.1.values());
