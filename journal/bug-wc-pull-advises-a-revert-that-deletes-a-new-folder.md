@@ -1,15 +1,15 @@
-# A stopped pull advised a `revert` that deleted the files in a new folder (open)
+# A stopped pull advised a `revert` that deleted the files in a new folder
 
 Tier 1. Cases: `wc-pull-advises-a-revert-that-deletes-a-new-folder`.
 
-**How it showed.** A pull stopped at a file that a commit and the trunk had both edited. The user replaced that file with a folder of the same name, and wrote a new file there. `pull --continue` refused, and advised restoring the deleted file with `revert PATH`. That command deleted the new file and kept no copy. The commit's own version stayed in `.trunkline/displaced`. The case holds on ad0f2c6e.
+**How it showed.** A pull stopped at a file that a commit and the trunk had both edited. The user replaced that file with a folder of the same name, and wrote a new file there. `pull --continue` refused, and advised restoring the deleted file with `revert PATH`. That command deleted the new file and kept no copy. The commit's own version stayed in `.trunkline/displaced`. No release has this bug.
 
-**Cause.** `revert PATH` deletes the added files beneath `PATH`, as it is meant to. The advice of [the refusal](bug-wc-pull-drops-a-conflicted-file-that-it-cannot-recognize.md) does not allow for a folder at that path. It says to move new files away only after `revert` has not been enough.
+**Cause.** `revert PATH` deletes the added files beneath `PATH`, as it is meant to. The advice of [the refusal](bug-wc-pull-drops-a-conflicted-file-that-it-cannot-recognize.md) did not allow for a folder at that path. It said to move new files away only after `revert` has not been enough.
 
-**Fix.** None, and we have not tried one. The advice should say to move such a folder out of the working copy first. For a file that the trunk has deleted, we [undid the change](bug-wc-pull-leaves-out-a-moved-file-that-the-trunk-deleted.md) that gave the same advice.
+**Fix.** The refusal names the conflicted files that are gone. If a new file lies beneath or above one of them, it does not advise `revert`. It says to move the new folder or file out of the working copy until the pull has finished.
 
-**Test.** Only the case shows it.
+**Test.** `the_advice_for_a_conflicted_file_that_became_a_folder_keeps_that_folder` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs`. It failed without the fix. The case holds.
 
-**Attempt to break it.** There is no fix to break.
+**Attempt to break it.** None yet.
 
 **Cost.** None.

@@ -124,9 +124,19 @@ impl From<Error> for CommandError {
                     "edit them until no `<<<<<<<` or `>>>>>>>` line is left, or pass --keep-markers",
                 );
             }
-            Error::UnclearRenames(paths) => {
+            Error::UnclearRenames { files, gone, is_obstructed } => {
+                let gone = Vec::from_iter(gone.iter().map(path_text)).join(", ");
+                let refusal = listing(message, files)
+                    .hint(format!("these conflicted files are gone: {gone}"));
+                if is_obstructed {
+                    return refusal.hint(
+                        "a new folder has the name of such a file, or a new file has the name of \
+                         its folder; move that out of the working copy, run `trunkline pull \
+                         --continue` again, and bring it back with `mv -i` when the pull has finished",
+                    );
+                }
                 // Moving a tracked file back would overwrite what the pull has written there since.
-                return listing(message, paths)
+                return refusal
                     .hint(
                         "give a conflicted file its old name back, or restore a deleted one with \
                          `trunkline revert PATH`; run `trunkline pull --continue`, and rename or \

@@ -124,11 +124,18 @@ pub enum Error {
     /// These files cannot be declared resolved, because they still hold markers.
     #[error("these files still hold conflict markers")]
     Markers(Vec<RepoPath>),
-    /// A conflicted file is gone, and each of these uncommitted files may be it under a new name.
+    /// A conflicted file is gone, and it may be an uncommitted file under a new name.
     #[error(
         "cannot tell whether these are conflicted files under new names, or other uncommitted files"
     )]
-    UnclearRenames(Vec<RepoPath>),
+    UnclearRenames {
+        /// The uncommitted files.
+        files: Vec<RepoPath>,
+        /// The conflicted files that are gone.
+        gone: Vec<RepoPath>,
+        /// Whether new files lie above or beneath one of those, so that restoring it would delete them.
+        is_obstructed: bool,
+    },
     /// The operation would destroy or mix up local work on these paths.
     #[error("these files have local changes")]
     LocalChanges(Vec<RepoPath>),

@@ -218,6 +218,27 @@ fn the_advice_for_a_deleted_conflicted_file_keeps_all_edits_of_a_tracked_file() 
 }
 
 #[test]
+fn the_advice_for_a_conflicted_file_that_became_a_folder_keeps_that_folder() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    cluster.shell("set -e; cd work; echo ours >> list; trunkline commit -m Ours").ok();
+    elsewhere(&cluster, "echo theirs >> list");
+    assert_eq!(cluster.run_in("work", "pull").code(), 3);
+    cluster.shell("set -e; cd work; rm list; mkdir list; echo during > list/part").ok();
+    let refused = cluster.run_in("work", "pull --continue");
+    assert_eq!(refused.code(), 3, "{refused}");
+    let said = refused.to_string();
+    assert!(said.contains("these conflicted files are gone: list\n"), "{said}");
+    assert!(
+        said.contains("move that out of the working copy") && !said.contains("revert"),
+        "{said}"
+    );
+
+    let advice = "mv list ../aside; trunkline pull --continue; mv -i ../aside list";
+    cluster.shell(&format!("set -e; cd work; {advice}; trunkline land -m Folder")).ok();
+    assert_eq!(cluster.run("cat list/part").ok(), "during\n");
+}
+
+#[test]
 fn a_new_file_from_before_a_pull_is_not_taken_for_the_new_name_of_a_conflicted_file() {
     let cluster = Kind::Plain.in_new_cluster(FILES);
     let mine = "echo 10 >> list; trunkline commit -m Ours; (cat list; echo private) > notes";

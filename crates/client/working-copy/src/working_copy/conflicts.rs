@@ -313,10 +313,12 @@ impl WorkingCopy<'_> {
             unclear.extend(self.written_since_conflict(all, edits));
         }
         if unclear.is_empty() {
-            Ok(())
-        } else {
-            Err(Error::UnclearRenames(Vec::from_iter(unclear)))
+            return Ok(());
         }
+        let gone = Vec::from_iter(self.gone_conflicts().map(|it| it.path.clone()));
+        let written = FileList::of_manifest(all.iter().map(FileEdit::outcome).collect());
+        let is_obstructed = gone.iter().any(|path| written.obstructs(path));
+        Err(Error::UnclearRenames { files: Vec::from_iter(unclear), gone, is_obstructed })
     }
 
     /// The files that `all` writes, apart from `resolutions` and the unchanged older files.

@@ -30,7 +30,7 @@ fn uncommitted(sandbox: &Sandbox) -> Vec<String> {
 #[track_caller]
 fn assert_unclear(sandbox: &Sandbox, expected: &[&str]) {
     match sandbox.open().continue_pull() {
-        Err(Error::UnclearRenames(paths)) => {
+        Err(Error::UnclearRenames { files: paths, .. }) => {
             assert_eq!(Vec::from_iter(paths.iter().map(ToString::to_string)), expected);
         }
         other => panic!("the pull did not ask about {expected:?}: {other:?}"),
