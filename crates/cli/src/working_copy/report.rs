@@ -142,6 +142,7 @@ impl From<Error> for CommandError {
                          `trunkline revert PATH`; run `trunkline pull --continue`, and rename or \
                          delete the file when the pull has finished",
                     )
+                    .hint("if the trunk has no such file either, `revert` confirms its deletion")
                     .hint(
                         "if that is not enough, keep those of these that are new files outside \
                          the working copy until then",

@@ -266,9 +266,13 @@ impl WorkingCopy<'_> {
             conflict.open_while = OpenWhile::Never;
             // A file that this command deletes has not been renamed, although a copy may remain.
             // One that it restores may yet be renamed.
-            if let Some(edit) = edits.iter().find(|it| it.path == conflict.path && it.new.is_some())
-            {
-                conflict.merged_file = edit.old;
+            match edits.iter().find(|it| it.path == conflict.path) {
+                Some(edit) if edit.new.is_some() => conflict.merged_file = edit.old,
+                // The file is gone, and the tip has none either. This confirms the deletion.
+                None if !matches!(self.disk.stat(&conflict.path)?, Some(DiskEntry::File(_))) => {
+                    conflict.merged_file = None
+                }
+                _ => {}
             }
         }
         paths.extend(self.undo_edits(edits)?);

@@ -263,8 +263,8 @@ impl WorkingCopy<'_> {
     /// file over a similar one leaves the same files as deleting it, but calls for another commit.
     ///
     /// So a new file that resembles it must be the only such file, and must not be an older one.
-    /// A file may also have been rewritten beyond recognition. So a commit gains a deletion only if no
-    /// file that would stay uncommitted has been written since the conflict.
+    /// A file may also have been rewritten beyond recognition. So a commit goes on without the file
+    /// only if no file that would stay uncommitted has been written since the conflict.
     ///
     /// `left` has the new files that would stay uncommitted, and `all` has every edit.
     fn refuse_unclear_renames(
@@ -275,7 +275,7 @@ impl WorkingCopy<'_> {
     ) -> Result<()> {
         let mut unclear = BTreeSet::from_iter(unclear.iter().cloned());
         // A file that keeps only one side of its conflict may be unlike the merged file.
-        let (mut versions, mut gains_deletion) = (Vec::new(), false);
+        let (mut versions, mut drops_file) = (Vec::new(), false);
         for Conflict { path, commit, merged_file, .. } in self.gone_conflicts() {
             let commits = self.state.before_pull.iter().flat_map(|before| &before.stack);
             let stopped = commits.filter(|it| Some(&it.change_id) == commit.as_ref());
@@ -283,8 +283,7 @@ impl WorkingCopy<'_> {
             let theirs = all.iter().find(|edit| edit.path == *path).and_then(|it| it.old);
             let files = [*merged_file, ours.and_then(|it| it.file), theirs].into_iter().flatten();
             versions.extend(files.map(|file| deletion(path, Some(file))));
-            gains_deletion |= theirs.is_some()
-                && ours.is_none_or(|it| it.file.is_some())
+            drops_file |= ours.is_none_or(|it| it.file.is_some())
                 && renames.iter().all(|(from, _)| from != path);
         }
         if !left.is_empty() {
@@ -309,7 +308,7 @@ impl WorkingCopy<'_> {
                 }
             }
         }
-        if gains_deletion && unclear.is_empty() {
+        if drops_file && unclear.is_empty() {
             unclear.extend(self.written_since_conflict(all, edits));
         }
         if unclear.is_empty() {

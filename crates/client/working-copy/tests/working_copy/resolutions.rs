@@ -339,3 +339,39 @@ fn a_commit_keeps_its_own_deletion_although_other_files_are_written_during_the_s
     sandbox.open().continue_pull().unwrap();
     assert_eq!(uncommitted(&sandbox), ["tracked"]);
 }
+
+/// A commit has edited `list`, the trunk has deleted it, and the pull has stopped there.
+fn stopped_at_a_deletion_by_the_trunk() -> Sandbox {
+    let sandbox = Sandbox::new(&[("list", "first\n"), ("tracked", "tracked\n")]);
+    sandbox.trunk.land_texts(&[("list", None, None)]);
+    sandbox.write("list", "ours\n");
+    sandbox.commit("Change");
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+    sandbox
+}
+
+#[test]
+fn a_moved_file_that_the_trunk_has_deleted_is_not_left_out_of_its_commit() {
+    for name in ["tracked", "new"] {
+        let sandbox = stopped_at_a_deletion_by_the_trunk();
+        sandbox.write("list", "rewritten\n");
+        rename(&sandbox, "list", name);
+        sandbox.resolve_all();
+        assert_unclear(&sandbox, &[name]);
+        rename(&sandbox, name, "list");
+        sandbox.open().continue_pull().unwrap();
+        assert!(!uncommitted(&sandbox).contains(&"list".to_owned()));
+    }
+}
+
+#[test]
+fn revert_confirms_a_deletion_by_the_trunk_although_other_files_are_written_during_the_stop() {
+    let sandbox = stopped_at_a_deletion_by_the_trunk();
+    fs::remove_file(sandbox.path("list")).unwrap();
+    sandbox.write("tracked", "edited\n");
+    sandbox.resolve_all();
+    assert_unclear(&sandbox, &["tracked"]);
+    sandbox.open().revert(&Selection::from_iter(["list".parse().unwrap()])).unwrap();
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), ["tracked"]);
+}
