@@ -18,6 +18,6 @@ Tier 2. Cases: `wc-pull-leaves-out-a-moved-file-that-the-trunk-deleted`.
 - If the user had replaced the file with a folder of the same name, the advised `revert` [deleted the new files in that folder](bug-wc-pull-advises-a-revert-that-deletes-a-new-folder.md).
 - A user who carried the edit over to another file and removed the conflicted one met the refusal, although that is a common resolution. Neither the refusal nor `status` named the removed file. Both listed only the file with the new edit, so a user could easily take that for the `PATH` to revert.
 
-We undid the fix, repaired both faults in the refusal's message, and applied the fix again. Attempts to break that version: None yet.
+We undid the fix, repaired both faults in the refusal's message, and applied the fix again. A second review ran [34 variants](bug-wc-pull-advises-a-revert-that-deletes-a-new-folder.md) against that version. They included a folder in place of a file that the trunk had deleted, which held new files, only ignored files, or nothing. They also included edits in the trunk's folder after `NAME~local` was removed. No text was lost, and the advice ended each such refusal. Each refusal named the removed file, and each `revert` that confirmed a deletion changed no file.
 
-**Cost.** A user who removes such a file by hand, and who writes other files during that stop, must also run `revert PATH`. It prints "Reverted 0 files." A file that is moved to an ignored name, or out of the working copy, still counts as deleted.
+**Cost.** A user who removes such a file by hand, and who writes other files during that stop, must also run `revert PATH`. It prints "Reverted 0 files." The refusal names every conflicted file that is gone, even one whose new name the pull has found. Reverting that one too confirms its deletion, so the file under the new name stays uncommitted. A file that is moved to an ignored name, or out of the working copy, still counts as deleted.
