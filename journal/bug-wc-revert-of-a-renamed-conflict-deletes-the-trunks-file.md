@@ -1,9 +1,15 @@
-# `revert` of a conflict in an uncommitted rename deleted the trunk's file (open)
+# The advice for a conflict in an uncommitted rename deleted the trunk's file
 
 Tier 2. Cases: `wc-revert-of-a-renamed-conflict-deletes-the-trunks-file`.
 
-**How it showed.** A user renamed `old` to `new` and edited it, without committing. The trunk changed `old`, and a pull reported a conflict at `new`. Its hint said "take the trunk's with `trunkline revert PATH`". After `revert new`, the file was gone under both names, and `land -m` deleted it from the trunk. `status` did list `old` as deleted before that, and the trunk's history keeps the file. The case also fails on a0f6f1e and ad0f2c6e.
+**How it showed.** A user renamed `old` to `new` and edited it, without committing. The trunk changed `old`, and a pull reported a conflict at `new`. Its hint said "take the trunk's with `trunkline revert PATH`". After `revert new`, the file was gone under both names, and `land -m` deleted it from the trunk. `status` did list `old` as deleted before that, and the trunk's history keeps the file. The case also failed on a0f6f1e and ad0f2c6e.
 
 **Cause.** `revert` restores what the newest commit or the base has at a path, which is nothing at the new name. The deletion of the old name is a separate uncommitted edit, and it stays. A committed rename does not have this fault, because [its commit keeps the trunk's version under the new name](037-following-renames-in-a-merge.md).
 
-**What is left to try.** No fix has been attempted. `revert old new` does take the trunk's version, so the hint could name both paths. Or the conflict could remember the old name, so that `revert` restores that too.
+**Fix.** `revert` did what it is documented to do, and the hint was wrong. The hint now says to name both paths of an uncommitted rename. `revert new` alone still leaves the deletion of the old name, which `status` lists. We did not let `revert` restore a path that was not named, because the conflict does not record the old name, and it would have to guess.
+
+**Test.** `the_advice_for_a_conflict_in_an_uncommitted_rename_takes_the_trunks_file` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs` follows the new hint. It failed without the fix. It replaces the case, which followed the old hint word for word and so would still fail.
+
+**Attempt to break it.** None yet.
+
+**Cost.** The hint is longer.

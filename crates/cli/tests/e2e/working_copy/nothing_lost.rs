@@ -239,6 +239,24 @@ fn the_advice_for_a_conflicted_file_that_became_a_folder_keeps_that_folder() {
 }
 
 #[test]
+fn the_advice_for_a_conflict_in_an_uncommitted_rename_takes_the_trunks_file() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    cluster.shell("set -e; cd work; mv list moved; echo ours >> moved").ok();
+    elsewhere(&cluster, "echo theirs >> list");
+    let stopped = cluster.run_in("work", "pull");
+    assert_eq!(stopped.code(), 3, "{stopped}");
+    assert!(
+        stopped.to_string().contains("for an uncommitted rename, name both paths"),
+        "{stopped}"
+    );
+
+    let advice = "trunkline revert list moved; trunkline pull --continue";
+    cluster.shell(&format!("set -e; cd work; {advice}; trunkline cat list | cmp - list")).ok();
+    let changes = &cluster.run_in("work", "status --json").json()["changes"];
+    assert_eq!(changes.as_array().unwrap().len(), 0, "{changes}");
+}
+
+#[test]
 fn a_new_file_from_before_a_pull_is_not_taken_for_the_new_name_of_a_conflicted_file() {
     let cluster = Kind::Plain.in_new_cluster(FILES);
     let mine = "echo 10 >> list; trunkline commit -m Ours; (cat list; echo private) > notes";

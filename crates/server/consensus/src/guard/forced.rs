@@ -55,8 +55,8 @@ pub(crate) async fn accept_data_loss<Era: Future<Output = Result<u64, Error>>>(
         sleep(node.config.election_timeout * 3).await;
     }
     match attempt(node, &asker, &choose_era, &mut so_far).await {
-        // The command repeats a request that is unavailable. A new request would not know who has
-        // answered this one, and would go on without them.
+        // An older command repeats a request that is unavailable. A new request would not know who
+        // has answered this one, and would go on without them.
         Err(Error::Unavailable(cause)) => Err(Error::Refused(format!(
             "the override could not finish ({cause}); bring back every replica that is not lost \
              for good, and run the command again"
