@@ -4,6 +4,7 @@ mod availability;
 mod clean_stops;
 mod contents;
 mod disks;
+mod floors;
 mod membership;
 mod overrides;
 mod reviews;
