@@ -4,7 +4,7 @@ Tier 3. It has no case.
 
 **How it showed.** Seed 7017544 of the simulation got stuck at 237b3e2e. All replicas lost power, restarted and passed the guard. Before they elected a leader, the former leader's log was damaged, and then the blob store went down. The two intact replicas waited for "a leader". That breaks two promises: lands go on while a minority of the disks is lost, and while the blob store is down. Nothing is lost.
 
-**Cause.** A restarted replica takes the best log in its survey as its floor, and votes for no log below it. That log can end in entries that nobody else holds. If it is lost, no candidate reaches the floor. `refresh_floor` lowers such a floor with a new survey, but [every survey reads the blob store](bug-log-restart-without-the-blob-store-stops-lands.md). The status does not name the blob store as the obstacle.
+**Cause.** A restarted replica takes the best log in its survey as its floor, and votes for no log below it. That log can end in entries that nobody else holds. If it is lost, no candidate reaches the floor. In the seed, both floors were at entry 364, and the intact logs ended at 363 and 323. `refresh_floor` lowers such a floor with a new survey, but [every survey reads the blob store](bug-log-restart-without-the-blob-store-stops-lands.md). The status does not name the blob store as the obstacle.
 
 **Fix.** None was tried, because the bug was found just before a release. The wait ends by itself when the blob store is back. `accept-data-loss` does not end it sooner, because it needs the blob store too. A later survey might reuse the record that the first one read, but we have not shown that this is safe.
 
