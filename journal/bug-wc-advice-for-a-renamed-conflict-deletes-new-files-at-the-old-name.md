@@ -1,9 +1,15 @@
-# The advice to revert both paths of a rename deleted new files at the old name (open)
+# The advice to revert both paths of a rename deleted new files at the old name
 
 Tier 1. Cases: `wc-advice-for-a-renamed-conflict-deletes-new-files-at-the-old-name`.
 
 **How it showed.** A user renamed `old` to `new`, edited it, and wrote `old/part`, without committing. The trunk changed `old`, and a pull reported a conflict at `new`. Its hint said to name both paths. `revert old new` deleted `old/part` and kept no copy. With a new file named `old`, the conflict is at `old`, and naming both paths also discards the renamed file. No release has this bug.
 
-**Cause.** `revert PATH` discards everything new at or beneath `PATH`, as it is meant to. [The new hint](bug-wc-revert-of-a-renamed-conflict-deletes-the-trunks-file.md) names a path that has no conflict, and does not allow for other work there. [Another piece of advice](bug-wc-pull-advises-a-revert-that-deletes-a-new-folder.md) had the same fault.
+**Cause.** `revert PATH` discards everything new at or beneath `PATH`, as it is meant to. [The first correction of the hint](bug-wc-revert-of-a-renamed-conflict-deletes-the-trunks-file.md) named a path that has no conflict, and did not allow for other work there. [Another piece of advice](bug-wc-pull-advises-a-revert-that-deletes-a-new-folder.md) had the same fault.
 
-**What is left to try.** No fix has been attempted. The hint could say to move away anything new at the old path first, or it could go back to its earlier wording.
+**Fix.** The hint says to revert the old name only if nothing is there.
+
+**Test.** `the_advice_for_a_conflict_in_an_uncommitted_rename_keeps_new_files_at_the_old_name` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs` follows the hint. It failed without the fix, at its check of the wording. It replaces the case, which looked for the earlier wording.
+
+**Attempt to break it.** None yet.
+
+**Cost.** The hint is longer.

@@ -1,4 +1,4 @@
-# The advice for a conflict in an uncommitted rename deleted the trunk's file (open)
+# The advice for a conflict in an uncommitted rename deleted the trunk's file
 
 Tier 2. Cases: `wc-revert-of-a-renamed-conflict-deletes-the-trunks-file`.
 
@@ -6,12 +6,12 @@ Tier 2. Cases: `wc-revert-of-a-renamed-conflict-deletes-the-trunks-file`.
 
 **Cause.** `revert` restores what the newest commit or the base has at a path, which is nothing at the new name. The deletion of the old name is a separate uncommitted edit, and it stays. A committed rename does not have this fault, because [its commit keeps the trunk's version under the new name](037-following-renames-in-a-merge.md).
 
-**Attempted fix.** `revert` did what it is documented to do, and the hint was wrong. The hint now says to name both paths of an uncommitted rename. `revert new` alone still leaves the deletion of the old name, which `status` lists. We did not let `revert` restore a path that was not named, because the conflict does not record the old name, and it would have to guess.
+**Fix.** `revert` did what it is documented to do, and the hint was wrong. The hint now says to revert the old name too, if nothing is there. `revert new` alone still leaves the deletion of the old name, which `status` lists. We did not let `revert` restore a path that was not named, because the conflict does not record the old name, and it would have to guess.
 
-**Test.** `the_advice_for_a_conflict_in_an_uncommitted_rename_takes_the_trunks_file` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs` follows the new hint. It failed without the fix. The case reverts only the new name, and still fails.
+**Test.** `the_advice_for_a_conflict_in_an_uncommitted_rename_takes_the_trunks_file` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs` follows the new hint. It failed without the fix. It replaces the case, which followed the old hint word for word and so would still fail.
 
-**Attempt to break it.** We ran 15 variants with the real program, each in a plain checkout and in a mount. Reverting both paths took the trunk's version for a text file, a binary file, a renamed folder, a rename on either side or on both, a committed rename, and an uncommitted rename on top of a committed one. It also worked one path at a time, and when the trunk had deleted the file. But with a new file or folder at the old name, [the advice deletes that work and keeps no copy](bug-wc-advice-for-a-renamed-conflict-deletes-new-files-at-the-old-name.md). We did not try an overlay, or kills.
+**Attempt to break it.** The first correction said to name both paths, without a condition. A review ran 15 variants against it with the real program, each in a plain checkout and in a mount. Reverting both paths took the trunk's version for a text file, a binary file, a renamed folder, a rename on either side or on both, a committed rename, and an uncommitted rename on top of a committed one. It also worked one path at a time, and when the trunk had deleted the file. But with a new file or folder at the old name, [that advice deleted the work and kept no copy](bug-wc-advice-for-a-renamed-conflict-deletes-new-files-at-the-old-name.md). We did not try an overlay, or kills.
 
-**Why it stays open.** The bug is that the user was misinformed, so a correct hint would be a fix. This hint is not correct in every case, so the case and the README line are back. The Rust test checks the outcome more strictly than the case, but only for a user who names both paths. It does not assert that the conflict is at the new name, but its steps put it there when we ran them. Both tests named `the_advice_for_a_conflict…` passed 20 runs of 20.
+The review also found that a correct hint counts as a fix, because the bug is that the user was misinformed. The present wording is newer than that review.
 
 **Cost.** The hint is longer.

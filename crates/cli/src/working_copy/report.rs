@@ -73,7 +73,7 @@ pub fn conflicts(
     };
     let mut error = listing(message, paths)
         .hint("edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one")
-        .hint("or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (for an uncommitted rename, name both paths)");
+        .hint("or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (after an uncommitted rename, revert the old name too, but only if nothing is there)");
     error.lists_local_conflicts = true;
     if let Some(UnfinishedPull { set_aside, .. }) = pull {
         error = error

@@ -161,7 +161,7 @@ fn going_back_never_loses_a_change_that_undoes_a_later_land() {
     Error: moved to trunk 1, but these files did not merge
       a
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
-    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (for an uncommitted rename, name both paths)
+    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (after an uncommitted rename, revert the old name too, but only if nothing is there)
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     [exit 3]
     $ trunkline pull --abort; ls; xargs < a
@@ -198,7 +198,7 @@ fn land_pulls_and_tries_again_only_while_the_merge_is_clean() {
     Error: these files have conflicts that are not resolved in commit 1 of 1, "Funf"
       a
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
-    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (for an uncommitted rename, name both paths)
+    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (after an uncommitted rename, revert the old name too, but only if nothing is there)
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     [exit 3]
     $ trunkline head

@@ -72,7 +72,7 @@ fn markers_stop_everything_until_they_are_gone() {
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       list
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
-    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (for an uncommitted rename, name both paths)
+    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (after an uncommitted rename, revert the old name too, but only if nothing is there)
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     [exit 3]
     $ xargs < list

@@ -343,7 +343,7 @@ fn a_bypassed_folder_shows_the_tracked_files_that_come_into_it() {
     Error: moved to trunk 2, but these files did not merge
       bin~local
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
-    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (for an uncommitted rename, name both paths)
+    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (after an uncommitted rename, revert the old name too, but only if nothing is there)
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     bin:1
     bin~local/a:built

@@ -246,7 +246,7 @@ fn the_advice_for_a_conflict_in_an_uncommitted_rename_takes_the_trunks_file() {
     let stopped = cluster.run_in("work", "pull");
     assert_eq!(stopped.code(), 3, "{stopped}");
     assert!(
-        stopped.to_string().contains("for an uncommitted rename, name both paths"),
+        stopped.to_string().contains("revert the old name too, but only if nothing is there"),
         "{stopped}"
     );
 
@@ -254,6 +254,22 @@ fn the_advice_for_a_conflict_in_an_uncommitted_rename_takes_the_trunks_file() {
     cluster.shell(&format!("set -e; cd work; {advice}; trunkline cat list | cmp - list")).ok();
     let changes = &cluster.run_in("work", "status --json").json()["changes"];
     assert_eq!(changes.as_array().unwrap().len(), 0, "{changes}");
+}
+
+#[test]
+fn the_advice_for_a_conflict_in_an_uncommitted_rename_keeps_new_files_at_the_old_name() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let mine = "mv list moved; echo ours >> moved; mkdir list; echo new > list/part";
+    cluster.shell(&format!("set -e; cd work; {mine}")).ok();
+    elsewhere(&cluster, "echo theirs >> list");
+    let stopped = cluster.run_in("work", "pull");
+    assert_eq!(stopped.code(), 3, "{stopped}");
+    assert!(stopped.to_string().contains("only if nothing is there"), "{stopped}");
+
+    let advice = "trunkline revert moved; test -e list || trunkline revert list";
+    let script =
+        format!("set -e; cd work; {advice}; trunkline pull --continue; grep new list/part");
+    cluster.shell(&script).ok();
 }
 
 #[test]

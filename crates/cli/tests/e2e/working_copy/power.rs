@@ -109,7 +109,7 @@ fn what_may_be_either_damage_or_an_edit_lands_only_when_the_user_says_so() {
       e/1
       moved/1
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
-    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (for an uncommitted rename, name both paths)
+    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (after an uncommitted rename, revert the old name too, but only if nothing is there)
     exit 3
     Reverted 2 files.
     Resolved 2 conflicts.
