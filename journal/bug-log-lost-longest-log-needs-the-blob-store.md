@@ -10,6 +10,6 @@ Tier 3. It has no case.
 
 **Test.** `lands_go_on_without_the_blob_store_when_the_longest_log_is_lost` in `tools/simulation/tests/simulation/floors.rs` shows the bug, and is expected to fail. The other test in that file shows that the override fails, that lands resume with the blob store, and that nothing is lost.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** A reviewer read both tests. They show the symptom: no land succeeds for 30 s, the override fails and names the blob store, and lands resume when the blob store is back. The expected failure names its message, so a failure in the setup cannot pass for it. They do not prove the cause. Neither asserts that the damaged log was the longest or that a floor is above the intact logs, and no control runs with a shorter log damaged. Neither checks what the status says.
 
 **Cost.** None.

@@ -10,6 +10,13 @@ Tier 1. Cases: `wc-advice-for-a-renamed-conflict-deletes-new-files-at-the-old-na
 
 **Test.** `the_advice_for_a_conflict_in_an_uncommitted_rename_keeps_new_files_at_the_old_name` in `crates/cli/tests/e2e/working_copy/nothing_lost.rs` follows the hint. It failed without the fix, at its check of the wording. It replaces the case, which looked for the earlier wording.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** We followed the hint word for word with the real program, in ten variants in a plain checkout. None lost work beyond the edits at the conflicted path, which the hint of ad0f2c6e discards too.
+
+- With nothing at the old name, or after a renamed folder, the trunk's file came back. An edit to the folder's other file stayed.
+- A new file, an ignored file, a symbolic link or a dangling link at the old name became the conflict itself. `revert` replaced it with the trunk's file, and the renamed file stayed.
+- A file or a link in place of the old name's folder was moved to a `~local` name and reported as a conflict. The trunk's file came back.
+- A new folder at the old name was kept, even if it held only an ignored file. But [the trunk's file stayed deleted](bug-wc-advice-for-a-renamed-conflict-stops-short-at-a-new-folder.md).
+
+Both tests named `the_advice_for_a_conflict_in…` passed 20 runs of 20. We did not try a mount, an overlay, or kills.
 
 **Cost.** The hint is longer.

@@ -12,6 +12,6 @@ Tier 2. Cases: `wc-revert-of-a-renamed-conflict-deletes-the-trunks-file`.
 
 **Attempt to break it.** The first correction said to name both paths, without a condition. A review ran 15 variants against it with the real program, each in a plain checkout and in a mount. Reverting both paths took the trunk's version for a text file, a binary file, a renamed folder, a rename on either side or on both, a committed rename, and an uncommitted rename on top of a committed one. It also worked one path at a time, and when the trunk had deleted the file. But with a new file or folder at the old name, [that advice deleted the work and kept no copy](bug-wc-advice-for-a-renamed-conflict-deletes-new-files-at-the-old-name.md). We did not try an overlay, or kills.
 
-The review also found that a correct hint counts as a fix, because the bug is that the user was misinformed. The present wording is newer than that review.
+The review also found that a correct hint counts as a fix, because the bug is that the user was misinformed. A second review followed the present wording in [ten variants](bug-wc-advice-for-a-renamed-conflict-deletes-new-files-at-the-old-name.md). Eight brought back the trunk's file, and none lost work that the hint of ad0f2c6e kept. In the two with a new folder at the old name, [this bug remains](bug-wc-advice-for-a-renamed-conflict-stops-short-at-a-new-folder.md). Both tests named `the_advice_for_a_conflict_in…` passed 20 runs of 20.
 
 **Cost.** The hint is longer.
