@@ -6,4 +6,4 @@ Tier 2. Cases: `wc-advice-for-a-renamed-conflict-stops-short-at-a-new-folder`.
 
 **Cause.** [The hint](bug-wc-revert-of-a-renamed-conflict-deletes-the-trunks-file.md) says to revert the old name only if nothing is there. It does not say what to do otherwise.
 
-**What is left to try.** No fix has been attempted. The hint could say to move away what is at the old name, and then to revert that name.
+**What is left to try.** This is what remains after two corrections of that hint, and no third has been attempted. The hint could say to move away what is at the old name, and then to revert that name.

@@ -36,10 +36,13 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A rebase kept an approval although the trunk had put the edited lines into another section](bug-draft-rebase-keeps-an-approval-in-another-section.md)
 - [A rebase kept an approval although the trunk had put the edited lines under another header](bug-draft-rebase-keeps-an-approval-under-a-new-header.md)
 - [A rebase kept an approval under a header that looks like any other statement (open)](bug-draft-rebase-keeps-an-approval-under-an-unindented-header.md)
+- [A rebase kept an approval because a comment or a long string hid the edit's header](bug-draft-rebase-missed-a-header-behind-a-comment-or-a-string.md)
 - [A rebase missed a changed decorator if the draft also edited the header beneath it](bug-draft-rebase-misses-the-decorator-of-an-edited-header.md)
 - [A rebase moved an approved edit to another function or rule whose name came beneath it](bug-draft-rebase-moves-an-edit-whose-name-comes-beneath-it.md)
 - [A rebase of a named version rebased somebody's later save](bug-draft-rebase-of-a-named-version-rebases-a-later-save.md)
 - [A rebase over a swap of two functions with new headers moved an approved line](bug-draft-rebase-over-a-swap-with-new-headers-moves-a-line.md)
+- [A rebase kept an approval because a colon within a string hid an opening brace](bug-draft-rebase-took-a-colon-in-a-string-for-a-label.md)
+- [A rebase kept an approval because a comment's last colon hid an opening brace](bug-draft-rebase-took-a-comments-colon-for-a-label.md)
 - [Rebases carried an approved line into another function](bug-draft-rebases-move-an-approved-line.md)
 - [A review hid the lines of a file that was renamed to `POLICY`](bug-draft-review-hides-a-file-that-is-renamed-to-a-policy.md)
 - [A stranger's draft could take the short id of a local commit](bug-draft-short-commit-id-names-a-strangers-draft.md)
@@ -79,6 +82,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A pull in a mount did not follow a file that had taken the name of a folder](bug-mount-misses-a-rename-onto-a-former-folder.md)
 - [Two clusters that were created at the same time could pick the same ports](bug-new-clusters-pick-the-same-ports.md)
 - [Without TLS, every user of the machine could act as a replica](bug-peer-port-is-open-to-every-user.md)
+- [The advice of a stopped pull made a user overwrite edits of a tracked file](bug-pull-advises-to-move-a-tracked-file-away.md)
 - [The random day failed by chance on answers that were right](bug-random-day-fails-on-right-answers.md)
 - [Idle connections without a token held megabytes each](bug-read-connections-without-a-token-take-gigabytes.md)
 - [A replaced machine answered for its successor, so a replica that lacked acknowledged lands was elected](bug-replaced-machine-answers-for-its-successor.md)
@@ -92,6 +96,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`propose` dropped a file's executable bit](bug-use-propose-drops-the-executable-bit.md)
 - [`token revoke` reported success for a name that no token has](bug-use-revoke-of-a-misspelt-name-says-revoked.md)
 - [Commands looked up a working copy's numbers in another cluster](bug-use-working-copy-acts-on-another-clusters-draft.md)
+- [The advice to revert both paths of a rename deleted new files at the old name](bug-wc-advice-for-a-renamed-conflict-deletes-new-files-at-the-old-name.md)
 - [`backout` merged an ignored file into its commit](bug-wc-backout-commits-an-ignored-file.md)
 - [`backout` undid only a part of a land whose file had been renamed since](bug-wc-backout-ignores-a-later-rename.md)
 - [A copied working copy reported a land that did not happen](bug-wc-copied-working-copy-reports-a-land-that-did-not-happen.md)
@@ -108,12 +113,14 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [The trunk's ignore rules did not apply outside a checkout's paths](bug-wc-paths-remove-makes-ignored-files-land.md)
 - [A power cut during a checkout's first pull let damaged files land](bug-wc-power-cut-during-a-pull-lets-damaged-files-land.md)
 - [Moving a mount guessed afterwards what the mount had shown](bug-wc-pull-abort-in-a-mount-deletes-committed-files.md)
+- [A stopped pull advised a `revert` that deleted the files in a new folder](bug-wc-pull-advises-a-revert-that-deletes-a-new-folder.md)
 - [`pull` brought back a backed-out change if its land had another name for the file](bug-wc-pull-brings-back-a-land-of-a-renamed-file.md)
 - [`pull` made a commit of a colleague's backed-out line](bug-wc-pull-brings-back-a-land-that-was-backed-out.md)
 - [A backup made a stopped pull commit an edited older file](bug-wc-pull-commits-an-edited-older-file-that-has-a-backup.md)
 - [`pull --continue` put an uncommitted file from before the pull into a commit](bug-wc-pull-commits-an-older-file-as-a-resolution.md)
 - [A stopped pull committed only the deletion of a file that was moved over an equal one](bug-wc-pull-drops-a-conflicted-file-moved-over-an-equal-one.md)
 - [A stopped pull guessed whether a file was a renamed conflicted file or an older one](bug-wc-pull-drops-a-conflicted-file-moved-over-an-older-one.md)
+- [A stopped pull committed only the deletion of a moved file that it could not recognize](bug-wc-pull-drops-a-conflicted-file-that-it-cannot-recognize.md)
 - [A pull dropped a commit's change to a submodule link that the trunk had changed too](bug-wc-pull-drops-a-conflicting-submodule-change.md)
 - [`pull` dropped committed work that another version of its draft had not landed](bug-wc-pull-drops-work-that-a-replaced-draft-did-not-land.md)
 - [`pull` kept a backed-out change that it could not take out of the stack](bug-wc-pull-keeps-a-backed-out-land-of-a-later-commit.md)
@@ -151,6 +158,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`pull --abort` put the wrong file in the place of one that was moved aside](bug-abort-swaps-a-file-that-was-moved-aside.md)
 - [`accept-data-loss` undid revocations, and obeyed a revoked administrator](bug-accepted-data-loss-undoes-a-revocation.md)
 - [An interrupted backup revived a revoked approval](bug-an-interrupted-backup-revives-a-revoked-approval.md)
+- [An override gave up a survivor that had answered its survey](bug-an-override-gives-up-a-survivor-that-answered-its-survey.md)
 - [An override that started over gave up a replica that had just answered](bug-an-override-that-starts-over-gives-up-a-replica-that-answered.md)
 - [`accept-data-loss` undid revocations if the blob store's volume was unmounted](bug-an-unmounted-store-undoes-a-revocation.md)
 - [A token from another deployment could run `accept-data-loss`](bug-another-deployments-token-accepts-a-loss.md)
@@ -161,18 +169,21 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A plain `GET /v1/head` could give an older head than the client had seen](bug-check-plain-head-goes-back.md)
 - [A stolen cookie could read for as long as its token lasted](bug-cookie-lasts-as-long-as-its-token.md)
 - [Three more hints advised to read a diff that left out the stranger's files](bug-draft-advice-to-read-a-version-leaves-out-its-stack.md)
+- [A backup went on after its search for voided votes was refused](bug-draft-backup-ignores-a-refused-search-for-voided-votes.md)
 - [During an upgrade, a block that arrived just after a direct land was judged did not stop it](bug-draft-block-is-overtaken-during-an-upgrade.md)
 - [A blocked version landed directly](bug-draft-blocked-version-lands-directly.md)
 - [A version expired with a parent that had landed](bug-draft-expires-early-with-a-parent-that-has-landed.md)
 - [A submit conflicted with the land of its own parent](bug-draft-false-conflict-with-its-own-parent.md)
 - [The hint of a refused submit advised to read a diff that left out the stranger's files](bug-draft-hint-leaves-out-a-replaced-parent.md)
 - [A program could not name the version that it wanted rebased](bug-draft-http-rebase-takes-no-version.md)
+- [A late copy of a land was accepted after the policy had refused that land (open)](bug-draft-late-copy-lands-after-a-refusal-by-policy.md)
 - [A late copy of a save that had changed nothing replaced the next version](bug-draft-late-copy-of-an-unchanged-save-replaces-the-next-version.md)
 - [A backup by an older program revived a voided approval](bug-draft-older-program-backs-up-a-voided-approval.md)
 - [One lost content of a draft stopped the backup of all drafts](bug-draft-one-lost-content-stops-the-backup-of-all-drafts.md)
 - [One token could use up the room for all policies](bug-draft-one-token-uses-up-all-policies.md)
 - [An owner could edit a colleague's draft through its parent, and then approve it](bug-draft-owner-edits-through-a-parent.md)
 - [Reading a draft with very deep paths took gigabytes](bug-draft-read-of-a-deep-draft-takes-gigabytes.md)
+- [A rebase kept a check's result although the trunk had put the edited lines into another section](bug-draft-rebase-keeps-a-check-result-in-another-section.md)
 - [A refused vote or result took effect once the reason for its refusal had gone](bug-draft-refused-vote-takes-effect-after-a-reopening.md)
 - [A renewed draft expired in a second restore, and older programs restored what they could not run](bug-draft-renewal-breaks-backups-of-older-programs.md)
 - [A restore revived the approvals that a revocation had voided](bug-draft-restore-revives-a-revoked-approval.md)
@@ -251,6 +262,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [An older disk led alone after the records in the blob store had vanished](bug-log-older-disk-leads-when-the-records-have-vanished.md)
 - [One token could fill the backlog for every other token](bug-log-one-token-fills-the-backlog-for-everyone.md)
 - [One token could fill the log's queue for every other token](bug-log-one-token-fills-the-log-for-everyone.md)
+- [A repeated request for an override gave up a survivor that had answered](bug-log-repeated-override-gives-up-a-survivor-that-answered.md)
 - [A replaced machine ousted its successor, which went on reporting itself healthy](bug-log-replaced-machine-returns-and-ousts-its-successor.md)
 - [Retries during an outage used up the upload quota](bug-log-retries-in-an-outage-use-up-the-upload-quota.md)
 - [A used upload quota gave a final refusal, while another copy of the land landed](bug-log-retry-is-refused-for-good-while-the-land-lands.md)
@@ -294,6 +306,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [The local cluster's admin token replaced the token in the settings file](bug-use-token-in-the-configuration-file-is-ignored.md)
 - [`verify` missed a lost content while the replicas held an upload of the same bytes](bug-use-verify-takes-a-held-upload-for-a-lost-content.md)
 - [A vote or a check result was refused for good, and still took effect](bug-vote-is-refused-and-takes-effect.md)
+- [The advice for a conflict in an uncommitted rename left the trunk's file deleted if a folder had its name (open)](bug-wc-advice-for-a-renamed-conflict-stops-short-at-a-new-folder.md)
 - [The command after a killed pull undid the user's edit of a pulled file](bug-wc-edit-after-a-killed-pull-is-undone.md)
 - [A killed pull in a mount invented a conflict](bug-wc-killed-pull-in-a-mount-invents-a-conflict.md)
 - [A landed symlink could block every command in a mount](bug-wc-landed-symlink-blocks-every-command-in-a-mount.md)
@@ -304,6 +317,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A mount showed a file's old bytes after an edit from beneath it](bug-wc-mount-shows-old-bytes-after-an-edit-from-beneath.md)
 - [A file that was open in a mount missed an edit from beneath (open)](bug-wc-open-file-in-a-mount-misses-an-edit-from-beneath.md)
 - [A pull in a mount lost a write through a memory map](bug-wc-pull-in-a-mount-loses-a-mapped-write.md)
+- [A stopped pull left a moved file out of its commit if the trunk had deleted that file](bug-wc-pull-leaves-out-a-moved-file-that-the-trunk-deleted.md)
 - [A pull lost a write to a file that it was replacing](bug-wc-pull-loses-a-write-to-a-file-that-it-replaces.md)
 - [`release` deleted a file that was saved while it ran](bug-wc-release-deletes-a-file-saved-while-it-runs.md)
 - [`release` deleted committed work that another version of its draft had replaced](bug-wc-release-deletes-a-file-that-a-land-replaced.md)
@@ -313,7 +327,10 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`release` emptied a folder that was moved into the working copy after its check](bug-wc-release-enters-a-folder-that-was-moved-in.md)
 - [Three kinds of edit from beneath a mount were still lost](bug-wc-release-misses-an-edit-from-beneath-a-mount.md)
 - [On a full disk, `release` removed files without a list of those that it had checked](bug-wc-release-on-a-full-disk-goes-by-times-alone.md)
+- [The advice for a conflict in an uncommitted rename deleted the trunk's file](bug-wc-revert-of-a-renamed-conflict-deletes-the-trunks-file.md)
+- [`status` and `diff` gave wrong answers beside a plan that could not be finished](bug-wc-status-and-diff-were-wrong-beside-an-unfinished-plan.md)
 - [In a mount, `status` missed a write to a file that was still mapped](bug-wc-status-in-a-mount-misses-an-open-memory-map.md)
+- [`status` left out an edit that undid a step of a blocked plan](bug-wc-status-left-out-an-edit-that-undid-a-step.md)
 - [A cached hash hid a write through a memory map for good](bug-wc-status-misses-mapped-write-for-good.md)
 - [The node cache took one mount for another after their folders were swapped](bug-wc-swapped-folders-mix-up-two-mounts.md)
 - [Write-behind jammed a slow blob store, which then stored almost nothing](bug-write-behind-jams-a-slow-store.md)
@@ -333,6 +350,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`backout` followed the rename of another file that had the same name](bug-backout-follows-the-rename-of-another-file.md)
 - [A Git gateway refused the diff of 20 one-line files as too large](bug-check-gateway-refuses-ordinary-diff.md)
 - [Compaction read dead values, trusted their lengths, and failed on their damage again and again](bug-compaction-reads-damaged-dead-values.md)
+- [A backup through an upgraded gateway and an older cache was refused](bug-draft-backup-through-a-gateway-and-an-older-cache-is-refused.md)
 - [A draft that conflicted with a new version of its parent could not be merged in a working copy (open)](bug-draft-conflict-with-its-parent-cannot-be-merged.md)
 - [A draft was said to need nothing although it could not replace a folder](bug-draft-landed-parent-hides-a-conflict-in-a-replaced-folder.md)
 - [A large draft could be saved but never submitted](bug-draft-large-draft-can-be-saved-but-never-submitted.md)
@@ -356,6 +374,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`import git --skip-invalid-files` stopped at a file over the size limit](bug-git-import-cannot-skip-a-large-file.md)
 - [`--skip-invalid-files` could not skip an invalid symlink](bug-git-import-cannot-skip-bad-symlink.md)
 - [An import was very slow on many edited moves, and could not finish an older program's split commit](bug-git-import-chooses-sources-again-in-huge-commits.md)
+- [An import landed the bytes of a tree as a file](bug-git-import-lands-a-tree-as-a-file.md)
 - [An import gave a moved file another source than `git log --follow` does](bug-git-import-pairs-equal-files-otherwise-than-git.md)
 - [An import could not get past a tree that gave one name to a file and a folder](bug-git-import-stops-at-a-file-with-a-folders-name.md)
 - [An interrupted bootstrap could not be repeated](bug-git-killed-bootstrap-cannot-be-repeated.md)
@@ -392,6 +411,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [After an accepted loss, a machine that had seen a lost number could not check out](bug-log-checkout-needs-help-after-accepted-data-loss.md)
 - [Damage that compaction found first was taken for a full disk, and never repaired](bug-log-damage-found-by-compaction-is-never-repaired.md)
 - [A message of exactly 1 MiB was refused](bug-log-largest-message-is-refused.md)
+- [Two intact replicas of three elected nobody after the longest log was lost, while the blob store was down (open)](bug-log-lost-longest-log-needs-the-blob-store.md)
 - [An older program changed a data folder before it refused that folder](bug-log-refused-data-folder-is-changed.md)
 - [A rename could not land while the blob store was down (open)](bug-log-rename-waits-for-the-blob-store.md)
 - [With one replica dead, the restart of a second stops lands although a majority is up (open)](bug-log-restart-beside-a-dead-replica-stops-lands.md)
@@ -405,10 +425,12 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`pull` left a commit that could not land](bug-pull-follows-a-rename-beneath-a-committed-file.md)
 - [The quota counted each copy of a land, and missed a land whose verdict was unknown](bug-quota-counts-copies-and-misses-unknown-verdicts.md)
 - [A cache that restarted while all replicas were down served nothing (open)](bug-read-cache-cannot-start-without-a-replica.md)
+- [A replica that was rebuilding its trees refused reads of numbers that it knew (open)](bug-read-replica-that-rebuilds-its-trees-refuses-older-numbers.md)
 - [A token's open watches kept its own large land out](bug-read-watches-get-their-tokens-large-land-refused.md)
 - [Each retry of a save wrote its contents to a slow blob store again](bug-retried-save-is-staged-again.md)
 - [The example runners skipped work after a restore](bug-runners-skip-work-after-a-restore.md)
 - [One restart during a change of membership stopped lands while the blob store was down (open)](bug-runs-one-restart-during-a-change-of-members-needs-the-blob-store.md)
+- [Under ten times its best load, the cluster kept less than 80% of its best rate (open)](bug-runs-overload-keeps-under-80-percent.md)
 - [The simulation blamed the product for an upload that expired after a jump of the leader's clock](bug-simulation-ignores-a-jump-of-the-leaders-clock.md)
 - [The simulation took the answer to a retry for a land without a majority](bug-simulation-takes-a-retry-for-a-new-land.md)
 - [`status` took the markers of an earlier conflict for a merge](bug-status-takes-older-markers-for-a-merge.md)
@@ -421,7 +443,9 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`draft-runner` skipped a draft whose result it could not report](bug-use-draft-runner-skips-a-draft-for-good.md)
 - [An interrupted change of a local cluster was never finished](bug-use-interrupted-removal-leaves-a-node-running.md)
 - [A host with a port locked the operator out](bug-use-mistyped-host-locks-the-operator-out.md)
+- [An override through a cache gave its advice twice (open)](bug-use-override-through-a-cache-gives-its-advice-twice.md)
 - [Replacing caches changed which region is the first](bug-use-replacing-caches-turns-the-regions-round.md)
+- [`token list` lacked a valid token after an accepted loss of data (open)](bug-use-token-list-lacks-a-token-from-before-a-loss.md)
 - [`token list` lacked the tokens from before feature level 2 (open)](bug-use-token-list-lacks-older-tokens.md)
 - [`draft take` crashed after a conflict in the move to the draft's base](bug-wc-draft-take-panics-after-a-conflict.md)
 - [An edit after an interrupted `revert` left every command failing](bug-wc-edit-after-interrupted-revert-breaks-every-command.md)
@@ -439,6 +463,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`release` refused to remove unchanged files that had several names](bug-wc-release-fails-on-hard-links.md)
 - [Commands in a mount failed after a folder above it was renamed](bug-wc-renamed-folder-above-a-mount-stops-its-commands.md)
 - [A working copy took its own renumbered version for another working copy's](bug-wc-renumbered-save-is-taken-for-anothers.md)
+- [A killed pull that could not write a merge blocked `status` (open)](bug-wc-unfinished-merge-blocks-status.md)
 - [Without the cluster, a killed pull in a mount blocked `commit` (open)](bug-wc-unfinished-move-of-a-mount-blocks-commit.md)
 - [Without the cluster, a killed pull in a mount blocked even `status`](bug-wc-unfinished-move-of-a-mount-blocks-every-command.md)
 - [A write to a large file that was being reverted left every command failing](bug-write-during-a-revert-of-a-large-file-blocks-every-command.md)
