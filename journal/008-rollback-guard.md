@@ -49,7 +49,7 @@ The list of voters comes from the most up-to-date log among the answers. The ask
 whole argument assumes that, at any time, at most a minority of disks has forgotten something.
 
 That list can be out of date if the cluster has grown, or if a machine that has since been retired answers. So the
-replica also reads [the record in the blob store](bug-former-only-voter-leads-alone.md).
+replica also reads [the record in the blob store](bugs/former-only-voter-leads-alone.md).
 
 ## Where this departs from the first design, and why
 
@@ -114,4 +114,4 @@ had reported, but that was harmless.
 
 The guard does not protect a process whose *memory* is rolled back, such as a virtual machine resumed from a snapshot,
 because that process has not restarted. A cluster of one replica notices its own rollback only through
-[the blob store's records](bug-log-single-replica-on-an-older-disk-forgets-lands.md).
+[the blob store's records](bugs/log-single-replica-on-an-older-disk-forgets-lands.md).

@@ -8,7 +8,7 @@ and on threads that this page describes have since become part of one design for
 
 ## Background
 
-[A reading of the code](bugs.md) listed six gaps in the product. None lost data or gave a wrong answer.
+[A reading of the code](bugs/README.md) listed six gaps in the product. None lost data or gave a wrong answer.
 
 ## A write that fails under foyer
 

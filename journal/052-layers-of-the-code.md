@@ -12,7 +12,7 @@ Reads of files name a `Revision`, which today is always a trunk number.
 At 914f062 one trait, `Service`, was everything that a node could be asked. Eight of its nine reading methods did not know their
 caller, so a read could be neither charged to a token nor limited by path. Blame and manifests lived in the HTTP crate. The rule for
 following a path across renames existed twice, in the command line and in the web view, and the two copies had already differed
-once ([bugs](bugs.md)). A replica imported the web view in order to start it.
+once ([bugs](bugs/README.md)). A replica imported the web view in order to start it.
 
 ## Options
 

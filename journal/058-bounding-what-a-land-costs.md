@@ -83,4 +83,4 @@ rows that ordinary lands use. It now only refreshes rows that it already holds.
 - One verdict of the largest size still stops other lands for its half second of CPU time. On a machine that is
   oversubscribed three times, single verdicts took over 2.5 s, and small lands timed out. Marking paths in the index as the
   fragments arrive would remove that pause, at a cost to every small land ([023](023-long-lands-in-the-log.md)).
-- An administrator's lands could run ahead of derivation, so that an import was not slowed down. That exception [has been removed](bug-an-administrators-lands-outrun-derivation.md).
+- An administrator's lands could run ahead of derivation, so that an import was not slowed down. That exception [has been removed](bugs/an-administrators-lands-outrun-derivation.md).

@@ -10,7 +10,7 @@
 - The cluster must have accepted a job's token within the last 2 s before the job gets any cached byte.
 - A shared daemon serves no FUSE mounts.
 - [Decision 81](081-fair-fetches-and-a-fixed-method.md) has since given each container a fair share of fetches, and charges an overlay for its image and its segments.
-- The threat model below lists what was not defended at the time. [Later fixes](bugs.md) cover root without a user namespace, mounts that hide files, jobs that may mount, FUSE files, subordinate ids, the cache's memory and joined fetches.
+- The threat model below lists what was not defended at the time. [Later fixes](bugs/README.md) cover root without a user namespace, mounts that hide files, jobs that may mount, FUSE files, subordinate ids, the cache's memory and joined fetches.
 
 This supersedes two parts of [decision 27](027-starting-the-node-cache.md): that callers in another mount namespace are refused, and that the
 daemon clears the folder of a killed command. It also removes the rule that jobs on tmpfs get plain checkouts when many run at once, which came from

@@ -90,7 +90,7 @@ We did not trace why the modest token's lands became slower. The likeliest cause
 
 ## A later attempt
 
-We profiled the test again at 978f3a5, on a busy machine. That found [a backlog that never drained](bug-flooded-connection-stays-behind.md) and [a cache that dropped new tree nodes](bug-full-tree-cache-drops-new-nodes.md).
+We profiled the test again at 978f3a5, on a busy machine. That found [a backlog that never drained](bugs/flooded-connection-stays-behind.md) and [a cache that dropped new tree nodes](bugs/full-tree-cache-drops-new-nodes.md).
 With both fixed, [one run of three](../reports/against-a0f6f1e.md#commit-d3c3663) on a quiet machine met every target. At a later commit, [none of three](../reports/against-a0f6f1e.md#commit-ea1fd74) did.
 
 A refusal costs about 13 µs, nearly all in HTTP/2, TLS and the kernel, and a land about 625 µs. At ten times a best rate of 4,800 lands a second, refusals alone take a fifth of the cores.

@@ -38,4 +38,4 @@ The first version that we built had this hole. The test is `a_parent_cannot_be_u
 
 - An author may drop a whole file from an approved draft, and the approval of the other files stays. That follows from approving file by file.
 - A check result survives every clean rebase, even onto an amended parent.
-- Revoking a token did not void its votes, so that replacing a token kept its holder's open approvals. [It now does](bug-approvals-outlive-their-token.md).
+- Revoking a token did not void its votes, so that replacing a token kept its holder's open approvals. [It now does](bugs/approvals-outlive-their-token.md).

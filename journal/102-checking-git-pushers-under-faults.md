@@ -36,4 +36,4 @@ That guess was wrong, or only part of the cause: the faults then came about ever
 
 ## What it found
 
-The runs found no violation. The [four bugs](bugs.md#found-while-reviewing-the-git-gateway) of the same review came from reading the code and from trying unusual commands by hand.
+The runs found no violation. The [four bugs](bugs/README.md#found-while-reviewing-the-git-gateway) of the same review came from reading the code and from trying unusual commands by hand.

@@ -37,7 +37,7 @@ We had assumed that short weeks would make submits race expiry. They did not, be
 
 ## What reading the code found
 
-The runs use honest clients, and they could not have found [the five bugs](bugs.md#found-by-attacking-drafts) that we found by reading the code as an attacker.
+The runs use honest clients, and they could not have found [the five bugs](bugs/README.md#found-by-attacking-drafts) that we found by reading the code as an attacker.
 Three of the five come from one decision: anyone may save a new version of anyone's draft. That makes taking over a draft easy, and we kept it. Each later step that trusts a draft's id must ask who wrote the version.
 
 For the administrator's exemption we weighed three fixes.

@@ -11,7 +11,7 @@ We chose among these options by reasoning and by tests. Nothing here was timed.
 ## The problem
 
 The server binds an approval to exact bytes. That is worth little if a tool shows a person one thing and then acts on another. We used review as a team of three would, and looked for such gaps.
-[The list of bugs](bugs.md#found-by-using-review-as-a-team-would) has what we found.
+[The list of bugs](bugs/README.md#found-by-using-review-as-a-team-would) has what we found.
 
 ## Submitting from a working copy
 

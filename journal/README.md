@@ -4,11 +4,16 @@ Read the journal to learn why Trunkline is built as it is, and what has already 
 
 Each numbered file records one design decision. It opens with what holds today. The rest is the record
 as it was written: the problem, every option with its numbers, the choice, and the failures and wrong
-guesses. That record uses the names and file paths of its time. [bugs.md](bugs.md) lists the bugs that
-were found, and links to the files `bug-NAME.md`, which each record one bug.
+guesses. That record uses the names and file paths of its time. The folder [bugs](bugs/README.md) records the bugs that
+were found.
 
 To add a decision, take the next number, and add a row below. When a decision is replaced, change its
 section "What holds today", and leave the rest.
+
+## Release 0.2.0
+
+| | Decision |
+|---|---|
 
 ## Landing
 

@@ -85,15 +85,15 @@ fn nothing_is_switched_off_and_every_crate_has_a_front_page() {
 }
 
 #[test]
-fn every_open_bug_is_in_the_readme_and_every_fixed_bug_in_the_journals_list() {
-    for (folder, prefix, suffix, page) in
-        [("tools/cases", "", ".py", "README.md"), ("journal", "bug-", ".md", "journal/bugs.md")]
-    {
+fn every_open_bug_is_a_known_issue_and_every_fixed_bug_is_in_the_journals_list() {
+    for (folder, suffix, page) in [
+        ("tools/cases", ".py", "docs/known-issues.md"),
+        ("journal/bugs", ".md", "journal/bugs/README.md"),
+    ] {
         let text = fs::read_to_string(repository().join(page)).unwrap();
         for path in entries(&repository().join(folder)) {
             let name = path.file_name().unwrap().to_str().unwrap();
-            let is_bug = |stem: &&str| stem.starts_with(prefix) && stem.contains('-');
-            if let Some(stem) = name.strip_suffix(suffix).filter(is_bug) {
+            if let Some(stem) = name.strip_suffix(suffix).filter(|stem| stem.contains('-')) {
                 assert!(text.contains(stem), "{page} does not name {stem}");
             }
         }

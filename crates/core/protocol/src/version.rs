@@ -19,8 +19,8 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    /// This program's range. Versions 1 to 3 had positional encodings.
-    pub const SUPPORTED: VersionRange = VersionRange { oldest: 4, newest: 5 };
+    /// This program's range. Release 0.1.0 has version 5, and release 0.2.0 has version 6.
+    pub const SUPPORTED: VersionRange = VersionRange { oldest: 4, newest: 6 };
 
     /// The version that added `POLICY` files, a land's `unchanged`, `override_reason` and Git commit,
     /// and a token's `acts_for`.

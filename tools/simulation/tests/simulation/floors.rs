@@ -26,7 +26,7 @@ fn lose_the_longest_log_after_a_restart() -> Result<(World, usize), Violation> {
     Ok((world, first))
 }
 
-/// This bug is open: `journal/bug-log-lost-longest-log-needs-the-blob-store.md`.
+/// This bug is open: `journal/bugs/log-lost-longest-log-needs-the-blob-store.md`.
 #[test]
 #[should_panic(expected = "two intact replicas of three took no land")]
 fn lands_go_on_without_the_blob_store_when_the_longest_log_is_lost() {

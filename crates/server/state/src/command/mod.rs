@@ -30,7 +30,7 @@ use crate::{BatchNumber, UploadNumber};
 /// Raise this constant when you add a command, add a field that affects a command's outcome, or
 /// change what a command writes. A new field of a row must stay absent below the new level, because
 /// replicas compare digests of the bytes that they write.
-pub const FEATURE_LEVEL: u32 = 4;
+pub const FEATURE_LEVEL: u32 = 5;
 
 /// From this level on, every replica looks for contents in the blob store's staging area.
 pub const STAGING_FEATURE_LEVEL: u32 = 2;

@@ -1,15 +1,0 @@
-# Without the cluster, a killed pull in a mount blocked `commit` (open)
-
-Tier 3. Cases: `wc-unfinished-move-of-a-mount-blocks-commit`.
-
-**How it showed.** A pull in a mount was killed after it had saved its plan, and before the mount had moved. While the cluster was silent, `commit` exited 75. This is what remains of [a bug that blocked `status` too](bug-wc-unfinished-move-of-a-mount-blocks-every-command.md).
-
-**Cause.** The saved state has the new base, and the folder still shows the old one. The mount needs the cluster to move.
-
-**Fix.** None was built. A commit in this state would put files of the old base on the new base, and so could undo somebody's land. Fetching the new base before the plan is saved is not enough, because a file that is edited after the kill must be merged with a version that may not be cached. The command could take the pull back instead. But a request of the killed command could then still move the mount, and the move after a land cannot be taken back at all. The refusal is retryable and keeps every file. The first command that reaches the cluster finishes the pull.
-
-**Test.** Only the case.
-
-**Attempt to break it.** There is no fix to break.
-
-**Cost.** None.

@@ -1,0 +1,24 @@
+# One restart during a change of membership stopped lands while the blob store was down (open)
+
+Tier 3. Cases: `runs-one-restart-during-a-change-of-members-needs-the-blob-store`.
+
+**How it showed.** Three of 22,000 new seeds of the simulation got stuck at 5629311: 5008300, 5016324, and 5100086 with reviews. In each, the blob store was down, a member was being added or replaced, and there was no leader.
+
+**Cause.** A restarted replica that finds no leader [waits for the blob store](log-removed-machine-helps-older-disks-lead.md). In these seeds only one replica waited, but the others elected nobody without it.
+We traced each seed with the replicas' ids, floors and last entries. In each, a majority of the voters had restarted or lost their disks, and had not caught up when the blob store went down.
+
+| Seed | Why the others could elect nobody |
+|---|---|
+| 5008300 | Of three voters, one had a damaged log. Its new disk was still a learner when a second voter restarted |
+| 5100086 | The same, with four voters. The two that kept running were only half |
+| 5016324 | All three voters had restarted. Two had passed the guard, but had yet to get the entries up to their floors. The one with the better log lacked entries 766 to 768, which only the third held when it restarted |
+
+**Fix.** None. This is [the restart of a majority](log-restart-without-the-blob-store-stops-lands.md), spread over time. In the first seed, one running voter of three would have to vouch for a restarted one. The argument there shows that it cannot, because it may be a machine that the cluster has dropped. A learner cannot help: it has a new id precisely because it does not know what its member promised. In the third seed, the replica with the better log cannot know whether it had acknowledged the three entries before it restarted, so it must not vote for a log without them. Only the second seed has a possible fix, in which half of an even number of voters vouch for the rest. That changes the protocol, and does nothing for three or five replicas.
+
+**Test.** Later changes made the three seeds play other histories, in which they pass. So the case now takes the steps of the first seed with real processes. It shows the wait, and holds if the blob store works. In an experiment that brought the blob store back, all three seeds recovered and passed every check, so nothing is lost. The simulation excuses such a wait only if the voters that have passed the guard are no majority. It counts a learner for the voter of the same name, and does not look at floors, so it reports such seeds. We left that rule as it is. Of the 1,000 seeds from 6000000 at 0a7d53d2, only 6000651 failed. Its trace shows the same cause. Of six voters, the leader lost its disk, a second came back on a disk from before it had its present id, and a third restarted as the blob store went down. The other three were only half.
+
+Seed 371 gets stuck in the same way at 90c934e0, and its log shows why. Two of six members had damaged logs and were being rebuilt when the leader restarted. The other three were no majority, so the election needed the former leader, which waited for the blob store.
+
+**Attempt to break it.** A review ran the rewritten case. It shows the wait, and holds when the blob store works. Unlike the three seeds, it does not depend on the simulation's histories. The review also traced seed 6000651.
+
+**Cost.** None.
