@@ -8,6 +8,8 @@ story is in that decision.
 
 Bugs with one cause share a file.
 
+- [A cluster of one replica restarted on an older disk, and forgot the lands from an outage of the blob store](log-single-replica-on-an-older-disk-forgets-lands.md)
+
 ## Found by testing commit a0f6f1e from outside
 
 Each bug has a file of its own, which says how it showed, its cause, its fix, its test and what the fix costs. A *case* is the script that first showed
@@ -271,7 +273,6 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [Retries during an outage used up the upload quota](log-retries-in-an-outage-use-up-the-upload-quota.md)
 - [A used upload quota gave a final refusal, while another copy of the land landed](log-retry-is-refused-for-good-while-the-land-lands.md)
 - [After the last admin token was revoked, no token could be created](log-revoking-the-last-admin-token-locks-everyone-out.md)
-- [A cluster of one replica restarted on an older disk, and forgot acknowledged lands without noticing (open)](log-single-replica-on-an-older-disk-forgets-lands.md)
 - [Two runs of `accept-data-loss` at once made two leaders](log-two-overrides-at-once-split-the-trunk.md)
 - [A far regional cache never noticed that a version was lost or had expired](mix-cache-serves-a-lost-draft-for-good.md)
 - [A watch of drafts skipped events after an accepted loss of data](mix-feed-of-drafts-skips-events-after-accepted-data-loss.md)

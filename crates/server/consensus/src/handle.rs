@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -80,6 +81,11 @@ impl Consensus {
             return Err(Error::Refused(format!("a command of {size} bytes is over {limit}")));
         }
         self.expect_ready()?;
+        if self.node.is_witness_down.load(Ordering::Relaxed) {
+            return Err(Error::unavailable(
+                "a cluster of one replica accepts no change while its blob store is down",
+            ));
+        }
         let share = command.len().max(config.pending_bytes_max / config.pending_count_max);
         let _room = self.room.try_acquire_many(share as u32).map_err(|_| Error::Overloaded)?;
         let patience = config.request_timeout + work;

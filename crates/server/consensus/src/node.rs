@@ -64,7 +64,7 @@ pub(crate) struct Node {
     pub witness: Arc<dyn Witness>,
     /// Whether this process has left a record with the witness.
     pub has_recorded: AtomicBool,
-    /// Whether the witness has failed to take a commit, and has taken no record since.
+    /// Whether the only voter is waiting to apply a commit that the witness has failed to note.
     pub is_witness_down: AtomicBool,
     pub status: watch::Sender<Status>,
     pub route: watch::Sender<Route>,

@@ -152,7 +152,7 @@ impl RaftStateMachine<Types> for StateMachine {
             meta.applied = Some(entry.log_id);
             if let EntryPayload::Normal(command) = entry.payload {
                 if let Some(commits) = &mut self.commits {
-                    commits.record(entry.log_id).await;
+                    commits.record(entry.log_id).await?;
                 }
                 let memory_bytes = self.machine.memory_bytes(&command.0);
                 batch.memory_bytes = batch.memory_bytes.saturating_add(memory_bytes);

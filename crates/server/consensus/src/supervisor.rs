@@ -135,6 +135,7 @@ async fn leave_raft(node: &Node, next: Stage) {
     node.set_route(Route::CutOff, 0);
     // The session stays in its place until it has stopped, in case this wait is given up.
     if let Ok(session) = node.session() {
+        session.ended.cancel();
         session.raft.shutdown().await.ok();
     }
     node.set_stage(next);

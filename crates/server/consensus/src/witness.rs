@@ -17,7 +17,7 @@ pub struct Position {
 
 /// Storage that all replicas share, and that does not go back when a replica's disk does.
 ///
-/// Only the commands of a sole voter wait for it, and only while it works. A replica needs it to
+/// Only the commands of a sole voter wait for it. A replica needs it to
 /// start if no peer can vouch for its disk, and a leader needs it to give a vote to a new machine.
 #[async_trait]
 pub trait Witness: Send + Sync + 'static {

@@ -456,13 +456,13 @@ fn the_override_gets_past_records_that_have_vanished_and_loses_nothing() -> Outc
 
 #[test]
 fn a_new_machine_gets_no_vote_until_the_blob_store_names_it() -> Outcome {
-    let (mut world, [first]) = cluster()?;
+    let (mut world, [first, _, _]) = cluster()?;
     world.set_store(StoreHealth::Down);
-    let (host, member) = world.add_host("r1");
+    let (host, member) = world.add_host("r3");
     world.start(host);
     world.call(first, |replica| async move { replica.add_member(member).await }).unwrap();
     world.run_for_ms(5000);
-    assert_eq!(world.members(first).iter().filter(|member| member.is_voter).count(), 1);
+    assert_eq!(world.members(first).iter().filter(|member| member.is_voter).count(), 3);
     world.finish()
 }
 
@@ -512,16 +512,15 @@ fn a_single_replica_on_an_older_disk_waits_for_the_newer_disk_or_the_operator() 
 }
 
 /// The replica dies a moment after the copy, between two of its periodic records. An earlier outage of the
-/// blob store has not stopped the lands, and makes no difference once it is over.
+/// blob store makes no difference once it is over.
 #[test]
 fn a_single_replica_notices_a_copy_that_lacks_only_its_last_lands() -> Outcome {
     for earlier in [StoreHealth::Up, StoreHealth::Down, StoreHealth::Silent] {
         let (mut world, [only]) = cluster()?;
         world.set_store(earlier);
-        world.run_for_ms(100);
-        assert_lands(&mut world);
+        world.run_for_ms(3000);
         world.set_store(StoreHealth::Up);
-        world.run_for_ms(5000);
+        world.run_for_ms(11_000);
         let (before, head) = (world.copy_disk(only), world.head(only));
         world.run_until("a later land is shown", |world| world.head(only) > head + 20)?;
         world.kill(only);
@@ -532,6 +531,27 @@ fn a_single_replica_notices_a_copy_that_lacks_only_its_last_lands() -> Outcome {
         assert!(wait_with(&world, &[only], "a newer disk"));
         world.replace_disk(only, newer);
         world.start(only);
+        world.finish()?;
+    }
+    Ok(())
+}
+
+/// The copy is from the start of the outage, so it lacks whatever the replica has logged since.
+#[test]
+fn a_single_replica_shows_no_land_that_the_blob_store_has_not_noted() -> Outcome {
+    for health in [StoreHealth::Down, StoreHealth::Silent] {
+        let (mut world, [only]) = cluster()?;
+        world.set_store(health);
+        world.run_for_ms(500);
+        let (before, head) = (world.copy_disk(only), world.head(only));
+        assert_no_lands(&mut world);
+        assert_eq!(world.head(only), head);
+        world.call(only, |replica| async move { replica.read_barrier().await }).unwrap();
+        world.call(only, |replica| async move { replica.shutdown().await });
+        world.replace_disk(only, before);
+        world.set_store(StoreHealth::Up);
+        world.start(only);
+        assert_lands(&mut world);
         world.finish()?;
     }
     Ok(())

@@ -6,13 +6,16 @@ use serde_json::json;
 use trunkline_model::{Mode, pack_content};
 use trunkline_store::BlobStore;
 
-use super::small_cluster;
+use super::{for_git, small_cluster};
 use crate::harness::{Cluster, wait_until};
 use crate::review::Person;
 
-/// A clone `app` and a working copy `work`. The replica has stored all their files, and holds none.
+/// A clone `app` and a working copy `work`. The replicas have stored all their files, and hold none.
 fn cluster_with_stored_files() -> Cluster {
-    let cluster = small_cluster();
+    with_stored_files(small_cluster())
+}
+
+fn with_stored_files(cluster: Cluster) -> Cluster {
     cluster.clone_app();
     cluster
         .in_app("head -c 3000000 /dev/urandom > large; save c large; git push; git pull -r")
@@ -22,12 +25,7 @@ fn cluster_with_stored_files() -> Cluster {
     // This many files make a checkpoint, after which the replica's records tell of the contents.
     let many = (0..1100).map(|n| json!({"path": format!("many/{n}"), "text": ""}));
     cluster.land_changes("Many", many.collect());
-    wait_until("the replica has stored and derived everything", || {
-        let metrics = String::from_utf8(cluster.get("replica-1", "/metrics").body).unwrap();
-        ["trunkline_write_behind_backlog", "trunkline_derivation_lag_lands"]
-            .iter()
-            .all(|name| trunkline_client::metric_value(&metrics, name) == Some(0.0))
-    });
+    cluster.wait_until_stored_and_derived();
     cluster
 }
 
@@ -38,7 +36,7 @@ fn stored_copy(cluster: &Cluster, text: &str) -> PathBuf {
 
 #[test]
 fn a_rename_is_pushed_and_submitted_while_the_blob_store_is_down() {
-    let cluster = cluster_with_stored_files();
+    let cluster = with_stored_files(for_git(Cluster::with("--caches 1")));
     cluster.shell("cd work; mv other/c other/d; trunkline draft save -m Rename").ok();
     cluster.shell("mv cluster/blobs away").ok();
     cluster.run_in("work", "submit").ok();

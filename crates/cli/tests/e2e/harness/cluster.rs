@@ -84,6 +84,20 @@ impl Cluster {
         found.unwrap_or_else(|| panic!("there is no node {name}"))
     }
 
+    /// Waits until every replica has the head, holds no unstored content and has derived all lands.
+    pub fn wait_until_stored_and_derived(&self) {
+        for replica in self.manifest().nodes.iter().filter(|node| node.role == "replica") {
+            wait_until("the replica has stored and derived everything", || {
+                let is_current = self.get(&replica.name, "/v1/head?fresh=true").status == 200;
+                let metrics = String::from_utf8(self.get(&replica.name, "/metrics").body).unwrap();
+                let is_zero = |name| trunkline_client::metric_value(&metrics, name) == Some(0.0);
+                is_current
+                    && is_zero("trunkline_write_behind_backlog")
+                    && is_zero("trunkline_derivation_lag_lands")
+            });
+        }
+    }
+
     /// Waits for a leader, and gives its name.
     pub fn leader(&self) -> String {
         let leads = |node: &Node| {

@@ -650,7 +650,7 @@ fn a_copy_of_an_upper_folder_without_any_marker_lands_no_deletion_that_is_not_co
 
 #[test]
 fn a_rename_lands_with_its_content_while_the_blob_store_is_down() {
-    let cluster = Cluster::small();
+    let cluster = Cluster::with("--caches 1");
     cluster.land("First", &[("first", "the only copy")]);
     let content = pack_content(b"the only copy", Mode::File).0.content;
     let stored =
@@ -659,13 +659,7 @@ fn a_rename_lands_with_its_content_while_the_blob_store_is_down() {
     // This many files make a checkpoint, after which the replica's records tell of the content.
     let many = (0..1100).map(|n| serde_json::json!({"path": format!("many/{n}"), "text": ""}));
     cluster.land_changes("Many", many.collect());
-    crate::harness::wait_until("the replica has stored and derived everything", || {
-        let metrics = String::from_utf8(cluster.get("replica-1", "/metrics").body).unwrap();
-        let is_zero = |name| trunkline_client::metric_value(&metrics, name) == Some(0.0);
-        stored.exists()
-            && is_zero("trunkline_write_behind_backlog")
-            && is_zero("trunkline_derivation_lag_lands")
-    });
+    cluster.wait_until_stored_and_derived();
     std::fs::remove_file(&stored).unwrap();
     cluster.shell("mv cluster/blobs away; cd work; mv first second; trunkline land -m Rename").ok();
     cluster.shell("mv away cluster/blobs").ok();

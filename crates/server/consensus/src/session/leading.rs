@@ -10,7 +10,7 @@ use super::Session;
 use crate::Error;
 use crate::node::{Node, Route};
 use crate::peer::{LeaderRequest, Response};
-use crate::types::{LogId, ReplicaId, term_of};
+use crate::types::{LogId, Membership, ReplicaId, term_of};
 
 /// A peer counts as alive while its last answer to a ping is younger than this.
 const ALIVE_FOR: Duration = Duration::from_secs(1);
@@ -22,10 +22,7 @@ impl Session {
             LeaderRequest::Propose(command) => {
                 self.propose(node, command).await.map(Response::Reply)
             }
-            LeaderRequest::ReadIndex => {
-                let read = self.raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
-                Ok(Response::Position(*read.map_err(Error::unavailable)?.read_log_id().log_id()))
-            }
+            LeaderRequest::ReadIndex => self.read_index().await.map(Response::Position),
             LeaderRequest::Marker => self.write_marker().await.map(Response::Position),
             LeaderRequest::Join { id, member, is_returning } => {
                 self.join(id, member, is_returning == Some(true)).await
@@ -35,6 +32,17 @@ impl Session {
             }
             LeaderRequest::RemoveMember(name) => self.remove_member(&name).await,
         }
+    }
+
+    async fn read_index(&self) -> Result<LogId, Error> {
+        let read = self.raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
+        let committed = *read.map_err(Error::unavailable)?.read_log_id().log_id();
+        // Nobody has seen more than the only member has applied. So its reads need not wait for a
+        // commit that the witness has yet to note.
+        let is_alone = |membership: &Membership| membership.nodes().count() == 1;
+        let has_no_peer = is_alone(&self.disk.membership())
+            && is_alone(self.disk.applied_membership().membership());
+        Ok(self.disk.progress.applied().filter(|_| has_no_peer).unwrap_or(committed))
     }
 
     async fn propose(&self, node: &Node, command: Bytes) -> Result<Bytes, Error> {

@@ -24,6 +24,7 @@ use raft_network::Network;
 pub(crate) use snapshot::Staging;
 use tokio::task::unconstrained;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::disk::Disk;
 use crate::guard::{CommitRecorder, Record};
@@ -45,6 +46,8 @@ pub(crate) enum Ending {
 pub(crate) struct Session {
     pub raft: Raft,
     pub disk: Disk,
+    /// Ends a wait for the witness, which would keep the machine from its next user.
+    pub ended: CancellationToken,
     floor: Mutex<Floor>,
     proposals: batching::ProposalQueue,
     /// Counts the pings from the current leader.
@@ -67,11 +70,12 @@ impl Session {
         let (term, _) = disk.log.term_and_committed();
         disk.log.set_vote(spent_vote(term.max(floor.term))).await?;
 
+        let ended = CancellationToken::new();
         let state_machine = StateMachine {
             machine: node.machine.clone(),
             progress: disk.progress.clone(),
             alarm: disk.alarm.clone(),
-            commits: Some(CommitRecorder::new(node.clone(), disk.clone())),
+            commits: Some(CommitRecorder::new(node.clone(), disk.clone(), ended.clone())),
             _turn: Arc::new(node.machine_turn.clone().lock_owned().await),
         };
         let (config, network) = (raft_config(&node.config)?, Network(node.clone()));
@@ -83,6 +87,7 @@ impl Session {
         Ok(Arc::new(Self {
             raft,
             disk,
+            ended,
             floor: Mutex::new(floor),
             proposals: batching::ProposalQueue::default(),
             pings: AtomicU64::new(0),

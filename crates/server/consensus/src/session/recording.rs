@@ -2,7 +2,7 @@
 //!
 //! Every leader stores one record, and another whenever the newcomers change. The only voter of a
 //! cluster has no peer to hold its entries, so it also stores a record as its log grows. That record
-//! replaces the commits which the witness holds, and covers those that it missed during an outage.
+//! replaces the commits which the witness holds.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -101,7 +101,6 @@ impl Session {
         self.disk.log.set_has_recorded().await?;
         *self.recorded.lock() = Some((marker, record));
         node.has_recorded.store(true, Ordering::Relaxed);
-        node.is_witness_down.store(false, Ordering::Relaxed);
         Ok(())
     }
 
