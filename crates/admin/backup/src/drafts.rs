@@ -4,7 +4,6 @@
 //! forgets an expired draft's contents as the cluster does.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -13,7 +12,6 @@ use trunkline_model::{
     ContentId, DraftEvent, DraftEventKind, EventNumber, FileEntry, Mode, Seq, codec,
     identify_content,
 };
-use trunkline_protocol::{ErrorCode, Freshness, NodeRole};
 use trunkline_state::{DraftHistoryEntry, Week, oldest_live_week};
 use trunkline_store::BlobStore;
 
@@ -27,8 +25,6 @@ const BATCH_WEIGHT: usize = 20_000;
 const VERSIONS_AT_ONCE: usize = 16;
 /// How many files are copied at once while the lost ones among them are being identified.
 pub(crate) const SINGLE_FILES_AT_ONCE: usize = 16;
-/// A replica that is asked directly gets the time of an election.
-const REPLICA_RETRY_FOR: Duration = Duration::from_secs(3);
 
 /// The part of a backup's index that is about drafts.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -105,48 +101,10 @@ pub(crate) struct DraftsEnd {
 }
 
 impl DraftsEnd {
-    /// A cluster that is too old for drafts has none.
     pub(crate) async fn of_cluster(client: &Client) -> Result<Self, BackupError> {
-        match client.draft_events(None).await {
-            Ok(end) => Ok(DraftsEnd {
-                last_event: end.next.saturating_sub(1),
-                week: end.week.unwrap_or(0),
-            }),
-            Err(error) if error.code == ErrorCode::Unsupported => {
-                let has_none = replicas_have_no_drafts(client).await?;
-                has_none.then(DraftsEnd::default).ok_or(BackupError::DraftsOutOfReach)
-            }
-            Err(error) => Err(error.into()),
-        }
+        let end = client.draft_events(None).await?;
+        Ok(DraftsEnd { last_event: end.next.saturating_sub(1), week: end.week.unwrap_or(0) })
     }
-}
-
-/// An old cache knows no drafts even if the replicas behind it hold some, so only a replica's own
-/// word counts. That replica must reach a quorum, or it could be one that an upgrade left behind.
-async fn replicas_have_no_drafts(client: &Client) -> Result<bool, BackupError> {
-    let mut replicas = Vec::new();
-    for url in client.urls() {
-        let Ok(status) = client.only(&url)?.status().await else { continue };
-        match status.role {
-            NodeRole::Leader | NodeRole::Follower => replicas.push(url),
-            _ => replicas.extend(status.replicas),
-        }
-    }
-    replicas.sort_unstable();
-    replicas.dedup();
-    for url in replicas {
-        let replica = client.only(&url)?.with_deadline(REPLICA_RETRY_FOR);
-        match replica.draft_events(None).await {
-            Ok(end) => return Ok(end.next <= 1),
-            Err(error) if error.code == ErrorCode::Unsupported => {
-                if replica.head(Freshness::Confirmed).await.is_ok() {
-                    return Ok(true);
-                }
-            }
-            Err(_) => {}
-        }
-    }
-    Ok(false)
 }
 
 pub(crate) fn hash_of(bytes: &[u8]) -> ContentId {

@@ -79,10 +79,4 @@ pub enum BackupError {
         /// The cluster's week.
         cluster: u64,
     },
-    /// The cluster may hold drafts that cannot be read through this node.
-    #[error(
-        "the node that answered is too old for drafts, and no replica confirmed that the cluster has \
-         none; name the replicas in TRUNKLINE_URL, or upgrade that node"
-    )]
-    DraftsOutOfReach,
 }

@@ -9,9 +9,7 @@ use trunkline_model::{
     Changeset, ContentId, FileChange, FileEntry, ObjectId, RepoPath, Selection, Seq, net_changes,
 };
 use trunkline_protocol::ObjectRequester;
-use trunkline_state::{
-    DraftHistoryEntry, PolicyEdit, STAGING_FEATURE_LEVEL, Week, oldest_live_week,
-};
+use trunkline_state::{DraftHistoryEntry, PolicyEdit, Week, oldest_live_week};
 
 use crate::chain::{ChainEnd, next_batch};
 use crate::contents::{self, ObjectSource, StoreArea, chunks_of, files_of};
@@ -132,17 +130,17 @@ impl Verification<'_> {
         with_contents: bool,
     ) -> Result<ChainEnd, BackupError> {
         let (mut tip, mut files) = (ChainEnd::ROOT, Files::new());
-        // An older replica has no staging area, and does not know this requester.
-        let levels = client.status().await?.feature_levels;
-        let has_staging = levels.is_some_and(|levels| levels.supported >= STAGING_FEATURE_LEVEL);
-        let requester =
-            if has_staging { ObjectRequester::Verifier } else { ObjectRequester::Client };
         while tip.seq < head {
             let before = tip.seq;
             let run = next_batch(client, &mut tip, head).await?;
             if with_contents {
                 self.policies(&run);
-                self.contents(before, &run, ObjectSource::Cluster(client, requester)).await;
+                self.contents(
+                    before,
+                    &run,
+                    ObjectSource::Cluster(client, ObjectRequester::Verifier),
+                )
+                .await;
             }
             compare_trees(client, before, tip.seq, replay(&mut files, &run)).await?;
             self.progress.add_lands(run.len());

@@ -8,11 +8,10 @@ use std::collections::HashSet;
 
 use trunkline_client::Client;
 use trunkline_model::ContentId;
-use trunkline_protocol::ErrorCode;
 use trunkline_store::BlobStore;
 
 use crate::BackupError;
-use crate::drafts::{DraftsEnd, event_hash, hash_of};
+use crate::drafts::{event_hash, hash_of};
 
 const FOLDER: &str = "voided";
 
@@ -26,12 +25,7 @@ pub(crate) async fn update(
     client: &Client,
     era: u64,
 ) -> Result<bool, BackupError> {
-    let mut page = match client.voided_events(None).await {
-        Err(error) if error.code == ErrorCode::Unsupported => {
-            return update_through_older_node(store, client, era).await.map(|()| true);
-        }
-        answer => answer?,
-    };
+    let mut page = client.voided_events(None).await?;
     // A restored cluster does not count the revocations of the cluster before it.
     let may_have_voided = page.revocations_version > 0 || client.rewound_history().await?.is_some();
     let prefix = format!("{}-{era}-{}-", client.trunk(), page.revocations_version);
@@ -48,25 +42,6 @@ pub(crate) async fn update(
     }
     write(store, &prefix, hashes).await?;
     Ok(may_have_voided)
-}
-
-/// An older node does not count the revocations, so each run must search the drafts.
-async fn update_through_older_node(
-    store: &BlobStore,
-    client: &Client,
-    era: u64,
-) -> Result<(), BackupError> {
-    // A refusal of the search does not show that there are no drafts. The backup could get their
-    // events a moment later, from a node that has been upgraded.
-    if DraftsEnd::of_cluster(client).await?.last_event == 0 {
-        return Ok(());
-    }
-    let events = client.search_voided_events().await?;
-    if events.is_empty() {
-        return Ok(());
-    }
-    let hashes = events.iter().flat_map(|event| event_hash(event).0).collect();
-    write(store, &format!("{}-{era}-unknown-", client.trunk()), hashes).await
 }
 
 async fn write(store: &BlobStore, prefix: &str, hashes: Vec<u8>) -> Result<(), BackupError> {

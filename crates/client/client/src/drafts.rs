@@ -1,28 +1,22 @@
 //! The calls about drafts and their review.
 
-use std::collections::BTreeSet;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{
-    ChangeId, DraftChange, DraftEvent, DraftOverlay, DraftState, DraftVersion, EventNumber, Page,
-    RepoPath, Seq, VersionNumber,
+    ChangeId, DraftChange, DraftEvent, DraftOverlay, DraftVersion, EventNumber, Page, RepoPath,
+    Seq, VersionNumber,
 };
 use trunkline_protocol::wire::{
     DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftOverlayCall,
     DraftVersionCall, VoidedEventsCall,
 };
 use trunkline_protocol::{
-    Draft, DraftAction, DraftEvents, DraftFeedCursor, DraftFeedMark, DraftPage, DraftQuery,
-    DraftUpdate, Error, ErrorCode, Freshness, HistoryName, RequestId, Result, SaveRequest, Stream,
-    SubmitRequest, Submitted, VoidedEvents, new_retry_id,
+    Draft, DraftAction, DraftEvents, DraftFeedMark, DraftPage, DraftQuery, DraftUpdate, Error,
+    Freshness, HistoryName, Result, SaveRequest, Stream, SubmitRequest, Submitted, VoidedEvents,
+    new_retry_id,
 };
 
 use crate::Client;
 use crate::node::ConnectionKind;
-
-const DRAFT_READS_AT_ONCE: usize = 4;
-/// A replica that is behind answers a cursor with no events for a while. An older one always does.
-const CURSOR_READS_MAX: usize = 10;
 
 impl Client {
     /// Saves a stack of drafts, and gives the newest version of each, in the order of the stack.
@@ -115,67 +109,15 @@ impl Client {
         self.with_quorum().call_on(ConnectionKind::LongPoll, call).await
     }
 
-    /// Like [`Self::draft_events`], but never gives a [`DraftFeedCursor`] as the next number. A renewal
-    /// stays a renewal even through an older node.
-    async fn draft_events_for_backup(&self, from: Option<EventNumber>) -> Result<DraftEvents> {
-        let read = async {
-            let mut batch = self.draft_events(from).await?;
-            for _ in 0..CURSOR_READS_MAX {
-                let Some(cursor) = DraftFeedCursor::from_number(batch.next) else {
-                    return Ok(batch);
-                };
-                batch = self.draft_events(Some(cursor.for_backup().to_number())).await?;
-                batch.recover_renewal();
-            }
-            Err(Error::unsupported(
-                "an older node cannot pass on the feed of drafts to a backup; upgrade the regional \
-                 caches and the replicas, or give `--url` another node",
-            ))
-        };
-        RequestId::current().scope(read).await
-    }
-
     /// One page of the votes and check results that a revocation has voided.
     pub async fn voided_events(&self, after: Option<ChangeId>) -> Result<VoidedEvents> {
         self.with_quorum().call(VoidedEventsCall(after)).await
     }
 
-    /// Finds what [`Self::voided_events`] lists, also through an older node that lacks that call. It
-    /// reads every draft that has not landed.
-    pub async fn search_voided_events(&self) -> Result<Vec<DraftEvent>> {
-        let (mut ids, mut next) = (BTreeSet::new(), self.draft_events(None).await?.next);
-        // A draft expires without an event, so the expired ones come last.
-        for state in [DraftState::Open, DraftState::Abandoned, DraftState::Expired] {
-            let mut query = DraftQuery { state: Some(state), ..DraftQuery::default() };
-            loop {
-                let page = self.list_drafts(query.clone()).await?;
-                ids.extend(page.drafts.into_iter().map(|it| it.newest.draft));
-                let Some(after) = page.next else { break };
-                query.after = Some(after);
-            }
-        }
-        // The lists can miss a draft that has changed meanwhile.
-        let end = self.draft_events(None).await?.next;
-        while next < end {
-            let page = self.draft_events_for_backup(Some(next)).await?;
-            ids.extend(page.events.into_iter().map(|event| event.draft));
-            next = page.next;
-        }
-        let read = async |id| {
-            let Draft { events, reviews, checks, seq, .. } = self.draft(id).await?;
-            let is_void = |event: &DraftEvent| seq.is_none() && event.is_void(&reviews, &checks);
-            Ok(Vec::from_iter(events.into_iter().filter(is_void)))
-        };
-        stream::iter(ids).map(read).buffered(DRAFT_READS_AT_ONCE).try_concat().await
-    }
-
     /// The name of the present history as a quorum confirms it, if a restore or an accepted loss of
-    /// data may have taken lands away. An older node knows of neither.
+    /// data may have taken lands away.
     pub async fn rewound_history(&self) -> Result<Option<HistoryName>> {
-        let end = match self.draft_events(None).await {
-            Err(error) if error.code == ErrorCode::Unsupported => return Ok(None),
-            answer => answer?,
-        };
+        let end = self.draft_events(None).await?;
         let name = HistoryName { trunk: self.trunk(), era: end.era.unwrap_or(0) };
         Ok((name.era > 0 || end.was_restored == Some(true)).then_some(name))
     }
@@ -188,7 +130,7 @@ impl Client {
         let batches = stream::try_unfold(
             (self.clone(), from, DraftFeedMark::default()),
             |(client, from, mark)| async move {
-                let batch = client.draft_events_for_backup(from).await?;
+                let batch = client.draft_events(from).await?;
                 let position = (client, Some(batch.next), batch.mark_after(mark)?);
                 Ok::<_, Error>(Some((stream::iter(batch.events).map(Ok), position)))
             },

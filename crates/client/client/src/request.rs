@@ -161,16 +161,6 @@ impl Client {
             return Ok(answer);
         }
         let error = match serde_json::from_slice::<ErrorBody>(&answer.whole().await?) {
-            // Servers from before protocol version 4 lack our routes, and state no version.
-            Ok(body)
-                if body.error == ErrorCode::NotFound
-                    && !head.headers.contains_key(VERSION_HEADER) =>
-            {
-                Error::unsupported(format!(
-                    "the server at {} is too old for this client; upgrade trunkline on the server",
-                    node.url()
-                ))
-            }
             Ok(body) => body.into(),
             Err(_) => Error::unavailable(format!(
                 "{} answered {}, and not as a Trunkline node does; check the URL",

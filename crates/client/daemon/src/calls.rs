@@ -76,7 +76,7 @@ calls! {
     11: FetchLayers => FetchedBytes;
     12: AttachOverlay => Done;
     13: SendContents => ContentsPiece;
-    14: SyncFiles => Done;
+    // The number 14 was used once, and must not be used again.
     15: DetachOverlay => Done;
     16: ProbeOverlay => OverlayUse;
 
@@ -165,7 +165,7 @@ messages! {
         #[n(3)] is_overlay: bool,
         /// What has crossed the wire for the checkout so far.
         #[n(4)] fetched_bytes: u64,
-        /// The umask that an overlay gets. An older daemon knows none, and acts as if it were 022.
+        /// The umask that an overlay gets. A command of 0.1.0 expects to get it back.
         #[n(5)] umask: Option<u32>,
     }
     /// Waits until the layers of the overlay are ready.
@@ -194,9 +194,6 @@ messages! {
         /// Set in the last reply only.
         #[n(1)] end: Option<FetchedBytes>,
     }
-    /// Syncs the files whose descriptors come with the call. The reply does not wait for that. Only
-    /// older commands send this call.
-    SyncFiles {}
     /// Unmounts the overlay whose root's descriptor comes with the call. It does nothing unless
     /// that is an overlay that a daemon attached there for the caller.
     DetachOverlay {}

@@ -92,7 +92,7 @@ impl SigningKey {
         issuer: Option<Issuer>,
         deployment_marks: Option<Vec<String>>,
     ) -> String {
-        let version_min = grant.acts_for.as_ref().map(|_| VersionRange::REVIEW);
+        let version_min = None;
         self.sign_fields(&Claims { grant, serial, expires, version_min, issuer, deployment_marks })
     }
 

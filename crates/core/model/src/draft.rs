@@ -416,8 +416,7 @@ pub enum DraftEventKind {
     },
 }
 
-/// Older programs fail on a kind of event that they do not know. So a renewal is encoded as a save
-/// with one field, which they skip.
+/// The stored form of a renewal is that of a save with one field.
 mod renewal_as_save {
     use minicbor::encode::Write;
     use minicbor::{Decoder, Encoder};

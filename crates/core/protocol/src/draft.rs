@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
-    Actor, ChangeId, ChangesetId, CheckReport, CheckResult, Comment, DraftEvent, DraftEventKind,
-    DraftState, DraftVersion, EventNumber, RepoPath, RetryId, Review, Seq, Timestamp,
-    VersionNumber, Vote, encode_as,
+    Actor, ChangeId, ChangesetId, CheckReport, CheckResult, Comment, DraftEvent, DraftState,
+    DraftVersion, EventNumber, RepoPath, RetryId, Review, Seq, Timestamp, VersionNumber, Vote,
+    encode_as,
 };
 use utoipa::ToSchema;
 
@@ -420,8 +420,7 @@ pub struct DraftEvents {
     /// The number to ask for next.
     #[n(1)]
     pub next: EventNumber,
-    /// The week by which versions expire. It is set only in the answer to a request without a start,
-    /// and by [`Self::end_at_renewal`].
+    /// The week by which versions expire. It is set only in the answer to a request without a start.
     #[n(2)]
     pub week: Option<u64>,
     /// How many losses of data have been accepted. An older node leaves it out.
@@ -478,27 +477,5 @@ impl DraftEvents {
         }
         let time = self.events.last().map(|event| event.time).or(self.previous_time).or(known.time);
         Ok(DraftFeedMark { era: known.era.or(self.era), time })
-    }
-
-    /// Drops the events after the first renewal, and repeats that renewal's week in [`Self::week`]. An
-    /// older node passes the field on, although it turns the event into a save.
-    pub fn end_at_renewal(&mut self) {
-        let renewal = self.events.iter().enumerate().find_map(|(at, event)| match event.kind {
-            DraftEventKind::Renewed { week } => Some((at, event.number, week)),
-            _ => None,
-        });
-        if let Some((at, number, week)) = renewal {
-            self.events.truncate(at + 1);
-            (self.next, self.week) = (number + 1, Some(week));
-        }
-    }
-
-    /// Makes the last event a renewal again, if [`Self::end_at_renewal`] has found one.
-    pub fn recover_renewal(&mut self) {
-        if let Some(last) = self.events.last_mut()
-            && let Some(week) = self.week.take()
-        {
-            last.kind = DraftEventKind::Renewed { week };
-        }
     }
 }

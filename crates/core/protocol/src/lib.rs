@@ -8,7 +8,6 @@ mod draft;
 mod error;
 mod error_body;
 mod feed;
-mod feed_cursor;
 mod history;
 mod history_name;
 mod land;
@@ -33,7 +32,6 @@ pub use error_body::ErrorBody;
 pub use feed::{
     ChangesPage, FEED_BATCH_BYTES, FEED_BATCH_LANDS_MAX, FeedEvent, Landed, Summary, Uploaded,
 };
-pub use feed_cursor::DraftFeedCursor;
 pub use history::{Blame, BlameRequest, PathRevision};
 pub use history_name::HistoryName;
 pub use land::{Authorship, LandRequest, NewChangeset};

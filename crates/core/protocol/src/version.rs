@@ -20,11 +20,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// This program's range. Release 0.1.0 has version 5, and release 0.2.0 has version 6.
-    pub const SUPPORTED: VersionRange = VersionRange { oldest: 4, newest: 6 };
-
-    /// The version that added `POLICY` files, a land's `unchanged`, `override_reason` and Git commit,
-    /// and a token's `acts_for`.
-    pub const REVIEW: u32 = 5;
+    pub const SUPPORTED: VersionRange = VersionRange { oldest: 5, newest: 6 };
 
     /// Refuses a caller whose [`VERSION_HEADER`](crate::wire::VERSION_HEADER) does not overlap this
     /// range, and says which side to upgrade.

@@ -27,6 +27,7 @@ impl IntoResponse for ApiError {
             StatusCode::from_u16(error.code.http_status()).expect("each code has a status");
         let mut response = (status, Json(ErrorBody::from(&error))).into_response();
         if error.code == ErrorCode::NotFound {
+            // Without this header, a client of 0.1.0 takes the answer for that of an outdated server.
             let versions = VersionRange::SUPPORTED.to_string().try_into();
             response.headers_mut().insert(VERSION_HEADER, versions.expect("digits fit a header"));
         } else if error.is_retryable() {

@@ -23,7 +23,6 @@ mod caller_connections;
 mod connection;
 mod connection_state;
 mod connection_table;
-mod draft_feed;
 mod frame_meter;
 mod input_buffers;
 mod listener;

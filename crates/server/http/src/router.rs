@@ -36,12 +36,6 @@ fn unknown_route(path: &str) -> Error {
         Error::unsupported(format!(
             "the server is too old for the call `{call}`; upgrade trunkline on the server"
         ))
-    } else if path.starts_with("/bulk/") {
-        // Clients from before protocol version 4 post here, and do not know the code `unsupported`.
-        Error::invalid(
-            "this client is too old for the server; upgrade trunkline on the client, and make new \
-             working copies",
-        )
     } else {
         Error::not_found("there is no such route; see /openapi.json")
     }

@@ -25,7 +25,6 @@ use trunkline_repo::{Repo, RequestContext, Service};
 
 use crate::api_error::ApiResult;
 use crate::app::App;
-use crate::draft_feed;
 use crate::response_body::charge_events;
 use crate::route_policy::RoutePolicy;
 
@@ -106,21 +105,17 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             node.list_drafts(&context, query).await
         })
         .write(RoutePolicy::READ, |node, context, call: DraftVersionCall| async move {
-            let version = node.draft_version(&context, call.number).await?;
-            if version.merged_authors.is_some() && call.keeps_merged_authors != Some(true) {
-                return Err(Error::unsupported(format!(
-                    "{} has authors that an older program may drop; upgrade trunkline on this \
-                     machine and on the regional caches",
-                    call.number
-                )));
-            }
-            Ok(version)
+            node.draft_version(&context, call.number).await
         })
         .write(RoutePolicy::READ, |node, context, DraftChangesCall(number, after)| async move {
             node.draft_changes(&context, number, after).await
         })
         .write(RoutePolicy::WATCH, |node, context, call: DraftEventsCall| async move {
-            draft_feed::draft_events(&*node, &context, call).await
+            if call.knows_voided_and_renewed != Some(true) {
+                // After `unsupported`, that program would take a backup without the drafts.
+                return Err(Error::invalid("this program is older than 0.1.0; upgrade trunkline"));
+            }
+            node.draft_events(&context, call.from).await
         })
         .write(RoutePolicy::HISTORY, |node, context, VoidedEventsCall(after)| async move {
             node.voided_events(&context, after).await

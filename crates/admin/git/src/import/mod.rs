@@ -19,9 +19,7 @@ use std::path::PathBuf;
 use tokio::task::block_in_place;
 use trunkline_client::Client;
 use trunkline_model::{ChangeId, ChangesetId, RepoPath, Seq};
-use trunkline_protocol::{
-    AdminReply, AdminRequest, Error, ErrorCode, Freshness, LandRequest, LogRequest,
-};
+use trunkline_protocol::{AdminReply, AdminRequest, Error, Freshness, LandRequest, LogRequest};
 
 use self::batch::Batcher;
 use self::repository::Repository;
@@ -191,11 +189,10 @@ pub async fn import(
     Ok(report)
 }
 
-/// The size of the largest file that may land, unless the cluster is too old to tell.
+/// The size of the largest file that may land.
 async fn file_limit(client: &Client) -> Result<Option<u64>, GitError> {
-    match client.admin(AdminRequest::GetFileLimit).await {
-        Ok(AdminReply::FileLimit(bytes_max)) => Ok(Some(bytes_max)),
-        Err(error) if error.code != ErrorCode::Unsupported => Err(error.into()),
+    match client.admin(AdminRequest::GetFileLimit).await? {
+        AdminReply::FileLimit(bytes_max) => Ok(Some(bytes_max)),
         _ => Ok(None),
     }
 }

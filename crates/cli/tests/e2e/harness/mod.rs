@@ -22,7 +22,7 @@ pub use cluster::Cluster;
 pub use files::numbered;
 pub use load::Load;
 pub use network::{Host, Network};
-pub use relay::{relay_losing_one_answer, relay_until_word, relay_with_upgrade};
+pub use relay::{relay_losing_one_answer, relay_until_word};
 pub use run::{Run, Running};
 pub use sandbox::Sandbox;
 

@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Relays to the node at `url`, and returns the relay's URL. Once the node sends `word` on a
 /// connection, the relay drops that word and all that follows it there. It ends with the test.
@@ -40,31 +40,6 @@ fn copy_until(mut from: &TcpStream, mut to: &TcpStream, word: &[u8]) -> io::Resu
         to.write_all(&buffer[..count])?;
     }
     Ok(())
-}
-
-/// Relays to the node at `old` until that node has sent all the `words`, in their order. The relay then
-/// ends each of those connections at its next use, and goes to `new`, as if the node had been upgraded.
-pub fn relay_with_upgrade(old: &str, new: &str, words: &'static [&str]) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let own_url = format!("http://{}", listener.local_addr().unwrap());
-    let addresses = [old, new].map(|url| url.strip_prefix("http://").unwrap().to_owned());
-    let seen = Arc::new(AtomicUsize::new(0));
-    let is_upgraded = move |seen: &AtomicUsize| seen.load(Ordering::SeqCst) >= words.len();
-    std::thread::spawn(move || {
-        for client in listener.incoming().flatten() {
-            let is_new = is_upgraded(&seen);
-            let Ok(node) = TcpStream::connect(&addresses[usize::from(is_new)]) else { continue };
-            let (for_requests, for_answers) = (seen.clone(), seen.clone());
-            copy_while(&client, &node, move |_| is_new || !is_upgraded(&for_requests));
-            copy_while(&node, &client, move |bytes| {
-                let _ = for_answers.fetch_update(Ordering::SeqCst, Ordering::SeqCst, |count| {
-                    String::from_utf8_lossy(bytes).contains(words.get(count)?).then_some(count + 1)
-                });
-                true
-            });
-        }
-    });
-    own_url
 }
 
 /// Relays to the node at `url`, but breaks the connection in place of the first answer with `word`.

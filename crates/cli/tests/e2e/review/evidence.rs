@@ -1,10 +1,7 @@
 //! An approval or a check result must not outlive the change that it was given for.
 
 use serde_json::{Value, json};
-use trunkline_client::{Client, Config};
-use trunkline_model::{DraftEvent, DraftEventKind};
 use trunkline_protocol::wire::{DraftEventsCall, Wire};
-use trunkline_protocol::{DraftEvents, DraftFeedCursor};
 
 use super::{NONE, Person, needs};
 use crate::backups::{destroy_and_restore, first_object, object_file};
@@ -343,132 +340,19 @@ fn an_interrupted_backup_does_not_end_between_a_voided_approval_and_the_next_vot
     interrupt(&destroy_and_restore(cluster, "first"), "second");
 }
 
+/// Such a program would revive voided votes in its backup.
 #[test]
-fn older_programs_can_neither_take_nor_restore_a_backup_of_a_voided_vote() {
+fn a_program_from_before_the_first_release_is_refused_the_feed_of_drafts() {
     let cluster = Cluster::small();
-    cluster.land("Start", &[OWNED]);
-    wait_for_strict_rules(&cluster);
-    let [ada, olga, _] = ["ada", "olga", "pat"].map(|name| Person::named(&cluster, name));
-    olga.vote("work", &ada.save("work", &[("app/a", "new")]), "approve");
-    cluster.run("token revoke pat").ok();
-    assert!(serves_events_to_older_programs(&cluster));
-    assert_eq!(format_of_backup(&cluster), 3);
-
-    cluster.run("token revoke olga").ok();
-    assert!(!serves_events_to_older_programs(&cluster));
-    assert_eq!([format_of_backup(&cluster), format_of_backup(&cluster)], [4, 4]);
-}
-
-/// Updates the backup in the folder `safe`.
-pub(super) fn format_of_backup(cluster: &Cluster) -> Value {
-    cluster.run("backup safe").ok();
-    serde_json::from_str::<Value>(&cluster.read("safe/backup.json")).unwrap()["format"].take()
-}
-
-/// Reads the feed as a backup of commit a0f6f1e does, with a new request id for each call.
-pub(super) fn serves_events_to_older_programs(cluster: &Cluster) -> bool {
-    let end = older_feed_call(cluster, "cache-1", None, "end");
-    assert!(end.is_some(), "an older backup would go on without the drafts");
-    let mut from = 1;
-    for call_number in 1.. {
-        match older_feed_call(cluster, "cache-1", Some(from), &format!("call-{call_number}")) {
-            Some(batch) if batch.events.is_empty() => from = batch.next,
-            answer => return answer.is_some(),
-        }
-    }
-    unreachable!("the calls never run out")
-}
-
-/// The kinds of the first events, as a watch through a cache of commit a0f6f1e gets them: all calls have
-/// one request id. They go to two nodes in turn. With `is_backup`, the reader behind that cache is the
-/// present backup.
-pub(super) fn kinds_through_older_cache(cluster: &Cluster, is_backup: bool) -> Vec<Value> {
-    let mut from = 1;
-    for node in ["cache-1", "replica-1"].into_iter().cycle() {
-        let mut batch = older_feed_call(cluster, node, Some(from), "one-request").unwrap();
-        if !batch.events.is_empty() {
-            assert_eq!(batch.next, batch.events.len() as u64 + 1);
-            let is_renewal = |it: &&mut DraftEvent| json!(it)["kind"] == "renewed";
-            batch
-                .events
-                .iter_mut()
-                .filter(is_renewal)
-                .for_each(|it| it.kind = DraftEventKind::Saved);
-            batch.recover_renewal();
-            return batch.events.iter().map(|it| json!(it)["kind"].take()).collect();
-        }
-        let cursor = DraftFeedCursor::from_number(batch.next).filter(|_| is_backup);
-        from = cursor.map_or(batch.next, |cursor| cursor.for_backup().to_number());
-    }
-    unreachable!("the nodes never run out")
-}
-
-/// Sends one call for events as commit a0f6f1e encodes it. Gives nothing if it is refused for good.
-fn older_feed_call(
-    cluster: &Cluster,
-    node: &str,
-    from: Option<u64>,
-    request_id: &str,
-) -> Option<DraftEvents> {
-    cluster.write("call", DraftEventsCall { from, knows_voided_and_renewed: None }.encode());
+    cluster.write("call", DraftEventsCall { from: None, knows_voided_and_renewed: None }.encode());
     let body = format!("@{}", cluster.path("call").display());
-    let arguments = ["--data-binary", &body, "--header", &format!("x-request-id: {request_id}")];
-    let mut answer = None;
-    crate::harness::wait_until("the node decides", || {
-        let got = cluster.curl(node, "/rpc/draft-events", &arguments);
-        ![0, 429, 503].contains(&answer.insert(got).status)
-    });
-    let answer = answer.unwrap();
-    if answer.status != 200 {
-        let refusal = answer.json();
-        assert!(refusal["message"].as_str().unwrap().contains("; upgrade "), "{refusal}");
-        assert_eq!(refusal["error"], "invalid");
-        return None;
-    }
-    Some(DraftEvents::decode(answer.body.into()).unwrap())
+    let refusal = cluster.curl("cache-1", "/rpc/draft-events", &["--data-binary", &body]).json();
+    assert_eq!(refusal["error"], "invalid");
+    assert!(refusal["message"].as_str().unwrap().ends_with("upgrade trunkline"), "{refusal}");
 }
 
 #[test]
-fn an_older_cache_still_gets_the_feed_of_drafts_after_a_revocation_has_voided_a_vote() {
-    let cluster = Cluster::small();
-    cluster.land("Start", &[OWNED]);
-    wait_for_strict_rules(&cluster);
-    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
-    olga.vote("work", &ada.save("work", &[("app/a", "new")]), "approve");
-    cluster.run("token revoke olga").ok();
-    for is_backup in [false, true] {
-        assert_eq!(kinds_through_older_cache(&cluster, is_backup), ["saved", "voted"]);
-    }
-    assert!(!serves_events_to_older_programs(&cluster));
-}
-
-/// A backup through an older node relies on this search.
-#[test]
-fn reading_the_drafts_finds_the_voided_events_that_the_replicas_list() {
-    let cluster = Cluster::small();
-    cluster.land("Policy", &[("lib/POLICY", "owners = ['olga']\n[check.test]\nby = 'ci'\n")]);
-    wait_for_strict_rules(&cluster);
-    let [ada, olga, ci] = ["ada", "olga", "ci"].map(|name| Person::named(&cluster, name));
-    let [_, _, _, again] = ["abandoned", "landed", "open", "again"].map(|id| {
-        let version = ada.save(id, &[(&format!("lib/{id}"), id)]);
-        olga.vote(id, &version, "approve");
-        ci.check(id, "test", &version, true).ok();
-        version
-    });
-    ada.act("abandoned", "abandon", json!({})).ok();
-    ada.submit("landed").ok();
-    cluster.shell("trunkline token revoke olga && trunkline token revoke ci").ok();
-    Person::named(&cluster, "olga").vote("again", &again, "approve");
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(Config::new(&cluster.manifest().url, &ada.token)).unwrap();
-        let listed = client.voided_events(None).await.unwrap().events;
-        assert_eq!(listed.len(), 5);
-        assert_eq!(client.search_voided_events().await.unwrap(), listed);
-    });
-}
-
-#[test]
-fn a_program_that_would_drop_an_author_from_its_backup_is_refused_that_version() {
+fn a_backup_keeps_the_authors_that_a_rebase_has_merged_in() {
     let cluster = Cluster::small();
     let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
     cluster.land("Start", &[OWNED, ("app/a", &text(&[]))]);
@@ -478,15 +362,6 @@ fn a_program_that_would_drop_an_author_from_its_backup_is_refused_that_version()
     let draft = olga.act("work", "rebase", Value::Null).ok();
     assert_eq!(draft["authors"], json!(["ada", "olga"]));
 
-    // This is the call as commit a0f6f1e encodes it.
-    let ask_for = |number: u8| {
-        cluster.write("call", [0x81, number]);
-        let body = format!("@{}", cluster.path("call").display());
-        cluster.curl("cache-1", "/rpc/draft-version", &["--data-binary", &body])
-    };
-    assert_eq!(ask_for(2).status, 200);
-    assert_ne!(ask_for(4).status, 200);
-    assert_eq!(ask_for(4).json()["error"], "unsupported");
     cluster.run("backup safe").ok();
     let cluster = destroy_and_restore(cluster, "safe");
     assert_eq!(Person::admin(&cluster).draft("work")["authors"], draft["authors"]);

@@ -4,12 +4,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::process::Signal;
-use serde_json::json;
 
-use crate::harness::{Cluster, Load, Sandbox, needs, relay_with_upgrade, repository, wait_until};
+use crate::harness::{Cluster, Load, Sandbox, needs, repository, wait_until};
 use crate::operations::wait_for_voters;
-use crate::review::evidence::wait_for_strict_rules;
-use crate::review::{Person, changes};
 
 /// One version of the `trunkline` binary.
 struct Version(PathBuf);
@@ -108,68 +105,6 @@ fn a_cluster_is_upgraded_under_load_with_the_leader_last() {
     upgrade_under_load(2);
 }
 
-#[test]
-fn a_file_named_policy_from_before_the_upgrade_binds_only_once_it_lands_again() {
-    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
-    let cluster = old.start_cluster("--caches 1");
-    let policy = ("lib/POLICY", "owners = ['olga']");
-    cluster.land(
-        "Planted",
-        &[("POLICY", "owners = ['mallory']"), ("legal/POLICY", "Be nice."), policy],
-    );
-    let upgrade = |name: &str| {
-        cluster.stop(name, Signal::TERM);
-        new.start_node(&cluster, name);
-    };
-    let ada = Person::named(&cluster, "ada");
-    cluster.under_load(|_| {
-        ["cache-1", "replica-1", "replica-2"].into_iter().for_each(upgrade);
-        // One replica would ignore these, so nothing may rely on them yet.
-        let land = json!({"change_id": "early", "base": 1, "changes": changes(&[policy])});
-        let asserting = json!({"change_id": "early", "base": 1, "changes": [], "unchanged": ["a"]});
-        for body in [land, asserting] {
-            assert_eq!(cluster.post("replica-1", "/v1/land", &body).status, 503);
-        }
-        upgrade("replica-3");
-        ada.save("first", &[("lib/a", "1")]);
-    });
-    ada.land("free", &[("lib/b", "1"), ("legal/terms", "1")]).ok();
-    let without_effect = || cluster.run("verify --json").json()["policies_without_effect"].clone();
-    assert_eq!(without_effect(), json!(["POLICY", "legal/POLICY", "lib/POLICY"]));
-    ada.land("again", &[policy]).ok();
-    assert_eq!(without_effect(), json!(["POLICY", "legal/POLICY"]));
-    assert!(cluster.run("verify").to_string().contains("legal/POLICY has no effect"));
-    assert_eq!(ada.submit("first").needs(), ["approval of lib/a from olga"]);
-    let script = "trunkline checkout work lib >&2; cd work; echo 2 > lib/b; trunkline land -m Old 2>&1 || true";
-    assert!(old.shell(&cluster, script).contains("1 approval from an owner"));
-}
-
-/// Runs a script with the new command on an old cluster, and checks that nothing lands.
-fn expect_old_servers_to_refuse(script: &str) {
-    let Some(old) = Version::oldest() else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1");
-    let said = Version::newest().shell(&cluster, &format!("{script} 2>&1 || true"));
-    assert!(said.contains("upgrade trunkline on the server"), "{said}");
-    assert_eq!(cluster.run("head").ok(), "0\n");
-}
-
-#[test]
-fn an_old_node_is_not_given_a_policy_that_it_would_land_as_an_ordinary_file() {
-    expect_old_servers_to_refuse(
-        "trunkline checkout work >&2; cd work; echo \"owners = ['olga']\" > POLICY
-        trunkline land -m Guard",
-    );
-}
-
-#[test]
-fn an_old_node_is_not_given_an_import_whose_commits_it_would_drop() {
-    expect_old_servers_to_refuse(
-        "export GIT_{AUTHOR,COMMITTER}_{NAME,EMAIL}=ada
-        git init -q source; cd source; echo 1 > a; git add a; git commit -qm First
-        trunkline import git .",
-    );
-}
-
 fn client_works_with(client: &Version, server: &Version) {
     let cluster = server.start_cluster("--replicas 1 --caches 1");
     cluster.land("First", &[("a", "one\n"), ("b", "two\n")]);
@@ -239,60 +174,4 @@ fn a_git_gateway_is_added_to_an_old_cluster() {
         cluster.port(9)
     );
     assert_eq!(Version::newest().shell(&cluster, &script), "## main...origin/main\ntwo\n");
-}
-
-#[test]
-fn a_backup_through_an_old_cache_does_not_leave_out_the_drafts() {
-    let Some(old) = Version::oldest() else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1");
-    cluster.stop("replica-1", Signal::TERM);
-    Version::newest().start_node(&cluster, "replica-1");
-    wait_until("the cluster supports drafts", || {
-        cluster.run("cluster status --json").json()["feature_level"].as_u64() >= Some(2)
-    });
-    cluster.run("backup safe").ok();
-
-    let at_replica = format!("export TRUNKLINE_URL={}", cluster.node("replica-1").url);
-    let save = "trunkline checkout work; cd work; echo work > a; trunkline draft save -m Work";
-    cluster.shell(&format!("{at_replica}; {save}")).ok();
-    let refusal = cluster.run("backup safe");
-    assert!(refusal.code() == 1 && refusal.to_string().contains("name the replicas"), "{refusal}");
-    cluster.shell(&format!("{at_replica}; trunkline backup safe")).ok();
-}
-
-#[test]
-fn a_backup_through_a_cache_that_is_upgraded_meanwhile_does_not_leave_out_a_voided_vote() {
-    let Some(old) = Version::oldest() else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 2");
-    for name in ["replica-1", "cache-2"] {
-        cluster.stop(name, Signal::TERM);
-        Version::newest().start_node(&cluster, name);
-    }
-    wait_for_strict_rules(&cluster);
-    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
-    olga.vote("work", &ada.save("work", &[("a", "new")]), "approve");
-    let [old_cache, new_cache] = ["cache-1", "cache-2"].map(|name| cluster.node(name).url);
-    cluster.run(&format!("token revoke olga --url {new_cache}")).ok();
-
-    // The old cache refuses the list of voided votes, and then the search for them.
-    let url = relay_with_upgrade(&old_cache, &new_cache, &["voided-events", "draft-events"]);
-    if cluster.run(&format!("backup safe --url {url}")).code() != 0 {
-        cluster.run(&format!("backup safe --url {new_cache}")).ok();
-    }
-    assert!(cluster.path("safe/voided").exists(), "a restore would revive the vote");
-}
-
-#[test]
-fn an_import_deletes_a_file_that_an_old_version_landed_and_that_is_refused_now() {
-    let Some(old) = Version::oldest() else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1");
-    let script = "export GIT_{AUTHOR,COMMITTER}_{NAME,EMAIL}=ada; git init -q source; cd source
-        printf %03000d 1 > .gitattributes; git add -A; git commit -qm Add; trunkline import git .
-        git rm -q .gitattributes; git commit -qm Delete";
-    old.shell(&cluster, script);
-    cluster.run("down --dir cluster").ok();
-    cluster.restart();
-    cluster.run("import git source").ok();
-    cluster.run("cat .gitattributes --at 1").ok();
-    assert_ne!(cluster.run("cat .gitattributes --at 2").code(), 0);
 }

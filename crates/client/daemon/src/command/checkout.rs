@@ -73,10 +73,6 @@ impl DaemonClient {
             let target = Target::claim(folder)?;
             let mut session = Session::new(connection, Some(signals.pending.as_fd()));
             let (origin, files, is_overlay) = session.listing(call)?;
-            if method == Method::Overlay && !is_overlay {
-                let reason = "the node cache is too old to apply this umask";
-                return Err(Failure::NoOverlay(reason.to_owned()));
-            }
             let (revision, absent) = (origin.revision(), absent(selection, &files));
             let method = target.fill(&origin, &files, method, is_overlay, &mut session)?;
             let fetched_bytes = session.fetched_bytes;
@@ -256,13 +252,11 @@ impl<'a> Session<'a> {
         self.connection.receive::<C>(self.interrupt)
     }
 
-    /// Waits for the reply to `call`. Also returns whether the daemon is making a fit overlay.
+    /// Waits for the reply to `call`. Also returns whether the daemon is making an overlay.
     fn listing(&mut self, call: BeginCheckout) -> Result<(Origin, Listing, bool)> {
-        let CheckoutListing { trunk, base, manifest, is_overlay, fetched_bytes, umask } =
+        let CheckoutListing { trunk, base, manifest, is_overlay, fetched_bytes, .. } =
             self.receive::<BeginCheckout>()?;
         self.fetched_bytes = fetched_bytes;
-        let ignored_umask = call.umask.filter(|_| umask.is_none()).unwrap_or(0);
-        let is_overlay = is_overlay && ignored_umask & 0o055 == 0;
         let (manifest, selection) = (manifest.decode()?, call.selection);
         let origin = Origin {
             trunk,
@@ -294,11 +288,7 @@ impl Supplier for Session<'_> {
     }
 
     fn is_in_use(&mut self, root: BorrowedFd) -> Result<bool, Error> {
-        match self.connection.call(&ProbeOverlay {}, &[root]) {
-            // An older daemon does not know the call.
-            Err(Failure::Local { .. }) => Ok(false),
-            other => Ok(other?.is_in_use),
-        }
+        Ok(self.connection.call(&ProbeOverlay {}, &[root])?.is_in_use)
     }
 
     fn attach(

@@ -1,7 +1,6 @@
 //! The daemon's half of a checkout: listing its files, and then attaching an overlay or sending them.
 
 use std::io::{self, BufWriter, Write};
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,12 +14,11 @@ use trunkline_model::{FileChange, Seq};
 use trunkline_protocol::{Error, Freshness};
 
 use super::cluster::Remote;
-use super::descriptors;
 use super::quota::Permit;
 use super::session::Request;
 use crate::calls::{
     AttachOverlay, BeginCheckout, CheckoutListing, ContentsPiece, DetachOverlay, Done, FetchLayers,
-    FetchedBytes, GetManifest, OverlayUse, ProbeOverlay, SendContents, SyncFiles,
+    FetchedBytes, GetManifest, OverlayUse, ProbeOverlay, SendContents,
 };
 use crate::limits::PIECE_BYTES;
 use crate::{Failure, Result, wire};
@@ -149,18 +147,6 @@ impl Request<'_> {
         self.daemon.clusters.check_token(&remote).await?;
         let end = Some(FetchedBytes { fetched_bytes: remote.fetched_bytes() });
         Ok(ContentsPiece { bytes: rest.into(), end })
-    }
-
-    pub async fn sync_files(&mut self, _: SyncFiles) -> Result<Done> {
-        let mut files: Vec<OwnedFd> = std::mem::take(&mut self.descriptors);
-        // Syncing any other could wait for a job's FUSE server.
-        files.retain(|file| self.peer.is_trusted() || descriptors::is_on_block_device(file));
-        self.after_reply(move || {
-            if let Err(cause) = files.iter().try_for_each(rustix::fs::fsync) {
-                tracing::debug!(%cause, "cannot sync a checkout's state");
-            }
-        });
-        Ok(Done {})
     }
 
     /// It needs no token, so that a job whose token has expired can still clean up.

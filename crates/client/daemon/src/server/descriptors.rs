@@ -98,7 +98,7 @@ fn is_safe_to_close(descriptor: &OwnedFd) -> bool {
 
 /// FUSE, and an overlay that may lie on it, have no block device. Asking for the kind of file system
 /// instead could ask the FUSE server.
-pub(super) fn is_on_block_device(descriptor: &OwnedFd) -> bool {
+fn is_on_block_device(descriptor: &OwnedFd) -> bool {
     cached_status(descriptor).is_ok_and(|status| status.stx_dev_major != 0)
 }
 

@@ -203,7 +203,6 @@ impl Request<'_> {
             FetchLayers => fetch_layers,
             AttachOverlay => attach_overlay,
             SendContents => send_contents,
-            SyncFiles => sync_files,
             DetachOverlay => detach_overlay,
             ProbeOverlay => probe_overlay,
             GetHead => get_head,

@@ -12,9 +12,9 @@ use super::{Call, Frame, Wire};
 use crate::land::object_bytes;
 use crate::{
     AdminReply, AdminRequest, Blame, BlameRequest, Draft, DraftEvents, DraftPage, DraftQuery,
-    DraftUpdate, Freshness, LandRequest, LogRequest, Manifest, ManifestRequest, NewChangeset,
-    ObjectRequester, PackedObject, PathRevision, Result, SaveRequest, Status, SubmitRequest,
-    Submitted, Summary, VersionRange, VoidedEvents,
+    DraftUpdate, Freshness, LandRequest, LogRequest, Manifest, ManifestRequest, ObjectRequester,
+    PackedObject, PathRevision, Result, SaveRequest, Status, SubmitRequest, Submitted, Summary,
+    VoidedEvents,
 };
 
 /// The most objects that one call may ask for.
@@ -70,8 +70,7 @@ pub struct DraftVersionCall {
     /// The version.
     #[n(0)]
     pub number: VersionNumber,
-    /// Set by a caller that knows [`DraftVersion::merged_authors`]. Any other caller is refused a version
-    /// that has some, because it would drop them from a backup.
+    /// Always set, because nodes of 0.1.0 refuse some versions without it.
     #[n(1)]
     pub keeps_merged_authors: Option<bool>,
 }
@@ -94,8 +93,7 @@ pub struct DraftEventsCall {
     /// The number of the first event.
     #[n(0)]
     pub from: Option<EventNumber>,
-    /// Set by a caller that knows renewals and voided votes. Any other caller first gets a
-    /// [cursor](crate::DraftFeedCursor) in place of events that it would turn into a wrong backup.
+    /// Always set. A caller that leaves it out would make a wrong backup, and is refused.
     #[n(1)]
     pub knows_voided_and_renewed: Option<bool>,
 }
@@ -164,7 +162,7 @@ macro_rules! calls {
 }
 
 calls! {
-    "admin": AdminRequest => AdminReply, version admin_version;
+    "admin": AdminRequest => AdminReply;
     "blame": BlameRequest => Blame;
     "changes": ChangesCall => Page<Change, RepoPath>;
     "draft": DraftCall => Draft;
@@ -181,7 +179,7 @@ calls! {
     "find-change": FindChangeCall => Option<Seq>;
     "find-git-commit": FindGitCommitCall => Option<Seq>;
     "head": HeadCall => Seq;
-    "land": LandRequest => Seq, up to 1 << 30, version land_version;
+    "land": LandRequest => Seq, up to 1 << 30;
     "log": LogRequest => Vec<Summary>;
     "manifest": ManifestRequest => Manifest, up to 64 << 20;
     "missing-blobs": MissingBlobsCall => Vec<ObjectId>, up to 4 << 20;
@@ -193,26 +191,6 @@ calls! {
     "upload-for-draft": DraftUploadCall => (), up to 64 << 20;
     "view": ViewCall => View;
     "voided-events": VoidedEventsCall => VoidedEvents;
-}
-
-fn admin_version(request: &AdminRequest) -> u32 {
-    match request {
-        AdminRequest::CreateToken { grant, .. } if grant.acts_for.is_some() => VersionRange::REVIEW,
-        _ => VersionRange::SUPPORTED.oldest,
-    }
-}
-
-fn land_version(request: &LandRequest) -> u32 {
-    // An older node would land a `POLICY` file that binds nobody, and would drop an imported commit,
-    // whose id would then change for good. A pushed commit may get a new id in any case.
-    let needs_review = |changeset: &NewChangeset| {
-        (changeset.is_imported() && changeset.git_commit.is_some())
-            || changeset.changes.iter().any(|change| change.path.is_policy_file())
-    };
-    let is_plain = request.unchanged.is_empty()
-        && request.override_reason.is_none()
-        && !request.stack.iter().any(needs_review);
-    if is_plain { VersionRange::SUPPORTED.oldest } else { VersionRange::REVIEW }
 }
 
 /// Implements [`Wire`] for a struct or an enum, which is its own message.

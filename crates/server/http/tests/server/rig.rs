@@ -68,8 +68,6 @@ pub struct Script {
     /// gets an answer.
     pub overlay: Option<(DraftOverlay, Duration)>,
     pub overlay_requests: usize,
-    /// The only event of drafts, a renewal. It is answered as a replica does through an older cache.
-    pub renewal: Option<DraftEvent>,
     pub asked_for: Vec<ObjectId>,
     pub lands: Vec<(RequestId, LandRequest)>,
 }
@@ -419,19 +417,9 @@ impl DraftService for Node {
     async fn draft_events(
         &self,
         _: &RequestContext,
-        from: Option<EventNumber>,
+        _: Option<EventNumber>,
     ) -> Result<DraftEvents> {
-        let Some(renewal) = self.script.lock().renewal.clone() else { return unscripted() };
-        let next = DraftFeedCursor::new(renewal.number, &RequestId::current()).to_number();
-        let (week, era, previous_time, was_restored) = Default::default();
-        let mut batch =
-            DraftEvents { events: Vec::new(), next, week, era, previous_time, was_restored };
-        if from.and_then(DraftFeedCursor::from_number).is_some_and(DraftFeedCursor::is_for_backup) {
-            batch.events.push(renewal);
-            batch.end_at_renewal();
-            batch.events[0].kind = DraftEventKind::Saved;
-        }
-        Ok(batch)
+        unscripted()
     }
 
     async fn voided_events(
