@@ -17,8 +17,8 @@ const RESERVED_BYTE: u8 = 0xff;
 
 /// One map of the state.
 ///
-/// The list of tables cannot change in an upgrade. A new kind of row takes an unused key prefix in
-/// one of these. In `History`, the first bytes 0 and `d` are taken.
+/// A new table goes at the end of the list, and must stay empty until the cluster has reached the
+/// feature level that brings it. No table may be removed, renamed or moved.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Table {
     /// The [`StateInfo`](crate::StateInfo), the tokens, the revocations, the used quotas, the policies and the list of staged lands.

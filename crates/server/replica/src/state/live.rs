@@ -75,7 +75,7 @@ impl LiveState {
     pub(super) fn new(database: Database) -> io::Result<Self> {
         Ok(LiveState {
             markers: Mutex::new((
-                FlushMarker::verify(&database)?,
+                FlushMarker::verify(&database, Table::ALL.len())?,
                 IngestionMarker::verify(&database)?,
             )),
             database,
@@ -111,13 +111,13 @@ impl LiveState {
         self.flush_under(&mut self.markers.lock())
     }
 
-    /// Flushes, and returns the log's position and every table as of that flush.
+    /// Flushes, and returns the log's position and every table in use as of that flush.
     pub(super) fn freeze(&self) -> io::Result<(Bytes, Vec<Rows>)> {
         let mut markers = self.markers.lock();
         self.flush_under(&mut markers)?;
         let meta = self.get_flushed(Table::Metadata, META_KEY)?;
-        let tables =
-            (0..Table::ALL.len()).map(|table| self.database.scan(table, (Unbounded, Unbounded)));
+        let tables = (0..markers.0.table_count())
+            .map(|table| self.database.scan(table, (Unbounded, Unbounded)));
         Ok((meta.ok_or(io::Error::other("the state is empty"))?, tables.collect()))
     }
 

@@ -435,7 +435,7 @@ impl Machine for State {
             let newest = state.0.folder.newest()?.max(state.progress().generation);
             let database = Database::open(&state.0.folder, newest + 1)?;
             database.keep(false);
-            snapshot::receive(chunks, &database).await?;
+            snapshot::receive(chunks, &database, Table::ALL.len()).await?;
             Ok(Box::new(ReceivedSnapshot { state, database }) as _)
         };
         self.threads().run(receive).await

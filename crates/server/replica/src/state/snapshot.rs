@@ -2,26 +2,25 @@
 //!
 //! Each table's rows are sent in key order. A key or a value is its length followed by its bytes, and
 //! an empty key ends a table. The stream ends with the hash of everything before it.
+//!
+//! Only the tables in use are sent, and the [flush marker](super::flush_marker) among the first table's
+//! rows says how many those are. So versions can exchange snapshots until a new table gets a row.
 
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc;
 use tokio_util::io::StreamReader;
 use trunkline_consensus::Chunks;
-use trunkline_state::Table;
 
 use super::LiveState;
+use super::flush_marker::tables_in_use;
 use crate::threads::Threads;
 use trunkline_database::{Database, Row, Rows};
-
-// Rows are opaque here, so a snapshot carries any rows between versions. The list of tables is fixed,
-// however. A replica with another table could not exchange snapshots with older ones, and would take
-// its own older disk for damaged, because the new table has no flush marker.
-const _: () = assert!(Table::ALL.len() == 6, "give new rows a key prefix in an existing table");
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// No key or value comes near this size.
@@ -86,17 +85,19 @@ impl ChunkWriter {
     }
 }
 
-/// Fills an empty database.
-pub(super) async fn receive(chunks: Chunks, database: &Database) -> io::Result<()> {
+/// Fills an empty database that has `known_tables` tables.
+pub(super) async fn receive(
+    chunks: Chunks,
+    database: &Database,
+    known_tables: usize,
+) -> io::Result<()> {
     let mut reader =
         ChunkReader { input: StreamReader::new(chunks), hasher: blake3::Hasher::new() };
-    for table in 0..Table::ALL.len() {
-        let rows =
-            stream::try_unfold((&mut reader, Bytes::new()), |(reader, previous)| async move {
-                let row = reader.row_after(&previous).await?;
-                Ok(row.map(|(key, value)| ((key.clone(), value), (reader, key))))
-            });
-        database.fill(table, rows.boxed()).await?;
+    database.fill(0, reader.table()).await?;
+    // The hash has not been compared yet, so a count that is too high proves nothing about versions.
+    let table_count = tables_in_use(database, known_tables).map_err(io::Error::other)?;
+    for table in 1..table_count {
+        database.fill(table, reader.table()).await?;
     }
     let mut hash = [0; 32];
     reader.input.read_exact(&mut hash).await?;
@@ -113,6 +114,15 @@ struct ChunkReader {
 }
 
 impl ChunkReader {
+    /// The rows of the next table.
+    fn table(&mut self) -> BoxStream<'_, io::Result<Row>> {
+        let rows = stream::try_unfold((self, Bytes::new()), |(reader, previous)| async move {
+            let row = reader.row_after(&previous).await?;
+            Ok(row.map(|(key, value)| ((key.clone(), value), (reader, key))))
+        });
+        rows.boxed()
+    }
+
     /// `None` at the end of a table.
     async fn row_after(&mut self, previous: &[u8]) -> io::Result<Option<Row>> {
         let key = self.field().await?;
