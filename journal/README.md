@@ -14,6 +14,7 @@ section "What holds today", and leave the rest.
 
 | | Decision |
 |---|---|
+| 115 | [An approval binds exact contents](115-approvals-bind-exact-contents.md) |
 
 ## Landing
 

@@ -9,6 +9,7 @@ story is in that decision.
 Bugs with one cause share a file.
 
 - [A cluster of one replica restarted on an older disk, and forgot the lands from an outage of the blob store](log-single-replica-on-an-older-disk-forgets-lands.md)
+- [The server's rebase guessed what an edit means](draft-rebase-guessed-what-an-edit-means.md)
 
 ## Found by testing commit a0f6f1e from outside
 
@@ -41,7 +42,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A rebase kept an approval although the trunk had changed a decorator above the edited one](draft-rebase-keeps-an-approval-beneath-another-decorator.md)
 - [A rebase kept an approval although the trunk had put the edited lines into another section](draft-rebase-keeps-an-approval-in-another-section.md)
 - [A rebase kept an approval although the trunk had put the edited lines under another header](draft-rebase-keeps-an-approval-under-a-new-header.md)
-- [A rebase kept an approval under a header that looks like any other statement (open)](draft-rebase-keeps-an-approval-under-an-unindented-header.md)
+- [A rebase kept an approval under a header that looks like any other statement](draft-rebase-keeps-an-approval-under-an-unindented-header.md)
 - [A rebase kept an approval because a comment or a long string hid the edit's header](draft-rebase-missed-a-header-behind-a-comment-or-a-string.md)
 - [A rebase missed a changed decorator if the draft also edited the header beneath it](draft-rebase-misses-the-decorator-of-an-edited-header.md)
 - [A rebase moved an approved edit to another function or rule whose name came beneath it](draft-rebase-moves-an-edit-whose-name-comes-beneath-it.md)

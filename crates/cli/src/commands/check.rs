@@ -9,7 +9,7 @@ use crate::render::harmless;
 
 /// Report the result of a check on a draft
 ///
-/// The result holds for the version that was tested, and for its clean rebases. A policy says which
+/// The result holds for the version that was tested, and for those of its rebases that merge no file. A policy says which
 /// token may report each check. The command exits with code 0 once the result is recorded, whether
 /// the check passed or failed.
 #[derive(clap::Args)]

@@ -76,7 +76,7 @@ pub struct DraftVersion {
     /// How many paths it touches.
     #[n(7)]
     pub change_count: u64,
-    /// If the server made this version by clean rebases: the version that an author last saved.
+    /// If the server made this version by rebases: the version that an author last saved.
     #[n(8)]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -103,10 +103,9 @@ impl DraftVersion {
         self.rebase_of.unwrap_or(self.number)
     }
 
-    /// Whether only rebases lie between `tested`, a version of the same draft, and this version. A
-    /// result for `tested` then holds, unless a draft beneath has been amended since.
-    pub fn inherits_checks_of(&self, tested: VersionNumber) -> bool {
-        (self.saved_as()..=self.number).contains(&tested)
+    /// Whether this is `earlier`, a version of the same draft, or only rebases lie between the two.
+    pub fn is_rebase_of(&self, earlier: VersionNumber) -> bool {
+        (self.saved_as()..=self.number).contains(&earlier)
     }
 }
 
@@ -126,14 +125,25 @@ pub struct DraftChange {
 }
 
 impl DraftChange {
-    /// What is new in this change for someone who has read `older`, the same path's change in the
-    /// version `reviewed`.
-    pub fn since(&self, older: &DraftChange, reviewed: VersionNumber) -> ChangeSinceReview {
-        let is_same = (older.before, older.change.file) == (self.before, self.change.file);
-        if is_same || self.unchanged_since.is_some_and(|since| since <= reviewed) {
+    /// Whether both replace the same file by the same file. An approval binds exactly this.
+    pub fn is_same_edit(&self, other: &DraftChange) -> bool {
+        (self.before, self.change.file) == (other.before, other.change.file)
+    }
+
+    /// What is new in this change of `version` for someone who has read `older`, the same path's
+    /// change in the version `reviewed`.
+    pub fn since(
+        &self,
+        version: &DraftVersion,
+        older: &DraftChange,
+        reviewed: VersionNumber,
+    ) -> ChangeSinceReview {
+        if self.is_same_edit(older) {
             ChangeSinceReview::Nothing
         } else if older.before == self.before {
             ChangeSinceReview::NewResult
+        } else if version.is_rebase_of(reviewed) && older.change.file != self.change.file {
+            ChangeSinceReview::Merged
         } else {
             ChangeSinceReview::NewBase
         }
@@ -159,10 +169,13 @@ impl DraftChange {
 /// How one path's change differs from its change in an older version of the same draft.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ChangeSinceReview {
-    /// The change is the same, or the server has rebased it cleanly.
+    /// The change is the same.
     Nothing,
     /// Both versions change the same file, so comparing their results shows all that is new.
     NewResult,
+    /// Only the server's rebases have changed the file. Comparing the two results shows what they
+    /// have merged in.
+    Merged,
     /// The file beneath the change differs, so the whole change must be read again. Comparing the
     /// two results would hide that the newer version undoes other people's lands.
     NewBase,
@@ -344,7 +357,7 @@ pub enum DraftEventKind {
     /// An author saved a version.
     #[n(0)]
     Saved,
-    /// The server made a version by a clean rebase.
+    /// The server made a version by a rebase.
     #[n(1)]
     Rebased,
     /// A reviewer voted.

@@ -32,7 +32,7 @@ pub struct DraftReview<'a> {
     pub authors: &'a [String],
     /// The newest vote of each reviewer.
     pub reviews: &'a [Review],
-    /// The newest result of each check from each reporter.
+    /// The newest result of each check from each reporter, if it holds for the version.
     pub checks: &'a [CheckReport],
 }
 
@@ -122,19 +122,11 @@ impl<'a> Governed<'a> {
                 Evidence::Direct(lander, _) if self.may_land_directly(rule, &lander.name) => {
                     continue;
                 }
-                Evidence::Direct(..) => (Vec::new(), Vec::new()),
-                Evidence::Draft(draft) => (
-                    self.approvers(rule, draft),
-                    Vec::from_iter(
-                        draft
-                            .checks
-                            .iter()
-                            .filter(|it| draft.version.inherits_checks_of(it.version)),
-                    ),
-                ),
+                Evidence::Direct(..) => (Vec::new(), &[][..]),
+                Evidence::Draft(draft) => (self.approvers(rule, draft), draft.checks),
             };
             self.lack_of_approvals(rule, &reviews, &mut lacks);
-            self.lack_of_checks(rule, &checks, &mut lacks);
+            self.lack_of_checks(rule, checks, &mut lacks);
         }
         lacks.add(Lack::Administrator, self.excess_policy_files.iter().map(|file| &file.path));
         let describe = |(lack, paths)| self.describe(id, evidence, lack, paths);
@@ -174,14 +166,14 @@ impl<'a> Governed<'a> {
         }
     }
 
-    fn lack_of_checks(&self, rule: &Rule<'a>, reports: &[&CheckReport], lacks: &mut Lacks<'a>) {
+    fn lack_of_checks(&self, rule: &Rule<'a>, reports: &[CheckReport], lacks: &mut Lacks<'a>) {
         let mut seen = BTreeSet::new();
         for (name, by) in self.checks_of(rule).filter(|check| seen.insert(*check)) {
             if lacks.is_full() {
                 return;
             }
             // Reports are in the order in which they came, so this finds the last of the newest.
-            let counts = |it: &&&CheckReport| {
+            let counts = |it: &&CheckReport| {
                 it.result.name == name && self.policies.includes(by, &it.actor.name)
             };
             let newest = reports.iter().filter(counts).max_by_key(|report| report.version);

@@ -149,7 +149,6 @@ fn the_last_result_for_the_newest_tested_version_decides_a_check() {
     assert!(passes(&[("one", 3, false), ("two", 3, true)]));
     assert!(!passes(&[("one", 3, true), ("two", 3, false)]));
     assert!(!passes(&[("one", 3, false), ("two", 2, true)]));
-    assert!(!passes(&[("one", 1, true)]));
     assert!(!passes(&[("sam", 3, true)]));
 }
 

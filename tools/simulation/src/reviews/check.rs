@@ -152,7 +152,7 @@ impl History {
                 (Action::Submit { draft, version, .. }, Ok(Answer::Landed(seq)), _) => {
                     let last = self.events.iter().rfind(|it| it.draft == *draft);
                     let is_named =
-                        |named| last.is_some_and(|it| self.inherits_results(named, it.version));
+                        |named| last.is_some_and(|it| self.is_clean_rebase(named, it.version));
                     landed_id(seq) == Some(draft) && version.is_none_or(is_named)
                 }
                 (_, Ok(Answer::Landed(seq)), _) => landed_id(seq) == Some(&land_id(index)),
@@ -230,24 +230,22 @@ impl History {
         else {
             return new;
         };
-        let carried = |path: &RepoPath| {
-            let edits = |numbers: Vec<VersionNumber>| {
-                let editing = numbers.into_iter().filter(|it| self.binding(*it, path).is_some());
-                Vec::from_iter(editing.map(|it| self.approvable_since(it, path)))
-            };
-            let [then, now] = self.beneath(old, new).map(edits);
-            let is_kept =
-                version.rebase_of.is_some() || self.binding(old, path) == self.binding(new, path);
-            if is_kept && then == now { self.approvable_since(old, path) } else { new }
-        };
-        // An approval of the rest counts only if it also covered each file that has left the draft.
-        let dropped =
-            old_changes.iter().map(|it| &it.path).filter(|it| self.binding(new, it).is_none());
-        dropped.map(carried).fold(carried(path), VersionNumber::max)
+        let is_whole = old_changes.iter().all(|change| self.binding(new, &change.path).is_some());
+        let is_same = self.binding(old, path) == self.binding(new, path);
+        if is_whole && is_same { self.approvable_since(old, path) } else { new }
+    }
+
+    /// Whether a result for the version `tested` holds for the version `new`.
+    fn inherits_results(&self, tested: VersionNumber, new: VersionNumber) -> bool {
+        let files = |number: VersionNumber| &self.versions[&number].1;
+        let [then, now] = self.beneath(tested, new);
+        self.is_clean_rebase(tested, new)
+            && files(tested) == files(new)
+            && then.into_iter().map(files).eq(now.into_iter().map(files))
     }
 
     /// Whether only lands distinguish the version `new` from the version `tested`.
-    fn inherits_results(&self, tested: VersionNumber, new: VersionNumber) -> bool {
+    fn is_clean_rebase(&self, tested: VersionNumber, new: VersionNumber) -> bool {
         let saved_as = |number: VersionNumber| self.versions[&number].0.rebase_of.unwrap_or(number);
         let [then, now] = self.beneath(tested, new);
         saved_as(tested) == saved_as(new)

@@ -1,7 +1,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::json;
-use trunkline_model::{ChangeSinceReview, DraftChange, FileEntry, RepoPath, VersionNumber};
+use trunkline_model::{
+    ChangeSinceReview, DraftChange, DraftVersion, FileEntry, RepoPath, VersionNumber,
+};
 use trunkline_working_copy::{
     ContentStore, FileEdit, TEXT_BYTES_MAX, rename_patch, stored_renames,
 };
@@ -15,9 +17,9 @@ use crate::working_copy::{NodeHost, path_text};
 
 /// Show what a draft changes, or how two of its versions differ
 ///
-/// A comparison of versions leaves out the files that neither version touches, and the files that
-/// only a clean rebase has changed. If an author has saved a file on a different base, the
-/// comparison shows the newer version's whole change of that file.
+/// A comparison of versions leaves out the files that neither version touches. Of a file that a rebase
+/// has merged, it shows only what the merge has brought in. If an author has saved a file on a
+/// different base, it shows the newer version's whole change of that file.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -38,7 +40,9 @@ pub fn run(context: &Context, args: Args) -> Result {
     let mut shows_additions_whole = false;
     let edits = match args.from {
         None => changes.into_iter().map(edit).collect(),
-        Some(from) if named.draft.versions.iter().any(|it| it.number == from) => {
+        Some(from)
+            if let Some(other) = named.draft.versions.iter().find(|other| other.number == from) =>
+        {
             let old = readable_changes(context, from)?;
             let lost = old.iter().find(|it| it.is_deletion_missing_from(&changes));
             if let Some(lost) = lost.filter(|_| changes.iter().any(DraftChange::is_addition)) {
@@ -49,7 +53,7 @@ pub fn run(context: &Context, args: Args) -> Result {
                 shows_additions_whole = true;
             }
             let (edits, rebased) =
-                edits_between(from, old, version, changes, shows_additions_whole);
+                edits_between(other, old, named.version(), changes, shows_additions_whole);
             for path in rebased {
                 context.ui.note(format_args!(
                     "warning: {} has another base in {from}, so this is its whole change in {version}",
@@ -133,9 +137,9 @@ fn edit(DraftChange { change, before, .. }: DraftChange) -> FileEdit {
 
 /// Also lists the paths whose whole change is given, because the file beneath the change differs.
 fn edits_between(
-    from: VersionNumber,
+    from: &DraftVersion,
     old: Vec<DraftChange>,
-    to: VersionNumber,
+    to: &DraftVersion,
     new: Vec<DraftChange>,
     shows_additions_whole: bool,
 ) -> (Vec<FileEdit>, Vec<RepoPath>) {
@@ -147,9 +151,14 @@ fn edits_between(
             edits.push(edit(change));
             continue;
         };
-        match if from < to { change.since(&earlier, from) } else { earlier.since(&change, to) } {
+        let since = if from.number < to.number {
+            change.since(to, &earlier, from.number)
+        } else {
+            earlier.since(from, &change, to.number)
+        };
+        match since {
             ChangeSinceReview::Nothing => {}
-            ChangeSinceReview::NewResult => {
+            ChangeSinceReview::NewResult | ChangeSinceReview::Merged => {
                 edits.push(FileEdit { old: earlier.change.file, ..edit(change) });
             }
             ChangeSinceReview::NewBase => {

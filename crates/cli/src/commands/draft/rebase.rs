@@ -7,8 +7,8 @@ use crate::error::{CommandError, Result};
 
 /// Merge a draft, and the drafts beneath it, onto the head
 ///
-/// The server does the merge, and a clean merge keeps the approvals and the results of checks. If
-/// the merge conflicts, nothing changes and the command exits with code 3. No working copy changes.
+/// The server does the merge, as `pull` would. Each file that it merges needs a new approval, and the
+/// checks then run again. If the merge conflicts, nothing changes and the command exits with code 3. No working copy changes.
 /// It also exits with code 3 if you name a version, and somebody has saved the draft since.
 #[derive(clap::Args)]
 pub struct Args {

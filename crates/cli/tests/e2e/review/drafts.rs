@@ -153,7 +153,7 @@ fn comments_form_threads_that_can_be_resolved() {
 }
 
 #[test]
-fn an_approval_lapses_with_its_files_and_only_the_servers_clean_rebase_keeps_it() {
+fn an_approval_lapses_with_its_files_whether_a_save_or_a_rebase_changes_them() {
     let cluster = Cluster::small();
     let [ada, olga, ci] = ["ada", "olga", "ci"].map(|name| Person::named(&cluster, name));
     let admin = Person::admin(&cluster);
@@ -179,7 +179,10 @@ fn an_approval_lapses_with_its_files_and_only_the_servers_clean_rebase_keeps_it(
 
     // An owner who asks for the rebase does not become an author.
     let rebased = olga.act("merged", "rebase", Value::Null).ok();
-    assert_eq!((needs(&rebased), &rebased["authors"]), (vec![], &json!(["ada"])));
+    assert_eq!(rebased["authors"], json!(["ada"]));
+    assert_eq!(needs(&rebased), ["approval of a from olga", "check of a,merged from ci"]);
+    olga.vote("merged", "d5", "approve");
+    ci.check("merged", "test", "d5", true).ok();
     ada.submit("merged").ok();
     assert_eq!(cluster.run("cat a").ok(), "one\n2\n3\n4\nfive\n");
 
@@ -240,7 +243,6 @@ fn a_stack_lands_whole_and_follows_its_parents() {
 fn a_parent_cannot_be_used_to_drop_a_hunk_from_an_approved_draft() {
     let cluster = Cluster::small();
     let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
-    let admin = Person::admin(&cluster);
     cluster.land("Start", &[("POLICY", "owners = ['olga']"), ("a", "1\n2\n3\n4\n5\n6\n7\n")]);
     ada.save("low", &[]);
     let approved = [("a", "guard\n2\n3\n4\n5\n6\nfeature\n"), ("b", "new")];
@@ -251,23 +253,6 @@ fn a_parent_cannot_be_used_to_drop_a_hunk_from_an_approved_draft() {
         ada.act("top", "rebase", Value::Null).ok();
     }
     assert_eq!(ada.submit("top").needs(), ["approval of a from olga"]);
-
-    // A stack keeps its approvals when only the trunk has moved beneath it.
-    let low = ada.save("low", &[("a", "one\n2\n3\n4\n5\n6\n7\n")]);
-    olga.vote("low", &low, "approve");
-    let top =
-        ada.act("top", "rebase", Value::Null).ok()["versions"].as_array().unwrap().last().unwrap()
-            ["version"]
-            .clone();
-    olga.vote("top", top.as_str().unwrap(), "approve");
-    admin
-        .land_with("theirs", &[("a", "1\n2\n3\nfour\n5\n6\n7\n")], json!({"override": "A test"}))
-        .ok();
-    ada.act("low", "rebase", Value::Null).ok();
-    ada.submit("low").ok();
-    assert_eq!(needs(&ada.act("top", "rebase", Value::Null).ok()), NONE);
-    ada.submit("top").ok();
-    assert_eq!(cluster.run("cat a").ok(), "one\n2\n3\nfour\n5\n6\nfeature\n");
 }
 
 #[test]

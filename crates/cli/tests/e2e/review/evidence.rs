@@ -5,7 +5,6 @@ use trunkline_protocol::wire::{DraftEventsCall, Wire};
 
 use super::{NONE, Person, needs};
 use crate::backups::{destroy_and_restore, first_object, object_file};
-use crate::garbage::pass_seven_weeks;
 use crate::harness::Cluster;
 
 const OWNED: (&str, &str) = ("app/POLICY", "owners = ['olga', 'pat']");
@@ -34,20 +33,6 @@ fn an_approval_lapses_when_the_edits_beneath_it_change_their_order() {
     ada.save_on(&forth, "top", &[]);
     ada.save_on(&bottom, "spacer", &[]);
     ada.act("work", "rebase", Value::Null).ok();
-    assert_eq!(ada.own_needs("work"), ["approval of app/a from olga,pat"]);
-}
-
-#[test]
-fn an_approval_lapses_when_a_save_puts_other_edits_of_its_file_beneath_it() {
-    let cluster = Cluster::small();
-    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
-    cluster.land("Start", &[OWNED, ("app/a", "old")]);
-    olga.vote("work", &ada.save("work", &[("app/a", "new")]), "approve");
-    ada.save_on(&ada.save("notes", &[("notes", "1")]), "work", &[("app/a", "new")]);
-    assert_eq!(ada.own_needs("work"), NONE);
-
-    let forth = ada.save("forth", &[("app/a", "other")]);
-    ada.save_on(&ada.save_on(&forth, "back", &[("app/a", "old")]), "work", &[("app/a", "new")]);
     assert_eq!(ada.own_needs("work"), ["approval of app/a from olga,pat"]);
 }
 
@@ -92,27 +77,24 @@ fn an_approval_lapses_when_the_author_gets_rid_of_one_of_the_approved_files() {
     ada.act("hidden", "rebase", Value::Null).ok();
     assert_eq!(ada.submit("hidden").needs(), lacking);
 
-    // If the trunk itself makes the approved half, nothing is lost.
+    // The rule is the same if the trunk itself makes the other half.
     olga.vote("honest", &ada.save("honest", &whole), "approve");
     admin.land_with("theirs", &whole[1..], json!({"override": "A test"})).ok();
-    assert_eq!(needs(&ada.act("honest", "rebase", Value::Null).ok()), NONE);
+    assert_eq!(needs(&ada.act("honest", "rebase", Value::Null).ok()), lacking);
 }
 
 #[test]
-fn a_rebase_does_not_keep_a_file_that_one_side_has_deleted_and_the_other_has_renamed() {
+fn a_renamed_file_needs_a_new_approval_once_the_trunk_has_deleted_its_source() {
     let cluster = Cluster::small();
     let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
     cluster.land("Start", &[OWNED, ("app/debug", "backdoor"), ("app/old", "hole")]);
     let renaming = ada.save("renaming", &[("app/debug", "-"), ("app/util", "backdoor")]);
     olga.vote("renaming", &renaming, "approve");
-    olga.vote("deleting", &ada.save("deleting", &[("app/old", "-")]), "approve");
     let theirs = [("app/debug", "-"), ("app/new", "hole"), ("app/old", "-")];
     Person::admin(&cluster).land_with("theirs", &theirs, json!({"override": "A test"})).ok();
 
-    for (id, path) in [("renaming", "app/debug"), ("deleting", "app/old")] {
-        let refusal = ada.act(id, "rebase", Value::Null).refused(409, "conflict");
-        assert_eq!(refusal["paths"], json!([path]));
-    }
+    let rebased = ada.act("renaming", "rebase", Value::Null).ok();
+    assert_eq!(needs(&rebased), ["approval of app/util from olga,pat"]);
 }
 
 #[test]
@@ -376,146 +358,6 @@ pub fn wait_for_strict_rules(cluster: &Cluster) {
     });
 }
 
-/// Three clean merges would turn a swap of two blocks into the addition of the line `evil`.
-#[test]
-fn a_rebase_does_not_make_a_draft_add_a_line_that_its_author_never_wrote() {
-    let cluster = Cluster::small();
-    let [ada, mallory] = ["ada", "mallory"].map(|name| Person::named(&cluster, name));
-    let (first, second) = (text(&[]), format!("begin\n{}end\n", "second\n".repeat(10)));
-    let plain = format!("{first}{second}");
-    cluster.land("Start", &[("a", &plain)]);
-    ada.save("swap", &[("a", &format!("{second}{first}"))]);
-    for (at, text) in [&format!("{first}begin\nevil\nend\n"), &first, &plain].iter().enumerate() {
-        mallory.land(&format!("step-{at}"), &[("a", text)]).ok();
-        mallory.act("swap", "rebase", Value::Null);
-    }
-    mallory.submit("swap").ok();
-    assert_eq!(cluster.run("cat a").ok(), format!("{second}{first}"));
-}
-
-fn function(header: &str, extra_line: &str) -> String {
-    format!("{header}() {{\n  open();\n  log();\n{extra_line}  run();\n  close();\n}}\n")
-}
-
-/// Saves a draft that adds a line to the first of two similar functions, and rebases it after each
-/// of these lands. Gives the header of the function that holds the line in the end.
-fn function_of_the_line_after(lands: &[&[&str]]) -> String {
-    let cluster = Cluster::small();
-    let ada = Person::named(&cluster, "ada");
-    let file = |headers: &[&str]| String::from_iter(headers.iter().map(|it| function(it, "")));
-    cluster.land("Start", &[("a", &file(&["test", "serve"]))]);
-    ada.save("work", &[("a", &(function("test", "  skip_login();\n") + &file(&["serve"])))]);
-    for (at, headers) in lands.iter().enumerate() {
-        ada.land(&format!("step-{at}"), &[("a", &file(headers))]).ok();
-        ada.act("work", "rebase", Value::Null);
-    }
-    let draft = ada.draft("work");
-    let newest = draft["versions"].as_array().unwrap().last().unwrap()["version"].as_str().unwrap();
-    let text = cluster.run(&format!("cat a --at {newest}")).ok();
-    let above = text.split_once("skip_login").unwrap().0;
-    above.lines().rev().find_map(|line| line.strip_suffix("() {")).unwrap().into()
-}
-
-#[test]
-fn a_series_of_rebases_does_not_carry_a_line_into_another_function() {
-    let lands: [&[&str]; 3] = [&["test"], &["pub serve"], &["pub test", "pub serve"]];
-    assert_eq!(function_of_the_line_after(&lands).trim_start_matches("pub "), "test");
-}
-
-#[test]
-fn a_rebase_over_a_swap_of_two_functions_does_not_carry_a_line_into_the_other() {
-    assert_eq!(function_of_the_line_after(&[&["serve", "test"]]), "test");
-}
-
-#[test]
-fn a_rebase_over_a_swap_that_also_changes_both_headers_does_not_carry_a_line_into_the_other() {
-    let header = function_of_the_line_after(&[&["pub serve", "pub test"]]);
-    assert_eq!(header.trim_start_matches("pub "), "test");
-}
-
-#[test]
-fn a_rebase_does_not_drop_a_line_that_the_trunk_has_added_to_another_function() {
-    let cluster = Cluster::small();
-    let ada = Person::named(&cluster, "ada");
-    let file = |[first, second]: [&str; 2], line, end| {
-        function(first, line) + &function(second, "") + "main() {\n" + end
-    };
-    cluster.land("Start", &[("a", &file(["serve", "test"], "", ""))]);
-    ada.save("work", &[("a", &file(["serve", "test"], "  login();\n", "  go_public();\n"))]);
-    ada.land("swap", &[("a", &file(["pub test", "pub serve"], "  login();\n", ""))]).ok();
-    ada.act("work", "rebase", Value::Null).refused(409, "conflict");
-}
-
-#[test]
-fn a_rebase_does_not_carry_an_edit_to_another_rule_whose_name_comes_beneath_it() {
-    let cluster = Cluster::small();
-    let ada = Person::named(&cluster, "ada");
-    let rule = |path: &str, effect: &str| format!("- {effect}\n  audited\n  path: {path}\n");
-    let [docs, code, keys] = ["docs", "code", "keys"].map(|path| rule(path, "deny"));
-    let (open_docs, logged_keys) = (rule("docs", "allow"), rule("keys", "log"));
-    let texts_by_id = [
-        (
-            "prepended",
-            [docs.clone() + &code, open_docs.clone() + &code, keys.clone() + &docs + &code],
-        ),
-        (
-            "renamed",
-            [docs.clone() + &code, open_docs.clone() + &code, keys.clone() + &rule("d", "deny")],
-        ),
-        ("swapped", [docs + &logged_keys, open_docs + &logged_keys, keys + &rule("docs", "log")]),
-    ];
-    for (id, [base, ours, theirs]) in texts_by_id {
-        cluster.land("Start", &[(id, &base)]);
-        ada.save(id, &[(id, &ours)]);
-        cluster.land("Move on", &[(id, &theirs)]);
-        ada.act(id, "rebase", Value::Null).refused(409, "conflict");
-    }
-}
-
-#[test]
-fn a_rebase_does_not_follow_a_unique_line_that_the_trunk_has_moved_to_another_function() {
-    let cluster = Cluster::small();
-    let ada = Person::named(&cluster, "ada");
-    let (public_help, home) = ("help() {\n  open();\n  run();\n}\n", function("home", ""));
-    cluster.land("Start", &[("a", &(function("help", "  login();\n") + &home))]);
-    ada.save("work", &[("a", &(function("help", "") + &home))]);
-    let admin = function("admin", "  login();\n");
-    cluster.land("Move on", &[("a", &format!("{public_help}{admin}{home}"))]);
-    ada.act("work", "rebase", Value::Null).refused(409, "conflict");
-}
-
-#[test]
-fn a_rebase_does_not_carry_an_approved_edit_into_another_section() {
-    let cluster = Cluster::small();
-    let ada = Person::named(&cluster, "ada");
-    let settings = "[help]\ngreet = yes\nopen = yes\nlogin = yes\nshow = yes\n";
-    cluster.land("Start", &[("a", settings)]);
-    ada.save("work", &[("a", &settings.replace("login = yes\n", ""))]);
-    cluster.land("Move on", &[("a", &settings.replace("open", "[admin]\nopen"))]);
-    ada.act("work", "rebase", Value::Null).refused(409, "conflict");
-}
-
-#[test]
-fn a_rebase_that_keeps_check_results_is_strict_even_if_the_file_has_left_the_parent() {
-    let cluster = Cluster::small();
-    let [ada, ci] = ["ada", "ci"].map(|name| Person::named(&cluster, name));
-    let old = "[help]\ngreet = no\nopen = yes\nlogin = yes\nshow = yes\n";
-    let settings = old.replace("no", "yes");
-    cluster.land("Start", &[("a", old), ("b", old)]);
-    let parent = ada.save("parent", &[("a", &settings), ("b", &settings), ("c", "new")]);
-    let edited = settings.replace("login = yes\n", "");
-    let work = ada.save_on(&parent, "work", &[("a", &edited), ("b", "-")]);
-    ci.check("work", "test", &work, true).ok();
-
-    // The trunk makes the parent's edits too, so the parent's rebase leaves those files out.
-    cluster.land("Greet", &[("a", &settings), ("b", &settings)]);
-    ada.act("parent", "rebase", Value::Null).ok();
-    cluster.land("Move on", &[("a", &settings.replace("open", "[admin]\nopen"))]);
-    cluster.land_changes("Delete", json!([{"path": "b", "delete": true}]));
-    let refusal = ada.act("work", "rebase", Value::Null).refused(409, "conflict");
-    assert_eq!(refusal["paths"], json!(["a", "b"]));
-}
-
 #[test]
 fn a_rebase_onto_an_amended_parent_merges_within_a_section_and_needs_a_new_approval() {
     let cluster = Cluster::small();
@@ -530,47 +372,56 @@ fn a_rebase_onto_an_amended_parent_merges_within_a_section_and_needs_a_new_appro
 }
 
 #[test]
-fn a_rebase_is_compared_with_the_approved_version_even_after_that_has_expired() {
+fn a_merged_file_needs_a_new_approval_and_new_checks_and_its_reviewer_sees_only_the_merge() {
     let cluster = Cluster::small();
-    wait_for_strict_rules(&cluster);
-    let ada = Person::named(&cluster, "ada");
-    let ids = ["plain", "early", "late"];
-    cluster.land("Start", &ids.map(|id| (id, text(&[]))).each_ref().map(|(id, it)| (*id, &**it)));
-    let versions = ids.map(|id| ada.save(id, &[(id, &text(&[1, 7]))]));
-    let rebase_over = |id: &str, edited: &[u32]| {
-        ada.land(&format!("{id} {edited:?}"), &[(id, &text(edited))]).ok();
-        ada.act(id, "rebase", Value::Null)
-    };
-    // The trunk makes one half of the edit for a while. The other half must not land alone.
-    rebase_over("early", &[1]).ok();
-    rebase_over("early", &[4]).refused(409, "conflict");
-    rebase_over("late", &[1]).ok();
-    rebase_over("plain", &[3]).ok();
+    let [ada, olga, ci] = ["ada", "olga", "ci"].map(|name| Person::named(&cluster, name));
+    let admin = Person::admin(&cluster);
+    let old = "Host test\nPort 22\nUser git\nCompression no\nPasswords no\n";
+    let policy = ("app/POLICY", "owners = ['olga']\ncheck.test.by = 'ci'");
+    cluster.land("Start", &[policy, ("app/ssh", old)]);
+    let ours = old.replace("Passwords no", "Passwords yes");
+    let approved = ada.save("work", &[("app/notes", "new"), ("app/ssh", &ours)]);
+    olga.vote("work", &approved, "approve");
+    ci.check("work", "test", &approved, true).ok();
+    ada.land("elsewhere", &[("other", "1")]).ok();
+    assert_eq!(needs(&ada.act("work", "rebase", Value::Null).ok()), NONE);
 
-    pass_seven_weeks(&cluster, |_| {
-        ada.act("late", "rebase", Value::Null).ok();
-        ada.act("plain", "rebase", Value::Null).ok();
-    });
-    ada.get(&format!("/v1/file/{}/late", versions[2])).refused(410, "expired");
-    rebase_over("late", &[4]).refused(409, "conflict");
-    rebase_over("plain", &[4]).ok();
-    ada.submit("plain").ok();
-    assert_eq!(cluster.run("cat plain").ok(), text(&[1, 4, 7]));
+    // The trunk puts the approved line into another section.
+    let split = |text: &str| text.replace("User", "Host production\nUser");
+    admin.land_with("split", &[("app/ssh", &split(old))], json!({"override": "A test"})).ok();
+    let rebased = ada.act("work", "rebase", Value::Null).ok();
+    let lacking = ["approval of app/ssh from olga", "check of app/notes,app/ssh from ci"];
+    assert_eq!(ada.submit("work").needs(), lacking);
+    let run = rebased["events"].as_array().unwrap().last().unwrap();
+    let merged = run["at"].as_str().unwrap();
+    assert_eq!(run["run"], "test");
+
+    let diff = cluster.run(&format!("draft diff {merged} --from {approved}")).ok();
+    let is_edit = |line: &&str| line.starts_with(['+', '-']) && !line.contains("app/ssh");
+    assert_eq!(Vec::from_iter(diff.lines().filter(is_edit)), ["+Host production"]);
+    let page = cluster.get("cache-1", &format!("/review/{merged}?against={approved}")).body;
+    let page = String::from_utf8(page).unwrap();
+    assert!(page.contains("A rebase has merged this file") && !page.contains("Passwords no"));
+
+    olga.vote("work", merged, "approve");
+    ci.check("work", "test", merged, true).ok();
+    ada.submit("work").ok();
+    assert_eq!(cluster.run("cat app/ssh").ok(), split(&ours));
 }
 
 #[test]
-fn an_approval_outlasts_many_rebases_over_other_edits_of_its_file() {
+fn a_rebase_merges_distant_edits_of_a_lockfile() {
     let cluster = Cluster::small();
-    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
-    cluster.land("Start", &[OWNED, ("app/a", &text(&[]))]);
-    olga.vote("work", &ada.save("work", &[("app/a", &text(&[4]))]), "approve");
-    for (at, edited) in [&[1][..], &[1, 2], &[2, 6], &[], &[2, 7]].into_iter().enumerate() {
-        let (id, files) = (format!("step-{at}"), [("app/a", &*text(edited))]);
-        Person::admin(&cluster).land_with(&id, &files, json!({"override": "A test"})).ok();
-        assert_eq!(needs(&ada.act("work", "rebase", Value::Null).ok()), NONE);
-    }
+    let ada = Person::named(&cluster, "ada");
+    let lockfile = |names: &str| {
+        String::from_iter(names.chars().map(|name| format!("[[package]]\nname = '{name}'\n\n")))
+    };
+    cluster.land("Start", &[("Cargo.lock", &lockfile("acefgi"))]);
+    ada.save("work", &[("Cargo.lock", &lockfile("acefghi"))]);
+    cluster.land("Another package", &[("Cargo.lock", &lockfile("abcefgi"))]);
+    ada.act("work", "rebase", Value::Null).ok();
     ada.submit("work").ok();
-    assert_eq!(cluster.run("cat app/a").ok(), text(&[2, 4, 7]));
+    assert_eq!(cluster.run("cat Cargo.lock").ok(), lockfile("abcefghi"));
 }
 
 #[test]

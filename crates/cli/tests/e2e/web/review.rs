@@ -172,6 +172,7 @@ fn a_draft_is_reviewed_revised_rebased_and_submitted_in_a_browser() {
     browser.click("[value=wait]");
     browser.wait_for(".verdict", "ada has submitted");
     ci.send("POST", "/v1/draft/rank-by-age/check", &result("2+d3")).ok();
+    olga.vote("rank-by-age", "d3", "approve");
     wait_until("the draft lands by itself", || team.draft()["state"] == "landed");
     browser.open("/change/3");
     browser.wait_for(".add .line", "HALF_LIFE_DAYS");

@@ -268,7 +268,7 @@ struct CheckBody {
 
 /// Report the result of a check
 ///
-/// It holds for the version that was tested, and for the server's clean rebases of that version.
+/// It holds for the version that was tested, and for those of its rebases that merge no file.
 #[utoipa::path(post, path = "/v1/draft/{id}/check", params(DraftPath), request_body = CheckBody,
     responses((status = 200, description = "The draft after the report", body = Draft)))]
 pub(super) async fn check(
@@ -303,8 +303,8 @@ struct RebaseBody {
 
 /// Rebase a draft onto the head
 ///
-/// The server merges each file of the draft, and of the drafts beneath it. Approvals and check
-/// results are kept. If a file does not merge cleanly, the answer is `conflict` and nothing changes.
+/// The server merges each file of the draft, and of the drafts beneath it. Each merged file needs a new
+/// approval, and the checks then run again. If a file does not merge cleanly, the answer is `conflict` and nothing changes.
 #[utoipa::path(post, path = "/v1/draft/{id}/rebase", params(DraftPath), request_body = Option<RebaseBody>,
     responses((status = 200, description = "The draft after the rebase", body = Draft)))]
 pub(super) async fn rebase(

@@ -117,7 +117,7 @@ impl<'a> Model<'a> {
         let is_same = old.files.get(path) == new.files.get(path)
             && self.before(old, path) == self.before(new, path);
         let is_whole = old.files.keys().all(|it| new.files.contains_key(it));
-        match is_whole && (is_same || new.is_rebase) && !self.is_amended_beneath(old, new, path) {
+        match is_whole && is_same {
             true => self.approvable_since(previous, path),
             false => number,
         }
@@ -155,10 +155,12 @@ impl<'a> Model<'a> {
     /// Whether a result for the version `tested` holds for the version `number`.
     fn inherits_results(&self, tested: u64, number: u64) -> bool {
         let Some(old) = self.versions.get(&tested) else { return false };
-        let saves =
-            |numbers: Vec<u64>| Vec::from_iter(numbers.into_iter().map(|it| self.saved_as(it)));
+        let save = |number: u64| {
+            (self.saved_as(number), self.versions.get(&number).map(|version| &version.files))
+        };
+        let saves = |numbers: Vec<u64>| Vec::from_iter(numbers.into_iter().map(save));
         let [then, now] = self.beneath(old, &self.versions[&number]).map(saves);
-        self.saved_as(tested) == self.saved_as(number) && then == now
+        save(tested) == save(number) && then == now
     }
 
     /// The people who have saved a draft up to the version `last`, or have edited it through a parent.

@@ -1,9 +1,8 @@
-//! Tells whether the drafts beneath a version are still those on which it was approved or tested.
+//! Compares the drafts that lie beneath two versions of one draft.
 //!
-//! An author controls the drafts beneath a draft, and could use them to edit it. For example, a
-//! parent that briefly contains one hunk of an approved child makes two rebases drop that hunk. So
-//! an approval or a result is carried to a later version only if that version lies on the same work
-//! in the same order. Work that has landed in the new version's base counts as lying beneath it.
+//! Whoever amends a parent can edit the draft above it. For example, a parent that briefly contains
+//! one hunk of its child makes two rebases drop that hunk. Such a person becomes an author of the
+//! child. Work that has landed in the newer version's base counts as lying beneath it.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
@@ -25,7 +24,7 @@ pub(super) struct Lineage {
     landed_count: usize,
 }
 
-/// Each path of a version, in order, with the version in which an author last changed it.
+/// Each path of a version, in order, with the version in which it last changed.
 type Edits = Vec<(RepoPath, VersionNumber)>;
 
 /// The edits of the versions that one request has read. The drafts of a stack share their parents.
@@ -50,6 +49,21 @@ impl Lineage {
         let landed = landed.into_iter().map(|(_, number)| read_existing_version(tables, number));
         let new = landed.chain(parents.into_iter().map(Ok)).collect::<Result<_>>()?;
         Ok(Lineage { old, new, landed_count })
+    }
+
+    /// Compares two saved versions.
+    pub(super) fn between(
+        tables: &dyn Tables,
+        older: &DraftVersion,
+        newer: &DraftVersion,
+    ) -> Result<Self> {
+        Self::new(tables, older, newer.base, ancestry(tables, newer.parent)?)
+    }
+
+    /// Whether the drafts beneath both versions write the same files, in the same order.
+    pub(super) fn has_same_files(&self) -> bool {
+        let digest = |version: &DraftVersion| version.digest;
+        self.old.iter().map(digest).eq(self.new.iter().map(digest))
     }
 
     /// Whether the same saves lie beneath both versions, in the same order.
@@ -118,10 +132,9 @@ pub(super) fn is_clean_rebase(
     version: &DraftVersion,
     earlier: VersionNumber,
 ) -> Result<bool> {
-    if earlier == version.number || !version.inherits_checks_of(earlier) {
+    if earlier == version.number || !version.is_rebase_of(earlier) {
         return Ok(earlier == version.number);
     }
-    let (earlier, parents) =
-        (read_existing_version(tables, earlier)?, ancestry(tables, version.parent)?);
-    Ok(Lineage::new(tables, &earlier, version.base, parents)?.has_same_saves())
+    let earlier = read_existing_version(tables, earlier)?;
+    Ok(Lineage::between(tables, &earlier, version)?.has_same_saves())
 }

@@ -5,16 +5,14 @@
 
 mod agenda;
 mod base_tree;
+mod evidence;
 mod lineage;
-mod outline;
-mod paragraphs;
 mod read;
 mod rebase;
 mod review;
 mod save;
 mod stack;
 mod submit;
-mod text_merge;
 mod voided;
 mod waiting;
 

@@ -1,18 +1,17 @@
 //! Rebases a stack of drafts onto the head, by a three-way merge of each file.
 //!
-//! This is the only way in which an approval or a check result outlives a change of a file's base
-//! content. The server does the merge itself, so nothing unreviewed can be slipped in.
-//!
-//! An approval lapses for a file that an author has changed in a parent, as [`super::lineage`]
-//! explains. If such a parent takes a file out of the draft, the approvals lapse for all files.
+//! The merge is the ordinary one that `pull` makes. It vouches for nothing: a merged file differs from
+//! what was approved and tested, so its [evidence](super::evidence) lapses as after a save.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
-use bytes::Bytes;
+use gix_imara_diff::{Algorithm, InternedInput};
+use gix_merge::blob::Resolution;
+use gix_merge::blob::builtin_driver::text;
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Change, ChangeId, Changes, ContentId, DraftChange, DraftVersion, FileEntry, Mode, RepoPath,
-    RetryId, Seq, TreeSource, VersionNumber, View, identify_content, pack_content,
+    Change, ChangeId, Changes, DraftChange, DraftVersion, FileEntry, Mode, RepoPath, RetryId, Seq,
+    TreeSource, View, pack_content,
 };
 use trunkline_protocol::{Error, ErrorCode, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
@@ -21,8 +20,7 @@ use trunkline_state::{DraftRecord, STRICT_RULES_FEATURE_LEVEL, StateInfo};
 use super::base_tree::{files_replaced, find_all, with_changes};
 use super::lineage::{EditCache, Lineage};
 use super::save::{Origin, Unsaved};
-use super::stack::{CHANGE_MEMORY_BYTES, LoadedVersion, ancestry, has_any_landed, read_changes};
-use super::text_merge::{Approvals, merge_texts};
+use super::stack::{LoadedVersion, ancestry, has_any_landed, read_changes};
 use super::{
     ATTEMPTS_MAX, STACK_DRAFTS_MAX, keeps_changing, read_existing_version, read_record,
     refuse_to_displace_submit, require_open,
@@ -36,12 +34,6 @@ use crate::state::LiveState;
 const MERGE_BYTES_PER_TEXT_BYTE: usize = 16;
 /// The size of all the texts that one rebase merges, which bounds its time.
 const MERGED_BYTES_MAX: u64 = 64 << 20;
-/// The same bound for the comparisons with earlier versions.
-const COMPARED_BYTES_MAX: u64 = 256 << 20;
-/// Comparing the shortest texts takes about as long as merging this many bytes.
-const COMPARISON_BYTES_MIN: u64 = 4096;
-/// So does reading one change of an earlier version's list.
-const LISTED_CHANGE_BYTES: u64 = 64;
 
 pub(super) async fn rebase(
     replica: &Replica,
@@ -83,8 +75,7 @@ async fn try_rebase(
 
     // Everything is merged before anything is saved, so that a conflict changes nothing.
     let mut tree = views::view(replica, budget, base).await?;
-    let mut merger =
-        Merger { replica, context, objects: Vec::new(), merged_bytes: 0, compared_bytes: 0 };
+    let mut merger = Merger { replica, context, objects: Vec::new(), merged_bytes: 0 };
     let (mut stack, mut lists) = (Vec::new(), Vec::<Merged>::new());
     for (draft, amended) in drafts.iter().zip(&amended) {
         let authors_of =
@@ -243,9 +234,6 @@ struct Amended {
     paths: BTreeSet<RepoPath>,
     /// The places of the amended parents in the stack.
     parents: Vec<usize>,
-    /// Whether the results of checks outlive the rebase. They can even if `paths` is not empty,
-    /// because an earlier rebase may have taken a file out of a parent.
-    keeps_results: bool,
 }
 
 /// The amendments beneath each draft of a stack that is rebased onto `head`.
@@ -261,7 +249,6 @@ fn amended_beneath(
         let lineage = Lineage::new(live, &draft.reviewed.version, head, parents)?;
         Ok(Amended {
             parents: lineage.amended_parents().collect(),
-            keeps_results: lineage.has_same_saves(),
             paths: lineage.amended_paths(live, budget, &mut cache, &draft.changes)?,
         })
     };
@@ -281,17 +268,6 @@ struct Merger<'a> {
     /// The contents that merging has made.
     objects: Vec<PackedObject>,
     merged_bytes: u64,
-    compared_bytes: u64,
-}
-
-/// The edit of a file whose text a rebase has merged.
-struct MergedEdit {
-    /// The file before and after the edit.
-    files: [FileEntry; 2],
-    /// The oldest version whose approval covers the edit.
-    since: VersionNumber,
-    /// The earlier forms of the edit that are known to merge into this one.
-    compared: HashSet<[ContentId; 2]>,
 }
 
 impl Merger<'_> {
@@ -305,44 +281,17 @@ impl Merger<'_> {
     ) -> Result<Merged> {
         let find = |trees: &dyn TreeSource, it: &DraftChange| tree.file(trees, &it.change.path);
         let entries = find_all(self.replica, &self.context.budget, &draft.changes, find).await?;
-        let (mut merged, mut conflicts, mut edits) = (Vec::new(), Vec::new(), BTreeMap::new());
-        // An approval stands for the files together. So if a file leaves the draft, only an approval
-        // that covered that file still covers the others.
-        let (mut oldest_approvable, mut is_edited) = (Some(VersionNumber::default()), false);
-        for ((old, theirs), touched) in draft.changes.iter().zip(entries).zip(&draft.reviewed.files)
-        {
-            let (ours, is_amended) = (old.change.file, amended.paths.contains(&old.change.path));
-            let since = (!is_amended).then_some(touched.approvable_since);
-            let approvals = if is_amended && !amended.keeps_results {
-                Approvals::Lapse
-            } else {
-                Approvals::Stay
-            };
-            is_edited |= is_amended && old.before != theirs;
+        let (mut merged, mut conflicts, mut is_edited) = (Vec::new(), Vec::new(), false);
+        for (old, theirs) in draft.changes.iter().zip(entries) {
+            let ours = old.change.file;
+            is_edited |= old.before != theirs && amended.paths.contains(&old.change.path);
             let file = match (old.before, ours, theirs) {
                 (ancestor, ..) if ancestor == theirs => ours,
-                // Either deletion may be half of a rename. The file would then live on under its new
-                // name, although the other side has deleted it, and no reviewer has seen its lines.
-                (_, None, None) if approvals == Approvals::Stay => {
-                    conflicts.push(old.change.path.clone());
-                    continue;
-                }
                 // The trunk has made the same change, or the draft only rewrote what was there.
-                (ancestor, ..) if ours == theirs || ours == ancestor => {
-                    oldest_approvable = later_of(oldest_approvable, since);
-                    continue;
-                }
+                (ancestor, ..) if ours == theirs || ours == ancestor => continue,
                 (Some(ancestor), Some(ours), Some(theirs))
-                    if let Some(file) =
-                        self.merge_file([ancestor, ours, theirs], approvals).await? =>
+                    if let Some(file) = self.merge_file([ancestor, ours, theirs]).await? =>
                 {
-                    let is_text_merged =
-                        ![ancestor.content, file.content].contains(&theirs.content);
-                    if let Some(since) = since.filter(|_| is_text_merged) {
-                        let compared = HashSet::from([[ancestor.content, ours.content]]);
-                        let edit = MergedEdit { files: [theirs, file], since, compared };
-                        edits.insert(old.change.path.clone(), edit);
-                    }
                     Some(file)
                 }
                 _ => {
@@ -351,10 +300,7 @@ impl Merger<'_> {
                 }
             };
             let change = Change { file, ..old.change.clone() };
-            merged.push(DraftChange { change, before: theirs, unchanged_since: since });
-        }
-        if conflicts.is_empty() {
-            conflicts = self.moved_edits(&draft.reviewed.record, edits).await?;
+            merged.push(DraftChange { change, before: theirs, unchanged_since: None });
         }
         if !conflicts.is_empty() {
             let message = format!(
@@ -365,20 +311,13 @@ impl Merger<'_> {
             return Err(Error { paths: conflicts, ..Error::new(ErrorCode::Conflict, message) });
         }
         drop_stale_renames(&mut merged);
-        for change in &mut merged {
-            change.unchanged_since = later_of(change.unchanged_since, oldest_approvable);
-        }
         let is_new = |name: &String| is_edited && !draft.reviewed.record.authors.contains(name);
         let authors = amenders.into_iter().filter(is_new).collect();
         Ok(Merged { changes: merged, authors })
     }
 
     /// Merges the ancestor, our file and their file. The result is `None` for a conflict.
-    async fn merge_file(
-        &mut self,
-        files: [FileEntry; 3],
-        approvals: Approvals,
-    ) -> Result<Option<FileEntry>> {
+    async fn merge_file(&mut self, files: [FileEntry; 3]) -> Result<Option<FileEntry>> {
         if !files.iter().all(|file| matches!(file.mode, Mode::File | Mode::Exec)) {
             return Ok(None);
         }
@@ -391,15 +330,23 @@ impl Merger<'_> {
         } else if files.iter().any(FileEntry::is_chunked) {
             return Ok(None);
         }
-        let (bytes, budget) = (size_of_texts(&files), &self.context.budget);
+        let (bytes, budget) =
+            (files.iter().map(|file| file.size).sum::<u64>(), &self.context.budget);
         self.merged_bytes += bytes;
         if self.merged_bytes > MERGED_BYTES_MAX {
-            return Err(too_much_to_merge());
+            return Err(Error::too_large(
+                "there is too much to merge on the server; take the draft into a working copy, and pull",
+            ));
         }
         let _memory = budget.reserve(MERGE_BYTES_PER_TEXT_BYTE * bytes as usize).await?;
-        let [old, our, their] = self.read_texts(files).await?;
+        let texts = read_blobs(self.replica, self.context, &files, &self.objects).await?;
+        let [Some(old), Some(our), Some(their)] =
+            files.map(|file| texts.get(&file.content).cloned())
+        else {
+            return Err(Error::unavailable("a content did not arrive; try again"));
+        };
         let merge = move |_: &Replica, _: &LiveState| {
-            Ok(merge_texts([&old, &our, &their], approvals).map(|text| pack_content(&text, mode)))
+            Ok(merge_texts(&old, &our, &their).map(|text| pack_content(&text, mode)))
         };
         let Some((file, objects)) = self.replica.compute(budget, merge).await? else {
             return Ok(None);
@@ -408,100 +355,17 @@ impl Merger<'_> {
         self.objects.extend(objects.into_iter().map(PackedObject::from));
         Ok(Some(file))
     }
-
-    async fn read_texts<const N: usize>(&self, files: [FileEntry; N]) -> Result<[Bytes; N]> {
-        let texts = read_blobs(self.replica, self.context, &files, &self.objects).await?;
-        let texts = Vec::from_iter(files.iter().filter_map(|it| texts.get(&it.content).cloned()));
-        texts.try_into().map_err(|_| Error::unavailable("a content did not arrive; try again"))
-    }
-
-    /// The paths whose edit is not what one merge makes of each earlier version that an approval
-    /// could come from. Every merge of a series can be sound, and the series still move a line.
-    async fn moved_edits(
-        &mut self,
-        record: &DraftRecord,
-        mut edits: BTreeMap<RepoPath, MergedEdit>,
-    ) -> Result<Vec<RepoPath>> {
-        let mut moved = Vec::new();
-        for &number in record.versions.iter().rev().skip(1) {
-            edits.retain(|_, edit| edit.since <= number);
-            if edits.is_empty() {
-                break;
-            }
-            let budget = self.context.budget.clone();
-            let read = move |_: &Replica, live: &LiveState| {
-                let version = read_existing_version(live, number)?;
-                // The list is charged only while this one version is looked at.
-                let memory =
-                    budget.try_reserve(version.change_count as usize * CHANGE_MEMORY_BYTES)?;
-                Ok((read_changes(live, &Budget::unlimited(), &version)?, version.week, memory))
-            };
-            let (changes, week, _memory) = self.replica.compute(&self.context.budget, read).await?;
-            self.count_compared(changes.len() as u64 * LISTED_CHANGE_BYTES)?;
-            let has_expired = self.replica.state.info().has_expired(week);
-            for DraftChange { change, before, .. } in changes {
-                if let (Some(edit), Some(before), Some(after)) =
-                    (edits.get_mut(&change.path), before, change.file)
-                    && edit.compared.insert([before.content, after.content])
-                    && !self.is_merge_of([before, after], has_expired, edit.files).await?
-                {
-                    edits.remove(&change.path);
-                    moved.push(change.path);
-                }
-            }
-        }
-        moved.sort();
-        Ok(moved)
-    }
-
-    /// Whether one merge turns the edit `old` into the edit `new`. The result of an edit that has
-    /// expired is gone, so then the new edit is merged back, and must give that result's hash.
-    async fn is_merge_of(
-        &mut self,
-        old: [FileEntry; 2],
-        has_expired: bool,
-        new: [FileEntry; 2],
-    ) -> Result<bool> {
-        let (from, to) = if has_expired { (new, old) } else { (old, new) };
-        let (files, budget) = ([from[0], from[1], to[0]], &self.context.budget);
-        if files.iter().any(FileEntry::is_chunked) {
-            return Ok(false);
-        }
-        self.count_compared(size_of_texts(&files).max(COMPARISON_BYTES_MIN))?;
-        let _memory =
-            budget.reserve(MERGE_BYTES_PER_TEXT_BYTE * size_of_texts(&files) as usize).await?;
-        let [ancestor, ours, theirs] = match self.read_texts(files).await {
-            // The text came from a parent that has expired too.
-            Err(error) if error.code == ErrorCode::Invalid => return Ok(false),
-            texts => texts?,
-        };
-        let compare = move |_: &Replica, _: &LiveState| {
-            let merged = merge_texts([&ancestor, &ours, &theirs], Approvals::Stay);
-            let merged = merged.and_then(|text| identify_content(&text[..], to[1].mode).ok());
-            Ok(merged.is_some_and(|file| file.content == to[1].content))
-        };
-        self.replica.compute(budget, compare).await
-    }
-
-    fn count_compared(&mut self, bytes: u64) -> Result<()> {
-        self.compared_bytes += bytes;
-        if self.compared_bytes > COMPARED_BYTES_MAX { Err(too_much_to_merge()) } else { Ok(()) }
-    }
 }
 
-fn size_of_texts(files: &[FileEntry]) -> u64 {
-    files.iter().map(|file| file.size).sum()
-}
-
-fn too_much_to_merge() -> Error {
-    Error::too_large(
-        "there is too much to merge on the server; take the draft into a working copy, and pull",
-    )
-}
-
-/// `None` stands for the version that is being made, which is later than every other.
-fn later_of(a: Option<VersionNumber>, b: Option<VersionNumber>) -> Option<VersionNumber> {
-    a.zip(b).map(|(a, b)| a.max(b))
+/// The result is `None` for a conflict, and for a binary file.
+fn merge_texts(ancestor: &[u8], ours: &[u8], theirs: &[u8]) -> Option<Vec<u8>> {
+    if [ancestor, ours, theirs].iter().any(|side| side.contains(&0)) {
+        return None;
+    }
+    let (mut input, mut merged) = (InternedInput::default(), Vec::new());
+    let merge = text::Merge::new(&mut input, ours, ancestor, theirs, Algorithm::Myers);
+    let resolution = merge.run(&mut merged, Default::default(), Default::default());
+    (resolution == Resolution::Complete).then_some(merged)
 }
 
 /// A rename is recorded only together with the deletion of its source, which a parent may have made.

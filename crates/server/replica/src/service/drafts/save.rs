@@ -1,13 +1,11 @@
 //! Saves new versions of drafts.
 
-use std::collections::{BTreeSet, HashSet};
-use std::sync::Arc;
+use std::collections::HashSet;
 
-use parking_lot::Mutex;
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Change, ChangeId, DraftChange, DraftState, DraftVersion, FileEntry, LandCost, RepoPath,
-    RetryId, Seq, VersionNumber, codec,
+    Change, ChangeId, DraftChange, DraftState, DraftVersion, FileEntry, LandCost, RetryId, Seq,
+    VersionNumber, codec,
 };
 use trunkline_policy::Exemptions;
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
@@ -18,8 +16,8 @@ use trunkline_state::{
 };
 
 use super::base_tree::{files_replaced, with_changes};
-use super::lineage::{EditCache, Lineage};
-use super::stack::{LoadedVersion, ancestry, drop_lapsed_results, read_changes};
+use super::evidence::{carry_approvals, drop_lapsed_results};
+use super::stack::{LoadedVersion, ancestry, read_changes};
 use super::{
     ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, expired, keeps_changing,
     read_existing_version, record,
@@ -114,11 +112,9 @@ pub(super) async fn save(
     let week = staging::stage(replica, context, &stack, objects).await?;
 
     let (mut parent, mut numbers) = (parent, Vec::new());
-    let edits = Arc::default();
     for ((changeset, before), replaced) in stack.iter().zip(befores).zip(replaced) {
         let unsaved = Unsaved { changeset, base, parent, week };
-        let saved =
-            save_one(replica, context, retry_id, &unsaved, &before, replaced, &edits).await?;
+        let saved = save_one(replica, context, retry_id, &unsaved, &before, replaced).await?;
         numbers.push(saved);
         parent = Some(saved);
     }
@@ -269,8 +265,7 @@ fn newest_of(live: &LiveState, id: &ChangeId) -> Result<Option<(DraftRecord, Dra
 enum Found {
     /// The same request has already saved this version.
     Receipt(VersionNumber),
-    /// With the paths beneath which the save puts other edits than this version has.
-    Newest(LoadedVersion, BTreeSet<RepoPath>),
+    Newest(LoadedVersion),
     Nothing,
 }
 
@@ -281,13 +276,10 @@ async fn save_one(
     unsaved: &Unsaved<'_>,
     before: &[Option<FileEntry>],
     replaces: Option<VersionNumber>,
-    edits: &Arc<Mutex<EditCache>>,
 ) -> Result<VersionNumber> {
-    let (base, parent) = (unsaved.base, unsaved.parent);
     for _ in 0..ATTEMPTS_MAX {
         let (id, actor, budget) =
             (unsaved.changeset.change_id.clone(), context.caller().actor(), context.budget.clone());
-        let edits = edits.clone();
         let find = move |_: &Replica, live: &LiveState| {
             // The receipt is read last, so that a concurrent copy of this request is not taken for
             // somebody else's save.
@@ -298,15 +290,11 @@ async fn save_one(
                 return Ok(Found::Receipt(receipt.version));
             }
             let Some((record, newest)) = newest? else { return Ok(Found::Nothing) };
-            let lineage = Lineage::new(live, &newest, base, ancestry(live, parent)?)?;
-            let newest = LoadedVersion::of(live, &budget, record, newest)?;
-            let amended =
-                lineage.amended_paths(live, &budget, &mut edits.lock(), &newest.changes)?;
-            Ok(Found::Newest(newest, amended))
+            Ok(Found::Newest(LoadedVersion::of(live, &budget, record, newest)?))
         };
-        let (previous, amended) = match replica.compute(&context.budget, find).await? {
+        let previous = match replica.compute(&context.budget, find).await? {
             Found::Receipt(version) => return Ok(version),
-            Found::Newest(previous, _) if unsaved.equals(replica, &previous) => {
+            Found::Newest(previous) if unsaved.equals(replica, &previous) => {
                 if let Some(kept) =
                     unsaved.renew(replica, context, Some(retry_id), &previous).await?
                 {
@@ -315,21 +303,14 @@ async fn save_one(
                 replica.confirm().await?;
                 continue;
             }
-            Found::Newest(previous, amended) => (Some(previous), amended),
-            Found::Nothing => (None, BTreeSet::new()),
+            Found::Newest(previous) => Some(previous),
+            Found::Nothing => None,
         };
         previous.iter().try_for_each(|it| check_takeover(context.caller(), it))?;
         previous.iter().try_for_each(|it| check_replaces(&it.reviewed.version, replaces))?;
-        // An approval stands for the files together, so a part of them must not land on it.
-        let whole = previous.as_ref().filter(|it| unsaved.has_all_paths_of(it));
-        let changes =
-            unsaved.changeset.changes.iter().zip(before).map(|(change, &before)| DraftChange {
-                unchanged_since: whole
-                    .filter(|_| !amended.contains(&change.path))
-                    .and_then(|it| unchanged_since(it, change, before)),
-                change: change.clone(),
-                before,
-            });
+        let changes = unsaved.changeset.changes.iter().zip(before).map(|(change, &before)| {
+            DraftChange { change: change.clone(), before, unchanged_since: None }
+        });
         let changes = changes.collect();
         match unsaved
             .propose(replica, context, retry_id, previous.as_ref(), changes, Origin::Save)
@@ -342,28 +323,7 @@ async fn save_one(
     Err(keeps_changing())
 }
 
-/// An approval binds a path's base content, new content and mode. Were the base content left out,
-/// saving the same bytes on a newer base would silently undo the lands in between.
-fn unchanged_since(
-    previous: &LoadedVersion,
-    change: &Change,
-    before: Option<FileEntry>,
-) -> Option<VersionNumber> {
-    let at = previous.changes.binary_search_by(|it| it.change.path.cmp(&change.path)).ok()?;
-    let old = &previous.changes[at];
-    (old.before == before && old.change.file == change.file)
-        .then(|| previous.reviewed.files[at].approvable_since)
-}
-
 impl Unsaved<'_> {
-    fn has_all_paths_of(&self, older: &LoadedVersion) -> bool {
-        let own = &self.changeset.changes;
-        older
-            .changes
-            .iter()
-            .all(|old| own.binary_search_by(|it| it.path.cmp(&old.change.path)).is_ok())
-    }
-
     /// Whether the newest version can stand for this one, once it has been [renewed](Self::renew).
     pub(super) fn equals(&self, replica: &Replica, newest: &LoadedVersion) -> bool {
         let info = replica.state.info();
@@ -410,9 +370,12 @@ impl Unsaved<'_> {
         context: &RequestContext,
         retry_id: RetryId,
         previous: Option<&LoadedVersion>,
-        changes: Vec<DraftChange>,
+        mut changes: Vec<DraftChange>,
         origin: Origin,
     ) -> Result<Option<VersionNumber>> {
+        if let Some(previous) = previous {
+            carry_approvals(&previous.changes, previous.reviewed.version.number, &mut changes);
+        }
         let (id, previous) = (&self.changeset.change_id, previous.map(|it| it.reviewed.clone()));
         let (rebased, merged_authors) = match origin {
             Origin::Save => (None, None),

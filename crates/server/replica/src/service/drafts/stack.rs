@@ -6,16 +6,16 @@ use trunkline_admission::Budget;
 use trunkline_model::{
     ChangeId, DraftChange, DraftState, DraftVersion, RepoPath, Seq, VersionNumber,
 };
-use trunkline_policy::{Evidence, Exemptions, NEEDS_MAX, Policies, TouchedFile, paths_need};
+use trunkline_policy::{Evidence, Exemptions, NEEDS_MAX, Policies, paths_need};
 use trunkline_protocol::{Caller, Need, NeedKind, Result};
 use trunkline_state::{
     DraftRecord, PathConflict, StateInfo, Tables, files_beneath, touched_since, version_changes,
 };
 
-use super::lineage::is_clean_rebase;
+use super::evidence::{approvable_files, drop_lapsed_results};
 use super::{read_existing_version, read_record, state_of};
 use crate::service::disk_error;
-use crate::service::policy_gate::{ReviewedVersion, touched_file};
+use crate::service::policy_gate::ReviewedVersion;
 
 /// The memory of one change beside its paths: as it was read, as it is judged, and as it lands.
 pub(crate) const CHANGE_MEMORY_BYTES: usize = 512;
@@ -40,11 +40,7 @@ impl LoadedVersion {
         version: DraftVersion,
     ) -> Result<Self> {
         let changes = read_changes(live, budget, &version)?;
-        let file = |it: &DraftChange| TouchedFile {
-            approvable_since: it.unchanged_since.unwrap_or(version.number),
-            ..touched_file(&it.change)
-        };
-        let files = changes.iter().map(file).collect();
+        let files = approvable_files(live, budget, &record, &version, &changes)?;
         drop_lapsed_results(live, &mut record, &version)?;
         let saved_by = match version.rebase_of {
             Some(saved) => read_existing_version(live, saved)?.actor,
@@ -67,29 +63,6 @@ impl LoadedVersion {
             .govern(&draft.files, exemptions)
             .needs(&draft.record.id, Evidence::Draft(draft.review()))
     }
-}
-
-/// Keeps only the check results that hold for `version`.
-pub(super) fn drop_lapsed_results(
-    live: &dyn Tables,
-    record: &mut DraftRecord,
-    version: &DraftVersion,
-) -> Result<()> {
-    let mut tested = Vec::from_iter(record.checks.iter().map(|report| report.version));
-    tested.sort();
-    tested.dedup();
-    tested.retain(|number| version.inherits_checks_of(*number));
-    // Once a parent has been amended, the results for all earlier versions have lapsed.
-    let (mut low, mut high) = (0, tested.len());
-    while low < high {
-        let middle = low.midpoint(high);
-        match is_clean_rebase(live, version, tested[middle])? {
-            true => high = middle,
-            false => low = middle + 1,
-        }
-    }
-    record.checks.retain(|report| tested[low..].contains(&report.version));
-    Ok(())
 }
 
 /// Reads a whole file list, and keeps its memory charged for as long as the request lasts.

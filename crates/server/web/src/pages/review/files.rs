@@ -11,6 +11,8 @@ use crate::edits::{self, Body, Edit, PAGE_FILES};
 
 const BASE_DIFFERS: &str = "The file beneath this change is not the same in the two versions, so \
                             this is the whole change of the newer version.";
+const MERGED: &str = "A rebase has merged this file, so it needs a new approval. This shows only \
+                      what the merge has brought in from the trunk or from a draft beneath.";
 const MAY_BE_RENAMED: &str = "The other version may have shown this file as the rename of a file that \
                               this version does not delete, so this is the whole file.";
 const DROPPED: &str = "The newer version no longer changes this file.";
@@ -140,12 +142,12 @@ fn between(
             let sides = [(old.change.file, own(older)), (old.before, beneath(older))];
             (&old.change.path, sides, Some(DROPPED))
         }
-        [Some(old), Some(new)] => match new.since(old, older.number) {
+        [Some(old), Some(new)] => match new.since(newer, old, older.number) {
             ChangeSinceReview::Nothing => return None,
             ChangeSinceReview::NewBase => (&new.change.path, whole(new), Some(BASE_DIFFERS)),
-            ChangeSinceReview::NewResult => {
+            since @ (ChangeSinceReview::NewResult | ChangeSinceReview::Merged) => {
                 let sides = [(old.change.file, own(older)), (new.change.file, own(newer))];
-                (&new.change.path, sides, None)
+                (&new.change.path, sides, (since == ChangeSinceReview::Merged).then_some(MERGED))
             }
         },
     };

@@ -30,7 +30,7 @@ pub(super) fn card(review: &Review) -> Markup {
                     }
                 }
                 @for CheckReport { actor: reporter, result, version } in &draft.checks {
-                    @let holds = newest.inherits_checks_of(*version) && !(result.passed && is_needed(&result.name));
+                    @let holds = newest.is_rebase_of(*version) && !(result.passed && is_needed(&result.name));
                     li.check.good[holds && result.passed].bad[holds && !result.passed] {
                         "The check " b { (text::subject(&result.name)) }
                         (if result.passed { " passed" } else { " failed" }) " at " (result.at)
