@@ -33,7 +33,7 @@ worst run accepted 840 lands a second.
 
 - **The blob store.** A local folder accepted the import's objects at about 8,000 a second, and at 3,000 a second on a
   busy machine. That limits the rate that can be sustained, to an estimated 1,600 typical lands a second
-  ([since measured](../reports/write-behind.md)). Above that rate the backlog grows, up to `backlog_bytes_max`. Here the
+  (since measured (`b393457:reports/write-behind.md`)). Above that rate the backlog grows, up to `backlog_bytes_max`. Here the
   blob store's fsyncs also share a disk with the log's.
 - **One thread applies all lands.** A typical land takes about 80 µs on a busy machine. The thread has no priority over
   the threads that serve requests. So when cores are short, it spends most of its time waiting for a core.
@@ -43,7 +43,7 @@ worst run accepted 840 lands a second.
 
 ## The second round
 
-[The report](../reports/trunk.md) has the figures. We followed the bottleneck with `perf`, at 2,500 to 6,000 small lands
+The report (`b393457:reports/trunk.md`) has the figures. We followed the bottleneck with `perf`, at 2,500 to 6,000 small lands
 a second:
 
 1. **Derivation** ran on one thread. It limited the rate, and left new lands unreadable for seconds. See
@@ -72,7 +72,7 @@ At 2,400 lands a second on a small trunk, none of these changes shows in latency
 
 ## The third round
 
-[The report](../reports/trunk.md) has the figures. Unless stated otherwise, the figures below are from single runs on a
+The report (`b393457:reports/trunk.md`) has the figures. Unless stated otherwise, the figures below are from single runs on a
 machine that was doing other work. The large file has [a page of its own](046-small-lands-beside-a-large-file.md). The
 caches' threads, which we meant to look at next, were not the cause.
 

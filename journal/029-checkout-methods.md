@@ -96,7 +96,7 @@ job's CPU counts, and so does the work that it leaves behind. We profiled an ord
 of the head. Unpacking took 22% of the CPU, the reader 25%, the preloader 19%, unmounting 14% and writing 5%.
 
 These figures are from two cores of a busy machine, with the variants taking turns job by job. Equal code differed by up to 10 ms,
-so the figures helped to choose between ideas but prove little. The "earlier" figures in [the report from a quiet machine](../reports/job-machine.md) measure all the changes together.
+so the figures helped to choose between ideas but prove little. The "earlier" figures in the report from a quiet machine (`b393457:reports/job-machine.md`) measure all the changes together.
 
 | Tried | Measured, ms | Kept |
 |---|---|---|

@@ -16,7 +16,7 @@ Its caches' metrics lack labels that the report needs, so the report's ratios fo
 ## On one machine
 
 We used a quiet machine with 32 cores, a repository of 200,000 files, and TLS and fsync. No answer was wrong. The runs alternated with
-those of commit a5389bd, whose third run was cut off. [The report](../reports/one-machine.md) has the commands and seeds.
+those of commit a5389bd, whose third run was cut off. The report (`b393457:reports/one-machine.md`) has the commands and seeds.
 
 | | 301a281, three runs | a5389bd, two runs |
 |---|---|---|
@@ -32,7 +32,7 @@ lands have not become measurably faster since. The import's memory, the caches' 
 
 ## A burst on one machine
 
-We ran 301a281 and 87fc67f alternately, three times each, at a hundredth of the CI fleet's load ([the report](../reports/baseline-burst.md)).
+We ran 301a281 and 87fc67f alternately, three times each, at a hundredth of the CI fleet's load (the report (`b393457:reports/baseline-burst.md`)).
 The land-to-checkout p99 was 6,500, 6,855 and 4,785 ms at the baseline, and 232, 248 and 284 ms at 87fc67f.
 
 We wanted a scale at which jobs queue under neither commit, and did not find it. `--scale 0.015` had saturated the machine under the baseline (p99 5.8 s, load

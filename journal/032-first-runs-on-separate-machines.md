@@ -67,8 +67,8 @@ reports are in folders named after the servers' commit.
 
 | Fleet | Code | Land-to-checkout p99, ms | Land p99 in the replicas' region, ms | Write-behind |
 |---|---|---|---|---|
-| [First](../reports/fleet/828af61) | 828af61 | 491, 496, 508 | 13 to 17 | Kept up |
-| [Second](../reports/fleet/afe2c68), slower | 47acb38 on the CI machines | 786, 733, 759, 679 | | Fell behind |
+| First (`b393457:reports/fleet/828af61`) | 828af61 | 491, 496, 508 | 13 to 17 | Kept up |
+| Second (`b393457:reports/fleet/afe2c68`), slower | 47acb38 on the CI machines | 786, 733, 759, 679 | | Fell behind |
 | | afe2c68 | 871, 729, 785 | | Fell behind |
 | | a9be91a on the CI machines | 591, 624, 606 | 31, 28, 21 | Fell behind |
 | Third | 3d72733 | 517, 478, 503 | 15, 15, 28 | Kept up |

@@ -116,4 +116,4 @@ Derivation's cost grows with the trunk, so it weighs most in the last flood. Ref
 Only the leader hears of a flood. To tell the followers, its waiting write-behind logs a progress mark that covers no
 contents. That needed no new command. The price is that a follower's head is a view over up to 256 checkpoint intervals.
 Until the follower has derived the skipped checkpoints, it refuses most `log PATH` and `blame` requests with a retryable
-error. Users see that if the leader dies just then. [The report](../reports/overload.txt) has the runs.
+error. Users see that if the leader dies just then. The report (`b393457:reports/overload.txt`) has the runs.

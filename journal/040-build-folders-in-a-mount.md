@@ -62,4 +62,4 @@ The last column is a build of ripgrep 14.1.1 with its tests, in seconds.
   (`enable_uring`), and `fuser` refuses it.
 
 So the goal is missed for work that does nothing but make files. It is nearly met for a real build, whose time goes to
-the compiler. [The report](../reports/working-copy.md) has the figures for the committed code.
+the compiler. The report (`b393457:reports/working-copy.md`) has the figures for the committed code.

@@ -70,7 +70,7 @@ one thread writes together.
 
 The method in bold is nearly as fast as `syncfs`. It works on any file system, and does not wait for other programs' writes. So it
 is now the only method, with runs of 32 files on 8 threads, and `store_in_bulk` is ignored.
-[The report](../reports/write-behind.md) has the rate that it sustains.
+The report (`b393457:reports/write-behind.md`) has the rate that it sustains.
 
 **A power cut** is tested by `folder_store`, on ext4 with a journal. Without the fsync of the subfolders, that test
 fails. Without the fsync of the files it still passes, presumably because their writes have been started and the journal

@@ -10,13 +10,13 @@ kernel lock.
 Without those paths, 100 cold checkouts on tmpfs have a p99 of 1.8 to 2.2 s at commit 4d50511. That is 1.9 to 2.4 times
 as fast as `svn export`, so the target of four times is missed. Commit 914f062 still had the paths, and reached 2.7 to
 3.3 times in alternating runs on the same machine. Other changes lie between the two commits, so the removal may not
-explain the whole loss. [The report](../reports/peers.md#cold-checkouts-without-the-fast-paths-for-tmpfs) has every run.
+explain the whole loss. The report (`b393457:reports/peers.md`) has every run.
 
 ## The problem
 
 The target is a p99 four times better than Git's or Subversion's, for 100 cold checkouts at once through one node cache.
 `svn export` takes 3.1 s, so the target is 0.78 s. Trunkline took 1.3 to 2.2 s. After the work below it is 3.4 to 4.5
-times better than Subversion, so the target is still [missed](../reports/peers.md).
+times better than Subversion, so the target is still missed (`b393457:reports/peers.md`).
 
 ## The first comparison was not fair
 

@@ -38,7 +38,7 @@ shares a disk with a replica would cause it, after 30 s at the latest.
   remains the buffer, and an fsync has to wait for only one such step. On a disk that is too slow to keep up, the kernel
   takes over as before.
 
-In alternating runs, the p99 went from 221, 342 and 548 ms to 40, 42 and 40 ms ([report](../reports/trunk.md)). The
+In alternating runs, the p99 went from 221, 342 and 548 ms to 40, 42 and 40 ms (`b393457:reports/trunk.md`). The
 price is that a cache's bytes always reach the disk, even those that the cache would soon have replaced.
 
 **What this does not cure.** Lands are still slow if CI machines keep their files on the replicas' disk. Unmounting an

@@ -38,7 +38,7 @@ The disk writes 600 MB/s, so that host could not have served many more than thos
 | Segments in memory first, whatever the capacity | A large cache would tie up memory and write nearly as much. Not built |
 | **In a private tmpfs, if the whole cache is small** | Chosen. Segments never outlived the daemon, so nothing is lost |
 
-We made [alternating runs on a quiet host](../reports/one-host-burst.md), with this and other changes. Jobs then had a
+We made alternating runs on a quiet host (`b393457:reports/one-host-burst.md`), with this and other changes. Jobs then had a
 p99 of 330 to 360 ms, against 376 to 1,578 ms before. Lands had a p99 of 33 to 35 ms, against 106 to 1,010 ms. On the
 2-core machines, with jobs arriving at random, the change moved a job's CPU by -6.0 ± 0.4% and its time by -1.9 ± 1.1%.
 The price is memory that the kernel cannot reclaim, at most twice the cache's limit. Segments are kept in memory only if

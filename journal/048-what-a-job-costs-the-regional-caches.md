@@ -16,7 +16,7 @@ Profiles of `run burst` and `run fanout` on one machine showed mostly the cost o
 
 To see the cost of the jobs alone, we wrote `crates/client/client/examples/job_traffic.rs`. It sends the requests that
 the burst's jobs send, and touches no file. It ran on 8 cores against two caches of 4 cores, over loopback with TLS, on
-a **busy** machine. [The report](../reports/job-machine.md#a-jobs-traffic) has alternating runs.
+a **busy** machine. The report (`b393457:reports/job-machine.md`) has alternating runs.
 
 | Found | Change | Measured |
 |---|---|---|

@@ -14,7 +14,7 @@ nothing, still took 51 ms.
 
 A *move* is one pull that brings a checkout to a newer trunk number. The figures here are medians on two cores of a
 **busy** machine, whose disk is ext4 without a journal. The variants alternated from one move to the next. Two runs of
-the same code differed by 2 ms. [The report](../reports/job-machine.md) has the figures from a quiet machine.
+the same code differed by 2 ms. The report (`b393457:reports/job-machine.md`) has the figures from a quiet machine.
 
 | Found, by `strace` and `perf` | Change |
 |---|---|

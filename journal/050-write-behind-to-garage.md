@@ -52,7 +52,7 @@ sent twice.
 
 **We made three changes.** Multipart puts have a mean latency of their own. `scripts/garage` starts SQLite with pages of
 1 KiB. `GARAGE_NODES_EACH=2` runs two nodes on each machine, for speed. We measured one run each, with three replicas, a
-cache and 200,000 files ([report](../reports/write-behind.md)):
+cache and 200,000 files (`b393457:reports/write-behind.md`):
 
 | | Before | With all three |
 |---|---|---|

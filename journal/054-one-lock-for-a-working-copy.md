@@ -62,7 +62,7 @@ which it had kept before. `release` now refuses to remove a working copy that ho
 The first version used working copies of 50 files, and only killed processes. It passed 10,002 rounds, and it also passed 3,000 rounds against
 914f062. The race never occurred, because removing 50 files takes less time than a land needs to scan, save its state and send. Four changes made it fail against 914f062: one plain
 checkout in ten holds 3,000 more files; pairs of a release and a commit or land are chosen more often; processes are also paused, which stretches
-the gap between two steps; and the folder must be gone after a release. [The report](../reports/working-copy-races.md) has both runs.
+the gap between two steps; and the folder must be gone after a release. The report (`b393457:reports/working-copy-races.md`) has both runs.
 
 The test found no failure in the new code. Its error messages did show that a stopped mount still tried to carry out `fsync`, which now fails
 like every other operation.

@@ -25,7 +25,7 @@ copies, and considers every unchanged file as a source. In a sample of jj, 12 of
 | Our own similarity measure, with a cache of file signatures | Not built | Probably much faster, but it would be a second diff implementation that must track Git's |
 | **`git diff-tree -C --find-copies-harder`, only for commits that add a file, in up to 8 processes** | 0.11 s per commit in a sample of 30; 4,775 of Sapling's commits add a file | Chosen |
 
-The result is 200 of 200 files in jj and 199 of 200 in Sapling, up from 133 and 140 ([report](../reports/git-log-follow.txt)). With a debug build on
+The result is 200 of 200 files in jj and 199 of 200 in Sapling, up from 133 and 140 (`b393457:reports/git-log-follow.txt`). With a debug build on
 a busy machine, the imports took 12 s and 205 s.
 
 The full search reads the whole tree for each commit that adds a file, so its cost grows with the product of the two. Sapling has 11,106

@@ -13,7 +13,7 @@ This decision supersedes the journal's earlier pages on fair shares without queu
 - A node decides from its own pools. No signal about load passes between nodes.
 - Work that no caller waits for has the lowest priority. While a node refuses lands, or its lands wait over 1 s, a cache stops prefetching that caller's lands and
   stops deriving trees, and the leader stops copying to the blob store until the backlog reaches an eighth of its limit.
-- The cluster withstands all ten attacks of `trunkline-faults attacks` ([report](../reports/attacks.txt)).
+- The cluster withstands all ten attacks of `trunkline-faults attacks` (`b393457:reports/attacks.txt`).
 - **The overload target is met only in some runs.** When offered ten times its best land rate, the cluster should keep 80% of that rate. [A later decision](074-busy-is-not-overloaded.md)
   has the current rule for background work, and the current figures.
 - The land rate against 914f062 is now the subject of [a later decision](072-batching-proposals-and-fewer-wake-ups.md).
@@ -99,7 +99,7 @@ that one token which floods a cache with lands also stops that cache's prefetchi
 | 2,048, 1,400, 1 s | 2,941 | 2,178 (74%) | 2,591 (88%) | 6.23 s |
 
 The last three rows are from a later commit on another machine. We kept the defaults. Three shorter runs with the defaults
-[all missed](../reports/against-914f062.md#the-best-rate-and-overload-at-739f368). Queueing has also raised the slowest answer from under 2 s to about 5 s, which is its limit.
+all missed (`b393457:reports/against-914f062.md`). Queueing has also raised the slowest answer from under 2 s to about 5 s, which is its limit.
 
 Three options remain untried:
 
@@ -109,7 +109,7 @@ Three options remain untried:
 
 ## The land rate against 914f062
 
-In [three alternate runs](../reports/against-914f062.md) the burst was level. At 3,000 lands a second, a land cost the replicas more CPU in all three pairs, by 10%, 14%
+In three alternate runs (`b393457:reports/against-914f062.md`) the burst was level. At 3,000 lands a second, a land cost the replicas more CPU in all three pairs, by 10%, 14%
 and 18%. With 256 writers that wait for their answers, the rate was lower in all three pairs, by 13%, 34% and 11%. The host disturbed two of the new version's runs more than the old
 version's, so the sizes are uncertain, but the direction is consistent.
 
@@ -118,7 +118,7 @@ threads for derivation, and the allocator's options.
 The lowest rate measured with waiting writers was 20 times the peak of 80 lands a second.
 
 **A wrong guess:** we suspected the allocator's options first, because they had added 11% to the replicas' CPU in one noisy pair of runs. In
-[two more pairs](../reports/against-914f062.md#the-allocators-options-and-a-first-profile), restoring jemalloc's defaults saved no CPU. The defaults did give a lower
+two more pairs (`b393457:reports/against-914f062.md`), restoring jemalloc's defaults saved no CPU. The defaults did give a lower
 latency in both pairs. One profile puts a third of the added CPU in the kernel's code for waking and switching threads, and shows no new hot function.
 That suggests more hand-overs between threads for each land. The loss is neither explained nor accepted yet.
 

@@ -8,7 +8,7 @@ client library's path that `trunkline land` takes. Ordinary lands never touch th
 from before this change do not compare exactly with later ones. The factor of 1.8 for the bytes of `crowded` below was [an error of measurement](084-fewer-bytes-for-a-crowded-region.md).
 
 The table is the starting point against which later designs are judged. It shows the product of 914f062, one run each.
-No run had a wrong answer or a failed job. The reports are in [`reports/fleet/914f062`](../reports/fleet/914f062).
+No run had a wrong answer or a failed job. The reports are in `b393457:reports/fleet/914f062`.
 
 | Workload | Jobs | p50 | **p99** | The land | Small lands' p99 by region, ms | CPU a job | Bytes a job | Bottleneck |
 |---|---|---|---|---|---|---|---|---|

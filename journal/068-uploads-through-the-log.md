@@ -49,7 +49,7 @@ large land came from a far region. The repository had 200,000 files, and other w
 
 **Each row is one run, on shared virtual machines.** The host took up to two of a replica's four cores in some seconds. With six CI machines, `asset` has one job, `move` has 13 and `sweep` has 32,
 so the column for jobs shows the slowest. That column also gains from the work on the regional caches and the node cache that went on at the same time. Each step includes the steps
-above it, unless it says otherwise. The builds had switches and timers that were not committed. The reports are in [`reports/fleet/large-lands`](../reports/fleet/large-lands).
+above it, unless it says otherwise. The builds had switches and timers that were not committed. The reports are in `b393457:reports/fleet/large-lands`.
 
 | Workload | Step | The land | Slowest job | Small lands' p99 by region, ms | Report |
 |---|---|---|---|---|---|

@@ -7,7 +7,7 @@
 - Every server socket holds at most 128 KiB that have not been sent (`TCP_NOTSENT_LOWAT`). Without that limit, whole responses go into the kernel's buffers at once, and their order has no effect.
 - Contents are still compressed once, one file at a time. Lands use zstd level 3, and [imports now use level 7](084-fewer-bytes-for-a-crowded-region.md). The last table below says that jobs fetch 1.8 times the bytes that they need. That entry shows that the figure was an error of measurement.
 
-The change is commit 34b7513. [The report](../reports/crowded.txt) has every run.
+The change is commit 34b7513. The report (`b393457:reports/crowded.txt`) has every run.
 
 ## The problem
 

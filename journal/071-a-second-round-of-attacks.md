@@ -1,6 +1,6 @@
 # 71. A second round of attacks: charging for what a read returns
 
-This page extends [admission control](059-admission-control.md). [The report](../reports/attacks-second-round.md) has every attack and its figures.
+This page extends [admission control](059-admission-control.md). The report (`b393457:reports/attacks-second-round.md`) has every attack and its figures.
 
 ## What holds today
 

@@ -5,7 +5,7 @@
 - The leader gives Raft at most two batches of proposals at a time. Later proposals collect for at most 10 ms, or until they have 256 KiB.
 - A background job that waits for the replicated state is woken only when its condition holds. The applying thread tests the condition.
 - All requests that wait for one node share one task that probes that node.
-- [A later change](074-busy-is-not-overloaded.md) checks small lands in batches. The rates with 256 and 1,024 waiting writers are now level with 914f062 ([report](../reports/against-914f062.md)).
+- [A later change](074-busy-is-not-overloaded.md) checks small lands in batches. The rates with 256 and 1,024 waiting writers are now level with 914f062 (`b393457:reports/against-914f062.md`).
 - **A loss of latency remains.** At 3,000 lands a second the median land takes 8.2 to 13.3 ms, against 6.7 and 6.8 ms in the undisturbed runs of 914f062.
   The last section, [what remains](#what-remains), describes the state before that later change.
 

@@ -5,7 +5,7 @@
 - While a caller overloads a node, the node lowers that caller's limit on open lands, so that they wait for about 500 ms. The excess is refused on arrival.
 - A regional cache stops prefetching only the lands of a caller that overloads it.
 - [A later decision](074-busy-is-not-overloaded.md) changed what counts as overload, and moved the whole queue to the leader. It has the current figures.
-- The design below met the 5 s for an answer in all four runs, and the 80% in none ([report](../reports/against-914f062.md#the-best-rate-and-overload-at-f48fe66)).
+- The design below met the 5 s for an answer in all four runs, and the 80% in none (`b393457:reports/against-914f062.md`).
 
 ## The problem
 

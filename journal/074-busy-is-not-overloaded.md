@@ -6,7 +6,7 @@
 - A regional cache does not queue lands. It forwards each land that it admits, so the leader sees the excess and learns of a flood from its own refusals. No signal about load passes between nodes.
 - A replica checks up to 32 small lands of one caller for each hand-over to a blocking thread. A land that arrives alone does not wait.
 - Drafts still give way as soon as lands wait 100 ms.
-- With 256 and 1,024 waiting writers, the land rate is level with 914f062 again. A land costs the replicas 13% less CPU ([report](../reports/against-914f062.md)).
+- With 256 and 1,024 waiting writers, the land rate is level with 914f062 again. A land costs the replicas 13% less CPU (`b393457:reports/against-914f062.md`).
 - **The overload target is met only in some runs.** The final commit kept 75 to 94% of its best rate, and passed one run of three. Every answer came within 5 s, the slowest after 4.54 s.
 - **One figure got worse.** While one token floods, another token's median land takes 640 to 830 ms. It took 80 to 150 ms before this change, and takes about 250 ms at 914f062.
 
@@ -91,7 +91,7 @@ We did not trace why the modest token's lands became slower. The likeliest cause
 ## A later attempt
 
 We profiled the test again at 978f3a5, on a busy machine. That found [a backlog that never drained](bugs/flooded-connection-stays-behind.md) and [a cache that dropped new tree nodes](bugs/full-tree-cache-drops-new-nodes.md).
-With both fixed, [one run of three](../reports/against-a0f6f1e.md#commit-d3c3663) on a quiet machine met every target. At a later commit, [none of three](../reports/against-a0f6f1e.md#commit-ea1fd74) did.
+With both fixed, one run of three (`b393457:reports/against-a0f6f1e.md`) on a quiet machine met every target. At a later commit, none of three (`b393457:reports/against-a0f6f1e.md`) did.
 
 A refusal costs about 13 µs, nearly all in HTTP/2, TLS and the kernel, and a land about 625 µs. At ten times a best rate of 4,800 lands a second, refusals alone take a fifth of the cores.
 Compaction takes another 6%, and derivation 10%. By our estimate, deriving trees only every 16,384 changes in a flood would gain 6%, which is too little. Not deriving path history would let one token's flood stop everybody's `log`. We built neither.

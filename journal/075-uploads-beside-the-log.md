@@ -24,7 +24,7 @@ We built the whole path of writing and reading, and nothing else. A complete des
 
 ## Measurements
 
-Each row is one pair of consecutive runs on the same machines. [The report](../reports/fleet/upload-designs/README.md) has the conditions, and says which runs were checked.
+Each row is one pair of consecutive runs on the same machines. The report (`b393457:reports/fleet/upload-designs/README.md`) has the conditions, and says which runs were checked.
 
 | Workload and client | The land: through | Beside | Small lands in the worse far region: through | Beside |
 |---|---|---|---|---|

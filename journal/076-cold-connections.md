@@ -38,7 +38,7 @@ We did not build two other options. Compressing the file list needs a new protoc
 | The land | 1.62 s | 0.79 s |
 | The slowest job | 2.46 s | 1.12 s |
 
-[The reports](../reports/fleet/upload-designs/README.md) are `a-move` and `d-move`. These machines send packets of up to 60,000 bytes, so the default buffer holds only two. With ordinary packets the sender's slow start takes longer, and the gain is probably smaller.
+The reports (`b393457:reports/fleet/upload-designs/README.md`) are `a-move` and `d-move`. These machines send packets of up to 60,000 bytes, so the default buffer holds only two. With ordinary packets the sender's slow start takes longer, and the gain is probably smaller.
 
 The remaining 0.79 s are 0.10 s to hash the files, 0.27 s to reach the leader, and 0.37 s there: checking the request, finding the contents, reading the index rows, and the verdict. No step has more than 0.11 s at the leader.
 

@@ -9,7 +9,7 @@
 ## The problem
 
 Beside `sweep` and `asset`, other writers' lands missed their p99 of one round trip plus 100 ms in five of six runs. We put timers into the caches, the log and the state.
-[The report](../reports/fleet/upload-designs/README.md) has the runs, and [their timers](../reports/fleet/upload-designs/timers.txt). There were three causes.
+The report (`b393457:reports/fleet/upload-designs/README.md`) has the runs, and their timers (`b393457:reports/fleet/upload-designs/timers.txt`). There were three causes.
 
 ## The link of the cache that forwards the upload
 

@@ -8,7 +8,7 @@
 
 ## The problem
 
-On 32 machines the median `real-size` job took 4.2 s, and the p99 was [6.5 to 10.9 s](../reports/fleet/1921329/README.md). But a lone job had taken only 2.4 to 2.8 s in the trials for decision 67.
+On 32 machines the median `real-size` job took 4.2 s, and the p99 was 6.5 to 10.9 s (`b393457:reports/fleet/1921329/README.md`). But a lone job had taken only 2.4 to 2.8 s in the trials for decision 67.
 We suspected a plain bug, such as eviction or unmounting that competes with the job.
 
 All figures below are from virtual machines with 2 cores, and one server with 4 cores. The script of decision 67 replayed the jobs, and nothing landed meanwhile.

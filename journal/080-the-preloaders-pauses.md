@@ -10,7 +10,7 @@ The median job reads its files about 15% faster. **The target for the standard b
 
 ## The problem
 
-The standard burst's median job took 189 ms, against 176 ms at commit 914f062, and [the difference was in reading](../reports/fleet/1921329/README.md).
+The standard burst's median job took 189 ms, against 176 ms at commit 914f062, and the difference was in reading (`b393457:reports/fleet/1921329/README.md`).
 
 The preloader loads a job's inodes ahead of the job, on an idle core. Before each batch of files it counts the machine's runnable threads. A thread that runs for only a moment was enough to stop it for 10 ms.
 A job reads all of its 4,000 files in about 80 ms, so a few such pauses let the job overtake the preloader.
@@ -33,7 +33,7 @@ We chose the doubling pause because it wakes a busy machine less often than a pa
 A profile of a job of 60,000 files showed that the preloader reached its limit of 1 s when it was about half done. So the limit is now 3 s. That limit made no difference in
 [one trial with the old pauses](079-pages-that-the-host-took-back.md#tried-a-reserve-of-blank-pages), and we did not measure it apart with the new pauses.
 
-We then ran [the old and the new client](../reports/fleet/eeb7eae/README.md) twice each on the same eight machines:
+We then ran the old and the new client (`b393457:reports/fleet/eeb7eae/README.md`) twice each on the same eight machines:
 
 | | 594836e | eeb7eae |
 |---|---|---|

@@ -12,7 +12,7 @@ The standard burst's p99 was 0.50 to 0.64 s, and the target was 0.41 s. We suspe
 
 ## Which jobs are slow
 
-We went through the records of [`burst-1` and `burst-2` at commit 1921329](../reports/fleet/1921329/README.md). Together they have 3,370 jobs and a p99 of 577 ms.
+We went through the records of `burst-1` and `burst-2` at commit 1921329 (`b393457:reports/fleet/1921329/README.md`). Together they have 3,370 jobs and a p99 of 577 ms.
 
 | Kind of job | Among all 3,370 | Among the slowest 33 | The p99 of all other jobs |
 |---|---|---|---|

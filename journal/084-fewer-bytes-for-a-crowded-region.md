@@ -14,7 +14,7 @@ The reports also said that jobs fetched 1.8 times the bytes that their machines 
 
 We suspected eviction by segment, and duplicate fetches. But the factor grew with the number of lands that earlier runs had left on the trunk, while the fetched bytes stayed level:
 
-| [Standard bursts of commit 914f062](../reports/fleet/1921329/README.md) | Lands from earlier runs | Fetched for each job | Reported factor |
+| Standard bursts of commit 914f062 (`b393457:reports/fleet/1921329/README.md`) | Lands from earlier runs | Fetched for each job | Reported factor |
 |---|---|---|---|
 | `burst-914f062-2` | 3,316 | 6.6 MB | 1.41 |
 | `burst-914f062-3` | 8,321 | 6.5 MB | 1.56 |
@@ -60,7 +60,7 @@ The benchmark starts from a fresh import of generated files, and thus shows the 
 | | Level 3 | Level 7 |
 |---|---|---|
 | Bytes for the same checkouts of 4,000 files that are not cached, each | 12.6 MB | 11.0 MB |
-| Bytes for a job of `crowded`, in [runs with different seeds](../reports/fleet/688bbbc/README.md) | 12.2 MB | 11.2 MB |
+| Bytes for a job of `crowded`, in runs with different seeds (`b393457:reports/fleet/688bbbc/README.md`) | 12.2 MB | 11.2 MB |
 | The p99 of `crowded` with capped links, one run each | 5.26 s | 4.06 s |
 | Importing 200,000 files from a machine with 4 cores, including the making of the repository | 44 s | 51 s |
 

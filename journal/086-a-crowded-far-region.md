@@ -9,7 +9,7 @@
 ## The problem
 
 `crowded` has a target of 2.5 s. Since the [send queue](070-serving-a-congested-link-in-order.md) was built, it had run only with 35 machines, one replica and no delay.
-We ran it with 70 machines and two caches in a far region. [The report](../reports/fleet/688bbbc/README.md) has all six runs.
+We ran it with 70 machines and two caches in a far region. The report (`b393457:reports/fleet/688bbbc/README.md`) has all six runs.
 
 ## The bottleneck
 

@@ -10,7 +10,7 @@ This page extends [admission control](059-admission-control.md) and [the second 
 - A regional cache buffers at most 64 MiB of downloads from each upstream node, 128 MiB of fetched objects for stalled readers, and 16 feeds of old lands for each caller.
 - The HTTP/2 reads of a caller with over 1,024 open requests run inside their connection's task.
 - The pools use the standard library's mutex. A watch's first write holds one event, and each later write may hold twice as many.
-- [The report](../reports/attacks-second-round.md#after-the-bound-on-a-callers-memory) has the figures of every attack, and the costs that are still not charged.
+- The report (`b393457:reports/attacks-second-round.md`) has the figures of every attack, and the costs that are still not charged.
 
 ## The problem
 

@@ -55,7 +55,7 @@ It does not bind the imported commits after it, or no repository that used polic
 
 ## Measurements
 
-All runs were on one machine of 32 cores that other work kept at a load average of 60 to 120, at commit 7d8ac9a or shortly before it. [The reports](../reports/drafts/README.md) have the commands.
+All runs were on one machine of 32 cores that other work kept at a load average of 60 to 120, at commit 7d8ac9a or shortly before it. The reports (`b393457:reports/drafts/README.md`) have the commands.
 
 **Judging alone.** With 2,000 policies, judging a direct land of 5 files took 1.0 to 1.6 µs, and one of 30,000 files took 3.9 to 8.9 ms (three runs of the example `judge_speed`).
 A change of policy copies the index of policies on the applying thread, which took 0.13 to 0.21 ms.
@@ -77,6 +77,6 @@ so the target is not shown until it is measured on separate machines. A save of 
 ## Tests
 
 - The simulation has a second workload in which submits race edits of the policy, saves, votes and rebases. Its model of a policy shares no code with the server.
-  It found no violation in 424 seeds, with 12,953 submits answered and 16,137 faults ([report](../reports/simulation-reviews.txt)). When a planted bug makes every judgement count as current, the model reports a broken policy.
+  It found no violation in 424 seeds, with 12,953 submits answered and 16,137 faults (`b393457:reports/simulation-reviews.txt`). When a planted bug makes every judgement count as current, the model reports a broken policy.
   When we took out the comparison of a draft's revision by hand, 30 of 40 seeds failed.
 - `a_file_named_policy_from_before_the_upgrade_binds_only_once_it_lands_again` upgrades the oldest supported commit under load.

@@ -27,7 +27,7 @@ by putting the local lines last, so the clients need no logic of their own. The 
 ## Can the run fail?
 
 `tools/faults/tests/faults/git.rs` plants a violation of each promise in a record. We also broke the gateway in two ways, and ran the short form against each.
-[The report](../reports/git-gateway.md#broken-gateways) has the results.
+The report (`b393457:reports/git-gateway.md`) has the results.
 
 ## What went wrong with the tool
 

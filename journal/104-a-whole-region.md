@@ -10,7 +10,7 @@
 
 `crowded` had only run on 70 CI machines with two caches, where [its p99 was 2.1 and 3.1 s](086-a-crowded-far-region.md). A whole region has the same number of machines for each cache.
 But each job's fetches are split over nine caches, each cache holds connections from 317 machines, and one popular object's owner serves all of them.
-Any of these could have made the whole region slower than its small model. [The report](../reports/fleet/4c78c1c/README.md) has the conditions.
+Any of these could have made the whole region slower than its small model. The report (`b393457:reports/fleet/4c78c1c/README.md`) has the conditions.
 
 ## The result
 

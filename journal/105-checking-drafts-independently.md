@@ -3,7 +3,7 @@
 ## What holds today
 
 `trunkline-faults reviews` races submits against everything that can take away their right to land, while the fault suite breaks real processes.
-Its checker shares no code with the server. [Fault testing](../docs/design/fault-testing.md#drafts-and-policies) says what it checks, and [the report](../reports/drafts/faults.md) lists every run.
+Its checker shares no code with the server. [Fault testing](../docs/design/fault-testing.md#drafts-and-policies) says what it checks, and the report (`b393457:reports/drafts/faults.md`) lists every run.
 
 An administrator's submit exempts a `POLICY` file only if that administrator wrote or approved it. A draft whose history is full lands only by an override.
 

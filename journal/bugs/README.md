@@ -526,7 +526,7 @@ We found these by reading the code as a hostile token would ([journal](../105-ch
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| Jobs read their files more slowly than at 914f062 | A thread that ran for a moment stopped the preloader for 10 ms, and the job overtook it | [Shorter pauses](../080-the-preloaders-pauses.md) | None, since tests do not assert speed. [A benchmark](../../reports/fleet/eeb7eae/README.md) shows it |
+| Jobs read their files more slowly than at 914f062 | A thread that ran for a moment stopped the preloader for 10 ms, and the job overtook it | [Shorter pauses](../080-the-preloaders-pauses.md) | None, since tests do not assert speed. A benchmark (`b393457:reports/fleet/eeb7eae/README.md`) shows it |
 
 ## Found while bounding a caller's memory
 
@@ -549,7 +549,7 @@ We found these by reading the code as a hostile token would ([journal](../105-ch
 
 ## Found by a second round of attacks
 
-[The report](../../reports/attacks-second-round.md) has the figures, and [the decision](../071-a-second-round-of-attacks.md) explains the fixes. Each test is a case of `trunkline-faults attacks`.
+The report (`b393457:reports/attacks-second-round.md`) has the figures, and [the decision](../071-a-second-round-of-attacks.md) explains the fixes. Each test is a case of `trunkline-faults attacks`.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
@@ -804,7 +804,7 @@ is unused.
 
 **Left as it is.** We wrote the EROFS writer by hand, because its inodes must point into other devices. We did not
 search for a crate again. The command's printer of diff hunks is also written by hand, since `imara-diff` prints only
-UTF-8. Two small faults are in [the known issues](../../reports/known-issues.md#known-faults).
+UTF-8. Two small faults are in the known issues (`b393457:reports/known-issues.md`).
 
 **Wrong guesses.** The reviewer expected an empty `TRUNKLINE_TOKEN` to cut a command off from the cluster. With a
 configuration file it does not, so the first try by hand deleted nothing. The reviewer also suspected that resuming an
@@ -820,7 +820,7 @@ commit. The reviewer read the diffs, and whole files where the diffs were not en
 | **After a power cut, an edit in a `volatile` overlay could undo somebody's land.** If the disk kept a pull's state but lost the names of its files, the lower layer showed the old versions. Recovery, like `status`, looked only where the upper folder had something. So the old versions counted as unchanged | The test's ext4 has a journal, which keeps renames in order. It lost bytes, but no name. The new test removes the names itself | Recovery reads every file. It rewrites the files that differ at paths where the upper folder has nothing |
 | **If a folder store was moved away while the cluster ran, the folder was created again.** In a trial by hand, a land's content went into the new folder, and the replicas dropped it. With the old folder back, `verify` reported the content as missing | A test required that behaviour, for a folder that had been deleted | Write-behind and uploads fail until the folder is back |
 
-**Left as it is**, and listed in [the known issues](../../reports/known-issues.md#known-faults):
+**Left as it is**, and listed in the known issues (`b393457:reports/known-issues.md`):
 
 - `pull` now stages all its files before it renames the first, and so needs more disk space. We know this from reading
   the code.

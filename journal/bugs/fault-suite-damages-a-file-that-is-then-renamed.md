@@ -2,7 +2,7 @@
 
 Tier 1. It has no case.
 
-**How it showed.** In a [long run](../../reports/faults-suite-long.md) on a busy disk, the fault `damage-store` failed with "No such file or directory", and left the store damaged. CI runs that fault too, so it could fail by chance.
+**How it showed.** In a long run (`b393457:reports/faults-suite-long.md`) on a busy disk, the fault `damage-store` failed with "No such file or directory", and left the store damaged. CI runs that fault too, so it could fail by chance.
 
 **Cause.** The fault damages a third of the files that are over a second old, and later writes their bytes back. Two kinds of file can go away in between. A temporary file in `drafts` can be that old if syncs are slow, and is then renamed. An old record under `positions/` is deleted after an election. The message named no file. No election happened during that fault, so it was probably a temporary file.
 

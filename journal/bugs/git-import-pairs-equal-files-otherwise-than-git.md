@@ -2,7 +2,7 @@
 
 Tier 3. Cases: `git-import-pairs-equal-files-otherwise-than-git`.
 
-**How it showed.** One commit moved two equal files. `log` followed the second to other commits than Git did. The same happened to [nearly equal files in a real repository](../../reports/git-log-follow.txt).
+**How it showed.** One commit moved two equal files. `log` followed the second to other commits than Git did. The same happened to nearly equal files in a real repository (`b393457:reports/git-log-follow.txt`).
 
 **Cause.** The import lets Git pair all of a commit's files at once, and Git then avoids giving two files one deleted source. `git log --follow` seeks the source of one file by itself.
 

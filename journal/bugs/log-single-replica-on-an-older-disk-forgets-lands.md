@@ -18,7 +18,7 @@ We built the variant that waits for the blob store without a limit. With it, the
 
 **Attempt to break it.** A review ran the second case, with and without its trigger. Its first half has the steps of the first case, and fails on any land that the old disk acknowledges. The review also ran a single replica through [damaged records and upgrades](former-only-voter-leads-alone.md). It read the argument above, which is sound, but only for as long as a single replica must take lands without the blob store. A later review tried the notes of commits. During 400 lands the folder held at most 188 names, and three afterwards. It grew the cluster to three replicas, shrank it to one, and put back a copy of the running disk that lacked one land. The replica refused that disk, and went on from the newer one. Beside a flood that kept a slow bucket busy, a small land took 0.7 s on average. A hanging store was not tried.
 
-**Cost.** A busy single replica makes one put, one listing and one deletion in the blob store each second, and writes one blank log entry. It cannot start while the blob store is down. Each group of its commands now also waits for one put, and costs one deletion later. With a folder as the blob store, that is two more `fsync` calls. In a debug build at a load average of 490, the median land took 30 ms with the put and 35 ms without, so the noise was larger than the cost. In release builds on a quiet machine, [the median land took 5.4 ms](../../reports/against-a0f6f1e.md#a-single-replica), against 3.1 ms at a0f6f1e; that includes every other fix. With S3 it is the time of one put, which we did not measure. When the blob store falls silent, one group waits 1 s. A blob store that always takes over 1 s causes that wait once after each record. Clusters with several voters pay nothing.
+**Cost.** A busy single replica makes one put, one listing and one deletion in the blob store each second, and writes one blank log entry. It cannot start while the blob store is down. Each group of its commands now also waits for one put, and costs one deletion later. With a folder as the blob store, that is two more `fsync` calls. In a debug build at a load average of 490, the median land took 30 ms with the put and 35 ms without, so the noise was larger than the cost. In release builds on a quiet machine, the median land took 5.4 ms (`b393457:reports/against-a0f6f1e.md`), against 3.1 ms at a0f6f1e; that includes every other fix. With S3 it is the time of one put, which we did not measure. When the blob store falls silent, one group waits 1 s. A blob store that always takes over 1 s causes that wait once after each record. Clusters with several voters pay nothing.
 
 **The gap is closed in 0.2.0.** The argument above shows that two promises cannot both hold, and we had kept the wrong one. Never reusing a number outranks landing during an outage. The only voter now repeats the note until the blob store takes it, and applies nothing meanwhile, so no read, feed or retry can show the number. Once a put has failed, new proposals are refused at once with a retryable error, so that they do not pile up in the log.
 

@@ -2,7 +2,7 @@
 
 Tier 2. It has no case.
 
-**How it showed.** A [long fault run](../../reports/faults-suite-long.md) with Garage on LMDB got stuck. Garage shared a busy disk, on which a sync took 22 ms. In ten minutes the leader stored 191 objects, failed 2,663 requests and hedged 29,028 times. Garage did not recover when the clients stopped, and could not even confirm its own bucket. No land depends on that, but reads of older contents, saves of drafts, revocations and the restart of a majority do.
+**How it showed.** A long fault run (`b393457:reports/faults-suite-long.md`) with Garage on LMDB got stuck. Garage shared a busy disk, on which a sync took 22 ms. In ten minutes the leader stored 191 objects, failed 2,663 requests and hedged 29,028 times. Garage did not recover when the clients stopped, and could not even confirm its own bucket. No land depends on that, but reads of older contents, saves of drafts, revocations and the restart of a majority do.
 
 **Cause.** The leader always had 128 plain and 128 multipart writes under way. It sent each up to four times, and gave up after 20 s. Garage goes on working on a request that its client has given up. Once its queue was longer than 20 s, it worked only for such requests, and the retries kept the queue that long. Records under `positions/`, revocations and listings also queued in the replica behind the backlog of landed contents.
 

@@ -99,7 +99,7 @@ fn revoking_binds_lands_at_once_then_reads_and_open_watches() {
     }
 }
 
-/// It prints how long that took, counted from the start of the command, for `reports/revocation.txt`.
+/// It prints how long that took, counted from the start of the command.
 #[test]
 fn under_load_revoking_ends_reads_and_watches_on_every_node() {
     let cluster = &Cluster::with("--regions 2");

@@ -33,7 +33,7 @@ fn the_reference_is_current() {
 fn the_steps_of_the_readme_work() {
     let readme = read("README.md");
     let blocks = readme.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
-    let [start, steps, git_steps, test] = blocks.collect::<Vec<_>>()[..] else {
+    let [start, test, steps, git_steps] = blocks.collect::<Vec<_>>()[..] else {
         panic!("four blocks")
     };
     assert_eq!([start, test], ["scripts/start\n", "scripts/test\n"]);
