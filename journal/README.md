@@ -15,6 +15,7 @@ section "What holds today", and leave the rest.
 | | Decision |
 |---|---|
 | 115 | [An approval binds exact contents](115-approvals-bind-exact-contents.md) |
+| 123 | [A Git gateway that is behind serves its newest commit](123-a-gateway-that-is-behind.md) |
 
 ## Landing
 

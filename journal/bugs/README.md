@@ -11,6 +11,7 @@ Bugs with one cause share a file.
 - [A cluster of one replica restarted on an older disk, and forgot the lands from an outage of the blob store](log-single-replica-on-an-older-disk-forgets-lands.md)
 - [The server's rebase guessed what an edit means](draft-rebase-guessed-what-an-edit-means.md)
 
+- [Pacing writers for the Git gateways raced with the log, and refused stacks for ever](git-pacing-for-gateways-raced.md)
 ## Found by testing commit a0f6f1e from outside
 
 Each bug has a file of its own, which says how it showed, its cause, its fix, its test and what the fix costs. A *case* is the script that first showed
@@ -218,8 +219,8 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`git fetch` exited 0 without the lands after an imported merge](git-fetch-exits-0-without-the-lands.md)
 - [`git fetch` into an empty repository exited 0 without `main`](git-fetch-into-an-empty-repository-exits-0.md)
 - [A fetch of both `HEAD` and `main` passed for a clone, and a clone of one branch passed for a fetch](git-fetch-of-head-and-main-passes-for-a-clone.md)
-- [Edits that raced with the land that filled their folder were not paced (open)](git-folder-filled-during-edits-is-not-paced.md)
-- [A lagging replica did not pace the edits in a folder that had just been filled (open)](git-folder-filled-through-another-replica-is-not-paced.md)
+- [Edits that raced with the land that filled their folder were not paced](git-folder-filled-during-edits-is-not-paced.md)
+- [A lagging replica did not pace the edits in a folder that had just been filled](git-folder-filled-through-another-replica-is-not-paced.md)
 - [A forced push looked as if it had removed a commit](git-forced-push-looks-like-a-removal.md)
 - [A Git gateway read a land's whole file list before it charged for the memory](git-gateway-charges-file-lists-late.md)
 - [A Git gateway left out a file that Git cannot hold, and told nobody](git-gateway-leaves-out-files-silently.md)
@@ -233,7 +234,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [One token could give a gateway hours of hashing within a minute](git-lands-of-huge-files-pile-up-at-a-gateway.md)
 - [An older program left an author of a draft out of its backup](git-older-backup-program-forgets-an-author.md)
 - [One land could break every clone that checks what it receives](git-one-land-breaks-checked-clones.md)
-- [One land of huge files made `/trunk.git` unavailable while the gateway hashed them (open)](git-one-land-of-huge-files-stalls-the-trunk-repository.md)
+- [One land of huge files made `/trunk.git` unavailable while the gateway hashed them](git-one-land-of-huge-files-stalls-the-trunk-repository.md)
 - [One token's edits in a very large folder made `/trunk.git` unavailable for minutes](git-one-token-stalls-the-trunk-repository.md)
 - [A read token could fill a gateway's disk](git-reader-fills-the-gateways-disk.md)
 - [A push for review saved to a draft that it had never read](git-review-push-drops-a-colleagues-version.md)
@@ -391,7 +392,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A push for review could swap two drafts, or choose an id that the replicas refuse](git-review-push-picks-the-wrong-draft-id.md)
 - [A push for review refused an amend that moved its edit (open)](git-review-push-refuses-an-amend-that-moves-its-edit.md)
 - [A cluster without caches knew of no Git gateway](git-show-denies-an-id-without-caches.md)
-- [A stack that could never land was told to retry (open)](git-too-long-stack-is-told-to-retry.md)
+- [A stack that could never land was told to retry](git-too-long-stack-is-told-to-retry.md)
 - [After a loss, `git-url` printed a URL that an older gateway did not know](git-url-fails-on-an-older-gateway-after-a-loss.md)
 - [A test of failover could reach another test's server, and then failed by chance](http-test-reaches-another-tests-server.md)
 - [A node cache that had filled its disk never recovered](job-cache-fills-its-disk-and-never-evicts.md)

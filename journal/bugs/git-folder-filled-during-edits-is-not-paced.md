@@ -13,3 +13,5 @@ Tier 2. Cases: `git-folder-filled-during-edits-is-not-paced`.
 **What a fix would need.** The log would have to judge a land by the sizes of its folders. That needs a new feature level, and those sizes in the replicated state. It has not been built. [One land of huge files](git-one-land-of-huge-files-stalls-the-trunk-repository.md) would still cause the same delay. In both, a fetch waits or fails with a request to try again, and never gets an older head.
 
 **Test.** The case shows the bug, and is expected to fail.
+
+**Ended in 0.2.0,** when [the pacing was deleted](git-pacing-for-gateways-raced.md).

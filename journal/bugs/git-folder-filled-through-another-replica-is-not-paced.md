@@ -21,3 +21,5 @@ The check also made lands depend on derivation. While the replicas derived their
 **What a fix would need.** Only the log sees every earlier land, and its path index counts the files at any depth beneath a folder, not the folder's own names. A fix needs that size in the index, for the existing folders too, and a rule in the log. That has not been built. [One land of huge files](git-one-land-of-huge-files-stalls-the-trunk-repository.md) would still cause the same delay.
 
 **Test.** The case shows the bug, and is expected to fail.
+
+**Ended in 0.2.0,** when [the pacing was deleted](git-pacing-for-gateways-raced.md).

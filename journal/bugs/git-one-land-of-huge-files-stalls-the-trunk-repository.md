@@ -17,3 +17,5 @@ Tier 2. Cases: `git-one-land-of-huge-files-stalls-the-trunk-repository`.
 **Second opinion.** An independent review read the argument, and found no fix either. SHA-1 cannot skip repeated chunks or hash one file in parallel, and one file of 8 GiB already takes longer than the case allows.
 
 **Test.** The case shows the bug, and is expected to fail.
+
+**Ended in 0.2.0,** when [the pacing was deleted](git-pacing-for-gateways-raced.md).

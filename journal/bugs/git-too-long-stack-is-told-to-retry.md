@@ -13,3 +13,5 @@ Tier 3. Cases: `git-too-long-stack-is-told-to-retry`.
 **Attempt to break it.** There is no fix to break. Somebody else read the argument, and found no small fix either.
 
 **Cost.** None.
+
+**Ended in 0.2.0,** when [the pacing was deleted](git-pacing-for-gateways-raced.md).

@@ -8,9 +8,9 @@ use trunkline_protocol::wire::{
     MissingDraftBlobsCall, RevisionsCall, StatusCall, UploadCall, ViewCall,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, LandRequest,
-    LogRequest, Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, Result,
-    Status, Summary,
+    AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, GitHeadOffer,
+    LandRequest, LogRequest, Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision,
+    Result, Status, Summary,
 };
 
 use crate::Client;
@@ -208,6 +208,11 @@ impl Client {
     pub async fn land(&self, request: LandRequest) -> Result<Seq> {
         let seq = self.asking_for(Freshness::Confirmed).call(request).await?;
         self.note_seen(seq, Ok(seq))
+    }
+
+    /// Records the head that a Git gateway is about to offer, and gives the newest such head.
+    pub async fn offer_git_head(&self, offer: GitHeadOffer) -> Result<Option<Seq>> {
+        self.asking_for(Freshness::Confirmed).call(offer).await
     }
 
     /// Makes an administrator's request. [`AdminRequest::AcceptDataLoss`] is sent at most once.

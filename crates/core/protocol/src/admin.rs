@@ -46,6 +46,8 @@ pub struct Grant {
 impl Grant {
     /// How the name of a regional cache's own token begins.
     pub const CACHE_PREFIX: &str = "cache:";
+    /// How the name of a Git gateway's own token begins.
+    pub const GIT_GATEWAY_PREFIX: &str = "git:";
 
     /// Whether this token may do everything. An admin token with paths may only land in those
     /// paths, and create tokens that do no more.
@@ -88,6 +90,11 @@ impl Caller {
     /// allowance, so that it can neither multiply its own nor use up that of another name.
     pub fn account(&self) -> &str {
         self.issuer.as_ref().map_or(&self.grant.name, |issuer| &issuer.name)
+    }
+
+    /// Whether this is a Git gateway's own token, which only a full administrator can have made.
+    pub fn is_git_gateway(&self) -> bool {
+        self.issuer.is_none() && self.grant.name.starts_with(Grant::GIT_GATEWAY_PREFIX)
     }
 
     /// Who the caller is to a policy.

@@ -8,6 +8,7 @@ mod draft;
 mod error;
 mod error_body;
 mod feed;
+mod git_head;
 mod history;
 mod history_name;
 mod land;
@@ -32,6 +33,7 @@ pub use error_body::ErrorBody;
 pub use feed::{
     ChangesPage, FEED_BATCH_BYTES, FEED_BATCH_LANDS_MAX, FeedEvent, Landed, Summary, Uploaded,
 };
+pub use git_head::GitHeadOffer;
 pub use history::{Blame, BlameRequest, PathRevision};
 pub use history_name::HistoryName;
 pub use land::{Authorship, LandRequest, NewChangeset};

@@ -8,6 +8,7 @@
 //! - `repository` brings a repository up to a head when a request needs it. `lands` finds the lands
 //!   that touched its folder, and `derive` turns them into Git objects. A repository that nobody
 //!   uses costs nothing.
+//! - `heads` chooses the commit that a fetch gets, also while the gateway is behind.
 //! - `store` keeps the commits, the trees and the ids of the blobs. It holds no file contents, and
 //!   all of it can be deleted.
 //! - `fetch` makes a pack for each request. `push` turns commits into a land with the pusher's token.
@@ -18,6 +19,7 @@ mod config;
 mod contents;
 mod derive;
 mod fetch;
+mod heads;
 mod lands;
 mod limits;
 mod lookup;
@@ -34,7 +36,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Context;
 pub use config::{Config, FetchLimits};
 use quick_cache::sync::Cache;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use trunkline_admission::Budget;
@@ -44,9 +46,10 @@ use trunkline_protocol::{Caller, Result};
 use trunkline_repo::RequestContext;
 
 use crate::limits::{
-    CALLER_CLIENTS_MAX, LAND_READERS_PER_CALLER, REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR,
+    CALLER_CLIENTS_MAX, LAND_READERS_PER_CALLER, OVERDUE_FOLDERS_MAX, REPOSITORIES_OPEN_MAX,
+    UPSTREAM_RETRY_FOR,
 };
-use crate::repository::{Repository, RepositoryName};
+use crate::repository::{OverdueFolder, Repository, RepositoryName};
 use crate::store::{Store, is_disk_full};
 use crate::trunk::TrunkFollower;
 
@@ -67,6 +70,9 @@ pub struct GitGateway {
     trunk_repository: OnceLock<Arc<Repository>>,
     /// Notified when the whole trunk's repository is asked for. It is kept current from then on.
     trunk_is_used: Notify,
+    /// Each folder in this queue holds one of `overdue_places`, which bounds the queue.
+    overdue_folders: mpsc::UnboundedSender<OverdueFolder>,
+    overdue_places: Arc<Semaphore>,
 }
 
 /// On whose behalf the gateway works. Both this node and the nodes behind it charge that caller.
@@ -122,6 +128,7 @@ impl GitGateway {
                 format!("cannot keep a database in {}; check `data_dir`", config.data_dir.display())
             })?,
         }
+        let (overdue_folders, overdue_queue) = mpsc::unbounded_channel();
         let gateway = Arc::new(GitGateway {
             name: config.name.clone(),
             fetch_limits: config.fetch,
@@ -134,6 +141,8 @@ impl GitGateway {
             folders: Cache::new(REPOSITORIES_OPEN_MAX),
             trunk_repository: OnceLock::new(),
             trunk_is_used: Notify::new(),
+            overdue_folders,
+            overdue_places: Arc::new(Semaphore::new(OVERDUE_FOLDERS_MAX)),
         });
         if config.warm || matches!(gateway.store.tip(RepositoryName::Trunk.key()), Ok(Some(_))) {
             gateway.trunk_is_used.notify_one();
@@ -141,6 +150,7 @@ impl GitGateway {
         let (mut tasks, follower) = (JoinSet::new(), gateway.clone());
         tasks.spawn(async move { follower.trunk.follow(&follower.client).await });
         tasks.spawn(gateway.clone().keep_trunk_current());
+        tasks.spawn(gateway.clone().derive_overdue_folders(overdue_queue));
         tasks.spawn(gateway.store.clone().watch_folder());
         Ok((gateway, tasks))
     }

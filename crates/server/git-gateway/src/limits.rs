@@ -18,6 +18,10 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 /// A request waits this long for its repository. The work that is done by then is kept.
 pub(crate) const DERIVE_WAIT: Duration = Duration::from_secs(120);
+/// A fetch waits this long for the trunk's head, and then takes an older commit if it may.
+pub(crate) const BEHIND_WAIT: Duration = Duration::from_secs(3);
+/// The background derives at most this many folders that are behind, since no caller pays for them.
+pub(crate) const OVERDUE_FOLDERS_MAX: usize = 2;
 /// How long a request waits for the feed to deliver a head that the quorum has confirmed.
 pub(crate) const FEED_WAIT: Duration = Duration::from_secs(15);
 
@@ -43,6 +47,8 @@ pub(crate) const FILE_LISTS_AT_ONCE: usize = 16;
 /// The contents of this many lands are fetched together, unless their lists reach the size below.
 pub(crate) const DERIVE_BATCH_LANDS: usize = 256;
 pub(crate) const DERIVE_BATCH_BYTES: usize = 8 << 20;
+/// The lands before a land with more bytes of files than this are served before it is hashed.
+pub(crate) const DERIVE_ALONE_FILE_BYTES: u64 = 16 << 20;
 /// Contents are fetched in batches of this size, a few batches at a time.
 pub(crate) const CONTENT_BATCH_BYTES: u64 = 2 << 20;
 pub(crate) const CONTENT_BATCHES_AT_ONCE: usize = 4;

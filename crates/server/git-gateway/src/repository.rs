@@ -2,22 +2,23 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use metrics::{counter, gauge};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use trunkline_admission::Budget;
 use trunkline_git_format::commit::{self, GitCommit, MissingParents, is_unfinished_import};
 use trunkline_git_format::{GitId, GitKind};
 use trunkline_model::{RepoPath, Seq};
-use trunkline_protocol::{Error, Result};
+use trunkline_protocol::{Error, Result, Stream};
 
 use crate::derive::{hash_contents, patch_tree};
 use crate::lands::{Land, lands_between};
 use crate::limits::{
-    BACKGROUND_CHECK_INTERVAL, BACKGROUND_INTERVAL, DERIVE_BATCH_BYTES, DERIVE_BATCH_LANDS,
-    DERIVE_WAIT, INCOMPLETE_COMMITS_SHOWN_MAX, TURN_WAIT,
+    BACKGROUND_CHECK_INTERVAL, BACKGROUND_INTERVAL, DERIVE_ALONE_FILE_BYTES, DERIVE_BATCH_BYTES,
+    DERIVE_BATCH_LANDS, DERIVE_WAIT, INCOMPLETE_COMMITS_SHOWN_MAX, TURN_WAIT,
 };
 use crate::store::{CommitRecord, LeftOut, RepositoryKey, Store};
 use crate::{GitGateway, Payer};
@@ -78,7 +79,14 @@ pub(crate) struct Repository {
     turn: tokio::sync::Mutex<()>,
     /// Held while a land is applied, since a request without the turn may apply the same land.
     applying: parking_lot::Mutex<()>,
+    /// A head that a request has waited for in vain, and towards which the background works.
+    overdue_head: AtomicU64,
+    /// The replicas are known to have recorded the offer of this land.
+    pub(crate) recorded_offer: tokio::sync::Mutex<Seq>,
 }
+
+/// A folder's repository that the background must bring up to date, with its place among those.
+pub(crate) type OverdueFolder = (Arc<Repository>, OwnedSemaphorePermit);
 
 impl GitGateway {
     /// The repository as far as it has been derived.
@@ -102,14 +110,7 @@ impl GitGateway {
             progress =
                 Progress { through: tip.seq, tree: Some(tip.tree), tip: Some(tip), left_out: None };
         }
-        let repository = Repository {
-            name: name.clone(),
-            key,
-            store: self.store.clone(),
-            progress: watch::Sender::new(progress),
-            turn: Default::default(),
-            applying: Default::default(),
-        };
+        let repository = Repository::new(name.clone(), self.store.clone(), progress);
         if let RepositoryName::Folder(folder) = name {
             return self.folders.get_or_insert_with(folder, || Ok(Arc::new(repository)));
         }
@@ -118,9 +119,6 @@ impl GitGateway {
     }
 
     /// The repository with every land that was acknowledged before this call.
-    ///
-    /// Git cannot say which head it has seen. If the gateway offered an older one, `git pull --rebase`
-    /// would take the user's own landed commit for a commit that was withdrawn, and drop its changes.
     pub(crate) async fn open_current(
         &self,
         payer: &Payer,
@@ -128,21 +126,39 @@ impl GitGateway {
     ) -> Result<Arc<Repository>> {
         let head = self.trunk.confirmed_head(&payer.client).await?;
         let repository = self.open(payer, name).await?;
-        let catch_up = async {
-            match name {
-                RepositoryName::Trunk => repository.reach(head).await,
-                RepositoryName::Folder(_) => self.catch_up(payer, &repository, head).await?,
-            }
-            Result::<()>::Ok(())
-        };
-        timeout(DERIVE_WAIT, self.store.unless_discarded(catch_up)).await.map_err(|_| {
+        self.within_derive_wait(&repository, head, self.advance(payer, &repository, head)).await?;
+        Ok(repository)
+    }
+
+    /// Returns once the repository has reached `seq`. The payer derives a folder's repository.
+    pub(crate) async fn advance(
+        &self,
+        payer: &Payer,
+        repository: &Arc<Repository>,
+        seq: Seq,
+    ) -> Result<()> {
+        tokio::select! {
+            biased;
+            () = repository.reach(seq) => Ok(()),
+            outcome = self.catch_up(payer, repository, seq),
+                if repository.name != RepositoryName::Trunk => outcome,
+        }
+    }
+
+    /// Bounds a wait for a repository that is on its way to `head`.
+    pub(crate) async fn within_derive_wait(
+        &self,
+        repository: &Repository,
+        head: Seq,
+        wait: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        timeout(DERIVE_WAIT, self.store.unless_discarded(wait)).await.map_err(|_| {
             Error::unavailable(format!(
                 "the gateway is preparing this repository, and has reached land {} of {head}; \
                  try again, and it will go on from there",
                 repository.through()
             ))
-        })??;
-        Ok(repository)
+        })?
     }
 
     async fn catch_up(&self, payer: &Payer, repository: &Arc<Repository>, head: Seq) -> Result<()> {
@@ -156,15 +172,9 @@ impl GitGateway {
         // Also derive the lands that have arrived meanwhile, because the waiting requests need them.
         let (after, head) = (repository.through(), head.max(self.trunk.head()));
         let mut lands = lands_between(&self.trunk, payer, &repository.name, after, head).await;
+        let mut held_back = None;
         loop {
-            let (mut batch, mut bytes) = (Vec::new(), 0);
-            while batch.len() < DERIVE_BATCH_LANDS
-                && bytes < DERIVE_BATCH_BYTES
-                && let Some(land) = lands.try_next().await?
-            {
-                bytes += land.memory_bytes();
-                batch.push(land);
-            }
+            let batch = next_batch(&mut lands, &mut held_back).await?;
             if batch.is_empty() {
                 repository.progress.send_modify(|it| it.through = it.through.max(head));
                 return Ok(());
@@ -177,13 +187,49 @@ impl GitGateway {
         }
     }
 
+    /// Lets a repository go on towards a head that a request has stopped waiting for. If too many
+    /// folders are behind, this one advances only while requests wait for it.
+    pub(crate) fn continue_in_background(&self, repository: &Arc<Repository>, head: Seq) {
+        if repository.is_overdue() {
+            return;
+        }
+        if repository.name == RepositoryName::Trunk {
+            repository.overdue_head.store(head.0, Ordering::Relaxed);
+        } else if let Ok(place) = self.overdue_places.clone().try_acquire_owned() {
+            repository.overdue_head.store(head.0, Ordering::Relaxed);
+            // The receiver ends only with the gateway.
+            let _ = self.overdue_folders.send((repository.clone(), place));
+        }
+    }
+
+    /// Runs for as long as the gateway does.
+    pub(crate) async fn derive_overdue_folders(
+        self: Arc<Self>,
+        mut folders: mpsc::UnboundedReceiver<OverdueFolder>,
+    ) {
+        let gateway = &self;
+        let derive = |(repository, place): OverdueFolder| async move {
+            let payer = gateway.own_payer();
+            if let Err(error) = gateway.catch_up(&payer, &repository, gateway.trunk.head()).await {
+                tracing::warn!(%error, "cannot derive a folder's repository; its next fetch retries");
+            }
+            repository.overdue_head.store(0, Ordering::Relaxed);
+            drop(place);
+        };
+        stream::poll_fn(|task| folders.poll_recv(task)).for_each_concurrent(None, derive).await;
+    }
+
+    fn own_payer(&self) -> Payer {
+        let land_readers = Arc::new(Semaphore::new(1));
+        Payer { client: self.client.clone(), budget: Budget::unlimited(), land_readers }
+    }
+
     /// Keeps the whole trunk's repository near the head, once it has been used. Every land adds
     /// a commit to that repository, which is too much work to charge to requests. So only this task
     /// derives it.
     pub(crate) async fn keep_trunk_current(self: Arc<Self>) {
         self.trunk_is_used.notified().await;
-        let (client, land_readers) = (self.client.clone(), Arc::new(Semaphore::new(1)));
-        let payer = Payer { client, budget: Budget::unlimited(), land_readers };
+        let payer = self.own_payer();
         let mut last_code = None;
         loop {
             let step = async {
@@ -211,13 +257,63 @@ impl GitGateway {
     }
 }
 
+/// The next lands whose contents are hashed together. A land with large files is a batch of its own,
+/// so that the lands before it do not wait for it. Until then it stays in `held_back`.
+async fn next_batch(lands: &mut Stream<Land>, held_back: &mut Option<Land>) -> Result<Vec<Land>> {
+    if let Some(land) = held_back.take() {
+        return Ok(vec![land]);
+    }
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    while batch.len() < DERIVE_BATCH_LANDS
+        && bytes < DERIVE_BATCH_BYTES
+        && let Some(land) = lands.try_next().await?
+    {
+        let files = land.changes.iter().filter_map(|change| change.file);
+        if files.map(|file| file.size).fold(0, u64::saturating_add) > DERIVE_ALONE_FILE_BYTES {
+            match batch.is_empty() {
+                true => batch.push(land),
+                false => *held_back = Some(land),
+            }
+            break;
+        }
+        bytes += land.memory_bytes();
+        batch.push(land);
+    }
+    Ok(batch)
+}
+
 impl Repository {
-    fn through(&self) -> Seq {
+    fn new(name: RepositoryName, store: Arc<Store>, progress: Progress) -> Self {
+        Repository {
+            key: name.key(),
+            name,
+            store,
+            progress: watch::Sender::new(progress),
+            turn: Default::default(),
+            applying: Default::default(),
+            overdue_head: Default::default(),
+            recorded_offer: Default::default(),
+        }
+    }
+
+    /// Every land up to this number has been considered.
+    pub(crate) fn through(&self) -> Seq {
         self.progress.borrow().through
     }
 
+    /// [`Self::through`] and [`Self::tip`] at one moment.
+    pub(crate) fn through_and_tip(&self) -> (Seq, Option<CommitRecord>) {
+        let progress = self.progress.borrow();
+        (progress.through, progress.tip.clone())
+    }
+
+    /// Whether a request has waited in vain for a head that the repository still lacks.
+    pub(crate) fn is_overdue(&self) -> bool {
+        self.through().0 < self.overdue_head.load(Ordering::Relaxed)
+    }
+
     /// Waits until every land up to this number has been considered.
-    async fn reach(&self, seq: Seq) {
+    pub(crate) async fn reach(&self, seq: Seq) {
         let _ = self.progress.subscribe().wait_for(|progress| progress.through >= seq).await;
     }
 
@@ -343,14 +439,8 @@ mod tests {
         batch.put_content(plain, GitId::of(GitKind::Blob, b"1").ok());
         batch.put_content(crafted, None);
         store.write(batch).unwrap();
-        let repository = Repository {
-            name: RepositoryName::Trunk,
-            key: RepositoryName::Trunk.key(),
-            store: Arc::new(store),
-            progress: Default::default(),
-            turn: Default::default(),
-            applying: Default::default(),
-        };
+        let repository =
+            Repository::new(RepositoryName::Trunk, Arc::new(store), Progress::default());
         for (seq, path, file) in [(1, "a", plain), (2, "b.pdf", crafted), (3, "c", plain)] {
             let header = Header {
                 change_id: ChangeId::new(path).unwrap(),

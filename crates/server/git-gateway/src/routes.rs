@@ -216,17 +216,20 @@ async fn advertise(
     origin.check(&payer.client, service == Some(FETCH_SERVICE)).await?;
     let header = |name| headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
     let knows_version_2 = header("git-protocol").split(':').any(|version| version == "version=2");
+    let caller = repo.context().caller();
     let (service, refs) = match service {
         Some(FETCH_SERVICE)
             if knows_version_2
-                && !gateway.needs_version_0(&payer, &name, header("user-agent")).await? =>
+                && !gateway
+                    .needs_version_0(&payer, &name, caller, header("user-agent"))
+                    .await? =>
         {
             return respond(FETCH_SERVICE, "advertisement", fetch::capabilities());
         }
-        Some(FETCH_SERVICE) => (FETCH_SERVICE, gateway.advertise_fetch(&payer, &name).await?),
-        Some(PUSH_SERVICE) => {
-            (PUSH_SERVICE, gateway.advertise_push(&payer, &name, repo.context().caller()).await?)
+        Some(FETCH_SERVICE) => {
+            (FETCH_SERVICE, gateway.advertise_fetch(&payer, &name, caller).await?)
         }
+        Some(PUSH_SERVICE) => (PUSH_SERVICE, gateway.advertise_push(&payer, &name, caller).await?),
         _ => Err(Error::invalid("this server has only Git's smart HTTP protocol"))?,
     };
     let mut title = Vec::new();
@@ -247,7 +250,9 @@ async fn upload_pack(
     payer.budget.keep(payer.budget.reserve(4 * body.len()).await?);
     let body = match payer.compute(move || UploadRequest::parse(&body).map_err(malformed)).await? {
         UploadRequest::Probe => Body::empty(),
-        UploadRequest::ListRefs(request) => gateway.list_refs(&payer, &name, request).await?.into(),
+        UploadRequest::ListRefs(request) => {
+            gateway.list_refs(&payer, &name, repo.context().caller(), request).await?.into()
+        }
         UploadRequest::Fetch(request) => {
             let parts =
                 gateway.fetch(&payer, &name, &repo.context().caller().grant.name, request).await?;

@@ -12,9 +12,9 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, FeedEvent,
-    Freshness, LandRequest, LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision,
-    Result, Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary,
-    VoidedEvents,
+    Freshness, GitHeadOffer, LandRequest, LogRequest, NodeRole, ObjectRequester, PackedObject,
+    PathRevision, Result, Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted,
+    Summary, VoidedEvents,
 };
 use trunkline_repo::{
     AdminService, DraftService, HeldView, ReadService, RequestContext, WriteService,
@@ -163,6 +163,7 @@ relay_all! { WriteService:
     missing_draft_blobs(blobs: Vec<Chunk>) -> Vec<ObjectId> => missing_draft_blobs;
     upload_for_draft(objects: Vec<PackedObject>) -> () => upload_for_draft;
     land(request: LandRequest) -> Seq => land;
+    offer_git_head(offer: GitHeadOffer) -> Option<Seq> => offer_git_head;
 }
 
 relay_all! { DraftService:

@@ -18,8 +18,8 @@ use trunkline_protocol::wire::{
     ViewCall, VoidedEventsCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
-    AdminRequest, BlameRequest, DraftQuery, DraftUpdate, Error, LandRequest, LogRequest,
-    ManifestRequest, PackedObject, Result, SaveRequest, Stream, SubmitRequest,
+    AdminRequest, BlameRequest, DraftQuery, DraftUpdate, Error, GitHeadOffer, LandRequest,
+    LogRequest, ManifestRequest, PackedObject, Result, SaveRequest, Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -88,6 +88,9 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         )
         .write(RoutePolicy::LAND, |node, context, request: LandRequest| async move {
             node.land(&context, request).await
+        })
+        .write(RoutePolicy::READ.prompt(), |node, context, offer: GitHeadOffer| async move {
+            node.offer_git_head(&context, offer).await
         })
         .write(RoutePolicy::DRAFT, |node, context, request: SaveRequest| async move {
             node.save_drafts(&context, request).await

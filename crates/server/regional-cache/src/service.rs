@@ -12,8 +12,9 @@ use trunkline_model::{
     TreeSource, VersionNumber,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, FeedEvent, Freshness, LandRequest, LogRequest, NodeRole,
-    ObjectRequester, PackedObject, PathRevision, Result, Revocations, Status, Stream, Summary,
+    AdminReply, AdminRequest, FeedEvent, Freshness, GitHeadOffer, LandRequest, LogRequest,
+    NodeRole, ObjectRequester, PackedObject, PathRevision, Result, Revocations, Status, Stream,
+    Summary,
 };
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
 
@@ -187,6 +188,14 @@ impl WriteService for RegionalCache {
         }
         self.trunk.record_seq(seq);
         Ok(seq)
+    }
+
+    async fn offer_git_head(
+        &self,
+        context: &RequestContext,
+        offer: GitHeadOffer,
+    ) -> Result<Option<Seq>> {
+        self.replicas.client_for(context.caller())?.offer_git_head(offer).await
     }
 }
 

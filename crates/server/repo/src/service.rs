@@ -13,9 +13,9 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
-    FeedEvent, Freshness, LandRequest, LogRequest, ObjectRequester, PackedObject, PathRevision,
-    Result, Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary,
-    VoidedEvents,
+    FeedEvent, Freshness, GitHeadOffer, LandRequest, LogRequest, ObjectRequester, PackedObject,
+    PathRevision, Result, Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted,
+    Summary, VoidedEvents,
 };
 
 use crate::RequestContext;
@@ -162,6 +162,13 @@ pub trait WriteService: Send + Sync + 'static {
 
     /// Lands a stack, and gives the number of its last changeset.
     async fn land(&self, context: &RequestContext, request: LandRequest) -> Result<Seq>;
+
+    /// Records the head that a Git gateway is about to offer, and gives the newest such head.
+    async fn offer_git_head(
+        &self,
+        context: &RequestContext,
+        offer: GitHeadOffer,
+    ) -> Result<Option<Seq>>;
 }
 
 /// Drafts and their review. A regional cache forwards these calls to a replica.

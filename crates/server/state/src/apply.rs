@@ -7,8 +7,8 @@ use bytes::Bytes;
 use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
-    StateInfo, Tables, UploadEvent, Writes, backlog, check_feature_level, drafts, kept_numbers,
-    policies, quotas, rule, staging, tokens, uploads, weeks,
+    StateInfo, Tables, UploadEvent, Writes, backlog, check_feature_level, drafts, git_heads,
+    kept_numbers, policies, quotas, rule, staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -140,6 +140,7 @@ fn execute(
         Command::BlobsStored(blobs) => uploads::add_lasting_receipts(state, &blobs)?,
         Command::RecordToken(record) => tokens::record(state, &record)?,
         Command::RecordQuotaUse { id, added } => quotas::record(state, id, added)?,
+        Command::OfferGitHead { repository, seq } => git_heads::offer(state, &repository, seq)?,
         Command::Noop => {}
     }
     Ok(Ok(Outcome::Done))

@@ -35,6 +35,7 @@ mod apply;
 mod backlog;
 mod command;
 mod drafts;
+mod git_heads;
 mod history;
 mod index;
 mod info;
@@ -59,7 +60,7 @@ pub use apply::{Applied, apply};
 pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
     CREATOR_ROOM_FEATURE_LEVEL, Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand,
-    DraftOperation, EntryHeader, FEATURE_LEVEL, Fragment, InlineObject,
+    DraftOperation, EntryHeader, FEATURE_LEVEL, Fragment, GIT_HEADS_FEATURE_LEVEL, InlineObject,
     LASTING_REFUSALS_FEATURE_LEVEL, NewVersion, POLICY_WRITERS_FEATURE_LEVEL, PolicyEdit,
     PreparedLand, RENEWAL_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL,
     STRICT_RULES_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord,
@@ -69,6 +70,7 @@ pub use drafts::{
     DRAFT_KEY_PREFIX, DraftRecord, DraftRoom, drafts_in_state, read_draft_event, read_version,
     records_after, version_changes, version_landed_as, waiting_drafts,
 };
+pub use git_heads::offered_git_head;
 pub use history::{LandRecord, find_change};
 pub use index::{files_beneath, touched_since};
 pub use info::{Backlog, BatchNumber, DraftTotals, StateInfo, UploadNumber, UploadTotals};

@@ -193,7 +193,7 @@ fn cache_token_name(cache: &str) -> String {
 }
 
 fn gateway_token_name(gateway: &str) -> String {
-    format!("git:{gateway}")
+    format!("{}{gateway}", Grant::GIT_GATEWAY_PREFIX)
 }
 
 fn data_dir(described: &Option<PathBuf>) -> PathBuf {

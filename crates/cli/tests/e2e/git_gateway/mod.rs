@@ -1,5 +1,6 @@
 //! Unmodified Git clients against the Git gateway of a real cluster.
 
+mod behind;
 mod fetching;
 mod ids;
 mod libraries;

@@ -12,9 +12,9 @@ use super::{Call, Frame, Wire};
 use crate::land::object_bytes;
 use crate::{
     AdminReply, AdminRequest, Blame, BlameRequest, Draft, DraftEvents, DraftPage, DraftQuery,
-    DraftUpdate, Freshness, LandRequest, LogRequest, Manifest, ManifestRequest, ObjectRequester,
-    PackedObject, PathRevision, Result, SaveRequest, Status, SubmitRequest, Submitted, Summary,
-    VoidedEvents,
+    DraftUpdate, Freshness, GitHeadOffer, LandRequest, LogRequest, Manifest, ManifestRequest,
+    ObjectRequester, PackedObject, PathRevision, Result, SaveRequest, Status, SubmitRequest,
+    Submitted, Summary, VoidedEvents,
 };
 
 /// The most objects that one call may ask for.
@@ -185,6 +185,7 @@ calls! {
     "missing-blobs": MissingBlobsCall => Vec<ObjectId>, up to 4 << 20;
     "missing-draft-blobs": MissingDraftBlobsCall => Vec<ObjectId>, up to 4 << 20;
     "objects": ObjectsCall => Frame, up to 34 * OBJECT_IDS_MAX + 1024;
+    "offer-git-head": GitHeadOffer => Option<Seq>;
     "revisions": RevisionsCall => Vec<PathRevision>;
     "status": StatusCall => Status;
     "upload": UploadCall => (), up to 64 << 20;
@@ -213,7 +214,7 @@ as_message! {
     DraftCall, DraftChangesCall, DraftEventsCall, DraftQuery, DraftUpdate, DraftVersionCall,
     SubmitRequest, Draft, DraftEvents, DraftPage, DraftVersion, Page<DraftChange, RepoPath>, Submitted,
     AdminRequest, BlameRequest, ChangesCall, FeedCall, FindChangeCall, FindGitCommitCall,
-    HeadCall, LogRequest, MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall,
+    GitHeadOffer, HeadCall, LogRequest, MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall,
     StatusCall, ViewCall, VoidedEventsCall, VoidedEvents,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
 }

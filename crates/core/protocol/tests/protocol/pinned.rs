@@ -329,6 +329,10 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
                 was_restored: None,
             },
         ),
+        message(
+            "GitHeadOffer",
+            trunkline_protocol::GitHeadOffer { repository: [1; 16], seq: Seq(2) },
+        ),
         message("VoidedEventsCall", VoidedEventsCall(Some(ChangeId::new("a").unwrap()))),
         message(
             "VoidedEvents",

@@ -14,10 +14,11 @@ use futures::{StreamExt, future, stream};
 use trunkline_git_format::GitId;
 use trunkline_git_format::packet::{Band, DELIMITER, FLUSH, put_band, put_bare, put_line};
 use trunkline_git_format::request::{Fetch, ListRefs, Version0};
-use trunkline_protocol::{Error, ErrorCode, Result, Stream};
+use trunkline_protocol::{Caller, Error, ErrorCode, Result, Stream};
 
 use self::history::CommitSelection;
 use self::objects::{PackList, Wants};
+use crate::heads::{Lag, OfferedHead};
 use crate::repository::{MAIN_BRANCH, Repository, RepositoryName};
 use crate::{FetchLimits, GitGateway, Payer};
 
@@ -73,13 +74,15 @@ impl GitGateway {
         &self,
         payer: &Payer,
         name: &RepositoryName,
+        caller: &Caller,
         user_agent: &str,
     ) -> Result<bool> {
         // A folder's repository has no boundary.
         if *name != RepositoryName::Trunk || is_library(user_agent) {
             return Ok(false);
         }
-        Ok(self.open_current(payer, name).await?.tip().is_some_and(|tip| tip.boundary > 0))
+        let (repository, _) = self.open_recent(payer, name, caller).await?;
+        Ok(repository.tip().is_some_and(|tip| tip.boundary > 0))
     }
 
     /// The refs and capabilities with which a fetch begins in protocol version 0.
@@ -87,11 +90,12 @@ impl GitGateway {
         &self,
         payer: &Payer,
         name: &RepositoryName,
+        caller: &Caller,
     ) -> Result<Vec<u8>> {
-        let repository = self.open_current(payer, name).await?;
-        let (mut out, tip) = (Vec::new(), repository.tip());
-        let refs =
-            tip.iter().flat_map(|tip| ["HEAD", MAIN_BRANCH].map(|name| (tip.id, name.into())));
+        let OfferedHead { repository, tip, lag } = self.offer_head(payer, name, caller).await?;
+        let names = ["HEAD".into(), MAIN_BRANCH.into()].into_iter().chain(lag.map(Lag::branch));
+        let refs = names.filter_map(|name| Some((tip.as_ref()?.id, name)));
+        let mut out = Vec::new();
         put_refs(&mut out, &Vec::from_iter(refs), VERSION_0_CAPABILITIES);
         if let Some(position) = tip.map(|tip| tip.boundary).filter(|position| *position > 0) {
             let boundary = payer.compute(move || repository.commit(position)).await?;
@@ -104,9 +108,11 @@ impl GitGateway {
         &self,
         payer: &Payer,
         name: &RepositoryName,
+        caller: &Caller,
         request: ListRefs,
     ) -> Result<Vec<u8>> {
-        let (mut out, tip) = (Vec::new(), self.open_current(payer, name).await?.tip());
+        let OfferedHead { tip, lag, .. } = self.offer_head(payer, name, caller).await?;
+        let mut out = Vec::new();
         let is_wanted = |name: &str| {
             request.prefixes.is_empty() || request.prefixes.iter().any(|it| name.starts_with(it))
         };
@@ -115,8 +121,10 @@ impl GitGateway {
             let target = request.shows_symrefs.then(|| format!(" symref-target:{MAIN_BRANCH}"));
             put_line(&mut out, format!("{id} HEAD{}", target.unwrap_or_default()));
         }
-        if is_wanted(MAIN_BRANCH) && tip.is_some() {
-            put_line(&mut out, format!("{id} {MAIN_BRANCH}"));
+        for branch in [MAIN_BRANCH.into()].into_iter().chain(lag.map(Lag::branch)) {
+            if is_wanted(&branch) && tip.is_some() {
+                put_line(&mut out, format!("{id} {branch}"));
+            }
         }
         Ok([&out, FLUSH].concat())
     }
@@ -136,7 +144,7 @@ impl GitGateway {
             payer.compute(move || answer(&repository, &own_payer, limits, &token_name, &request))
         };
         let repository = self.open(payer, name).await?;
-        let Answer { opening, pack } = match attempt(repository.clone()).await {
+        let Answer { mut opening, pack } = match attempt(repository.clone()).await {
             // The client may have learned the id from another gateway, or before this one was wiped.
             Err(error) if error.code == ErrorCode::NotFound => {
                 attempt(self.open_current(payer, name).await?).await?
@@ -144,6 +152,10 @@ impl GitGateway {
             answer => answer?,
         };
         let has_side_band = request.version_0.is_none_or(|client| client.has_side_band);
+        if pack.is_some() && has_side_band && repository.is_overdue() {
+            let lag = Lag { through: repository.through(), head: self.trunk.head() };
+            put_band(&mut opening, Band::Message, lag.warning().as_bytes());
+        }
         let pack = pack.map(|list| send::pack(repository, payer.clone(), list, has_side_band));
         let opening = stream::once(future::ok(opening.into()));
         Ok(opening.chain(stream::iter(pack).flatten()).boxed())

@@ -39,18 +39,18 @@ pub(super) struct PushInProgress<'a> {
 }
 
 impl PushInProgress<'_> {
-    /// Lands the chain with the pusher's token, and gives the text for the user.
-    pub(super) async fn land(&self) -> Result<String> {
+    /// Lands the chain with the pusher's token, and gives its last number and the text for the user.
+    pub(super) async fn land(&self) -> Result<(Seq, String)> {
         let base = self.chain.base.as_ref().map(|base| base.id);
         let is_on_tip = self.repository.tip().map(|tip| tip.id) == base;
         let note = if is_on_tip { "" } else { LATER_COMMITS_STAY };
-        let describe = |seq| format!("Landed as {seq}.\n{note}");
-        if let Some(base) = base.filter(|_| self.chain.commits.is_empty()) {
+        let describe = |seq| (seq, format!("Landed as {seq}.\n{note}"));
+        if let Some(base) = self.chain.base.as_ref().filter(|_| self.chain.commits.is_empty()) {
             // The pushed commit is on the trunk already. Unless it is the newest commit or the
             // pusher's own, the push asks to take later commits back.
-            return match self.find(base).await? {
+            return match self.find(base.id).await? {
                 Some(land) => Ok(describe(land.seq)),
-                None if is_on_tip => Ok("There is nothing new to land.\n".into()),
+                None if is_on_tip => Ok((base.seq, "There is nothing new to land.\n".into())),
                 None => Err(forced_push()),
             };
         }

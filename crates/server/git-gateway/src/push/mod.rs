@@ -52,8 +52,8 @@ impl GitGateway {
                 "this token may only read; ask for one with the role land",
             ));
         }
-        let (repository, token_name) =
-            (self.open_current(payer, name).await?, caller.grant.name.clone());
+        let (repository, _) = self.open_recent(payer, name, caller).await?;
+        let token_name = caller.grant.name.clone();
         let list = move || {
             let mut ids =
                 BTreeSet::from_iter(repository.store.fetched(repository.key, &token_name)?);
@@ -84,7 +84,12 @@ impl GitGateway {
             let update = check_request(&push)?.clone();
             let is_for_review = is_for_review(&update);
             let replaceable = replaceable_versions(&push.options, is_for_review)?;
-            let repository = self.open_current(payer, name).await?;
+            // A push that lands must wait for its own commit anyway. If it waits first, a push that
+            // runs out of time has landed nothing.
+            let repository = match is_for_review {
+                true => self.open_recent(payer, name, caller).await?.0,
+                false => self.open_current(payer, name).await?,
+            };
             let (budget, pack, pushed_to) =
                 (payer.budget.clone(), push.pack.clone(), repository.clone());
             let read = move || commits::read(&pushed_to, &budget, &pack, &update);
@@ -101,7 +106,14 @@ impl GitGateway {
                 caller,
                 chain,
             };
-            if is_for_review { push.save_drafts(&replaceable).await } else { push.land().await }
+            if is_for_review {
+                return push.save_drafts(&replaceable).await;
+            }
+            let (seq, text) = push.land().await?;
+            let unconfirmed =
+                |cause| Error::unavailable(format!("the push has landed as {seq}, but {cause}"));
+            self.offer_pushed_land(payer, &repository, seq).await.map_err(unconfirmed)?;
+            Ok(text)
         };
         let outcome = outcome.await;
         let verdict = match outcome.as_ref().map_err(|error| error.code) {

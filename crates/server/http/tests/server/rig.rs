@@ -370,6 +370,10 @@ impl WriteService for Node {
         self.script.lock().lands.push((RequestId::current(), request));
         self.strike().await.map(|()| HEAD)
     }
+
+    async fn offer_git_head(&self, _: &RequestContext, _: GitHeadOffer) -> Result<Option<Seq>> {
+        unscripted()
+    }
 }
 
 #[async_trait]

@@ -1,9 +1,7 @@
 //! A replica believes nothing in a land, an upload or an administrator's request without checking it.
 
 use std::process::Command;
-use std::time::Duration;
 
-use futures::future::join_all;
 use trunkline_client::Client;
 use trunkline_git::{GitError, ImportOptions};
 use trunkline_model::{
@@ -12,7 +10,8 @@ use trunkline_model::{
 };
 use trunkline_protocol::ErrorCode::{self, Forbidden, Invalid, TooLarge};
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Authorship, Error, Grant, LandRequest, LogRequest, PackedObject, Role,
+    AdminReply, AdminRequest, Authorship, GitHeadOffer, Grant, LandRequest, LogRequest,
+    PackedObject, Role,
 };
 
 use crate::harness::{Cluster, draft, grant, path, request, settled, until};
@@ -405,47 +404,18 @@ async fn an_import_does_not_take_a_squatted_change_id_for_its_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_token_may_change_a_very_large_folder_only_as_fast_as_a_git_gateway_follows() {
-    let mut cluster = Cluster::create(1, &[]).await;
-    cluster.configs[0].git_gateways = vec!["https://gateway".into()];
-    let cluster = cluster.started().await;
-    let (admin, (file, objects)) = (cluster.only(0), pack_content(b"", Mode::File));
-    let write = |name: String| Change::write(path(&name), file);
-    // Git's tree of this folder has 2 MiB.
-    let fill = |folder| Vec::from_iter((0..7600).map(|n| write(format!("{folder}/{n:0248}"))));
-    admin.land(land_of("fill", 0, fill("team/big"), objects)).await.unwrap();
-    // A view keeps the checkpoint with which it was built, so each look needs a new land.
-    let mut head = Seq(1);
-    until(async || {
-        head = admin.land(land_of(&format!("after-{head}"), 1, vec![], vec![])).await.unwrap();
-        admin.view(head).await.ok().filter(|view| view.checkpoint().seq > Seq::ZERO)
-    })
-    .await;
-    let edits = |id: &str, folder: &str, count: usize| {
-        let edit = |n| draft(&format!("{id}-{n}"), vec![write(format!("{folder}/{id}"))]);
-        LandRequest { base: Seq(1), stack: (0..count).map(edit).collect(), ..Default::default() }
-    };
-    let token = async |name| delegate(&admin, grant(name, Role::Land, &[]), 600).await.unwrap();
-    let (ada, bo) = (token("ada").await, token("bo").await);
-
-    // A replica that knows less of the folder might accept a copy, so this refusal is no verdict.
-    let refusal = ada.land(edits("long", "team/big", 1200)).await.unwrap_err();
-    assert_eq!((refusal.code, refusal.retry_after_s), (ErrorCode::Overloaded, Some(30)));
-    assert!(refusal.message.contains("land fewer commits"), "{refusal}");
-    // A stack that is refused costs a gateway nothing, so the next attempt need not wait.
-    let stale = edits("taken", "team/big", 1000);
-    admin.land(land_of("first", 1, vec![write("team/big/taken".into())], vec![])).await.unwrap();
-    assert_eq!(verdict(&ada, stale).await, Err(ErrorCode::Conflict));
-    assert!(verdict(&ada, edits("allowed", "team/big", 1000)).await.is_ok());
-    assert_eq!(verdict(&ada, edits("next", "team/big", 1)).await, Err(ErrorCode::Overloaded));
-    assert!(ada.land(edits("allowed", "team/big", 1000)).await.is_ok());
-    assert!(ada.land(edits("elsewhere", "team/small", 1200)).await.is_ok());
-    assert!(bo.land(edits("other", "team/big", 1)).await.is_ok());
-
-    // A folder that the stack itself fills counts too.
-    let mut filling = edits("own", "new", 1200);
-    filling.stack.insert(0, draft("own", fill("new")));
-    assert_eq!(verdict(&bo, filling).await, Err(TooLarge));
+async fn only_a_git_gateway_records_an_offered_head() {
+    let cluster = Cluster::create(1, &[]).await.started().await;
+    let admin = cluster.only(0);
+    admin.land(one_file("a", "text", Mode::File)).await.unwrap();
+    let offer = GitHeadOffer { repository: [1; 16], seq: Seq(1) };
+    let limited = delegate(&admin, grant("lead", Role::Admin, &["team"]), 600).await.unwrap();
+    for (issuer, name) in [(&admin, "ada"), (&limited, "git:fake")] {
+        let reader = delegate(issuer, grant(name, Role::Read, &[]), 60).await.unwrap();
+        assert_eq!(reader.offer_git_head(offer).await.unwrap_err().code, Forbidden);
+    }
+    let gateway = delegate(&admin, grant("git:real", Role::Read, &[]), 60).await.unwrap();
+    assert_eq!(until(async || gateway.offer_git_head(offer).await.unwrap()).await, Seq(1));
 }
 
 /// A land of three new files of almost 8 GiB.
@@ -458,66 +428,18 @@ fn huge(number: usize) -> LandRequest {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_token_may_land_huge_files_only_as_fast_as_a_git_gateway_hashes_them() {
+async fn lands_are_not_paced_for_a_git_gateway() {
     let mut cluster = Cluster::create(1, &[]).await;
     cluster.configs[0].git_gateways = vec!["https://gateway".into()];
     let cluster = cluster.started().await;
-    let admin = cluster.only(0);
-    let token = async |name| delegate(&admin, grant(name, Role::Land, &[]), 3600).await.unwrap();
-    let (ada, bo) = (token("ada").await, token("bo").await);
-
-    assert_eq!(verdict(&ada, huge(0)).await, Ok(1));
-    assert_eq!(verdict(&ada, huge(1)).await, Ok(2));
-    let refusal = ada.land(huge(2)).await.unwrap_err();
-    assert_eq!(refusal.code, ErrorCode::Overloaded);
-    assert!(refusal.retry_after_s.is_some() && refusal.message.contains("hash"), "{refusal}");
-
-    assert_eq!(verdict(&ada, huge(1)).await, Ok(2));
-    let (file, objects) = pack_content(b"small", Mode::File);
-    let small = land_of("small", 0, vec![Change::write(path("small"), file)], objects);
-    assert_eq!(verdict(&ada, small).await, Ok(3));
-    assert_eq!(verdict(&bo, huge(2)).await, Ok(4));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn attempts_to_land_huge_files_without_a_leader_do_not_use_up_the_pace() {
-    let mut cluster = Cluster::create(3, &[]).await;
-    cluster.configs.iter_mut().for_each(|it| it.git_gateways = vec!["https://gateway".into()]);
-    cluster.start_all().await;
-    let node = cluster.only(0);
-    let create = async || delegate(&node, grant("ada", Role::Land, &[]), 3600).await.ok();
-    let ada = until(create).await;
-    until(async || ada.quorum_head().await.ok()).await;
-    cluster.stop(1).await;
-    cluster.stop(2).await;
-    let is_cut_off = |error: &Error| error.message.contains("cannot reach a majority");
-    until(async || node.quorum_head().await.err().filter(is_cut_off)).await;
-
-    // Five such files are more than a token may land at once.
-    let (file, objects) = zeros(&vec![MIB; 8191], &[]);
-    let land = land_of("huge", 0, vec![Change::write(path("huge"), file)], objects);
-    for _ in 0..7 {
-        let refusal = ada.land(land.clone()).await.unwrap_err();
-        assert!(!refusal.message.contains("hash"), "{refusal}");
+    let ada = delegate(&cluster.only(0), grant("ada", Role::Land, &[]), 600).await.unwrap();
+    for number in 0..3 {
+        assert_eq!(verdict(&ada, huge(number)).await, Ok(number as u64 + 1));
     }
-}
-
-/// The replica counts the names that the first copy adds when it estimates the later ones.
-#[tokio::test(flavor = "multi_thread")]
-async fn no_copy_of_a_long_stack_gets_a_final_refusal_while_another_copy_lands() {
-    let mut cluster = Cluster::create(1, &[]).await;
-    cluster.configs[0].git_gateways = vec!["https://gateway".into()];
-    let cluster = cluster.started().await;
+    // These commits change over 2 GiB of Git's trees.
     let (file, objects) = pack_content(b"", Mode::File);
     let write = |n: usize| Change::write(path(&format!("big/{n:0248}")), file);
-    // These commits change 1.5 GiB of Git's trees, or twice as much if the folder is full already.
-    let mut land = land_of("fill", 0, (0..5000).map(write).collect(), objects);
-    land.stack.extend((0..1150).map(|n| draft(&format!("edit-{n}"), vec![write(5000 + n)])));
-    let ada = delegate(&cluster.only(0), grant("ada", Role::Land, &[]), 600).await.unwrap();
-
-    let copy = async |number: u32| {
-        tokio::time::sleep(number * Duration::from_millis(20)).await;
-        settled(async || ada.land(land.clone()).await).await.map_err(|refusal| refusal.code)
-    };
-    assert_eq!(join_all((0..30).map(copy)).await, [Ok(Seq(1151)); 30]);
+    let mut land = land_of("fill", 0, (0..7600).map(write).collect(), objects);
+    land.stack.extend((0..1200).map(|n| draft(&format!("edit-{n}"), vec![write(7600 + n)])));
+    assert_eq!(settled(async || ada.land(land.clone()).await).await, Ok(Seq(1204)));
 }

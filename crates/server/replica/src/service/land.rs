@@ -24,7 +24,7 @@ use super::policy_gate::{Judgement, PolicyGate, ReviewedVersion};
 use super::quota::QuotaCharge;
 use super::staging::{self, CopyProgress};
 use super::validate::validate_stack;
-use super::{Replica, disk_error, large_folders, unexpected, uploads};
+use super::{Replica, disk_error, unexpected, uploads};
 use crate::Limits;
 use crate::state::{LiveState, PreloadingTables, proposal_error, refusal_error, token_id};
 
@@ -142,12 +142,10 @@ async fn decide(
     let is_batched = may_share_batch(budget, &request, cost);
     let (own_context, own_gate, base) = (context.clone(), gate.clone(), request.base);
     let first_step = move |replica: &Replica, live: &LiveState| {
-        let for_gateways =
-            large_folders::estimate(replica, own_context.caller(), &request.stack, cost);
         let candidate = validate(&own_context, request, &own_gate, &replica.limits)?;
-        Ok((next_step(replica, live, Candidate { doubtful_base, ..candidate })?, for_gateways))
+        next_step(replica, live, Candidate { doubtful_base, ..candidate })
     };
-    let (mut step, for_gateways) = match is_batched {
+    let mut step = match is_batched {
         true => compute_in_batch(replica, context, first_step).await?,
         false => replica.compute(budget, first_step).await?,
     };
@@ -163,13 +161,11 @@ async fn decide(
             Step::Landed(seq) => return Ok(seq),
             Step::Ready(ready) => {
                 budget.charge_rows(cost.rows as usize + asserted_rows).await?;
-                let mut pace = replica.folder_pacer.charge(context.caller(), for_gateways)?;
                 let bytes = ready.logged_bytes();
                 let charge = QuotaCharge::spend(replica, budget, QuotaPurpose::Land, bytes)?;
                 let entry = propose_ahead(replica, context, *ready).await?;
                 // A writer that hangs up stays charged, because its land may still be accepted.
                 charge.keep(bytes);
-                pace.is_kept = true;
                 let had_leader = replica.knows_leader();
                 let verdict = propose_judged(replica, budget, &gate, judgement, entry, cost).await;
                 // After `unavailable`, the land may still be accepted, unless no leader was there
@@ -179,7 +175,6 @@ async fn decide(
                     Ok(accepted) => accepted.is_first_copy,
                     Err(error) => is_unknown(error) && (had_leader || replica.knows_leader()),
                 };
-                pace.is_kept = is_charged;
                 if !is_charged {
                     charge.refund(bytes);
                 }

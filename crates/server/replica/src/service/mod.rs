@@ -9,9 +9,9 @@ mod drafts;
 mod eras;
 mod feed;
 mod git_files;
+mod git_heads;
 mod history;
 mod land;
-mod large_folders;
 mod lost_contents;
 mod objects;
 mod pacing;
@@ -48,9 +48,9 @@ use trunkline_model::{
     TreeSource, VersionNumber,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Caller, Error, FeatureLevels, FeedEvent, Freshness, LandRequest,
-    LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision, Result, Revocations, Status,
-    Stream, Summary,
+    AdminReply, AdminRequest, Caller, Error, FeatureLevels, FeedEvent, Freshness, GitHeadOffer,
+    LandRequest, LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision, Result,
+    Revocations, Status, Stream, Summary,
 };
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
 use trunkline_state::{
@@ -123,7 +123,6 @@ pub struct ReplicaInner {
     /// Limits how many upload entries this replica can have proposed and not yet applied.
     upload_entries: Semaphore,
     check_queues: check_batches::CheckQueues,
-    folder_pacer: large_folders::FolderPacer,
     views: views::ViewCache,
     /// A view far from its checkpoint takes much memory, so only one is built at a time.
     far_view_lock: Mutex<()>,
@@ -196,7 +195,6 @@ impl Replica {
             stored_marks: deployment::StoredMarks::default(),
             upload_entries: Semaphore::new(uploads::ENTRIES_AT_ONCE),
             check_queues: check_batches::CheckQueues::default(),
-            folder_pacer: large_folders::FolderPacer::default(),
             views: views::cache(),
             far_view_lock: Mutex::default(),
             last_seen_era: AtomicU64::new(0),
@@ -502,6 +500,14 @@ impl WriteService for Replica {
 
     async fn land(&self, context: &RequestContext, request: LandRequest) -> Result<Seq> {
         self.on_one_state(land::land(self, context, request, Vec::new())).await
+    }
+
+    async fn offer_git_head(
+        &self,
+        context: &RequestContext,
+        offer: GitHeadOffer,
+    ) -> Result<Option<Seq>> {
+        self.on_one_state(git_heads::offer(self, context, offer)).await
     }
 }
 

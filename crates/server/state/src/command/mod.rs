@@ -68,6 +68,9 @@ pub const CREATOR_ROOM_FEATURE_LEVEL: u32 = 4;
 /// the room for all policies.
 pub const POLICY_WRITERS_FEATURE_LEVEL: u32 = 4;
 
+/// From this level on, the state records the heads that the Git gateways have offered.
+pub const GIT_HEADS_FEATURE_LEVEL: u32 = 5;
+
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
     if cluster_level <= FEATURE_LEVEL {
@@ -261,6 +264,17 @@ pub enum Command {
         /// The amount.
         #[n(1)]
         added: crate::QuotaUse,
+    },
+    /// Records that a Git gateway is about to offer a land's commit as a repository's head. The
+    /// recorded number never falls, so a duplicate changes nothing.
+    #[n(60)]
+    OfferGitHead {
+        /// A hash of the repository's name.
+        #[cbor(n(0), with = "minicbor::bytes")]
+        repository: [u8; 16],
+        /// The land.
+        #[n(1)]
+        seq: Seq,
     },
 }
 
@@ -472,6 +486,7 @@ impl Command {
             Command::FinishRestore | Command::FollowLoss(_) => STRICT_RULES_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
+            Command::OfferGitHead { .. } => GIT_HEADS_FEATURE_LEVEL,
         }
     }
 }

@@ -141,6 +141,26 @@ fn used_quota_adds_up_without_duplicates_and_is_forgotten_once_it_has_refilled()
     assert_eq!(Vec::from_iter(quota_uses(&trunk.0).unwrap().into_keys()), ["bob"]);
 }
 
+#[test]
+fn an_offered_git_head_starts_at_the_trunks_head_and_never_falls() {
+    let mut trunk = Trunk::default();
+    let offer = |seq| Command::OfferGitHead { repository: [1; 16], seq: Seq(seq) };
+    let offered = |trunk: &Trunk| trunkline_state::offered_git_head(&trunk.0, &[1; 16]).unwrap();
+    trunk.land(0, "1", "a").unwrap();
+    trunk.land(1, "2", "b").unwrap();
+    trunk.command(Command::RaiseFeatureLevel(4)).unwrap();
+    assert_eq!(trunk.command(offer(1)), Err(Refusal::FeatureNotEnabled(5)));
+    trunk.command(Command::RaiseFeatureLevel(5)).unwrap();
+    assert_eq!(offered(&trunk), None);
+    trunk.command(offer(1)).unwrap();
+    trunk.land(2, "3", "c").unwrap();
+    trunk.land(3, "4", "d").unwrap();
+    for (seq, recorded) in [(1, 2), (3, 3), (2, 3), (9, 4)] {
+        trunk.command(offer(seq)).unwrap();
+        assert_eq!(offered(&trunk), Some(Seq(recorded)));
+    }
+}
+
 /// An older replica cannot decode `LandedEarlier`, and the quota charges only for `Landed`.
 #[test]
 fn only_a_later_copy_of_a_land_is_told_so_and_only_from_feature_level_4_on() {

@@ -1,0 +1,170 @@
+//! Chooses the commit that a fetch gets as `main`, also while the gateway is behind the trunk.
+//!
+//! Git cannot say which head it has seen. If `origin/main` moved back, `git pull --rebase` would take
+//! the commits in between for withdrawn ones, and drop them. So this file keeps one invariant:
+//!
+//! **Before a client can move `origin/main` to a land, the replicas have recorded that land or a
+//! later one. No gateway offers less than that record.**
+//!
+//! A fetch moves `origin/main`, and so does a push that Git is told has succeeded. A gateway that has
+//! reached the trunk's confirmed head is past the record, and need not read it.
+
+use std::sync::Arc;
+
+use metrics::counter;
+use tokio::time::{sleep, timeout};
+use trunkline_model::Seq;
+use trunkline_protocol::{Caller, Error, ErrorCode, GitHeadOffer, LogRequest, Result};
+
+use crate::limits::{BEHIND_WAIT, LOG_PAGE_LANDS, UPSTREAM_RETRY_FOR};
+use crate::repository::{Repository, RepositoryName};
+use crate::store::CommitRecord;
+use crate::{GitGateway, Payer};
+
+/// A repository's head, which may be offered to a client.
+pub(crate) struct OfferedHead {
+    pub(crate) repository: Arc<Repository>,
+    /// `None` if the repository is empty.
+    pub(crate) tip: Option<CommitRecord>,
+    pub(crate) lag: Option<Lag>,
+}
+
+/// How far a repository is behind the trunk.
+#[derive(Clone, Copy)]
+pub(crate) struct Lag {
+    pub(crate) through: Seq,
+    pub(crate) head: Seq,
+}
+
+impl Lag {
+    /// Git shows no message with a list of refs, and asks for nothing more if it has the offered
+    /// commit. But it does name a new branch.
+    pub(crate) fn branch(self) -> String {
+        format!("refs/heads/gateway-is-behind/at-land-{}-of-{}", self.through, self.head)
+    }
+
+    pub(crate) fn warning(self) -> String {
+        let Lag { through, head } = self;
+        format!(
+            "Warning: this gateway is behind, at land {through} of {head}. Fetch again later for \
+             the newer lands.\n"
+        )
+    }
+}
+
+impl GitGateway {
+    /// The head for a fetch.
+    pub(crate) async fn offer_head(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+        caller: &Caller,
+    ) -> Result<OfferedHead> {
+        let (repository, head) = self.open_recent(payer, name, caller).await?;
+        let (through, tip) = repository.through_and_tip();
+        self.record_offer(&repository, tip.as_ref().map_or(Seq::ZERO, |tip| tip.seq)).await?;
+        let lag = (through < head).then_some(Lag { through, head });
+        counter!("trunkline_git_late_heads_total").increment(lag.is_some().into());
+        Ok(OfferedHead { repository, tip, lag })
+    }
+
+    /// Must succeed before Git is told that its push has landed as `seq`.
+    ///
+    /// The land is derived first. Otherwise any writer could make every reader wait for a backlog, by
+    /// pushing one commit behind it.
+    pub(crate) async fn offer_pushed_land(
+        &self,
+        payer: &Payer,
+        repository: &Arc<Repository>,
+        seq: Seq,
+    ) -> Result<()> {
+        self.within_derive_wait(repository, seq, self.advance(payer, repository, seq)).await?;
+        self.record_offer(repository, seq).await
+    }
+
+    /// Gives a repository and the trunk's confirmed head. If the repository does not reach that head
+    /// soon, it has only every land that was offered before this call, and the caller's own lands.
+    pub(crate) async fn open_recent(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+        caller: &Caller,
+    ) -> Result<(Arc<Repository>, Seq)> {
+        let head = self.trunk.confirmed_head(&payer.client).await?;
+        let repository = self.open(payer, name).await?;
+        let settle_for_less = async {
+            if !repository.is_overdue() {
+                sleep(BEHIND_WAIT).await;
+            }
+            // A repository's first fetch waits for the head, however long its history is.
+            let offered = self.send_offer(&repository, Seq::ZERO).await?.unwrap_or(head);
+            let known = offered.max(repository.through());
+            let own = newest_own_land(payer, name, caller, known, head).await?;
+            repository.reach(own.unwrap_or(offered).min(head)).await;
+            Ok(())
+        };
+        let either = async {
+            tokio::select! {
+                biased;
+                current = self.advance(payer, &repository, head) => current,
+                recent = settle_for_less => recent,
+            }
+        };
+        self.within_derive_wait(&repository, head, either).await?;
+        if repository.through() < head {
+            self.continue_in_background(&repository, head);
+        }
+        Ok((repository, head))
+    }
+
+    /// Returns once the replicas have recorded `seq`, which the repository has reached.
+    async fn record_offer(&self, repository: &Repository, seq: Seq) -> Result<()> {
+        let record = async {
+            let mut recorded = repository.recorded_offer.lock().await;
+            if *recorded < seq {
+                // Recording the newest commit also serves the requests that wait for the lock.
+                let newest = repository.tip().map_or(seq, |tip| tip.seq.max(seq));
+                *recorded = self.send_offer(repository, newest).await?.unwrap_or(Seq::ZERO);
+            }
+            Ok(())
+        };
+        let silent = |_| Error::unavailable("the replicas do not answer; try again");
+        timeout(UPSTREAM_RETRY_FOR, record).await.map_err(silent)?
+    }
+
+    async fn send_offer(&self, repository: &Repository, seq: Seq) -> Result<Option<Seq>> {
+        match self.client.offer_git_head(GitHeadOffer { repository: repository.key, seq }).await {
+            // During an upgrade from 0.1.0 there is no record, so every fetch waits for the head.
+            Err(error) if error.code == ErrorCode::Unsupported => Ok(None),
+            // Git would take this for a refusal of the user's token, and forget that token.
+            Err(error) if error.code == ErrorCode::Unauthenticated => {
+                Err(Error::unavailable(format!("the gateway's own token is refused: {error}")))
+            }
+            answer => answer,
+        }
+    }
+}
+
+/// The caller's newest land in this repository after `after` and up to `from`.
+async fn newest_own_land(
+    payer: &Payer,
+    name: &RepositoryName,
+    caller: &Caller,
+    after: Seq,
+    mut from: Seq,
+) -> Result<Option<Seq>> {
+    let ([_, page_lands], author) = (LOG_PAGE_LANDS, caller.actor().name);
+    while from > after {
+        let limit = (from.0 - after.0).min(page_lands.into()) as u32;
+        let page = payer.client.log(LogRequest { from, path: name.folder(), limit }).await?;
+        let Some(oldest) = page.last() else { break };
+        from = Seq(oldest.seq.0 - 1);
+        let own = page
+            .iter()
+            .find(|land| land.header.landed_by == caller.account() || land.header.author == author);
+        if let Some(land) = own {
+            return Ok(Some(land.seq).filter(|seq| *seq > after));
+        }
+    }
+    Ok(None)
+}
