@@ -2,3 +2,5 @@
 
 mod other_formats;
 mod rolling;
+mod stored_data;
+mod version;

@@ -1,0 +1,112 @@
+//! A cluster, a backup and a working copy that each commit in `stored-formats` has written.
+
+use serde_json::Value;
+
+use super::version::Version;
+use crate::backups::{destroy_and_restore, everything};
+use crate::harness::{Cluster, repository, wait_until};
+
+/// Lands a text, a script, a symlink and a chunked file, and then a rename and a deletion.
+const HISTORY: &str = "trunkline checkout first; cd first
+    echo one > a; echo two > b; echo gone > c; seq 400000 > large
+    echo true > run; chmod +x run; ln -s a link; trunkline land -m First
+    mkdir lib; mv b lib/b; rm c; trunkline land -m Second";
+
+const REVIEWED_DRAFT: &str = "trunkline checkout review; cd review
+    echo \"owners = ['olga']\" > lib/POLICY; trunkline land -m Policy
+    echo reviewed > lib/b; trunkline draft save -m Reviewed
+    TRUNKLINE_TOKEN=$(trunkline token create --name olga --role land) trunkline review d1 --approve";
+
+const LOCAL_WORK: &str = "trunkline checkout work; cd work
+    echo first >> a; trunkline commit -m 'Local one'
+    echo second > new; trunkline commit -m 'Local two'
+    echo uncommitted >> a; rm link";
+
+/// What identifies each land, in fields that every version prints.
+fn lands(log: &str) -> Vec<[Value; 7]> {
+    let fields = ["seq", "id", "change_id", "author", "landed_by", "time", "message"];
+    let log: Value = serde_json::from_str(log).unwrap();
+    let lands = log["lands"].as_array().unwrap().iter();
+    lands.map(|land| fields.map(|field| land[field].clone())).collect()
+}
+
+fn assert_holds_the_history(cluster: &Cluster, old_log: &str) {
+    assert_eq!(lands(&cluster.run("log --json").ok()), lands(old_log));
+    let script = "trunkline checkout job --at 2 >&2; cd job
+        ./run; readlink link; cat a lib/b; seq 400000 | cmp - large; ls; trunkline cat c --at 1
+        cd ..; trunkline release job >&2";
+    assert_eq!(cluster.shell(script).ok(), "a\none\ntwo\na\nlarge\nlib\nlink\nrun\ngone\n");
+    cluster.run("verify").ok();
+}
+
+fn assert_the_approved_draft_lands(cluster: &Cluster) {
+    cluster.run("submit d1").ok();
+    assert_eq!(cluster.run("cat lib/b").ok(), "reviewed\n");
+}
+
+fn data_opens(short_commit: &str, feature_level: u64) {
+    let list = repository().join("crates/cli/tests/e2e/upgrades/stored-formats");
+    let commits = std::fs::read_to_string(list).unwrap();
+    let commit = commits.lines().find(|line| line.starts_with(short_commit)).unwrap();
+    let Some(old) = Version::of_commit(commit) else { return };
+    let has_drafts = feature_level >= 2;
+
+    let cluster = old.start_cluster("--caches 1");
+    wait_until("the old cluster has reached its feature level", || {
+        let status = old.shell(&cluster, "trunkline cluster status --json");
+        serde_json::from_str::<Value>(&status).unwrap()["feature_level"] == feature_level
+    });
+    old.shell(&cluster, HISTORY);
+    if has_drafts {
+        old.shell(&cluster, REVIEWED_DRAFT);
+    }
+    old.shell(&cluster, LOCAL_WORK);
+    let old_log = old.shell(&cluster, "trunkline log --json");
+    old.shell(
+        &cluster,
+        "trunkline backup old; trunkline daemon stop; trunkline down --dir cluster",
+    );
+
+    cluster.restart();
+    assert_holds_the_history(&cluster, &old_log);
+    if has_drafts {
+        assert_the_approved_draft_lands(&cluster);
+    }
+    cluster.shell("cd work; trunkline pull; trunkline land -m 'Local three'").ok();
+    let newest = lands(&cluster.run("log -n 3 --json").ok());
+    let messages = Vec::from_iter(newest.iter().map(|[.., message]| message));
+    assert_eq!(messages, ["Local three", "Local two", "Local one"]);
+    let files = cluster.shell("trunkline cat a; trunkline cat new; trunkline cat link || true");
+    assert_eq!(files.ok(), "one\nfirst\nuncommitted\nsecond\n");
+
+    cluster.shell("cp -r old continued; trunkline backup continued").ok();
+    let before = everything(&cluster);
+    let cluster = destroy_and_restore(cluster, "continued");
+    assert!(everything(&cluster) == before);
+
+    let cluster = destroy_and_restore(cluster, "old");
+    assert_holds_the_history(&cluster, &old_log);
+    if has_drafts {
+        assert_the_approved_draft_lands(&cluster);
+    }
+}
+
+#[test]
+fn the_data_of_feature_level_1_opens() {
+    data_opens("32ae27e", 1);
+}
+
+#[test]
+fn the_data_of_feature_level_2_opens() {
+    data_opens("a0f6f1e", 2);
+}
+
+#[test]
+fn the_data_of_feature_level_3_opens() {
+    data_opens("978f3a5", 3);
+}
+
+#[test]
+fn the_data_of_the_first_release_opens() {
+    data_opens("b393457", 4);
+}

@@ -1,0 +1,57 @@
+//! Builds and runs other versions of the program.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::harness::{Cluster, Sandbox, needs, repository};
+
+/// One version of the `trunkline` binary.
+pub(super) struct Version(PathBuf);
+
+impl Version {
+    pub(super) fn newest() -> Self {
+        Version(env!("CARGO_BIN_EXE_trunkline").into())
+    }
+
+    /// `None` if the test must be skipped.
+    pub(super) fn oldest() -> Option<Self> {
+        Self::build(&[])
+    }
+
+    /// `None` if the test must be skipped.
+    pub(super) fn of_commit(commit: &str) -> Option<Self> {
+        Self::build(&[commit])
+    }
+
+    fn build(arguments: &[&str]) -> Option<Self> {
+        let script = repository().join("scripts/build-oldest-supported");
+        let target = Self::newest().0.ancestors().nth(2).unwrap().to_owned();
+        let built =
+            Command::new(script).args(arguments).env("CARGO_TARGET_DIR", target).output().unwrap();
+        needs::have("the Git history", built.status.code() != Some(2)).then(|| {
+            assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+            Version(String::from_utf8(built.stdout).unwrap().trim().into())
+        })
+    }
+
+    /// Runs a script in which `trunkline` is this version, and returns its output.
+    #[track_caller]
+    pub(super) fn shell(&self, sandbox: &Sandbox, script: &str) -> String {
+        let folder = self.0.parent().unwrap().display();
+        sandbox.shell(&format!("PATH='{folder}':$PATH\n{script}")).ok()
+    }
+
+    pub(super) fn start_cluster(&self, flags: &str) -> Cluster {
+        let sandbox = Sandbox::new();
+        let port = sandbox.port(0);
+        self.shell(&sandbox, &format!("trunkline up --detach --dir cluster --port {port} {flags}"));
+        Cluster::in_sandbox(sandbox, "")
+    }
+
+    /// Starts a node that was stopped, and checks that this version now runs it.
+    pub(super) fn start_node(&self, cluster: &Cluster, name: &str) {
+        self.shell(cluster, "trunkline up --detach --dir cluster");
+        let program = std::fs::read_link(format!("/proc/{}/exe", cluster.node(name).pid.unwrap()));
+        assert_eq!(program.unwrap(), Path::canonicalize(&self.0).unwrap());
+    }
+}
