@@ -11,6 +11,7 @@ Bugs with one cause share a file.
 - [A cluster of one replica restarted on an older disk, and forgot the lands from an outage of the blob store](log-single-replica-on-an-older-disk-forgets-lands.md)
 - [The server's rebase guessed what an edit means](draft-rebase-guessed-what-an-edit-means.md)
 
+- [A push for review guessed which commit was an amend](git-amends-were-guessed.md)
 - [Pacing writers for the Git gateways raced with the log, and refused stacks for ever](git-pacing-for-gateways-raced.md)
 ## Found by testing commit a0f6f1e from outside
 
@@ -239,7 +240,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A read token could fill a gateway's disk](git-reader-fills-the-gateways-disk.md)
 - [A push for review saved to a draft that it had never read](git-review-push-drops-a-colleagues-version.md)
 - [A push for review replaced another change that edited other lines of the same file](git-review-push-replaces-a-change-to-other-lines.md)
-- [A push for review took a second change for an amend of the first (open)](git-review-push-takes-another-change-for-an-amend.md)
+- [A push for review took a second change for an amend of the first](git-review-push-takes-another-change-for-an-amend.md)
 - [A small push took gigabytes of a gateway's memory](git-small-push-takes-gigabytes.md)
 - [Fetches that nobody read took gigabytes of a gateway's memory](git-unread-fetches-take-gigabytes.md)
 - [A second deployment of the folder that `init` wrote accepted the first one's tokens (open)](git-unused-node-folder-starts-a-second-history.md)
@@ -390,7 +391,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`log` did not follow a file that a pushed commit moved and edited](git-push-forgets-a-move-with-an-edit.md)
 - [A refused stack in a very large folder got its token's next lands refused](git-refused-land-in-a-large-folder-delays-the-next.md)
 - [A push for review could swap two drafts, or choose an id that the replicas refuse](git-review-push-picks-the-wrong-draft-id.md)
-- [A push for review refused an amend that moved its edit (open)](git-review-push-refuses-an-amend-that-moves-its-edit.md)
+- [A push for review refused an amend that moved its edit](git-review-push-refuses-an-amend-that-moves-its-edit.md)
 - [A cluster without caches knew of no Git gateway](git-show-denies-an-id-without-caches.md)
 - [A stack that could never land was told to retry](git-too-long-stack-is-told-to-retry.md)
 - [After a loss, `git-url` printed a URL that an older gateway did not know](git-url-fails-on-an-older-gateway-after-a-loss.md)

@@ -11,3 +11,5 @@ Tier 3. Cases: `git-review-push-refuses-an-amend-that-moves-its-edit`.
 **What was tried.** Both histories were made with Git 2.47: an amend that moves the line, and a second branch that adds the line at the other place. Their commits had the same id. They also had the same id when the amend came ten minutes later, and the second branch was amended then without a change. So a rule that accepts moved lines, a later committer date, the same parent, or all three also lets one change replace another. Saving the commit as a new draft would lose nothing, but would break P89 without an error, and leave the old draft open. Moving the old change to a new draft would leave its comments, and the id that its author knows, with another change.
 
 **Test.** The case shows the bug, and is expected to fail.
+
+**Ended in 0.2.0,** when [the guess was deleted](git-amends-were-guessed.md).

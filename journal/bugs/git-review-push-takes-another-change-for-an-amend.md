@@ -15,3 +15,5 @@ Tier 2. Cases: `git-review-push-takes-another-change-for-an-amend`.
 **Second opinion.** An independent review ran the case, and agrees. The two histories give the gateway the same requests, and P89 and the case demand opposite answers. The case has since been changed to two edits at one place.
 
 **Test.** The case shows the bug, and is expected to fail. It also checks that the amend gives the same commit.
+
+**Ended in 0.2.0,** when [the guess was deleted](git-amends-were-guessed.md).

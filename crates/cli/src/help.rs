@@ -11,7 +11,7 @@ const GROUPS: [(&str, &str); 7] = [
     ("Review a change before it lands (developers and CI jobs)", "draft review check submit"),
     ("Adjust a working copy (developers)", "paths track prefetch bypass root"),
     ("Read the trunk (everyone; no working copy needed)", "head log show blame cat ls watch"),
-    ("Work with Git", "git-url import export"),
+    ("Work with Git", "git-url git-hook import export"),
     ("Run a cluster (operators)", "up down init serve cluster token backup restore verify"),
 ];
 /// The heading for every command that `GROUPS` does not name.

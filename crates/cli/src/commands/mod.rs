@@ -17,6 +17,7 @@ mod down;
 mod draft;
 mod drop;
 mod export;
+mod git_hook;
 mod git_url;
 mod head;
 mod highlight;
@@ -92,6 +93,7 @@ pub enum Command {
     Import(import::Args),
     Export(export::Args),
     GitUrl(git_url::Args),
+    GitHook(git_hook::Args),
 
     // Running a cluster.
     Up(up::Args),
@@ -132,6 +134,7 @@ impl Command {
             Command::Draft(args) => draft::run(context, args),
             Command::Drop(args) => drop::run(context, args),
             Command::Export(args) => context.block_on(export::run(context, args)),
+            Command::GitHook(args) => git_hook::run(context, args),
             Command::GitUrl(args) => git_url::run(context, args),
             Command::Head(args) => head::run(context, args),
             Command::Highlight(args) => highlight::run(args),

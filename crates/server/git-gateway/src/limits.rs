@@ -75,15 +75,14 @@ pub(crate) const PUSH_COMMITS_MAX: usize = 10_000;
 /// A small pack can name one large tree many times. This bounds the trees that a push compares.
 pub(crate) const PUSH_COMPARED_BYTES_MAX: usize = 1 << 30;
 /// Finding the files that a commit moves and edits compares every added file with every deleted one.
-/// With more files on either side, or more bytes in all, only unchanged files count as moved. The same
-/// limits bound the comparison of a commit with the draft that it would replace.
+/// With more files on either side, or more bytes in all, only unchanged files count as moved.
 pub(crate) const SIMILAR_FILES_MAX: usize = 200;
 pub(crate) const SIMILAR_BYTES_MAX: usize = 8 << 20;
 /// How many of the heads that a token fetched are offered as bases for its pushes.
 pub(crate) const FETCHED_HEADS_MAX: usize = 128;
-/// How many drafts of one token may have the same author, date and subject. A push for review reads
-/// them one after another.
-pub(crate) const DRAFTS_PER_IDENTITY_MAX: u32 = 1000;
+/// How many drafts of one token may land with the same `Change-Id:`. A push for review reads them one
+/// after another.
+pub(crate) const DRAFTS_PER_CHANGE_ID_MAX: u32 = 1000;
 /// How many conflicting paths a refusal lists.
 pub(crate) const CONFLICTS_SHOWN_MAX: usize = 100;
 /// Growing memory is charged in steps of this size.

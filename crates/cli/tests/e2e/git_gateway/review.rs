@@ -14,7 +14,9 @@ fn cluster_with_policy() -> Cluster {
     cluster.land("Policy", &[("app/POLICY", "owners = [\"admin\"]\napprovals = 1\n")]);
     cluster.land("Start", &[("other/c", "c\n")]);
     let ada = cluster.git_url("git-1", &cluster.new_token("--name ada --role land"));
-    cluster.shell(&format!("git clone -q {ada}/trunk.git:/app.git")).ok();
+    cluster
+        .shell(&format!("git clone -q {ada}/trunk.git:/app.git; cd app; trunkline git-hook"))
+        .ok();
     cluster
 }
 
@@ -101,45 +103,56 @@ const SAME_COMMIT: &str = "export GIT_AUTHOR_DATE='1700000000 +0000'
     update() { echo $2 > $1; git add -A; git commit -qm Update ${3:-}; }";
 
 #[test]
-fn commits_with_one_subject_and_date_and_no_common_file_get_their_own_drafts() {
+fn a_commit_without_a_change_id_continues_a_draft_only_if_that_draft_is_named() {
     let cluster = cluster_with_policy();
     let push = |script: &str| push_for_review(&cluster, &format!("{SAME_COMMIT}; {script}"));
-    let first = push("git checkout -qb one origin/main; update a 1");
-    let second = push("git checkout -qb two origin/main; update b 1");
-    assert_ne!(first[0].0, second[0].0);
-    assert_eq!(push("update b 2 --amend")[0].0, second[0].0);
-    assert_eq!(push("git checkout -q one; update a 2 --amend")[0].0, first[0].0);
+    let first = push("update a 1 --no-verify");
+    assert_eq!(push("true"), first);
+    let push_with =
+        |flags: &str| cluster.in_app(&format!("git push {flags} origin HEAD:refs/for/main 2>&1"));
+    let (id, version) = &first[0];
+    let said = push_with("").ok();
+    assert!(said.contains(&format!("Change-Id: {id}")) && said.contains("git-hook"), "{said}");
+
+    // This is another change with the same author, date, subject and line.
+    let second = push("git reset -q --hard origin/main; update a 2 --no-verify");
+    assert_ne!(second[0].0, *id);
+    let both = format!("-o replace={version} -o replace=d999");
+    expect_refusal(push_with(&both), "d999");
+
+    cluster
+        .in_app("git reset -q --hard origin/main; touch b; git add b; git commit -nqm Else")
+        .ok();
+    for _ in 0..2 {
+        let said = push_with(&format!("-o replace={version}")).ok();
+        assert!(said.contains(&format!("Saved the draft {id} as version d3.")), "{said}");
+    }
+    let named = push(&format!("git commit -q --amend -m Again -m 'change-id:  {id}'"));
+    assert_eq!(named[0].0, *id);
 }
 
 #[test]
-fn a_commit_that_edits_only_other_lines_than_its_draft_replaces_it_only_on_request() {
+fn two_commits_with_one_change_id_are_refused() {
     let cluster = cluster_with_policy();
-    let [(id, version)] = &push_for_review(&cluster, "save versions $'a 1\\nb 1\\nc 1'")[..] else {
-        panic!()
-    };
-    post(&cluster, id, "review", json!({"version": version, "vote": "approve"}));
-    cluster.run(&format!("submit {version}")).ok();
-    let commit = |lines: &str| {
-        format!(
-            "git fetch -q; git reset -q --hard origin/main; printf '%s\\n' {lines} > versions
-            git commit -qam Update --date '1700000000 +0000'"
-        )
-    };
-    let push = |lines| push_for_review(&cluster, &commit(lines)).remove(0);
-    let (id, _) = push("'a 2' 'b 1' 'c 1'");
-    // These amends rewrite the edit, add another one, and drop the first.
-    assert_eq!(push("'a 3' 'b 1' 'c 1'").0, id);
-    assert_eq!(push("'a 3' 'b 1' 'c 2'").0, id);
-    let (same_id, version) = push("'a 1' 'b 1' 'c 2'");
-    assert_eq!(same_id, id);
+    let twice =
+        "save a 1; touch b; git add b; git commit -qC HEAD; git push origin HEAD:refs/for/main";
+    expect_refusal(cluster.in_app(twice), "have the same change id");
+}
 
-    cluster.in_app(&commit("'a 1' 'b 2' 'c 1'")).ok();
-    let push_with =
-        |flags: &str| cluster.in_app(&format!("git push {flags} origin HEAD:refs/for/main 2>&1"));
-    let option = format!("-o replace={version}");
-    expect_refusal(push_with(""), &option);
-    let replaced = push_with(&option).ok();
-    assert!(replaced.contains(&format!("It replaces version {version}")), "{replaced}");
+#[test]
+fn the_hook_adds_one_line_and_respects_empty_messages_fixups_and_other_hooks() {
+    let cluster = cluster_with_policy();
+    let count = "git log -1 --format=%B | grep -c ^Change-Id: || true";
+    let count_after = |script: &str| cluster.in_app(&format!("{script} >&2; {count}")).ok();
+    assert_eq!(count_after("trunkline git-hook >&2; save a 1"), "1\n");
+    assert_eq!(count_after("GIT_EDITOR=true git commit -v --amend"), "1\n");
+    assert_eq!(count_after("echo 2 > a; git commit -a --fixup HEAD"), "0\n");
+    expect_refusal(
+        cluster.in_app("echo 3 > a; GIT_EDITOR=true git commit -av"),
+        "empty commit message",
+    );
+    let other = "echo true > .git/hooks/commit-msg; trunkline git-hook";
+    expect_refusal(cluster.in_app(other), "holds another hook");
 }
 
 #[test]
@@ -151,6 +164,8 @@ fn a_commit_is_not_taken_for_a_draft_that_landed_before_its_base() {
     cluster.run(&format!("submit {}", stack[0].1)).ok();
     let upper = push("git pull -q --rebase; update a 3 --amend");
     assert_eq!(Vec::from_iter(upper.iter().map(|(id, _)| id)), [&stack[1].0]);
+    let again = push("git reset -q --hard origin/main; echo 4 > a; git commit -qaC HEAD");
+    assert!(stack.iter().all(|(id, _)| *id != again[0].0));
 }
 
 #[test]
@@ -178,19 +193,4 @@ fn a_commit_whose_draft_id_would_name_a_version_gets_the_next_id() {
     for before in [&commit, "echo more > a; git commit -qa --amend --no-edit"] {
         assert_eq!(push_for_review(&cluster, before)[0].0, draft_id(&unlucky, 2));
     }
-}
-
-#[test]
-fn reordered_commits_with_one_subject_and_date_keep_their_drafts() {
-    let cluster = cluster_with_policy();
-    let update = |first, second| {
-        format!(
-            "git reset -q --hard origin/main; for name in {first} {second}; do
-                echo $name | tee $name >> lock; git add -A; git commit -qm Update --date '1700000000 +0000'
-            done"
-        )
-    };
-    let before = push_for_review(&cluster, &update("a", "b"));
-    let after = push_for_review(&cluster, &update("b", "a"));
-    assert_eq!([&after[0].0, &after[1].0], [&before[1].0, &before[0].0]);
 }

@@ -39,9 +39,7 @@ pub(super) struct Chain {
 pub(super) struct PushedCommit {
     pub(super) id: GitId,
     /// What stays the same when the commit is amended or rebased.
-    pub(super) identity: Vec<u8>,
-    /// Whether the identity is a change id. Any other identity can be equal by chance.
-    pub(super) has_change_id: bool,
+    pub(super) change_id: Option<Vec<u8>>,
     pub(super) changes: Changes,
     /// The files that the commit may have moved and edited.
     pub(super) unpaired: Unpaired,
@@ -63,17 +61,11 @@ impl PushedCommit {
 
 /// Jujutsu's change id, or else Gerrit's.
 fn change_id<'a>(commit: &'a GitCommit<'_>, message: &'a str) -> Option<&'a [u8]> {
-    let trailer = message.lines().rev().find_map(|line| line.strip_prefix("Change-Id: "));
+    let trailer = message.lines().rev().find_map(|line| {
+        let (key, value) = line.split_once(':')?;
+        Some(value.trim()).filter(|id| key.eq_ignore_ascii_case("Change-Id") && !id.is_empty())
+    });
     commit.header(b"change-id").or(trailer.map(str::as_bytes))
-}
-
-/// The change id, or else the author, the author's date and the subject.
-fn identity(commit: &GitCommit<'_>, message: &str) -> Vec<u8> {
-    let subject = message.lines().next().unwrap_or_default();
-    match change_id(commit, message) {
-        Some(id) => id.to_vec(),
-        None => [commit.author_line(), subject.as_bytes()].concat(),
-    }
 }
 
 /// Why a pack was not read.
@@ -137,8 +129,7 @@ pub(super) fn read(
         reader.charge(cost, cost.memory_bytes()).map_err(in_commit)?;
         commits.push(PushedCommit {
             id,
-            has_change_id: change_id(&commit, &message).is_some(),
-            identity: identity(&commit, &message),
+            change_id: change_id(&commit, &message).map(<[u8]>::to_vec),
             raw: raw.clone(),
             message,
             changes,

@@ -1,24 +1,38 @@
 //! Saves the commits of a push as a stack of drafts, for review.
+//!
+//! A commit continues a draft only if it has that draft's change id, or if the push names the draft.
+//! Nothing is guessed from its author, its subject or its files.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::fmt::Write;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use trunkline_model::{ChangeId, DraftState, DraftVersion, RepoPath, Seq, VersionNumber};
+use trunkline_model::{ChangeId, DraftVersion, Seq, VersionNumber};
 use trunkline_protocol::{Draft, Error, ErrorCode, Result, SaveRequest, new_retry_id};
 
 use super::commits::PushedCommit;
 use super::land::PushInProgress;
-use crate::limits::{DRAFTS_PER_IDENTITY_MAX, FILE_LISTS_AT_ONCE};
+use crate::limits::{DRAFTS_PER_CHANGE_ID_MAX, FILE_LISTS_AT_ONCE};
+
+/// The ids that a gateway gives to drafts have this many hexadecimal digits.
+const DRAFT_ID_DIGITS: usize = 20;
 
 /// The draft in which a commit is saved.
 struct Target {
-    /// The commit's place in the chain.
-    place: usize,
     id: ChangeId,
-    /// The newest version, unless the draft is new or has landed.
-    newest: Option<VersionNumber>,
+    /// `None` if the draft is new.
+    draft: Option<Draft>,
+}
+
+impl Target {
+    /// The replicas refuse to save a draft that has landed, and say so.
+    fn unlanded(&self) -> Option<&Draft> {
+        self.draft.as_ref().filter(|draft| draft.seq.is_none())
+    }
+
+    fn replaced_version(&self) -> Option<VersionNumber> {
+        self.unlanded().map(|draft| draft.newest().number)
+    }
 }
 
 impl PushInProgress<'_> {
@@ -38,23 +52,40 @@ impl PushInProgress<'_> {
         self.check_related().await?;
         let (base, base_id) = self.base().await?;
         let targets = self.find_targets(base, replaceable).await?;
-        let stack = targets.iter().map(|it| commits[it.place].changeset(it.id.clone())).collect();
+        let pairs = || commits.iter().zip(&targets);
+        for (commit, target) in pairs() {
+            if let Some(draft) = target.unlanded() {
+                self.check_may_replace(draft, commit, replaceable)?;
+            }
+        }
+        let stack = pairs().map(|(commit, target)| commit.changeset(target.id.clone())).collect();
         let request = SaveRequest {
             retry_id: new_retry_id(),
             base,
             base_id: Some(base_id),
             parent: None,
             stack,
-            replaces: targets.iter().filter_map(|target| target.newest).collect(),
+            replaces: targets.iter().filter_map(Target::replaced_version).collect(),
             objects: self.send_contents(self.payer.client.stage_draft(), commits).await?,
         };
         let mut text = String::new();
         let versions = self.payer.client.save_drafts(request).await?;
-        for (Target { id, newest, .. }, version) in targets.iter().zip(&versions) {
-            let _ = writeln!(text, "Saved the draft {id} as version {version}.");
-            if let Some(replaced) = newest.filter(|newest| newest != version) {
+        for (target, version) in targets.iter().zip(&versions) {
+            let _ = writeln!(text, "Saved the draft {} as version {version}.", target.id);
+            if let Some(replaced) = target.replaced_version().filter(|old| old != version) {
                 let _ = writeln!(text, "It replaces version {replaced}.");
             }
+        }
+        if let Some((commit, target)) = pairs().find(|(commit, _)| commit.change_id.is_none()) {
+            let _ = writeln!(
+                text,
+                "Commit {:.12} has no `Change-Id:` line, so amending or rebasing it would start a \
+                 new draft.\nTo keep this draft, end the commit's message with the line \
+                 `Change-Id: {}`.\nRun `trunkline git-hook` to install a hook that gives new \
+                 commits such a line.",
+                commit.id.to_string(),
+                target.id
+            );
         }
         let top =
             versions.last().ok_or_else(|| Error::unavailable("the replica named no version"))?;
@@ -63,93 +94,75 @@ impl PushInProgress<'_> {
 
     /// One target for each commit, in the order of the chain.
     async fn find_targets(&self, base: Seq, replaceable: &[VersionNumber]) -> Result<Vec<Target>> {
-        let mut by_identity = HashMap::<&[u8], BTreeSet<usize>>::new();
-        for (place, commit) in self.chain.commits.iter().enumerate() {
-            by_identity.entry(&commit.identity).or_default().insert(place);
-        }
-        let mut targets: Vec<Target> = stream::iter(Vec::from_iter(by_identity.into_values()))
-            .map(|places| self.match_drafts(places, base, replaceable))
-            .buffer_unordered(FILE_LISTS_AT_ONCE)
-            .try_concat()
+        let commits = &self.chain.commits;
+        let mut targets: Vec<Target> = stream::iter(0..commits.len())
+            .map(|place| self.find_target(&commits[place], base))
+            .buffered(FILE_LISTS_AT_ONCE)
+            .try_collect()
             .await?;
-        targets.sort_unstable_by_key(|target| target.place);
+        let mut named = Vec::new();
+        for number in replaceable {
+            let id = self.payer.client.draft_version(*number).await?.draft;
+            if targets.iter().all(|target| target.id != id) && !named.contains(&id) {
+                named.push(id);
+            }
+        }
+        if named.len() > 1 {
+            return Err(Error::invalid(
+                "`-o replace` can give a draft only to the last commit; end each other commit's \
+                 message with the line `Change-Id: ID`, where ID is its draft's id",
+            ));
+        }
+        if let (Some(id), Some(last)) = (named.pop(), targets.last_mut()) {
+            *last = self.target(id).await?;
+        }
+        let mut commit_by_draft = HashMap::new();
+        for (commit, target) in commits.iter().zip(&targets) {
+            if let Some(other) = commit_by_draft.insert(&target.id, commit.id) {
+                return Err(Error::invalid(format!(
+                    "the commits {other} and {} have the same change id; squash them, or remove \
+                     the `Change-Id:` line from one",
+                    commit.id
+                )));
+            }
+        }
         Ok(targets)
     }
 
-    /// Finds the drafts of commits that share one identity. It tries that identity's draft ids in
-    /// order, and gives each to the waiting commit that is most likely a version of that draft.
-    async fn match_drafts(
-        &self,
-        mut waiting: BTreeSet<usize>,
-        base: Seq,
-        replaceable: &[VersionNumber],
-    ) -> Result<Vec<Target>> {
-        let commits = &self.chain.commits;
-        let sample = &commits[*waiting.first().expect("an identity comes from a commit")];
-        let mut targets = Vec::new();
-        for occurrence in 1..=DRAFTS_PER_IDENTITY_MAX {
-            let id = self.draft_id(&sample.identity, occurrence);
-            let draft = match self.payer.client.draft(id.clone()).await {
-                Err(error) if error.code == ErrorCode::NotFound => None,
-                found => Some(found?),
-            };
-            let place = match &draft {
-                // An id such as `d0123456789012345678` names a version, so no new draft may have it.
-                None if id.as_str().parse::<VersionNumber>().is_ok() => None,
-                // The pusher has built on that land, so these commits are further changes.
-                Some(draft) if draft.seq.is_some_and(|seq| seq <= base) => None,
-                Some(draft) if !sample.has_change_id => {
-                    self.closest_commit(&waiting, draft.newest()).await?
-                }
-                _ => waiting.first().copied(),
-            };
-            let Some(place) = place else { continue };
-            // The replicas refuse to save a draft that has landed, and say so.
-            let unlanded = draft.filter(|draft| draft.seq.is_none());
-            if let Some(draft) = &unlanded {
-                self.check_may_replace(draft, &commits[place], replaceable)?;
-                self.check_is_amend(draft, &commits[place], replaceable).await?;
+    /// The draft of the commit's change id, or else the draft of this very commit.
+    async fn find_target(&self, commit: &PushedCommit, base: Seq) -> Result<Target> {
+        // If the pusher has built on a draft's land, this commit is a further change, such as a
+        // cherry-pick that brings back a reverted one.
+        let is_past = |draft: &Draft| draft.seq.is_some_and(|seq| seq <= base);
+        if let Some(id) = commit.change_id.as_deref().and_then(as_draft_id) {
+            let target = self.target(id).await?;
+            if target.draft.as_ref().is_some_and(|draft| !is_past(draft)) {
+                return Ok(target);
             }
-            targets.push(Target { place, id, newest: unlanded.map(|it| it.newest().number) });
-            waiting.remove(&place);
-            if waiting.is_empty() {
-                return Ok(targets);
+        }
+        let identity = commit.change_id.as_deref().unwrap_or(&commit.id.0);
+        for occurrence in 1..=DRAFTS_PER_CHANGE_ID_MAX {
+            let id = self.draft_id(identity, occurrence);
+            if names_a_version(id.as_str()) {
+                continue;
+            }
+            let target = self.target(id).await?;
+            if !target.draft.as_ref().is_some_and(is_past) {
+                return Ok(target);
             }
         }
         Err(Error::too_large(format!(
-            "{DRAFTS_PER_IDENTITY_MAX} drafts have the author, date and subject of commit {}; give \
+            "{DRAFTS_PER_CHANGE_ID_MAX} drafts have landed with the change id of commit {}; give \
              each commit a `Change-Id:` line of its own",
-            sample.id
+            commit.id
         )))
     }
 
-    /// The oldest of the commits that share the most paths with a version, unless none shares any.
-    async fn closest_commit(
-        &self,
-        places: &BTreeSet<usize>,
-        version: &DraftVersion,
-    ) -> Result<Option<usize>> {
-        let (mut shared_counts, mut next_page) = (vec![0; places.len()], Some(RepoPath::root()));
-        // For a single commit, one shared path decides.
-        while let Some(after) =
-            next_page.filter(|_| !matches!(shared_counts[..], [count] if count > 0))
-        {
-            let page = self.payer.client.draft_changes_page(version.number, after).await?;
-            for (place, shared_count) in places.iter().zip(&mut shared_counts) {
-                let own = &self.chain.commits[*place].changes;
-                // Both lists are sorted, and the shorter one is walked.
-                *shared_count += if own.len() < page.items.len() {
-                    let find = |path| page.items.binary_search_by(|it| it.change.path.cmp(path));
-                    own.iter().filter(|change| find(&change.path).is_ok()).count()
-                } else {
-                    let find = |path| own.binary_search_by(|change| change.path.cmp(path));
-                    page.items.iter().filter(|it| find(&it.change.path).is_ok()).count()
-                };
-            }
-            next_page = page.next;
+    async fn target(&self, id: ChangeId) -> Result<Target> {
+        match self.payer.client.draft(id.clone()).await {
+            Err(error) if error.code == ErrorCode::NotFound => Ok(Target { id, draft: None }),
+            found => Ok(Target { id, draft: Some(found?) }),
         }
-        let sharing = places.iter().zip(shared_counts).filter(|(_, count)| *count > 0);
-        Ok(sharing.min_by_key(|(_, count)| Reverse(*count)).map(|(place, _)| *place))
     }
 
     /// Git cannot fetch a draft, so the pusher cannot have built on a version of somebody else.
@@ -176,37 +189,25 @@ impl PushInProgress<'_> {
         )))
     }
 
-    /// Refuses a commit that may be another change, which would take the place of an open draft's change.
-    async fn check_is_amend(
-        &self,
-        draft: &Draft,
-        commit: &PushedCommit,
-        replaceable: &[VersionNumber],
-    ) -> Result<()> {
-        let newest = draft.newest();
-        if commit.has_change_id
-            || draft.state != DraftState::Open
-            || is_named(newest, replaceable)
-            || !self.edits_only_other_lines(commit, newest).await?
-        {
-            return Ok(());
-        }
-        let number = newest.number;
-        Err(Error::invalid(format!(
-            "commit {} has the author, date and subject of version {number}, but edits only other \
-             lines; if it is another change, give it another subject or a `Change-Id:` line, and \
-             otherwise push with `-o replace={number}`",
-            commit.id
-        )))
-    }
-
     /// The same for every version of a commit. `occurrence` tells apart the changes that have the
     /// same identity. The formula can never change, or open drafts would lose their commits.
     fn draft_id(&self, identity: &[u8], occurrence: u32) -> ChangeId {
         let parts = [&self.pusher_key()[..], &occurrence.to_be_bytes(), identity];
-        let id = hex::encode(&blake3::hash(&parts.concat()).as_bytes()[..10]);
+        let id = hex::encode(&blake3::hash(&parts.concat()).as_bytes()[..DRAFT_ID_DIGITS / 2]);
         ChangeId::new(id).expect("it has 20 bytes")
     }
+}
+
+/// No draft may have an id such as `d0123456789012345678`.
+fn names_a_version(id: &str) -> bool {
+    id.parse::<VersionNumber>().is_ok()
+}
+
+/// A commit's change id, if it has the form of the draft ids that a push prints.
+fn as_draft_id(change_id: &[u8]) -> Option<ChangeId> {
+    let id = str::from_utf8(change_id).ok()?;
+    let has_form = id.len() == DRAFT_ID_DIGITS && change_id.iter().all(u8::is_ascii_hexdigit);
+    ChangeId::new(id).ok().filter(|_| has_form && !names_a_version(id))
 }
 
 /// Whether the pusher has named this version, or one from which only the server's rebases lead to it.

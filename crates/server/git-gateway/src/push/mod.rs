@@ -4,7 +4,6 @@
 //! The gateway does not advertise `main` for a push. If it did, Git itself would refuse every push
 //! that is behind the head, and the land rule would never get to rebase one.
 
-mod amends;
 mod commits;
 mod drafts;
 mod land;
@@ -151,8 +150,8 @@ fn check_request(push: &Push) -> Result<&RefUpdate> {
     Ok(update)
 }
 
-/// Reads the push options. `replace=d7` lets a push for review replace that version, although
-/// a colleague has saved it, or although it may hold another change.
+/// Reads the push options. `replace=d7` lets a push for review replace that version, even if a
+/// colleague has saved it. If no commit has that draft's change id, the last commit replaces it.
 fn replaceable_versions(options: &[String], is_for_review: bool) -> Result<Vec<VersionNumber>> {
     let parse = |option: &String| {
         let version = option.strip_prefix("replace=").filter(|_| is_for_review);
