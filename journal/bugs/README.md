@@ -12,6 +12,7 @@ Bugs with one cause share a file.
 - [The server's rebase guessed what an edit means](draft-rebase-guessed-what-an-edit-means.md)
 
 - [A push for review guessed which commit was an amend](git-amends-were-guessed.md)
+- [The documented clone left the token readable by everyone](git-url-leaves-the-token-readable-by-everyone.md)
 - [Pacing writers for the Git gateways raced with the log, and refused stacks for ever](git-pacing-for-gateways-raced.md)
 ## Found by testing commit a0f6f1e from outside
 

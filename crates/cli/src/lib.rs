@@ -15,6 +15,7 @@ mod error;
 mod flags;
 mod from_git;
 mod git;
+mod git_credentials;
 mod help;
 mod render;
 mod settings;

@@ -165,6 +165,11 @@ impl SettingsFile {
     }
 }
 
+/// Where `git-url` saves tokens for Git.
+pub fn git_credentials_file() -> PathBuf {
+    user_dir("XDG_CONFIG_HOME", ".config").join("git-credentials")
+}
+
 /// Where `up` and `down` work when they are given no folder.
 pub fn default_cluster_dir() -> PathBuf {
     user_dir("XDG_DATA_HOME", ".local/share").join("cluster")

@@ -6,22 +6,27 @@ use trunkline_protocol::HistoryName;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::repo_path;
+use crate::git_credentials;
 
 /// Print the URL at which Git can clone the trunk or one of its folders
 ///
-/// Use it as in `git clone "$(trunkline git-url some/folder)"`. The URL holds your token as its
-/// password, and Git saves the URL in the clone's `.git/config`.
+/// Use it as in `git clone "$(trunkline git-url some/folder)"`. The URL does not hold your token.
+/// This command saves the token in a file that only you can read, and adds a credential helper for
+/// this URL to Git's global settings. Run it again after your token has changed.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to serve as a repository of its own [default: the whole trunk]
     #[arg(value_parser = repo_path())]
     folder: Option<RepoPath>,
-    /// Leave out the token, so that Git asks for it or gets it from a credential helper
+    /// Save nothing, so that Git asks for the token or gets it from a helper of your own
     #[arg(long)]
     no_token: bool,
+    /// Save nothing, and put the token into the URL, where anyone who can read the clone sees it
+    #[arg(long, conflicts_with = "no_token")]
+    with_token: bool,
 }
 
-pub fn run(context: &Context, Args { folder, no_token }: Args) -> Result {
+pub fn run(context: &Context, Args { folder, no_token, with_token }: Args) -> Result {
     let client = context.client()?;
     let status = context.block_on(client.status())?;
     let gateways = status.git_gateways.unwrap_or_default();
@@ -29,17 +34,26 @@ pub fn run(context: &Context, Args { folder, no_token }: Args) -> Result {
         CommandError::failed("the node that answered knows of no Git gateway")
             .hint("an operator can add one with `trunkline cluster add-git-gateway`")
     })?;
-    let password =
-        if no_token { String::new() } else { format!(":{}", context.settings()?.token()?) };
     let rewound = context.block_on(client.rewound_history())?;
     let user = rewound.unwrap_or(HistoryName { trunk: status.trunk, era: 0 });
-    let mut url = gateway.replacen("://", &format!("://{user}{password}@"), 1);
+    let token = context.settings()?.token()?;
+    let with_login = |login: String| gateway.replacen("://", &format!("://{login}@"), 1);
+    let mut url = if no_token {
+        with_login(user.to_string())
+    } else if with_token {
+        with_login(format!("{user}:{token}"))
+    } else {
+        // With the token's name in the URL, a clone never pushes with another clone's token.
+        let name = trunkline_auth::claimed_actor(token)?.name;
+        let origin =
+            with_login(format!("{user}.{}", percent_encode(name.as_bytes(), NON_ALPHANUMERIC)));
+        git_credentials::save(&context.ui, &origin, token).map_err(|error| {
+            error.hint("pass --no-token to give Git the token yourself, or --with-token to put it into the URL")
+        })?;
+        origin
+    };
     if let Some(history) = rewound {
-        let path = format!("{}{history}", HistoryName::PATH_PREFIX);
-        // A gateway that has not been upgraded yet knows only the plain path.
-        if !context.block_on(client.lacks_route(gateway, &format!("{path}/trunk.git/info/refs"))) {
-            url += &path;
-        }
+        url += &format!("{}{history}", HistoryName::PATH_PREFIX);
     }
     url += "/trunk.git";
     if let Some(folder) = folder {

@@ -111,16 +111,6 @@ impl Client {
         self.get_open(url, "/healthz").await.is_ok()
     }
 
-    /// Whether the node at `url` says that it has no such route. A node that does not answer has not said so.
-    pub async fn lacks_route(&self, url: &str, route: &str) -> bool {
-        let Ok(node) = self.shared.node(url) else { return false };
-        let request = Request::get(format!("{}{route}", node.url())).body(Full::default());
-        let Ok(request) = request else { return false };
-        let answer =
-            timeout(OPEN_ROUTE_TIMEOUT, node.send(ConnectionKind::Interactive, request)).await;
-        matches!(answer, Ok(Ok(response)) if response.status() == StatusCode::NOT_FOUND)
-    }
-
     /// Gets a route that needs no token.
     async fn get_open(&self, url: &str, route: &str) -> Result<String> {
         let node = self.shared.node(url)?;

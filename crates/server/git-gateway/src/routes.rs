@@ -123,7 +123,9 @@ fn show_password_as_token(headers: &mut HeaderMap) -> (Option<HistoryName>, Opti
             .filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
         let (user, password) = str::from_utf8(&decoded).ok()?.rsplit_once(':')?;
         let token = HeaderValue::try_from(format!("Bearer {password}")).ok()?;
-        Some((HistoryName::parse(user), claimed_trunk(password).ok(), token))
+        // `git-url` adds the token's name after a dot.
+        let history = user.split_once('.').map_or(user, |(history, _)| history);
+        Some((HistoryName::parse(history), claimed_trunk(password).ok(), token))
     };
     let Some((user, trunk, token)) = login() else { return (None, None) };
     headers.insert(AUTHORIZATION, token);

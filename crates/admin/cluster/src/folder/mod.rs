@@ -241,7 +241,7 @@ impl ClusterFolder {
         Ok(format!("{}/#token={token}", urls.split(',').next().unwrap_or_default()))
     }
 
-    /// A command that clones the trunk, if there is a Git gateway. `git-url` supplies the token, and
+    /// A command that clones the trunk, if there is a Git gateway. `git-url` gives Git the token, and supplies
     /// the user name that protects the clone after a restore.
     pub fn git_clone_command(&self) -> Option<String> {
         let trust = self.ca().map(|ca| format!("-c http.sslCAInfo='{}' ", ca.display()));

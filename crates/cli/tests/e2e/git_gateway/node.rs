@@ -191,7 +191,7 @@ fn many_folders_that_one_token_asks_for_at_once_take_bounded_memory() {
 fn a_clone_from_before_a_restore_is_refused_and_keeps_its_commits() {
     let cluster = small_cluster();
     cluster.land("Start", &[("app/a", "a\n")]);
-    cluster.shell("git clone -q $(trunkline git-url app); trunkline backup safe").ok();
+    cluster.shell("git clone -q $(trunkline git-url --with-token app); trunkline backup safe").ok();
     cluster.in_app("save work precious; git push -q").ok();
     let old_token = cluster.manifest().token;
 
@@ -208,26 +208,25 @@ fn a_clone_from_before_a_restore_is_refused_and_keeps_its_commits() {
     assert_eq!(cluster.cat("app/work"), "precious\n");
 }
 
-/// No older gateway can be built here, so the replica stands for one: it too lacks the route.
 #[test]
-fn git_url_names_the_history_unless_the_gateway_says_that_it_knows_no_such_path() {
+fn git_url_keeps_the_token_out_of_the_clone_and_each_clone_keeps_its_token() {
     let cluster = small_cluster();
-    cluster.run("backup safe").ok();
-    let cluster = crate::backups::destroy_and_restore(cluster, "safe");
-    assert!(cluster.run("git-url").ok().contains("/history/"));
-    cluster.stop("git-1", Signal::TERM);
-    assert!(cluster.run("git-url").ok().contains("/history/"));
-
-    let (cache, config) = (cluster.node("cache-1"), "cluster/cache-1/node.toml");
-    cluster.stop("cache-1", Signal::TERM);
-    let [gateway, replica] = ["git-1", "replica-1"].map(|name| cluster.node(name).url);
-    cluster.write(config, cluster.read(config).replace(&gateway, &replica));
-    let _cache = crate::harness::Running::start(
-        cluster.command(&cache.command[0]).args(&cache.command[1..]),
+    cluster.land("Start", &[("app/a", "a\n")]);
+    let other = cluster.new_token("--name o'neil@example.com:1 --role land");
+    let script = format!(
+        "umask 022; export XDG_CONFIG_HOME=\"$HOME/it's mine\"; mkdir -p $HOME
+        git clone -q $(trunkline git-url app --token {other}) app
+        git clone -q $(trunkline git-url app) second
+        for n in 1 2 3 4; do trunkline git-url > /dev/null & done; wait
+        cd app; echo b > a; git commit -qam Edit; git push -q
+        grep -rlF -e {other} -e $(trunkline token print) . ../second $HOME | while read -r file; do
+            stat -c %a \"$file\"
+        done"
     );
-    wait_until("the cache is back", || cluster.get("cache-1", "/healthz").status == 200);
-    let url = cluster.run(&format!("git-url --url {}", cache.url)).ok();
-    assert!(url.ends_with(&format!("{}/trunk.git\n", replica.replace("http://", "@"))), "{url}");
+    assert_eq!(cluster.shell(&script).ok(), "600\n");
+    assert_eq!(cluster.show(2)["author"], "o'neil@example.com:1");
+    expect_refusal(cluster.shell("GIT_CONFIG_GLOBAL=$HOME trunkline git-url"), "--with-token");
+    cluster.shell("GIT_CONFIG_GLOBAL=nothing git ls-remote $(trunkline git-url --with-token)").ok();
 }
 
 #[test]
