@@ -374,7 +374,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A full cache of tree nodes dropped the nodes that the next checkpoint needed](full-tree-cache-drops-new-nodes.md)
 - [`scripts/garage up` hung on a node whose port had been taken for a moment](garage-node-hangs-if-its-port-was-taken.md)
 - [A change before the first start deleted the restored history](git-change-before-first-start-wedges-cluster.md)
-- [A Git gateway's commit lacked a file that Git cannot hold (open)](git-commit-lacks-a-file-that-git-cannot-hold.md)
+- [A Git gateway's commit lacked a file that Git cannot hold](git-commit-lacks-a-file-that-git-cannot-hold.md)
 - [`export git` changed the id of a tree with the mode `100664`, and the import had not said so](git-export-changes-trees-with-mode-100664.md)
 - [After a fetch with a filter, `git log` failed at an imported merge (open)](git-filtered-fetch-lacks-the-end-of-the-history.md)
 - [A Git gateway with a full disk refused connections](git-gateway-closes-its-port-on-a-full-disk.md)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use trunkline_git_format::tree::{Edit, EntryKind, GitTree};
-use trunkline_git_format::{GitId, GitKind, ObjectHasher};
+use trunkline_git_format::{Collision, GitId, GitKind, ObjectHasher};
 use trunkline_model::{Change, FileEntry, Mode, RepoPath, is_git_commit_id};
 use trunkline_protocol::Result;
 
@@ -37,26 +37,29 @@ pub(crate) async fn hash_contents(
             let mut batch = Batch::default();
             for unpacked in small_files.unpack() {
                 let (file, bytes) = unpacked?;
-                let id = match file.mode {
-                    Mode::Gitlink => GitId::from_hex(&bytes).filter(|_| is_git_commit_id(&bytes)),
-                    _ => GitId::of(GitKind::Blob, &bytes).ok(),
-                };
-                batch.put_content(file, id);
+                if file.mode == Mode::Gitlink {
+                    let id = GitId::from_hex(&bytes).filter(|_| is_git_commit_id(&bytes));
+                    batch.put_content(file, id);
+                } else {
+                    batch.put_blob(file, GitId::of(GitKind::Blob, &bytes));
+                }
             }
             store.write(batch)
         })
     };
     payer.small_files(&files).try_for_each_concurrent(CONTENT_BATCHES_AT_ONCE, hash_batch).await?;
     for file in files.into_iter().filter(FileEntry::is_chunked) {
-        let id = if file.mode == Mode::Gitlink { None } else { hash_large(payer, file).await? };
         let (store, mut batch) = (store.clone(), Batch::default());
-        batch.put_content(file, id);
+        match file.mode {
+            Mode::Gitlink => batch.put_content(file, None),
+            _ => batch.put_blob(file, hash_large(payer, file).await?),
+        }
         payer.compute(move || store.write(batch)).await?;
     }
     Ok(())
 }
 
-async fn hash_large(payer: &Payer, file: FileEntry) -> Result<Option<GitId>> {
+async fn hash_large(payer: &Payer, file: FileEntry) -> Result<Result<GitId, Collision>> {
     let mut hasher = ObjectHasher::new(GitKind::Blob, file.size);
     let mut pieces = payer.client.read_file(file);
     while let Some(piece) = pieces.try_next().await? {
@@ -66,7 +69,7 @@ async fn hash_large(payer: &Payer, file: FileEntry) -> Result<Option<GitId>> {
         };
         hasher = payer.compute(update).await?;
     }
-    Ok(hasher.finish().ok())
+    Ok(hasher.finish())
 }
 
 /// A folder whose changes are being collected.
@@ -79,8 +82,8 @@ struct OpenFolder<'a> {
 /// Applies sorted changes inside `folder` to its tree, and stores the new trees. Returns the id of
 /// the folder's new tree and the number of trees written. The contents must have been hashed.
 ///
-/// A file that Git cannot hold is left out, and is added to `left_out`. That is a file from before
-/// the trunk checked names, or a file that was crafted for a SHA-1 collision.
+/// A file that Git cannot hold is left out, and is added to `left_out`. Only a history from before
+/// the trunk checked names has such a file.
 pub(crate) fn patch_tree(
     store: &Store,
     root: Option<GitId>,
@@ -163,21 +166,5 @@ mod tests {
         let changes = Changes::new(changes.into()).unwrap();
         let (tree, _) = patch_tree(&store, None, &RepoPath::root(), &changes, &mut None).unwrap();
         assert_eq!(tree.to_string(), "990fcb58921bdbc7c2df8bef170ea33f9cf424c7");
-    }
-
-    /// This shows an open bug, and is expected to fail. P82 promises a commit all its land's files.
-    #[test]
-    #[should_panic(expected = "the tree lacks the file")]
-    fn a_commit_has_a_file_that_was_crafted_for_a_collision() {
-        let folder = tempfile::tempdir().unwrap();
-        let store = Store::new(folder.path(), TrunkId([2; 16]), 1 << 20, CancellationToken::new());
-        store.open_database().unwrap();
-        // No collision is known that has Git's header, so the test records the hasher's verdict.
-        let (crafted, mut batch) = (pack_content(b"crafted", Mode::File).0, Batch::default());
-        batch.put_content(crafted, None);
-        store.write(batch).unwrap();
-        let (changes, mut left_out) = ([Change::write("a".parse().unwrap(), crafted)], None);
-        patch_tree(&store, None, &RepoPath::root(), &changes, &mut left_out).unwrap();
-        assert!(left_out.is_none(), "the tree lacks the file");
     }
 }

@@ -26,8 +26,8 @@ use crate::{GitGateway, Payer};
 /// The only branch of every repository.
 pub(crate) const MAIN_BRANCH: &str = "refs/heads/main";
 
-const LEFT_OUT_ADVICE: &str = "Git refuses such a file's name, or a content that was crafted for a \
-    SHA-1 collision.\nRead the file with `trunkline cat`.\n";
+const LEFT_OUT_ADVICE: &str =
+    "Git refuses such a file's name. Read the file with `trunkline cat`.\n";
 
 /// Which repository a URL names.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -418,8 +418,9 @@ impl Repository {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use tokio_util::sync::CancellationToken;
+    use trunkline_git_format::Collision;
     use trunkline_model::{
         Change, ChangeId, ChangesetId, Header, Mode, Timestamp, TrunkId, pack_content,
     };
@@ -428,22 +429,21 @@ mod tests {
     use super::*;
     use crate::store::Batch;
 
-    /// No collision is known that has Git's header, so the test records the hasher's verdict itself.
-    #[test]
-    fn a_file_that_was_crafted_for_a_collision_is_named_to_clients_that_lack_its_commit() {
-        let folder = tempfile::tempdir().unwrap();
-        let store = Store::new(folder.path(), TrunkId([1; 16]), 1 << 20, CancellationToken::new());
+    /// A repository with one land for each path, whose file has this result of hashing.
+    pub(crate) fn repository_of(
+        folder: &std::path::Path,
+        files: &[(&str, Result<GitId, Collision>)],
+    ) -> Repository {
+        let store = Store::new(folder, TrunkId([1; 16]), 1 << 20, CancellationToken::new());
         store.open_database().unwrap();
-        let [plain, crafted] = [b"1", b"2"].map(|text| pack_content(text, Mode::File).0);
-        let mut batch = Batch::default();
-        batch.put_content(plain, GitId::of(GitKind::Blob, b"1").ok());
-        batch.put_content(crafted, None);
-        store.write(batch).unwrap();
         let repository =
             Repository::new(RepositoryName::Trunk, Arc::new(store), Progress::default());
-        for (seq, path, file) in [(1, "a", plain), (2, "b.pdf", crafted), (3, "c", plain)] {
+        for (seq, (path, hashed)) in (1..).zip(files) {
+            let (file, mut batch) = (pack_content(path.as_bytes(), Mode::File).0, Batch::default());
+            batch.put_blob(file, *hashed);
+            repository.store.write(batch).unwrap();
             let header = Header {
-                change_id: ChangeId::new(path).unwrap(),
+                change_id: ChangeId::new(*path).unwrap(),
                 author: "ada".into(),
                 landed_by: "ada".into(),
                 time: Timestamp(0),
@@ -457,8 +457,17 @@ mod tests {
             };
             repository.apply(&land).unwrap();
         }
+        repository
+    }
+
+    #[test]
+    fn a_file_whose_name_git_refuses_is_named_to_clients_that_lack_its_commit() {
+        let folder = tempfile::tempdir().unwrap();
+        let files =
+            ["a", "git~1", "c"].map(|path| (path, GitId::of(GitKind::Blob, path.as_bytes())));
+        let repository = repository_of(folder.path(), &files);
         let describe = |after, through| repository.describe_left_out(after, through).unwrap();
-        assert!(describe(0, 3).contains(r#"land 2 leaves out "b.pdf"."#), "{}", describe(0, 3));
+        assert!(describe(0, 3).contains(r#"land 2 leaves out "git~1"."#), "{}", describe(0, 3));
         assert_eq!((describe(0, 1), describe(2, 3)), Default::default());
     }
 }

@@ -21,8 +21,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use trunkline_database::{Database, DiskFolder, Durability, TableOptions};
-use trunkline_git_format::GitId;
 use trunkline_git_format::tree::GitTree;
+use trunkline_git_format::{Collision, GitId};
 use trunkline_model::{ChangesetId, FileEntry, Mode, RepoPath, Seq, Timestamp, TrunkId, codec};
 use trunkline_protocol::{Error, Result};
 
@@ -52,6 +52,8 @@ enum Row {
     Piece = b'p',
     /// A blob id gives a [`FileEntry`].
     Blob = b'b',
+    /// The substitute id of a blob that was crafted for a SHA-1 collision gives a [`FileEntry`].
+    CraftedBlob = b'x',
     /// A content id, and whether it is a submodule link, give an `Option<GitId>`.
     Content = b'n',
     /// A repository and a token's name give the commits that the token fetched last.
@@ -172,6 +174,20 @@ impl Batch {
         self.put(content_key(file), &id);
         if let Some(id) = id.filter(|_| file.mode != Mode::Gitlink) {
             self.put(Row::Blob.key(&id.0, b""), &FileEntry { mode: Mode::File, ..file });
+        }
+    }
+
+    /// Records what hashing this file as a blob gave.
+    ///
+    /// A file that was crafted for a SHA-1 collision is in its tree under a substitute id, so that no
+    /// commit lacks it. No fetch can get that blob.
+    pub(crate) fn put_blob(&mut self, file: FileEntry, hashed: Result<GitId, Collision>) {
+        match hashed {
+            Ok(id) => self.put_content(file, Some(id)),
+            Err(Collision { safe_id }) => {
+                self.put(content_key(file), &Some(safe_id));
+                self.put(Row::CraftedBlob.key(&safe_id.0, b""), &file);
+            }
         }
     }
 }
@@ -445,6 +461,11 @@ impl Store {
     /// The content behind a blob id.
     pub(crate) fn find_blob(&self, id: GitId) -> Result<Option<FileEntry>> {
         self.get(&Row::Blob.key(&id.0, b""))
+    }
+
+    /// The content behind the substitute id of a blob that was crafted for a SHA-1 collision.
+    pub(crate) fn find_crafted_blob(&self, id: GitId) -> Result<Option<FileEntry>> {
+        self.get(&Row::CraftedBlob.key(&id.0, b""))
     }
 
     /// What [`Batch::put_content`] recorded for this file, if anything.

@@ -40,6 +40,8 @@ impl Wants {
                 wants.blobs.push((id, file));
             } else if repository.store.find_tree(id)?.is_some() {
                 wants.trees.push(id);
+            } else if repository.store.find_crafted_blob(id)?.is_some() {
+                return Err(crafted_blob(id));
             } else {
                 return Err(Error::not_found(format!("this repository has no object {id}")));
             }
@@ -208,7 +210,11 @@ impl Walk<'_> {
     fn add_blob(&mut self, id: GitId) -> Result<()> {
         let Slot::Vacant(slot) = self.seen.entry(id) else { return Ok(()) };
         slot.insert(0);
-        let file = self.store.required(self.store.find_blob(id)?)?;
+        let Some(file) = self.store.find_blob(id)? else {
+            let crafted = self.store.required(self.store.find_crafted_blob(id)?)?;
+            let is_needed = crafted.size < self.filter.blob_bytes_limit;
+            return if is_needed { Err(crafted_blob(id)) } else { self.count(0) };
+        };
         let is_sent = file.size < self.filter.blob_bytes_limit;
         self.list.blobs.extend(is_sent.then_some(file));
         self.count(if is_sent { file.size } else { 0 })
@@ -232,4 +238,44 @@ impl Walk<'_> {
 /// A submodule link names a commit of another repository.
 fn is_object(entry: &Entry<'_>) -> bool {
     entry.kind != EntryKind::File(Mode::Gitlink)
+}
+
+fn crafted_blob(id: GitId) -> Error {
+    Error::invalid(format!(
+        "this fetch needs the file {id}, which was crafted for a SHA-1 collision, and Git refuses \
+         such a file; fetch with --filter=blob:none, find the file with `git log --raw \
+         --find-object={id}`, and delete it from the trunk"
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use trunkline_git_format::Collision;
+
+    use super::*;
+    use crate::repository::tests::repository_of;
+
+    /// No collision is known that has Git's header, so the test records the hasher's verdict itself.
+    #[test]
+    fn a_commit_has_a_file_that_was_crafted_for_a_collision_and_a_fetch_of_that_file_fails() {
+        let (folder, safe_id) = (tempfile::tempdir().unwrap(), GitId([7; 20]));
+        let files = [("a", Ok(GitId([1; 20]))), ("b.pdf", Err(Collision { safe_id }))];
+        let repository = repository_of(folder.path(), &files);
+        let tree = repository.store.tree(Some(repository.commit(2).unwrap().tree)).unwrap();
+        assert!(tree.entries().any(|entry| (entry.name, entry.id) == (b"b.pdf", safe_id)));
+
+        let fetch = |id, filter| {
+            let wants = Wants::find(&repository, &[id])?;
+            let commits =
+                CommitSelection::new(&repository, &wants.commits, &[], BTreeSet::new(), None)?;
+            let (budget, limits) = (Budget::unlimited(), FetchLimits::default());
+            PackList::new(&repository, &budget, limits, &wants, &commits, filter).map(drop)
+        };
+        let [first, second] = [1, 2].map(|position| repository.commit(position).unwrap().id);
+        let all = Filter::default();
+        assert_eq!(fetch(first, all), Ok(()));
+        assert_eq!(fetch(second, all), Err(crafted_blob(safe_id)));
+        assert_eq!(fetch(safe_id, all), Err(crafted_blob(safe_id)));
+        assert_eq!(fetch(second, Filter { blob_bytes_limit: 0, ..all }), Ok(()));
+    }
 }
