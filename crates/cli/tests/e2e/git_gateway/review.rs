@@ -162,7 +162,7 @@ fn a_commit_is_not_taken_for_a_draft_that_landed_before_its_base() {
     let stack = push("update a 1; update a 2");
     post(&cluster, &stack[0].0, "review", json!({"version": stack[0].1, "vote": "approve"}));
     cluster.run(&format!("submit {}", stack[0].1)).ok();
-    let upper = push("git pull -q --rebase; update a 3 --amend");
+    let upper = push("git pull -q --rebase; echo 3 > a; git commit -qa --amend --no-edit");
     assert_eq!(Vec::from_iter(upper.iter().map(|(id, _)| id)), [&stack[1].0]);
     let again = push("git reset -q --hard origin/main; echo 4 > a; git commit -qaC HEAD");
     assert!(stack.iter().all(|(id, _)| *id != again[0].0));
