@@ -17,6 +17,7 @@ use trunkline_consensus::{
     self as consensus, Anchor, Consensus, DiskLog, Machine, Member, TcpTransport, Transport,
     create_cluster,
 };
+use trunkline_database::DiskFolder;
 use trunkline_derived::{Derived, derived_folder};
 use trunkline_http::{Server, wait_for_previous_process};
 use trunkline_replica::{
@@ -279,7 +280,7 @@ fn check_no_foreign_files(data_dir: &Path) -> io::Result<()> {
         for path in entries.map(|entry| entry.path()) {
             let is_own = match subfolder {
                 "state" | "derived" => is_database_file(&path),
-                _ => is_log_file(&path),
+                _ => DiskLog::is_own_file(&path),
             };
             if !is_own && !path.ends_with("lost+found") {
                 return Err(io::Error::other(format!(
@@ -293,18 +294,9 @@ fn check_no_foreign_files(data_dir: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn is_log_file(path: &Path) -> bool {
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    ["LOCK", "damaged"].contains(&&*name)
-        || [".raftlog", ".rewrite", ".raftlog.reserved"].iter().any(|it| name.ends_with(it))
-}
-
 /// A database keeps each of its generations in a numbered folder, and names the current one in a file.
 fn is_database_file(path: &Path) -> bool {
-    let is_in_generation = |entry: fs::DirEntry| {
-        let name = entry.file_name().to_string_lossy().into_owned();
-        ["lock", "version", "keyspaces"].contains(&&*name) || name.ends_with(".jnl")
-    };
+    let is_in_generation = |entry: fs::DirEntry| DiskFolder::is_own_entry(&entry.path());
     match &*path.file_name().unwrap_or_default().to_string_lossy() {
         "current" | "next" => path.is_file(),
         name => {

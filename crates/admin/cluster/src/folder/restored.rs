@@ -7,8 +7,13 @@ use anyhow::{Result, ensure};
 use tempfile::NamedTempFile;
 use trunkline_store as store;
 
-use crate::files::{read_toml, replace_file};
+use crate::files::{ignore_not_found, read_toml, replace_file};
 use crate::store_file::StoreFile;
+
+/// Tells the blob store's file from one of the same name that an operator has written.
+const HEADING: &str =
+    "# Written by `trunkline restore`, and deleted when the cluster is created.\n";
+const PARTIAL_HISTORY: &str = "history.partial";
 
 /// A restored history, and the configuration of the blob store that holds its contents. The
 /// history file is written last, so it marks the restore as complete.
@@ -22,9 +27,27 @@ impl RestoredHistory {
     /// Marks the folder, so that no empty cluster is made in it if the restore is interrupted.
     /// Returns the file to write the history to.
     pub fn begin(&self, store: store::Config) -> Result<NamedTempFile> {
+        self.check_is_own()?;
         self.remove()?;
-        replace_file(&self.store_file(), toml::to_string(&StoreFile { store })?)?;
-        Ok(NamedTempFile::new_in(&self.0)?)
+        let settings = toml::to_string(&StoreFile { store })?;
+        replace_file(&self.store_file(), format!("{HEADING}{settings}"))?;
+        Ok(tempfile::Builder::new().prefix(PARTIAL_HISTORY).rand_bytes(0).tempfile_in(&self.0)?)
+    }
+
+    /// Fails if the folder holds files, and no restore has made it.
+    fn check_is_own(&self) -> Result<()> {
+        let is_own =
+            fs::read_to_string(self.store_file()).is_ok_and(|text| text.starts_with(HEADING));
+        let mut entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
+        // A restore that was killed at its very start has left only a temporary file.
+        let is_hidden =
+            |entry: fs::DirEntry| entry.file_name().as_encoded_bytes().starts_with(b".");
+        ensure!(
+            is_own || entries.all(is_hidden),
+            "{} holds other files, and a restore needs that name; rename it, or give another `--dir`",
+            self.0.display()
+        );
+        Ok(())
     }
 
     /// Moves the history file into place and syncs it, which marks the restore as complete.
@@ -58,10 +81,13 @@ impl RestoredHistory {
         self.0.join("history")
     }
 
+    /// Removes the files that a restore writes, and the folder if nothing else is in it.
     pub(super) fn remove(&self) -> Result<()> {
         if self.store_file().exists() {
-            fs::remove_file(self.store_file())?;
-            fs::remove_dir_all(&self.0)?;
+            for file in [self.store_file(), self.history(), self.0.join(PARTIAL_HISTORY)] {
+                ignore_not_found(fs::remove_file(file))?;
+            }
+            fs::remove_dir(&self.0).ok();
         }
         Ok(())
     }

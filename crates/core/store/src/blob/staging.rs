@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use object_store::path::Path;
@@ -69,9 +70,19 @@ impl BlobStore {
     }
 }
 
+/// The bucket or the folder may have had other uses, and their files must never be deleted.
+pub(super) fn names_object(name: &str) -> bool {
+    name.parse::<ObjectId>().is_ok()
+}
+
 /// Deletes some of the objects under a prefix, and returns their number.
 async fn delete_batch(store: Arc<dyn ObjectStore>, prefix: &Path) -> object_store::Result<usize> {
-    let keys = store.list(Some(prefix)).take(DELETE_BATCH_OBJECTS).map_ok(|it| it.location);
+    let is_staged = |key: &Path| {
+        key.parts().count() == prefix.parts().count() + 1
+            && key.filename().is_some_and(names_object)
+    };
+    let keys = store.list(Some(prefix)).map_ok(|listed| listed.location);
+    let keys = keys.try_filter(|key| ready(is_staged(key))).take(DELETE_BATCH_OBJECTS);
     let keys: Vec<Path> = keys.try_collect().await?;
     let count = keys.len();
     let mut outcomes = store.delete_stream(stream::iter(keys).map(Ok).boxed());

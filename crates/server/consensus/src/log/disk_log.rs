@@ -88,6 +88,13 @@ impl Anchors {
 }
 
 impl DiskLog {
+    /// Whether a log makes files with this name in its folder.
+    pub fn is_own_file(path: &Path) -> bool {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        ["LOCK", "damaged"].contains(&&*name)
+            || [".raftlog", ".rewrite", ".raftlog.reserved"].iter().any(|end| name.ends_with(end))
+    }
+
     /// The folder is made when the log is first opened.
     pub fn new(folder: impl Into<PathBuf>) -> Self {
         Self { folder: folder.into(), engine: Arc::default(), anchors: Arc::default() }
@@ -190,11 +197,11 @@ impl LogStore for DiskLog {
             // Half a log must never be found under the real name.
             let doomed = folder.with_extension("discarded");
             if doomed.exists() {
-                fs::remove_dir_all(&doomed)?;
+                delete_log(&doomed, folder)?;
             }
             if folder.exists() {
                 fs::rename(folder, &doomed)?;
-                fs::remove_dir_all(&doomed)?;
+                delete_log(&doomed, folder)?;
             }
             Ok(())
         })
@@ -223,6 +230,21 @@ fn open_engine(folder: &Path) -> io::Result<Engine> {
         ..Default::default()
     };
     replay_panic::guard(folder, || Engine::open(config).map_err(to_io_error))
+}
+
+/// Deletes a discarded log. Any other file that somebody kept beside it goes back to `log_folder`.
+fn delete_log(discarded: &Path, log_folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(discarded)? {
+        let entry = entry?;
+        if DiskLog::is_own_file(&entry.path()) {
+            fs::remove_file(entry.path()).or_else(|_| fs::remove_dir(entry.path()))?;
+        } else {
+            fs::create_dir_all(log_folder)?;
+            fs::rename(entry.path(), log_folder.join(entry.file_name()))?;
+        }
+    }
+    // An operator may have made the folder a symbolic link.
+    fs::remove_file(discarded).or_else(|_| fs::remove_dir(discarded))
 }
 
 /// No checksum covers a file's alignment, and `raft-engine` allocates by it. It always writes 0.

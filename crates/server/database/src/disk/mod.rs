@@ -52,6 +52,12 @@ impl DiskFolder {
     pub fn new(path: PathBuf, tables: Vec<TableOptions>) -> Arc<dyn Folder> {
         Arc::new(DiskFolder { path, tables })
     }
+
+    /// Whether the engine makes an entry with this name in a generation's folder.
+    pub fn is_own_entry(path: &Path) -> bool {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        ["lock", "version", "keyspaces"].contains(&&*name) || name.ends_with(".jnl")
+    }
 }
 
 impl Folder for DiskFolder {
@@ -80,7 +86,14 @@ impl Folder for DiskFolder {
 
     fn remove(&self, generation: u64) {
         let path = self.path.join(generation.to_string());
-        if let Err(cause) = fs::remove_dir_all(&path)
+        let remove = || {
+            let entries = fs::read_dir(&path)?.flatten().map(|entry| entry.path());
+            for entry in entries.filter(|entry| Self::is_own_entry(entry)) {
+                fs::remove_file(&entry).or_else(|_| fs::remove_dir_all(&entry))?;
+            }
+            fs::remove_dir(&path)
+        };
+        if let Err(cause) = remove()
             && cause.kind() != ErrorKind::NotFound
         {
             tracing::warn!(path = %path.display(), %cause, "cannot delete a replaced database");
@@ -265,6 +278,14 @@ mod tests {
         let with_self =
             |path: PathBuf| [entries(root, &path), vec![path.strip_prefix(root).unwrap().into()]];
         paths.flat_map(with_self).flatten().collect()
+    }
+
+    #[tokio::test]
+    async fn removing_a_generation_keeps_the_files_of_others() {
+        let root = sample().await;
+        fs::write(root.path().join("0/notes.txt"), "mine").unwrap();
+        one_table(root.path()).remove(0);
+        assert_eq!(entries(root.path(), &root.path().join("0")), [Path::new("0/notes.txt")]);
     }
 
     /// Any other kind of error would make a replica exit at every start.
