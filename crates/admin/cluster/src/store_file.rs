@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use trunkline_store as store;
 
@@ -23,6 +23,25 @@ pub(crate) struct StoreFile {
 pub fn read_store(path: &Path) -> Result<store::Config> {
     let StoreFile { mut store } = read_toml_checking(path, "store.")?;
     resolve_store_paths(&mut store, path).map(|()| store)
+}
+
+/// Like [`read_store`], for a store that is about to be written to. If the file belongs to an
+/// existing cluster, its folder must be that cluster's blob store, and not a bare mount point.
+pub fn read_mounted_store(path: &Path) -> Result<store::Config> {
+    let store = read_store(path)?;
+    let is_of_a_cluster = path.with_file_name("keys").is_dir() || path.ends_with("node.toml");
+    if let store::Config::Folder(folder) = &store
+        && is_of_a_cluster
+    {
+        ensure!(
+            folder.join(store::FOUNDERS).is_dir(),
+            "{} is not the blob store of the cluster that {} describes, since it has no folder \
+             `founders`: mount its volume. If the store is lost for good, make that folder",
+            folder.display(),
+            path.display()
+        );
+    }
+    Ok(store)
 }
 
 /// Makes the store's paths absolute, starting from the folder of the file `named_in`. Also checks

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use trunkline_cluster::{open_backup, read_store, restore};
+use trunkline_cluster::{open_backup, read_mounted_store, restore};
 
 use crate::backup::{note_lost_files, progress_bar};
 use crate::context::Context;
@@ -28,7 +28,7 @@ pub struct Args {
 }
 
 pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
-    let store = store.as_deref().map(read_store).transpose()?;
+    let store = store.as_deref().map(read_mounted_store).transpose()?;
     let backup = open_backup(&src).await?;
     restore(&backup, &dir, store, &progress_bar(&context.ui, "Restoring")).await?;
     note_lost_files(&context.ui, &backup);

@@ -110,7 +110,7 @@ fn verify_names_damage_in_the_blob_store_although_caches_hold_good_copies() {
     cluster.run("checkout warm a large").ok();
     let ids = ["one", "two", &large_text()].map(first_object);
     let [one, two, chunk] = ids.map(|id| object_file(&cluster, "cluster/blobs", id));
-    cluster.wait_until_stored(5);
+    cluster.wait_until_only_stored(5);
     assert_snapshot!(cluster.run("verify"), @"Verified 5 lands and 16 objects: nothing is damaged.");
     cluster.run("backup safe").ok();
 
@@ -186,7 +186,7 @@ fn landing_a_large_file_again_with_all_its_contents_repairs_a_lost_chunk() {
     let script = "trunkline checkout work; cd work; head -c 5M /dev/urandom > large
         trunkline land -m Large";
     cluster.shell(script).ok();
-    cluster.wait_until_stored(1);
+    cluster.wait_until_only_stored(1);
     cluster.shell("rm $(find cluster/blobs -type f -size +200k | sed -n 1p)").ok();
     assert_ne!(cluster.run("verify").code(), 0);
 
@@ -259,7 +259,7 @@ fn verify_names_a_lost_content_of_a_draft_and_is_not_fooled_by_a_staged_copy() {
     wait_until("the land is stored", || {
         object_file(&cluster, "cluster/blobs", first_object("landed")).exists()
     });
-    cluster.wait_until_stored(1);
+    cluster.wait_until_only_stored(1);
     fs::remove_file(object_file(&cluster, "cluster/blobs", first_object("landed"))).unwrap();
     for (store, command, expected) in [
         ("cluster/blobs", "verify", &["\"a\" of land 1", "\"b\" of d2"][..]),
@@ -282,7 +282,7 @@ fn verify_is_not_fooled_by_an_upload_that_no_land_has_named() {
     let cluster = Cluster::small();
     let text = "landed\n".repeat(1000);
     cluster.land("First", &[("a", &text)]);
-    cluster.wait_until_stored(1);
+    cluster.wait_until_only_stored(1);
     let object = pack_content(text.as_bytes(), Mode::File).1.remove(0);
     fs::remove_file(object_file(&cluster, "cluster/blobs", object.id())).unwrap();
 
@@ -454,4 +454,28 @@ fn a_backup_and_the_blob_store_of_a_cluster_are_never_the_same_place() {
     let refusal = cluster.run("backup cluster/blobs");
     assert!(refusal.to_string().contains("is the blob store of a cluster"), "{refusal}");
     assert_eq!(restored_seq(&cluster, "cluster/blobs"), 1);
+}
+
+#[test]
+fn a_restore_deletes_and_overwrites_nothing_that_it_did_not_write() {
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "one")]);
+    cluster.shell("mkdir taken; trunkline backup taken/restored").ok();
+    let refusal = cluster.run("restore taken/restored --dir taken");
+    assert!(refusal.to_string().contains("taken/restored holds other files"), "{refusal}");
+
+    cluster.run("restore taken/restored --dir new").ok();
+    cluster.write("new/restored/notes.txt", "mine");
+    cluster.run("restore taken/restored --dir new").ok();
+    assert_eq!(cluster.shell("ls new/restored").ok(), "history\nnotes.txt\nstore.toml\n");
+}
+
+#[test]
+fn a_repair_is_refused_while_the_volume_of_the_blob_store_is_away() {
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "one")]);
+    cluster.shell("trunkline backup safe; mv cluster/blobs away; mkdir cluster/blobs").ok();
+    let refusal = cluster.run("restore safe --dir scratch --store cluster/cluster.toml");
+    assert!(refusal.to_string().contains("mount its volume"), "{refusal}");
+    cluster.shell("rmdir cluster/blobs").ok();
 }

@@ -383,7 +383,7 @@ async fn damaged_objects_are_never_served_and_the_stores_key_is_never_logged() {
     let config = garage.sandbox.path("garage/store.toml");
     let flags = format!("--replicas 1 --caches 1 --store {}", config.display());
     let cluster = Cluster::in_sandbox(sandbox, &flags);
-    cluster.wait_until_stored(cluster.land_numbered(0..4));
+    cluster.wait_until_only_stored(cluster.land_numbered(0..4));
     let (store, stored) = (garage.store(), objects(0..4));
     let mut flipped = stored[0].packed().to_vec();
     flipped[100] ^= 1;

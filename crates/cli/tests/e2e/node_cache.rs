@@ -400,7 +400,7 @@ fn an_overlay_runs_no_setuid_program_and_opens_no_device() {
 fn an_object_that_the_blob_store_has_lost_is_a_retryable_error() {
     let cluster = Cluster::small();
     cluster.shell("trunkline checkout --method plain old").ok();
-    cluster.wait_until_stored(cluster.land("Add", &[("lost", "contents")]));
+    cluster.wait_until_only_stored(cluster.land("Add", &[("lost", "contents")]));
     let (file, _) = trunkline_model::pack_content(b"contents", trunkline_model::Mode::File);
     let object =
         cluster.path("cluster/blobs").join(trunkline_store::BlobStore::key(file.content.into()));

@@ -222,6 +222,7 @@ fn stray_files_do_not_stop_a_cache_from_starting() {
 #[test]
 fn damage_in_the_blob_store_is_never_served_and_landing_the_content_again_repairs_it() {
     let cluster = cold("--replicas 1 --caches 2");
+    cluster.wait_until_only_stored(1);
     let blob = |number| {
         let object = pack_content(numbered(number).1.as_bytes(), Mode::File).1.remove(0);
         (format!("cluster/blobs/{}", BlobStore::key(object.id())), object.packed().to_vec())

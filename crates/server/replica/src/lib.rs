@@ -4,7 +4,7 @@
 //!
 //! - `log`, the Raft log. A land is durable once a majority has synced it there.
 //! - `state`, the result of applying the log: history, the path index, and the contents that came in
-//!   the log, until `write_behind` has put them in the blob store.
+//!   the log, until `write_behind` has put them in the blob store and `read_back` has found them there.
 //! - `derived`, trees and path history. It may be deleted at any time, even while the replica runs.
 //!   The head's tree then comes back first.
 //!
@@ -18,6 +18,8 @@ mod config;
 mod feature_level;
 mod garbage;
 mod maintenance;
+mod read_back;
+mod seals;
 mod service;
 mod state;
 mod threads;

@@ -55,6 +55,7 @@ async fn measure(replica: &Replica) {
         gauge!("trunkline_is_leader").set(u8::from(role == Role::Leader));
         gauge!("trunkline_write_behind_backlog").set(info.objects_to_store() as f64);
         gauge!("trunkline_write_behind_backlog_bytes").set(info.bytes_to_store() as f64);
+        gauge!("trunkline_retained_bytes").set(info.retained().bytes as f64);
         let held_bytes = info.uploads.unstored_bytes - info.uploads.named_bytes;
         gauge!("trunkline_uploads_held_bytes").set(held_bytes as f64);
         gauge!("trunkline_derivation_gap_lands").set(gap as f64);

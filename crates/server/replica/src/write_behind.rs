@@ -4,19 +4,20 @@
 //! queue keeps equally many puts under way, so neither a large land nor many small lands can starve
 //! the other. Batches are put in order, many at once, and a mark is logged only for batches of which
 //! every put has succeeded. Puts and marks can both be repeated, so a new leader starts at the last
-//! mark.
+//! mark. The marked contents stay on the replicas until [`read_back`] releases them.
 
 use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use futures::future::{ready, try_join};
+use futures::future::{ready, try_join4};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::Role;
+use trunkline_database::damaged;
 use trunkline_model::{Object, ObjectId};
 use trunkline_state::{
     BacklogBatch, BatchNumber, Command, InlineObject, STAGING_FEATURE_LEVEL, StateInfo, Tables,
@@ -25,7 +26,7 @@ use trunkline_state::{
 
 use crate::service::Replica;
 use crate::state::LiveState;
-use trunkline_database::damaged;
+use crate::{read_back, seals};
 
 /// Puts are started in groups of up to this size, `at_once` ahead of the oldest that has not finished.
 #[derive(Clone, Copy)]
@@ -44,9 +45,9 @@ const IN_BATCHES: Grouping = Grouping { objects: 2048, bytes: 8 << 20, at_once: 
 /// A mark's cost to apply follows the objects that it drops, so it covers at most this many groups.
 const GROUPS_A_MARK: usize = 64;
 const MARKS_AT_ONCE: usize = 4;
-/// Also how long the newest contents stay on the replicas, where caches look for them first.
+/// Also how long caches get the newest contents from the replicas, where they look first.
 const MARK_DELAY: Duration = Duration::from_millis(500);
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How many named uploads are chosen at a time. The store idles briefly between two choices.
 const NAMED_UPLOADS_AT_ONCE: usize = 1024;
 /// Likewise for uploads that move to staging to make room.
@@ -67,7 +68,12 @@ pub(crate) async fn keep_storing(replica: Replica) {
         let deposed = async { status.wait_for(|status| status.role != Role::Leader).await.is_ok() };
         tokio::select! {
             _ = deposed => {}
-            Err(cause) = try_join(store_backlog(&replica), store_uploads(&replica)) => {
+            Err(cause) = try_join4(
+                store_backlog(&replica),
+                store_uploads(&replica),
+                read_back::keep_releasing(&replica),
+                seals::keep_sealing(&replica).map(Ok),
+            ) => {
                 tracing::warn!(%cause, "write-behind cannot read the state; trying again");
                 sleep(RETRY_PAUSE).await;
             }
@@ -76,7 +82,7 @@ pub(crate) async fn keep_storing(replica: Replica) {
 }
 
 fn grouping(replica: &Replica) -> Grouping {
-    if replica.store.gains_from_batches() { IN_BATCHES } else { ONE_BY_ONE }
+    if replica.store.is_folder() { IN_BATCHES } else { ONE_BY_ONE }
 }
 
 /// Stores every backlog batch after the last mark, as it arrives.
@@ -170,15 +176,8 @@ async fn stage_oldest_uploads(replica: &Replica, held_bytes_max: u64) -> io::Res
     };
     let (chosen, through) = replica.state.read(choose).await?;
     let stage = |group: Group| async move {
-        while replica
-            .store
-            .stage_all(replica.state.info().week(), group.objects.clone())
-            .await
-            .is_err()
-        {
-            counter!("trunkline_write_behind_failures_total").increment(1);
-            sleep(RETRY_PAUSE).await;
-        }
+        let stage = || replica.store.stage_all(replica.state.info().week(), group.objects.clone());
+        until_done("stage uploads", stage).await;
         Ok(())
     };
     upload_groups(replica, chosen)
@@ -298,7 +297,7 @@ async fn store_and_mark(
     marks.try_for_each_concurrent(MARKS_AT_ONCE, |run| propose(replica, mark(run)).map(Ok)).await
 }
 
-async fn propose(replica: &Replica, mark: Command) {
+pub(crate) async fn propose(replica: &Replica, mark: Command) {
     while let Err(cause) = replica.propose(mark.encode()).await {
         tracing::debug!(%cause, "the log did not take a mark");
         sleep(RETRY_PAUSE).await;
@@ -307,10 +306,24 @@ async fn propose(replica: &Replica, mark: Command) {
 
 /// Returns once the store holds all of the group, however long that takes.
 async fn put(replica: Replica, group: Group) -> Vec<u64> {
-    while let Err(cause) = replica.store.put_all(group.objects.clone()).await {
+    // If reading back falls behind, the backlog grows instead, and that has a bound.
+    let bytes_max = replica.limits.backlog_bytes_max;
+    replica.state.reach(move |info| info.retained().bytes <= bytes_max).await;
+    until_done("put contents", || replica.store.put_all(group.objects.clone())).await;
+    group.completes
+}
+
+/// Repeats a request until it succeeds. The blob store's client logs why requests fail.
+pub(crate) async fn until_done<T, F>(purpose: &str, request: impl Fn() -> F) -> T
+where
+    F: Future<Output = Result<T, trunkline_store::Error>>,
+{
+    loop {
+        match request().await {
+            Ok(answer) => return answer,
+            Err(cause) => tracing::debug!(%cause, "write-behind cannot {purpose}; trying again"),
+        }
         counter!("trunkline_write_behind_failures_total").increment(1);
-        tracing::debug!(%cause, "contents stay on the replicas until the blob store takes them");
         sleep(RETRY_PAUSE).await;
     }
-    group.completes
 }

@@ -8,7 +8,7 @@ use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
     StateInfo, Tables, UploadEvent, Writes, backlog, check_feature_level, drafts, git_heads,
-    kept_numbers, policies, quotas, rule, staging, tokens, uploads, weeks,
+    kept_numbers, policies, quotas, retained, rule, staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -116,7 +116,14 @@ fn execute(
         }
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
         Command::AbandonLand(id) => staging::remove(state, id)?,
-        Command::StoredThrough(number) => backlog::drop_through(state, number)?,
+        Command::StoredThrough(number) => backlog::mark_stored(state, number)?,
+        Command::Release(through) => retained::release(state, through)?,
+        Command::RecordSeal(seal) => {
+            let recorded = state.info.seal.filter(|recorded| recorded.trunk == seal.trunk);
+            if recorded.is_none_or(|recorded| recorded.number < seal.number) {
+                state.info.seal = Some(seal);
+            }
+        }
         Command::Upload(objects) => {
             return Ok(Ok(Outcome::Uploaded(uploads::hold(state, objects, header.uploader))));
         }

@@ -1,7 +1,7 @@
 //! The queue of contents that came inline with accepted lands, and that the blob store still lacks.
 //!
-//! The contents are part of the replicated state until a command says that the blob store holds
-//! them. So neither truncating the log nor catching up from a snapshot can lose one.
+//! The contents are part of the replicated state until they have been stored and
+//! [released](crate::RetainedBatch). So neither truncating the log nor catching up from a snapshot can lose one.
 
 use std::io;
 
@@ -10,7 +10,7 @@ use trunkline_model::ObjectId;
 
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
-use crate::{Backlog, BatchNumber, InlineObject, Table, Tables, TokenId};
+use crate::{Backlog, BatchNumber, InlineObject, RetainedBatch, Table, Tables, TokenId, retained};
 
 /// The contents that one land brought.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
@@ -37,7 +37,7 @@ fn batch_key(number: BatchNumber) -> Vec<u8> {
     [&b"u"[..], &number.to_be_bytes()].concat()
 }
 
-fn object_key(id: ObjectId) -> Vec<u8> {
+pub(crate) fn content_key(id: ObjectId) -> Vec<u8> {
     [&b"o"[..], &id.0].concat()
 }
 
@@ -48,9 +48,9 @@ impl BacklogBatch {
     }
 }
 
-/// Reads a queued object. If it came with an accepted land and this gives `None`, the blob store has it.
+/// Reads a queued or retained object. If it came with an accepted land and this gives `None`, the blob store has it.
 pub fn backlog_object(tables: &dyn Tables, id: ObjectId) -> io::Result<Option<InlineObject>> {
-    Ok(tables.get(Table::Contents, &object_key(id))?.map(|packed| InlineObject { id, packed }))
+    Ok(tables.get(Table::Contents, &content_key(id))?.map(|packed| InlineObject { id, packed }))
 }
 
 pub(crate) fn queue(state: &mut Transaction<'_>, token: TokenId, objects: Vec<InlineObject>) {
@@ -69,23 +69,23 @@ pub(crate) fn queue(state: &mut Transaction<'_>, token: TokenId, objects: Vec<In
     state.queued_batches.push(QueuedBatch { account, number: backlog.last, bytes: batch.bytes });
     state.put(Table::Pending, &batch_key(state.info.backlog.last), &batch);
     for object in objects {
-        state.set(Table::Contents, &object_key(object.id), Some(object.packed));
+        state.set(Table::Contents, &content_key(object.id), Some(object.packed));
     }
 }
 
-pub(crate) fn drop_through(state: &mut Transaction<'_>, stored: BatchNumber) -> io::Result<()> {
+pub(crate) fn mark_stored(state: &mut Transaction<'_>, stored: BatchNumber) -> io::Result<()> {
     let Backlog { stored_through, last, .. } = state.info.backlog;
     for number in stored_through + 1..=stored.min(last) {
         let batch = BacklogBatch::read(state, number)?;
         let batch = batch.ok_or_else(|| damaged(format!("backlog batch {number} is lost")))?;
-        for &id in &batch.objects {
-            state.set(Table::Contents, &object_key(id), None);
-        }
+        let BacklogBatch { objects, bytes } = batch;
+        let object_count = objects.len() as u64;
+        retained::retain(state, RetainedBatch { objects, bytes, is_upload: false });
         state.set(Table::Pending, &batch_key(number), None);
         let backlog = &mut state.info.backlog;
         backlog.stored_through = number;
-        backlog.objects -= batch.objects.len() as u64;
-        backlog.bytes -= batch.bytes;
+        backlog.objects -= object_count;
+        backlog.bytes -= bytes;
     }
     Ok(())
 }

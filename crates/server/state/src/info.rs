@@ -3,7 +3,7 @@
 use std::io;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{ChangesetId, EventNumber, Seq, VersionNumber};
+use trunkline_model::{ChangesetId, EventNumber, Seq, TrunkId, VersionNumber};
 
 use crate::tables::read;
 use crate::{KeptNumbers, Table, Tables};
@@ -59,6 +59,40 @@ pub struct StateInfo {
     /// The last [tick](crate::Command::Tick), from which the [week](Self::week) follows.
     #[n(20)]
     pub ticks: Option<u64>,
+    /// The stored contents that the replicas still keep, once there have been any.
+    #[n(21)]
+    pub retained: Option<RetainedTotals>,
+    /// The newest seal that a leader has left in a blob store that is a folder.
+    #[n(22)]
+    pub seal: Option<Seal>,
+}
+
+/// Retained batches are numbered from 1, in the order in which they were stored.
+pub type RetainedNumber = u64;
+
+/// The totals of the [retained batches](crate::RetainedBatch).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+pub struct RetainedTotals {
+    /// Every batch up to this one has been read back and dropped.
+    #[n(0)]
+    pub released_through: RetainedNumber,
+    /// The newest batch.
+    #[n(1)]
+    pub last: RetainedNumber,
+    /// The packed size of the batches that are kept.
+    #[n(2)]
+    pub bytes: u64,
+}
+
+/// Names an empty file, by which a blob store's folder is told from an older copy of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub struct Seal {
+    /// The trunk whose leader wrote the file.
+    #[n(0)]
+    pub trunk: TrunkId,
+    /// Counts that trunk's seals.
+    #[n(1)]
+    pub number: u64,
 }
 
 /// Backlog batches are numbered from 1, in the order of the log.
@@ -123,6 +157,8 @@ impl Default for StateInfo {
             quotas_version: None,
             kept_numbers: None,
             ticks: None,
+            retained: None,
+            seal: None,
         }
     }
 }
@@ -138,6 +174,11 @@ impl StateInfo {
     /// The number of the newest event of any draft, or 0.
     pub fn last_draft_event(&self) -> EventNumber {
         self.drafts.unwrap_or_default().last_event
+    }
+
+    /// The totals of the retained contents.
+    pub fn retained(&self) -> RetainedTotals {
+        self.retained.unwrap_or_default()
     }
 
     /// How many objects accepted lands have brought that the blob store is not known to hold.

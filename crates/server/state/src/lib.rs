@@ -48,6 +48,7 @@ mod proposal;
 mod quotas;
 mod reply;
 mod restore;
+mod retained;
 mod rule;
 mod staging;
 mod tables;
@@ -62,9 +63,9 @@ pub use command::{
     CREATOR_ROOM_FEATURE_LEVEL, Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand,
     DraftOperation, EntryHeader, FEATURE_LEVEL, Fragment, GIT_HEADS_FEATURE_LEVEL, InlineObject,
     LASTING_REFUSALS_FEATURE_LEVEL, NewVersion, POLICY_WRITERS_FEATURE_LEVEL, PolicyEdit,
-    PreparedLand, RENEWAL_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL,
-    STRICT_RULES_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord,
-    UploadedObject, WaitingSubmit, check_feature_level,
+    PreparedLand, RENEWAL_FEATURE_LEVEL, RETENTION_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL,
+    STAGING_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL,
+    TokenId, TokenRecord, UploadedObject, WaitingSubmit, check_feature_level,
 };
 pub use drafts::{
     DRAFT_KEY_PREFIX, DraftRecord, DraftRoom, drafts_in_state, read_draft_event, read_version,
@@ -73,7 +74,10 @@ pub use drafts::{
 pub use git_heads::offered_git_head;
 pub use history::{LandRecord, find_change};
 pub use index::{files_beneath, touched_since};
-pub use info::{Backlog, BatchNumber, DraftTotals, StateInfo, UploadNumber, UploadTotals};
+pub use info::{
+    Backlog, BatchNumber, DraftTotals, RetainedNumber, RetainedTotals, Seal, StateInfo,
+    UploadNumber, UploadTotals,
+};
 pub use kept_numbers::KeptNumbers;
 pub use limits::{ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
 pub use memory::MemoryTables;
@@ -85,6 +89,7 @@ pub use reply::{
     DraftReceipt, Misfit, Outcome, PathConflict, Refusal, Reply, decode_reply, encode_reply,
 };
 pub use restore::{DraftHistoryEntry, HistoryItem};
+pub use retained::{RetainedBatch, is_retained};
 pub use staging::{LandEntries, StagedLand, staged_lands};
 pub use tables::{KeyRange, Rows, Table, Tables, Writes};
 pub use tokens::{revocations, token_records};

@@ -7,7 +7,8 @@
 //! One object can be in many uploads, and the state keeps one copy of it. Two rules make that safe
 //! without a reference count:
 //!
-//! - The copy is dropped when any of those uploads is stored, because the blob store then has it.
+//! - The copy is dropped when any of those uploads is stored and released, because the blob store
+//!   then has it.
 //! - Otherwise the copy is dropped when the newest of those uploads expires. Uploads expire strictly
 //!   in order, and a named upload does not expire before it is stored, so no other upload needs it.
 
@@ -21,7 +22,8 @@ use crate::limits::{EXPIRE_OBJECTS_MAX, LASTING_RECEIPT_BYTES_MIN};
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
 use crate::{
-    InlineObject, KeyRange, StateInfo, Table, Tables, UploadNumber, UploadTotals, UploadedObject,
+    InlineObject, KeyRange, RetainedBatch, StateInfo, Table, Tables, UploadNumber, UploadTotals,
+    UploadedObject, retained,
 };
 
 /// How far an upload has come.
@@ -100,6 +102,10 @@ fn object_key(kind: u8, id: ObjectId) -> Vec<u8> {
     [&[kind][..], &id.0].concat()
 }
 
+pub(crate) fn content_key(id: ObjectId) -> Vec<u8> {
+    object_key(CONTENT, id)
+}
+
 impl Upload {
     /// Reads an upload. The result is `None` if the upload has expired or is still to come.
     pub fn read(tables: &dyn Tables, number: UploadNumber) -> io::Result<Option<Upload>> {
@@ -132,7 +138,7 @@ impl UploadReceipt {
 /// Reads an uploaded object. If its upload has not expired and this gives `None`, the blob store
 /// has the object.
 pub fn uploaded_object(tables: &dyn Tables, id: ObjectId) -> io::Result<Option<InlineObject>> {
-    let packed = tables.get(Table::Contents, &object_key(CONTENT, id))?;
+    let packed = tables.get(Table::Contents, &content_key(id))?;
     Ok(packed.map(|packed| InlineObject { id, packed }))
 }
 
@@ -158,7 +164,7 @@ pub(crate) fn hold(
     for UploadedObject { id, packed, blob_size } in objects {
         let receipt = UploadReceipt { upload: Some(number), blob_size };
         state.put(Table::Pending, &object_key(RECEIPT, id), &receipt);
-        state.set(Table::Contents, &object_key(CONTENT, id), Some(packed));
+        state.set(Table::Contents, &content_key(id), Some(packed));
     }
     number
 }
@@ -194,7 +200,7 @@ pub(crate) fn mark_named(state: &mut Transaction<'_>, numbers: &[UploadNumber]) 
     Ok(())
 }
 
-/// Drops the contents of uploads that the blob store holds. Their receipts stay until they expire,
+/// Retains the contents of uploads that the blob store holds. Their receipts stay until they expire,
 /// so that a land which names them later does not have to ask the blob store.
 pub(crate) fn mark_stored(state: &mut Transaction<'_>, numbers: &[UploadNumber]) -> io::Result<()> {
     for &number in numbers {
@@ -215,9 +221,8 @@ pub(crate) fn mark_stored(state: &mut Transaction<'_>, numbers: &[UploadNumber])
         state.upload_events.push(UploadEvent::Dropped(number));
         let stored = Upload { status: UploadStatus::Stored, ..upload };
         state.put(Table::Pending, &upload_key(UPLOAD, number), &stored);
-        for id in existing_objects(state, number)? {
-            state.set(Table::Contents, &object_key(CONTENT, id), None);
-        }
+        let objects = existing_objects(state, number)?;
+        retained::retain(state, RetainedBatch { objects, bytes: upload.bytes, is_upload: true });
     }
     Ok(())
 }
@@ -254,8 +259,8 @@ pub(crate) fn expire(state: &mut Transaction<'_>, through: UploadNumber) -> io::
             } else {
                 state.set(Table::Pending, &object_key(RECEIPT, id), None);
             }
-            if is_held {
-                state.set(Table::Contents, &object_key(CONTENT, id), None);
+            if is_held && !retained::has_marker(state, &content_key(id))? {
+                state.set(Table::Contents, &content_key(id), None);
             }
         }
         state.set(Table::Pending, &upload_key(UPLOAD, number), None);

@@ -107,9 +107,11 @@ impl Attack<'_> {
         let store = self.rig.dir.join("blobs");
         // A file in `drafts` is still being written. Its damage could not be undone under its next name.
         let is_stored = |path: &std::path::PathBuf| !path.starts_with(store.join("drafts"));
-        // The replicas delete old records and staged contents, but nothing else.
+        // The replicas delete old seals, old records and staged contents, but nothing else.
         let unless_deleted = |path: &std::path::Path, outcome: io::Result<()>| {
-            let may_go = ["positions", "staging"].iter().any(|it| path.starts_with(store.join(it)));
+            let may_go = ["founders", "positions", "staging"]
+                .iter()
+                .any(|it| path.starts_with(store.join(it)));
             match outcome {
                 Err(cause) if may_go && cause.kind() == io::ErrorKind::NotFound => Ok(()),
                 outcome => outcome.with_context(|| format!("cannot change {}", path.display())),

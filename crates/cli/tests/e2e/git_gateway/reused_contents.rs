@@ -26,6 +26,7 @@ fn with_stored_files(cluster: Cluster) -> Cluster {
     let many = (0..1100).map(|n| json!({"path": format!("many/{n}"), "text": ""}));
     cluster.land_changes("Many", many.collect());
     cluster.wait_until_stored_and_derived();
+    cluster.wait_until_only_stored(cluster.metric(&cluster.leader(), "trunkline_head"));
     cluster
 }
 

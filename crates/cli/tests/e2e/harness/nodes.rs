@@ -34,6 +34,23 @@ impl Cluster {
         });
     }
 
+    /// Waits until the blob store holds the only copy of the contents up to `seq`. The replicas are
+    /// restarted, and from then on drop each content as soon as they have read it back.
+    pub fn wait_until_only_stored(&self, seq: u64) {
+        self.wait_until_stored(seq);
+        for replica in self.names("replica") {
+            self.stop(&replica, Signal::TERM);
+            self.configure(&replica, "stored_keep_s", 0);
+        }
+        self.restart();
+        wait_until("the replicas retain nothing", || {
+            self.names("replica").iter().all(|replica| {
+                self.metric(replica, "trunkline_head") >= seq
+                    && self.metric(replica, "trunkline_retained_bytes") == 0
+            })
+        });
+    }
+
     /// Checks the logs of all nodes and node caches for these, for tokens, and for every private key.
     #[track_caller]
     pub fn expect_no_secret_in_logs(&self, secrets: &[&str]) {

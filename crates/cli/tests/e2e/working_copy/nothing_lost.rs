@@ -660,6 +660,7 @@ fn a_rename_lands_with_its_content_while_the_blob_store_is_down() {
     let many = (0..1100).map(|n| serde_json::json!({"path": format!("many/{n}"), "text": ""}));
     cluster.land_changes("Many", many.collect());
     cluster.wait_until_stored_and_derived();
+    cluster.wait_until_only_stored(2);
     std::fs::remove_file(&stored).unwrap();
     cluster.shell("mv cluster/blobs away; cd work; mv first second; trunkline land -m Rename").ok();
     cluster.shell("mv away cluster/blobs").ok();

@@ -22,6 +22,7 @@ use tokio::time::timeout;
 use trunkline_model::Object;
 
 use super::endpoints::TIMEOUT;
+use super::mark::Mark;
 use super::{Area, Error, FOUNDERS, staging};
 
 /// Each thread writes one batch at a time. An fsync of the Raft log may wait behind all those
@@ -29,22 +30,6 @@ use super::{Area, Error, FOUNDERS, staging};
 pub(super) const THREADS: usize = 8;
 const BATCH_OBJECTS: usize = 32;
 const BATCH_BYTES: usize = 512 << 10;
-
-/// The subfolder by which a trunk's blob store is told from a bare mount point, if it must have one.
-#[derive(Clone)]
-pub(super) struct Mark(Option<PathBuf>);
-
-impl Mark {
-    pub(super) fn check(&self) -> io::Result<()> {
-        match &self.0 {
-            Some(mark) if !mark.is_dir() => Err(io::Error::other(format!(
-                "{} is missing, so the volume seems not to be mounted",
-                mark.display()
-            ))),
-            _ => Ok(()),
-        }
-    }
-}
 
 /// A folder of objects, with a subfolder for each first byte of an id.
 pub(super) struct Folder {
@@ -66,7 +51,7 @@ impl Folder {
         (0..THREADS).for_each(|number| _ = fs::create_dir_all(temporary_folder(path, number)));
         let path = path.canonicalize()?;
         path.ancestors().take(2).try_for_each(sync)?;
-        Ok(Folder::new(path, Mark(None)))
+        Ok(Folder::new(path, Mark::default()))
     }
 
     /// Opens a trunk's folder, which is used only while it has its mark. Without the mark, this
@@ -76,7 +61,7 @@ impl Folder {
             true => Folder::open(path)?.path,
             false => resolve(&std::path::absolute(path)?)?,
         };
-        let mark = Mark(Some(path.join(FOUNDERS)));
+        let mark = Mark::of_store(&path);
         Ok(Folder::new(path, mark))
     }
 
@@ -117,11 +102,6 @@ impl Folder {
         .await
     }
 
-    /// Whether this is a node's folder, which may be a volume that comes and goes.
-    pub(super) fn is_marked(&self) -> bool {
-        self.mark.0.is_some()
-    }
-
     pub(super) async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
         let write = |path: &Path, named: &[(PathBuf, Bytes)]| {
             named.iter().try_for_each(|(name, bytes)| write_named(path, name, bytes))
@@ -140,7 +120,7 @@ impl Folder {
             };
             let weeks = entries.iter().filter_map(|it| it.file_name().to_str()?.parse().ok());
             let closed = Vec::from_iter(weeks.filter(|week| *week < first_kept));
-            closed.iter().try_for_each(|week| fs::remove_dir_all(week_folder(&path, *week)))?;
+            closed.iter().try_for_each(|week| delete_staged(&week_folder(&path, *week)))?;
             io::Result::Ok(closed)
         };
         let deleted = async { tokio::task::spawn_blocking(delete).await? };
@@ -163,7 +143,7 @@ impl Folder {
                 let _permit = permit;
                 // What is written beneath a mount point goes out of sight when the volume is back.
                 mark.check()?;
-                if mark.0.is_some() {
+                if mark.is_required() {
                     make_missing_subfolders(&path)?;
                 }
                 work(&path, &batch)?;
@@ -181,6 +161,18 @@ impl Folder {
             Error::Unavailable(format!("cannot write to {}: {cause}", self.path.display()))
         })
     }
+}
+
+/// Deletes the objects in a week's folder, and the folder unless somebody keeps other files in it.
+fn delete_staged(week_folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(week_folder).into_iter().flatten() {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(staging::names_object) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    fs::remove_dir(week_folder).ok();
+    Ok(())
 }
 
 /// The canonical form of an absolute path whose last elements may not exist yet.

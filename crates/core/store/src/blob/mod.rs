@@ -4,6 +4,7 @@ mod circuit_breaker;
 mod config;
 mod endpoints;
 mod folder;
+mod mark;
 mod read;
 mod revocations;
 mod staging;
@@ -191,10 +192,9 @@ impl BlobStore {
         &self,
         request: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let Some(folder) = &self.folder else { return request.await };
-        folder.check_mark().await?;
+        self.check_mounted().await?;
         let answer = request.await?;
-        folder.check_mark().await.map(|()| answer)
+        self.check_mounted().await.map(|()| answer)
     }
 
     /// Durably replaces a named value. If the put is interrupted, either the old or the new value
@@ -205,7 +205,7 @@ impl BlobStore {
     pub async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
         match &self.folder {
             // The general client would make the store's own folder again, if that has just gone.
-            Some(folder) if folder.is_marked() => folder.put_named(name, bytes).await,
+            Some(folder) if folder.mark.is_required() => folder.put_named(name, bytes).await,
             _ => self.write(name, &bytes, true).await,
         }
     }
@@ -249,8 +249,8 @@ impl BlobStore {
         puts.buffer_unordered(self.writes.window.size_max).try_collect().await
     }
 
-    /// Whether [`Self::put_all`] is cheaper per object for large batches than for small ones.
-    pub fn gains_from_batches(&self) -> bool {
+    /// Only a folder can be unmounted, and only there does [`Self::put_all`] gain from large batches.
+    pub fn is_folder(&self) -> bool {
         self.folder.is_some()
     }
 

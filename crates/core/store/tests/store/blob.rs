@@ -157,3 +157,44 @@ async fn a_node_neither_reads_nor_writes_named_values_beneath_a_bare_mount_point
     assert!(store.list_named("notes").await.unwrap().is_empty());
     assert_eq!(store.get_named("notes/1").await.unwrap(), None);
 }
+
+#[tokio::test]
+async fn a_folder_that_lacks_the_newest_seal_is_unavailable_until_an_operator_accepts_it() {
+    let root = tempfile::tempdir().unwrap();
+    let (founders, trunk) = (root.path().join("founders"), trunkline_model::TrunkId([7; 16]));
+    fs::create_dir(&founders).unwrap();
+    let store = BlobStore::open_for_node(&Config::Folder(root.path().into())).unwrap();
+    for number in 1..=4 {
+        store.put_seal(trunk, number).await.unwrap();
+    }
+    assert_eq!(fs::read_dir(&founders).unwrap().count(), 2);
+    store.require_seal(trunk, 1);
+    store.put_all(vec![object(1)]).await.expect("a replica that lags accepts a later seal");
+
+    for (trunk, number) in [(trunk, 5), (trunkline_model::TrunkId([8; 16]), 4)] {
+        store.require_seal(trunk, number);
+        assert!(store.put_all(vec![object(2)]).await.is_err());
+        assert!(store.stage_all(1, vec![object(2)]).await.is_err());
+        assert!(store.get(object(2).id()).await.is_err());
+        assert!(store.put_seal(trunk, number + 1).await.is_err());
+        fs::write(founders.join(format!("seal-{trunk}-{number}")), "").unwrap();
+        assert!(store.get(object(2).id()).await.unwrap().is_none());
+    }
+
+    fs::remove_dir_all(&founders).unwrap();
+    fs::create_dir(&founders).unwrap();
+    store.put_seal(trunk, 9).await.expect("an empty subfolder replaces a lost store");
+}
+
+#[tokio::test]
+async fn closing_a_week_deletes_only_staged_objects() {
+    let root = tempfile::tempdir().unwrap();
+    let bucket = object_store::local::LocalFileSystem::new_with_prefix(root.path()).unwrap();
+    let folder = BlobStore::open(&Config::Folder(root.path().into())).unwrap();
+    for store in [folder, BlobStore::behind(vec![std::sync::Arc::new(bucket)])] {
+        store.stage_all(1, vec![object(1)]).await.unwrap();
+        fs::write(root.path().join("staging/1/notes.txt"), "mine").unwrap();
+        store.delete_staged_before(2).await.unwrap();
+        assert_eq!(store.list_named("staging/1").await.unwrap(), ["notes.txt"]);
+    }
+}

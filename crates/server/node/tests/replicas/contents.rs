@@ -469,6 +469,27 @@ async fn a_file_may_be_larger_than_its_tokens_share_of_the_room_for_uploads() {
     assert_file_reaches_the_store(&cluster, file).await;
 }
 
+/// One replica, which drops a content as soon as it has read it back from the blob store.
+async fn without_retention() -> Cluster {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].limits.stored_keep_s = 0;
+    cluster.started().await
+}
+
+/// The replica has no copy once it cannot serve the content without the blob store.
+async fn wait_until_dropped(cluster: &Cluster, id: ObjectId) {
+    cluster.wait_until_left_to_store(id).await;
+    let file = cluster.store_folder().join(BlobStore::key(id));
+    let aside = file.with_extension("aside");
+    until(async || {
+        fs::rename(&file, &aside).unwrap();
+        let answer = cluster.only(0).objects(vec![id], ObjectRequester::Verifier).next().await;
+        fs::rename(&aside, &file).unwrap();
+        answer?.err().filter(|error| error.code == ErrorCode::NotFound)
+    })
+    .await;
+}
+
 /// Lands a large file, and then has the blob store lose one of its chunks.
 async fn lose_a_chunk(cluster: &Cluster) -> FileEntry {
     let (_, file) = land_large_file(&cluster.client, "original").await.unwrap();
@@ -484,20 +505,18 @@ async fn lose_a_chunk(cluster: &Cluster) -> FileEntry {
     let list = cluster.store().get(file.content.into()).await.unwrap().unwrap();
     let Ok(Content::Chunked(list)) = file.open(list.unpack()) else { panic!("it is no list") };
     let chunk = list.0[1].blob;
-    let held = || cluster.client.objects(vec![chunk], ObjectRequester::LocalOnly);
-    until(async || held().next().await?.err().filter(|it| it.code == ErrorCode::NotFound)).await;
+    wait_until_dropped(cluster, chunk).await;
     fs::remove_file(cluster.store_folder().join(BlobStore::key(chunk))).unwrap();
     file
 }
 
 #[tokio::test]
 async fn a_land_cannot_name_a_content_that_the_store_has_lost_or_damaged() {
-    let cluster = Cluster::start(1).await;
+    let cluster = without_retention().await;
     let large = lose_a_chunk(&cluster).await;
     let (small, _) = pack_content(b"marker", Mode::File);
     let id = small.content.into();
-    let held = || cluster.client.objects(vec![id], ObjectRequester::LocalOnly);
-    until(async || held().next().await?.err().filter(|it| it.code == ErrorCode::NotFound)).await;
+    wait_until_dropped(&cluster, id).await;
     cluster.client.land(naming("intact", small)).await.unwrap();
     fs::write(cluster.store_folder().join(BlobStore::key(id)), "garbled").unwrap();
     for file in [large, small] {
@@ -509,7 +528,7 @@ async fn a_land_cannot_name_a_content_that_the_store_has_lost_or_damaged() {
 
 #[tokio::test]
 async fn a_land_cannot_name_a_lost_content_while_the_store_is_down() {
-    let cluster = Cluster::start(1).await;
+    let cluster = without_retention().await;
     let file = lose_a_chunk(&cluster).await;
     fs::rename(cluster.store_folder(), cluster.store_folder().with_extension("away")).unwrap();
     let refusal = refusal_of_copy(&cluster, file, |it| it.needs_contents == Some(true)).await;
@@ -530,7 +549,7 @@ async fn refusal_of_copy(
 /// This is how a draft that was saved with the file is submitted.
 #[tokio::test]
 async fn a_land_takes_a_content_that_the_store_has_lost_from_staging() {
-    let cluster = Cluster::start(1).await;
+    let cluster = without_retention().await;
     let file = lose_a_chunk(&cluster).await;
     for object in pack_content(&large_bytes("copy"), Mode::File).1 {
         cluster.client.upload_for_draft(vec![object.into()]).await.unwrap();
@@ -553,7 +572,7 @@ async fn land_copy(cluster: &Cluster, file: FileEntry) -> Result<Seq> {
 
 #[tokio::test]
 async fn landing_a_large_file_again_repairs_a_chunk_that_the_store_has_lost() {
-    let cluster = Cluster::start(1).await;
+    let cluster = without_retention().await;
     lose_a_chunk(&cluster).await;
     let (_, file) = land_large_file(&cluster.client, "copy").await.unwrap();
     assert_file_reaches_the_store(&cluster, file).await;
@@ -561,7 +580,7 @@ async fn landing_a_large_file_again_repairs_a_chunk_that_the_store_has_lost() {
 
 #[tokio::test]
 async fn uploading_all_of_a_large_file_repairs_a_chunk_that_the_store_has_lost() {
-    let cluster = Cluster::start(1).await;
+    let cluster = without_retention().await;
     lose_a_chunk(&cluster).await;
     let mut staging = cluster.client.stage();
     staging.send_known_blobs();

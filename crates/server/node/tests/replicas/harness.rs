@@ -14,11 +14,12 @@ use tokio_util::sync::CancellationToken;
 use trunkline_auth::{CertificateAuthority, NodeKind, SigningKey};
 use trunkline_client::Client;
 use trunkline_model::{
-    Change, ChangeId, Changes, Changeset, Mode, RepoPath, Selection, Seq, pack_content,
+    Change, ChangeId, Changes, Changeset, Mode, ObjectId, RepoPath, Selection, Seq, pack_content,
 };
 use trunkline_node::{Member, ReplicaConfig, ReplicaError};
 use trunkline_protocol::{
-    Grant, LandRequest, ManifestRequest, NewChangeset, NodeRole, PackedObject, Result, Role,
+    ErrorCode, Grant, LandRequest, ManifestRequest, NewChangeset, NodeRole, ObjectRequester,
+    PackedObject, Result, Role,
 };
 use trunkline_replica::Limits;
 use trunkline_store::{BlobStore, S3Config};
@@ -166,6 +167,13 @@ impl Cluster {
 
     pub fn store(&self) -> BlobStore {
         BlobStore::open(&self.working_store()).unwrap()
+    }
+
+    /// Waits until the replicas send caches to the blob store for this landed content.
+    pub async fn wait_until_left_to_store(&self, id: ObjectId) {
+        let held = || self.client.objects(vec![id], ObjectRequester::LocalOnly);
+        until(async || held().try_next().await.err().filter(|e| e.code == ErrorCode::NotFound))
+            .await;
     }
 
     pub fn store_folder(&self) -> PathBuf {

@@ -7,5 +7,6 @@ mod harness;
 mod lands;
 mod large_lands;
 mod recovery;
+mod retention;
 mod staging;
 mod validation;

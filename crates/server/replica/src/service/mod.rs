@@ -59,7 +59,7 @@ use trunkline_state::{
 use trunkline_store::BlobStore;
 
 use crate::state::{LiveState, State, refusal_error};
-use crate::{Limits, feature_level, garbage, maintenance, write_behind};
+use crate::{Limits, feature_level, garbage, maintenance, seals, write_behind};
 
 /// How long a read waits for this replica to reach a trunk number, or to compute derived data.
 const READ_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -152,6 +152,7 @@ impl Replica {
             tasks.spawn(threads.clone().keep_running(worker.run(state.clone())));
         }
         tasks.spawn(write_behind::keep_storing(replica.clone()));
+        tasks.spawn(seals::keep_requiring(replica.clone()));
         tasks.spawn(garbage::keep_collecting(replica.clone()));
         tasks.spawn(drafts::keep_landing(replica.clone()));
         tasks.spawn(maintenance::run(replica.clone()));
@@ -201,6 +202,10 @@ impl Replica {
             revocation_lease: Default::default(),
             heartbeat: watch::Sender::new(()),
         }))
+    }
+
+    pub(crate) fn trunk_id(&self) -> trunkline_model::TrunkId {
+        self.key.trunk()
     }
 
     /// Fails until the replica has caught up after starting, because its disk may be out of date.

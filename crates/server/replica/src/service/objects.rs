@@ -7,7 +7,8 @@
 //! reports the id as missing.
 //!
 //! A regional cache reads the blob store itself, so it first asks only for the objects that this
-//! replica holds. A verifier gets no copy that will expire, whether it is staged or a held upload.
+//! replica holds. That leaves out retained copies, so that cold reads do not burden the replicas.
+//! A verifier gets no copy that will expire, whether it is staged or a held upload.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::io;
@@ -21,7 +22,7 @@ use trunkline_derived::DerivedData;
 use trunkline_model::{Object, ObjectId};
 use trunkline_protocol::{Error, ObjectRequester, PackedObject, Result, Stream};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Upload, backlog_object};
+use trunkline_state::{Upload, backlog_object, is_retained};
 use trunkline_store::ReadResult;
 
 use super::views::still_deriving;
@@ -125,7 +126,7 @@ impl Search {
 
     async fn look_here(&mut self) -> Result<Vec<Object>> {
         let mut unseen = std::mem::take(&mut self.unseen);
-        let includes_expiring = self.includes_expiring;
+        let (includes_expiring, is_local_only) = (self.includes_expiring, self.is_local_only);
         let look = move |replica: &Replica, live: &LiveState| {
             let derived = replica.derived.current();
             let (mut found, mut not_here, mut bytes) = (Vec::new(), Vec::new(), 0);
@@ -136,7 +137,12 @@ impl Search {
             {
                 // An error from derived data is ignored, because that data is then being replaced.
                 // The second search waits for the replacement.
-                let mut unstored = live.unstored(id).map_err(disk_error)?;
+                let is_left_to_store =
+                    is_local_only && is_retained(live, id).map_err(disk_error)?;
+                let mut unstored = match is_left_to_store {
+                    true => None,
+                    false => live.unstored(id).map_err(disk_error)?,
+                };
                 if unstored.is_some()
                     && !includes_expiring
                     && !will_be_stored(live, id, &mut named).map_err(disk_error)?
@@ -232,14 +238,14 @@ impl Search {
     }
 }
 
-/// Whether write-behind is still to put this object in the blob store. `named` keeps the ids in all
+/// Whether write-behind is still to put this object in the blob store, or to read it back. `named` keeps the ids in all
 /// named uploads from one call to the next.
 fn will_be_stored(
     live: &LiveState,
     id: ObjectId,
     named: &mut Option<HashSet<ObjectId>>,
 ) -> io::Result<bool> {
-    if backlog_object(live, id)?.is_some() {
+    if backlog_object(live, id)?.is_some() || is_retained(live, id)? {
         return Ok(true);
     }
     if named.is_none() {

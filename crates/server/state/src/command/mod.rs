@@ -71,6 +71,9 @@ pub const POLICY_WRITERS_FEATURE_LEVEL: u32 = 4;
 /// From this level on, the state records the heads that the Git gateways have offered.
 pub const GIT_HEADS_FEATURE_LEVEL: u32 = 5;
 
+/// From this level on, stored contents are retained until they are released, and seals are recorded.
+pub const RETENTION_FEATURE_LEVEL: u32 = 5;
+
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
     if cluster_level <= FEATURE_LEVEL {
@@ -195,7 +198,7 @@ pub enum Command {
     /// same contents.
     #[n(4)]
     Upload(#[n(0)] Vec<UploadedObject>),
-    /// Records that the blob store holds every backlog batch up to this one, and drops the batches.
+    /// Records that the blob store holds every backlog batch up to this one.
     #[n(5)]
     StoredThrough(#[n(0)] BatchNumber),
     /// Gives out the next token serial. A duplicate wastes one serial.
@@ -276,6 +279,13 @@ pub enum Command {
         #[n(1)]
         seq: Seq,
     },
+    /// Drops the retained contents up to this batch, which have been read back from the blob store.
+    /// A duplicate changes nothing.
+    #[n(50)]
+    Release(#[n(0)] crate::RetainedNumber),
+    /// Records that the blob store holds this seal. A late duplicate changes nothing.
+    #[n(51)]
+    RecordSeal(#[n(0)] crate::Seal),
 }
 
 /// A well-formed stack of changesets that land together. Only a [`Proposal`](crate::Proposal) makes
@@ -441,9 +451,10 @@ impl Command {
                 (2 * WRITE_OVERHEAD_BYTES * objects.len()) as u64
             }
             Command::Upload(objects) => (3 * WRITE_OVERHEAD_BYTES * objects.len()) as u64,
-            Command::StoredThrough(_) | Command::UploadsStored(_) | Command::ExpireUploads(_) => {
-                DROP_CONTENTS_MEMORY_BYTES
-            }
+            Command::StoredThrough(_)
+            | Command::UploadsStored(_)
+            | Command::ExpireUploads(_)
+            | Command::Release(_) => DROP_CONTENTS_MEMORY_BYTES,
             _ => 0,
         };
         let memory_bytes = land_memory_bytes + other_bytes;
@@ -484,6 +495,7 @@ impl Command {
                 STAGING_FEATURE_LEVEL
             }
             Command::FinishRestore | Command::FollowLoss(_) => STRICT_RULES_FEATURE_LEVEL,
+            Command::Release(_) | Command::RecordSeal(_) => RETENTION_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
             Command::OfferGitHead { .. } => GIT_HEADS_FEATURE_LEVEL,

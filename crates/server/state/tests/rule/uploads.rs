@@ -86,3 +86,22 @@ fn the_expiry_of_one_upload_never_takes_an_object_from_another() {
     trunk.expire_all();
     trunk.assert_nothing_is_left();
 }
+
+#[test]
+fn a_stored_upload_takes_no_room_and_outlasts_every_expiry_until_it_is_released() {
+    let mut trunk = Trunk::default();
+    trunk.command(Command::RaiseFeatureLevel(trunkline_state::RETENTION_FEATURE_LEVEL)).unwrap();
+    let named = trunk.upload(&["shared"]);
+    assert_eq!(trunk.land_naming("1", "a", named), Ok(1));
+    trunk.command(Command::UploadsStored(vec![named])).unwrap();
+    assert_eq!((trunk.info().objects_to_store(), trunk.info().uploads.unstored_bytes), (0, 0));
+    trunk.upload(&["shared"]);
+    trunk.expire_all();
+    assert!(trunk.holds("shared"));
+
+    for _duplicate in 0..2 {
+        trunk.command(Command::Release(1)).unwrap();
+        trunk.assert_nothing_is_left();
+        assert_eq!(trunk.info().retained().bytes, 0);
+    }
+}

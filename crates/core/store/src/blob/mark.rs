@@ -1,0 +1,99 @@
+//! Tells a trunk's folder from whatever lies beneath its mount point while the volume is away.
+//!
+//! A bare mount point lacks the subfolder [`FOUNDERS`]. An older copy of the store, or another
+//! trunk's store, has that subfolder but lacks the newest *seal* in it. A seal is an empty file with
+//! a trunk id and a number in its name.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use trunkline_model::TrunkId;
+
+use super::{BlobStore, Error, FOUNDERS};
+
+/// What a folder must hold in order to be used. The default requires nothing.
+#[derive(Clone, Default)]
+pub(super) struct Mark {
+    founders: Option<PathBuf>,
+    seal: Arc<Mutex<Option<(TrunkId, u64)>>>,
+}
+
+impl Mark {
+    pub(super) fn of_store(path: &Path) -> Self {
+        Mark { founders: Some(path.join(FOUNDERS)), ..Mark::default() }
+    }
+
+    /// Whether this is a node's folder, which may be a volume that comes and goes.
+    pub(super) fn is_required(&self) -> bool {
+        self.founders.is_some()
+    }
+
+    pub(super) fn check(&self) -> io::Result<()> {
+        let Some(founders) = &self.founders else { return Ok(()) };
+        if !founders.is_dir() {
+            return Err(io::Error::other(format!(
+                "{} is missing, so the volume seems not to be mounted",
+                founders.display()
+            )));
+        }
+        let Some((trunk, number)) = *self.seal.lock() else { return Ok(()) };
+        let seal = founders.join(seal_name(trunk, number));
+        if seal.try_exists()? {
+            return Ok(());
+        }
+        let names = fs::read_dir(founders)?.map(|entry| Ok(entry?.file_name()));
+        let names: Vec<_> = names.collect::<io::Result<_>>()?;
+        let mut numbers = names.iter().filter_map(|name| seal_number(trunk, name.to_str()?));
+        // Only an operator makes the subfolder empty, in order to replace a store that is lost.
+        if names.is_empty() || numbers.any(|found| found >= number) {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "{} is missing, so the folder is an older copy or another trunk's store: mount the \
+             volume. If this folder is to replace it, create that empty file and run `trunkline verify`",
+            seal.display()
+        )))
+    }
+}
+
+fn seal_name(trunk: TrunkId, number: u64) -> String {
+    format!("seal-{trunk}-{number}")
+}
+
+fn seal_number(trunk: TrunkId, name: &str) -> Option<u64> {
+    name.strip_prefix(&format!("seal-{trunk}-"))?.parse().ok()
+}
+
+impl BlobStore {
+    /// Fails if a node's folder is not the trunk's blob store at the moment.
+    pub async fn check_mounted(&self) -> Result<(), Error> {
+        match &self.folder {
+            Some(folder) => folder.check_mark().await,
+            None => Ok(()),
+        }
+    }
+
+    /// From now on, a node's folder is unavailable unless it holds this seal or a later one. The
+    /// number 0 requires no seal.
+    pub fn require_seal(&self, trunk: TrunkId, number: u64) {
+        if let Some(folder) = &self.folder {
+            *folder.mark.seal.lock() = (number > 0).then_some((trunk, number));
+        }
+    }
+
+    /// Durably adds a seal to a store that holds the seal before it.
+    pub async fn put_seal(&self, trunk: TrunkId, number: u64) -> Result<(), Error> {
+        self.require_seal(trunk, number.saturating_sub(1));
+        self.put_named(&format!("{FOUNDERS}/{}", seal_name(trunk, number)), Bytes::new()).await?;
+        for name in self.list_named(FOUNDERS).await? {
+            // Other replicas still require the previous seal, and find it without a listing.
+            if seal_number(trunk, &name).is_some_and(|older| older < number.saturating_sub(1)) {
+                self.delete_named(&format!("{FOUNDERS}/{name}")).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,89 @@
+//! The replicas keep a stored content until they have read it back from the right blob store.
+
+use std::fs;
+use std::process::Command;
+
+use trunkline_model::{Mode, ObjectId, Seq, pack_content};
+use trunkline_protocol::ErrorCode;
+use trunkline_state::RETENTION_FEATURE_LEVEL;
+use trunkline_store::BlobStore;
+
+use crate::contents::{assert_file_reaches_the_store, incompressible, land_large_file};
+use crate::harness::{Cluster, cat, request, settled, until};
+
+async fn start_retaining(cluster: &mut Cluster) {
+    cluster.start_all().await;
+    let level = async || Some(cluster.only(0).status().await.ok()?.feature_levels?.cluster);
+    until(async || level().await.filter(|level| *level >= RETENTION_FEATURE_LEVEL)).await;
+}
+
+fn id_of(text: &str) -> ObjectId {
+    pack_content(text.as_bytes(), Mode::File).0.content.into()
+}
+
+#[tokio::test]
+async fn contents_that_the_store_forgets_after_acknowledging_them_are_served_and_put_again() {
+    let mut cluster = Cluster::create(3, &[]).await;
+    start_retaining(&mut cluster).await;
+    let (_, large) = land_large_file(&cluster.client, "large").await.unwrap();
+    cluster.client.land(request("2", 1, &[("lost", "one"), ("torn", "two")])).await.unwrap();
+    assert_file_reaches_the_store(&cluster, large).await;
+    for id in [large.content.into(), id_of("one"), id_of("two")] {
+        cluster.wait_until_left_to_store(id).await;
+    }
+    let file = |id| cluster.store_folder().join(BlobStore::key(id));
+    fs::remove_file(file(large.content.into())).unwrap();
+    fs::remove_file(file(id_of("one"))).unwrap();
+    fs::write(file(id_of("two")), "").unwrap();
+    assert_eq!(cat(&cluster.client, 2, "lost").await.unwrap(), "one");
+
+    cluster.stop_all().await;
+    cluster.configs.iter_mut().for_each(|config| config.limits.stored_keep_s = 0);
+    cluster.start_all().await;
+    assert_file_reaches_the_store(&cluster, large).await;
+    for text in ["one", "two"] {
+        until(async || cluster.store().get(id_of(text)).await.ok()?).await;
+    }
+}
+
+#[tokio::test]
+async fn retained_contents_make_way_for_new_lands() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].limits.backlog_bytes_max = 100_000;
+    start_retaining(&mut cluster).await;
+    for (number, bytes) in (0..).zip(incompressible("unused", 0)[0].1.chunks(60_000).take(6)) {
+        let land = request(&format!("{number}"), number, &[(format!("{number}"), bytes)]);
+        let id = land.objects[0].id;
+        assert_eq!(cluster.only(0).land(land).await, Ok(Seq(number + 1)));
+        cluster.wait_until_left_to_store(id).await;
+    }
+}
+
+#[tokio::test]
+async fn an_old_copy_beneath_the_mount_point_takes_nothing_however_long_the_volume_is_away() {
+    let mut cluster = Cluster::create(3, &[]).await;
+    cluster.configs.iter_mut().for_each(|config| config.limits.stored_keep_s = 0);
+    let folder = cluster.store_folder();
+    let [volume, copy] = ["volume", "copy"].map(|name| folder.with_extension(name));
+    assert!(Command::new("cp").arg("-a").args([&folder, &copy]).status().unwrap().success());
+    start_retaining(&mut cluster).await;
+    let seals = || fs::read_dir(folder.join("founders")).unwrap().count() - 3;
+    until(async || (seals() > 0).then_some(())).await;
+    let first = request("1", 0, &[("a", "first")]);
+    cluster.client.land(first).await.unwrap();
+    cluster.wait_until_left_to_store(id_of("first")).await;
+
+    fs::rename(&folder, &volume).unwrap();
+    fs::rename(&copy, &folder).unwrap();
+    cluster.client.land(request("2", 1, &[("b", "second")])).await.unwrap();
+    let staged = request("unused", 0, &[("c", "a draft")]).objects;
+    let refusal = cluster.only(cluster.leader().await).upload_for_draft(staged).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::Unavailable);
+    assert!(refusal.message.contains("older copy"), "{refusal}");
+    assert!(!folder.join(BlobStore::key(id_of("second"))).exists());
+
+    fs::rename(&folder, &copy).unwrap();
+    fs::rename(&volume, &folder).unwrap();
+    until(async || cluster.store().get(id_of("second")).await.unwrap()).await;
+    assert_eq!(settled(async || cat(&cluster.client, 2, "b").await).await.unwrap(), "second");
+}

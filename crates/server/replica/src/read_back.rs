@@ -1,0 +1,130 @@
+//! Reads retained contents back from the blob store, and only then lets the replicas drop them. The
+//! leader does it.
+//!
+//! A store may acknowledge a put that a power cut then undoes. The read must therefore come long
+//! after the put, because an early read is answered from the store's memory. Each round waits for
+//! `stored_keep_s`, and then covers the batches that were stored before it began. A new leader
+//! starts a new round.
+
+use std::io;
+use std::time::Duration;
+
+use futures::StreamExt;
+use metrics::counter;
+use tokio::time::{Instant, sleep, timeout_at};
+use trunkline_database::damaged;
+use trunkline_model::{Object, ObjectId};
+use trunkline_state::{Command, RetainedBatch, RetainedNumber, StateInfo};
+use trunkline_store as store;
+
+use crate::service::Replica;
+use crate::state::LiveState;
+use crate::write_behind::{RETRY_PAUSE, propose, until_done};
+
+/// One release covers batches until it has this many objects or bytes. That bounds the time for
+/// which applying it delays lands, and the memory of a repair.
+const STEP_OBJECTS: usize = 2048;
+const STEP_BYTES: u64 = 32 << 20;
+
+/// Runs until the state cannot be read.
+pub(crate) async fn keep_releasing(replica: &Replica) -> io::Result<()> {
+    loop {
+        let has_retained =
+            |info: &StateInfo| info.retained().last > info.retained().released_through;
+        let last = replica.state.reach(has_retained).await.retained().last;
+        release_through(replica, last).await?;
+    }
+}
+
+/// One round. It ends early after a repair, because what was put again must wait as long again.
+async fn release_through(replica: &Replica, last: RetainedNumber) -> io::Result<()> {
+    let keep = Duration::from_secs(replica.limits.stored_keep_s.min(u32::MAX.into()));
+    let (due, bytes_max) = (Instant::now() + keep, replica.limits.backlog_bytes_max);
+    let mut after = replica.state.info().retained().released_through;
+    while after < last {
+        // The oldest contents leave early if room is short, so that retention never slows a land.
+        let is_crowded = move |info: &StateInfo| info.retained().bytes > bytes_max / 2;
+        timeout_at(due, replica.state.reach(is_crowded)).await.ok();
+        replica.background.yield_while(|| !is_crowded(&replica.state.info())).await;
+        let (through, was_intact) = check_step(replica, after, last).await?;
+        if !was_intact {
+            return repair_after(replica, through).await;
+        }
+        propose(replica, Command::Release(through)).await;
+        after = through;
+    }
+    Ok(())
+}
+
+/// A store that has lost some contents has probably lost the later ones too.
+async fn repair_after(replica: &Replica, mut after: RetainedNumber) -> io::Result<()> {
+    let last = replica.state.info().retained().last;
+    while after < last {
+        (after, _) = check_step(replica, after, last).await?;
+    }
+    sleep(RETRY_PAUSE).await;
+    Ok(())
+}
+
+/// Reads back the next few batches, and puts again what is missing or damaged. Returns the number of
+/// the last of those batches, and whether all were intact.
+async fn check_step(
+    replica: &Replica,
+    after: RetainedNumber,
+    last: RetainedNumber,
+) -> io::Result<(RetainedNumber, bool)> {
+    let (ids, through) = replica.state.read(move |live| read_step(live, after, last)).await?;
+    let lost = until_done("read contents back", || find_lost(replica, ids.clone())).await;
+    let read_copies = move |live: &LiveState| {
+        lost.into_iter().filter_map(|id| live.unstored(id).transpose()).collect()
+    };
+    let copies: Vec<Object> = replica.state.read(read_copies).await?;
+    if !copies.is_empty() {
+        counter!("trunkline_store_lost_total").increment(copies.len() as u64);
+        tracing::error!(
+            objects = copies.len(),
+            "the blob store has lost contents that it had acknowledged; putting them again"
+        );
+        until_done("put contents again", || replica.store.put_all(copies.clone())).await;
+    }
+    Ok((through, copies.is_empty()))
+}
+
+fn read_step(
+    live: &LiveState,
+    mut through: RetainedNumber,
+    last: RetainedNumber,
+) -> io::Result<(Vec<ObjectId>, RetainedNumber)> {
+    let (mut ids, mut bytes) = (Vec::new(), 0);
+    while through < last && ids.len() < STEP_OBJECTS && bytes < STEP_BYTES {
+        through += 1;
+        let Some(batch) = RetainedBatch::read(live, through)? else {
+            match StateInfo::read(live)?.retained() {
+                // An earlier leader's release has come in meanwhile.
+                totals if through <= totals.released_through => continue,
+                totals if through > totals.last => {
+                    return Err(io::Error::other("the state went back"));
+                }
+                _ => return Err(live.fail(damaged(format!("retained batch {through} is lost")))),
+            }
+        };
+        ids.extend(batch.objects);
+        bytes += batch.bytes;
+    }
+    Ok((ids, through))
+}
+
+async fn find_lost(replica: &Replica, ids: Vec<ObjectId>) -> Result<Vec<ObjectId>, store::Error> {
+    let (mut answers, mut lost) = (replica.store.get_all(ids), Vec::new());
+    while let Some(batch) = answers.next().await {
+        for (id, answer) in batch {
+            match answer {
+                Ok(Some(_)) => {}
+                Ok(None) | Err(store::Error::Damaged(_)) => lost.push(id),
+                Err(failure) => return Err(failure),
+            }
+        }
+    }
+    // A copy beneath the mount point proves nothing.
+    replica.store.check_mounted().await.map(|()| lost)
+}

@@ -1,0 +1,49 @@
+//! Tells the blob store's folder from whatever lies beneath its mount point.
+//!
+//! The leader leaves a numbered *seal* in the folder, and then records the number in the log. Every
+//! replica uses the folder only while it holds that seal or a later one. An older copy of the folder
+//! cannot gain a later seal, because writing one is such a use.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use trunkline_state::{Command, RETENTION_FEATURE_LEVEL, Seal, StateInfo};
+
+use crate::service::Replica;
+use crate::write_behind::{propose, until_done};
+
+/// A copy of the folder can pass for the original for this long. What is put into it meanwhile is
+/// still retained when the original returns.
+const SEAL_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The number of this trunk's newest seal, or 0.
+fn recorded_number(replica: &Replica, info: &StateInfo) -> u64 {
+    info.seal.filter(|seal| seal.trunk == replica.trunk_id()).map_or(0, |seal| seal.number)
+}
+
+/// Makes this replica's blob store require the recorded seal. Runs for as long as it is polled.
+pub(crate) async fn keep_requiring(replica: Replica) {
+    let mut known = None;
+    loop {
+        let info = replica.state.reach(move |info| info.seal != known).await;
+        replica.store.require_seal(replica.trunk_id(), recorded_number(&replica, &info));
+        known = info.seal;
+    }
+}
+
+/// The leader's part. It seals at once, because a copy is often made while the cluster is stopped.
+pub(crate) async fn keep_sealing(replica: &Replica) {
+    if !replica.store.is_folder() {
+        return;
+    }
+    let activity =
+        |info: &StateInfo| (info.head, info.last_draft_event(), info.revocations_version);
+    loop {
+        let info = replica.state.reach(|info| info.feature_level >= RETENTION_FEATURE_LEVEL).await;
+        let seal = Seal { trunk: replica.trunk_id(), number: recorded_number(replica, &info) + 1 };
+        until_done("seal the folder", || replica.store.put_seal(seal.trunk, seal.number)).await;
+        propose(replica, Command::RecordSeal(seal)).await;
+        sleep(SEAL_INTERVAL).await;
+        replica.state.reach(move |now| activity(now) != activity(&info)).await;
+    }
+}
