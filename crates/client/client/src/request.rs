@@ -152,6 +152,11 @@ impl Client {
         }
         let error = match serde_json::from_slice::<ErrorBody>(&answer.whole().await?) {
             Ok(body) => body.into(),
+            Err(_) if head.status == StatusCode::PAYLOAD_TOO_LARGE => Error::too_large(format!(
+                "a proxy at {} refuses a request of this size; raise its limit, which nginx calls \
+                 `client_max_body_size`",
+                node.url()
+            )),
             Err(_) => Error::unavailable(format!(
                 "{} answered {}, and not as a Trunkline node does; check the URL",
                 node.url(),

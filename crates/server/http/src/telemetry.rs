@@ -100,4 +100,6 @@ pub(crate) fn add_common_headers(headers: &mut HeaderMap, id: &RequestId) {
     id.set_sensitive(true);
     headers.insert(&REQUEST_ID, id);
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    // Otherwise nginx holds back the events of a watch until its buffer is full.
+    headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
 }

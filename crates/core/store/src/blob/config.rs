@@ -1,11 +1,12 @@
 //! Where the blob store is, and how a node connects to it.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
@@ -45,6 +46,10 @@ pub struct S3Config {
     /// requests.
     #[serde(default)]
     pub atomic_puts: bool,
+    /// Sends a SHA-256 checksum with each upload, which a bucket with Object Lock requires. Some
+    /// other stores refuse it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checksums: bool,
     /// How many reads this node may have under way at once, and likewise plain and multipart writes.
     #[serde(default = "S3Config::default_requests_max")]
     pub requests_max: usize,
@@ -115,6 +120,39 @@ impl S3Config {
         128
     }
 
+    /// Takes from the environment only credentials, and none that would alter those of the file. Any
+    /// other `AWS_*` variable could send the objects elsewhere.
+    fn credentials_from(
+        &self,
+        variables: impl Iterator<Item = (OsString, OsString)>,
+    ) -> AmazonS3Builder {
+        use AmazonS3ConfigKey::*;
+        let is_wanted = |key: &AmazonS3ConfigKey| match key {
+            AccessKeyId => self.access_key_id.is_none(),
+            SecretAccessKey
+            | Token
+            | WebIdentityTokenFile
+            | RoleArn
+            | RoleSessionName
+            | StsEndpoint
+            | ContainerCredentialsRelativeUri
+            | ContainerCredentialsFullUri
+            | ContainerAuthorizationTokenFile
+            | MetadataEndpoint
+            | ImdsV1Fallback => self.secret_key_file.is_none(),
+            _ => false,
+        };
+        let settings = variables.filter_map(|(name, value)| {
+            let name = name.to_str().filter(|name| name.starts_with("AWS_"))?;
+            Some((
+                name.to_ascii_lowercase().parse().ok().filter(is_wanted)?,
+                value.into_string().ok()?,
+            ))
+        });
+        settings
+            .fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(key, value))
+    }
+
     fn open(&self, endpoint: &str) -> Result<Arc<dyn ObjectStore>, Error> {
         let is_plain = endpoint.starts_with("http://");
         if !(endpoint.starts_with("https://") || is_plain && self.allow_http) {
@@ -129,13 +167,17 @@ impl S3Config {
             .with_allow_http(is_plain)
             .with_no_system_certificates(is_plain)
             .with_connect_timeout(CONNECT_TIMEOUT);
-        let mut builder = AmazonS3Builder::from_env()
+        let mut builder = self
+            .credentials_from(std::env::vars_os())
             .with_client_options(client)
             .with_endpoint(endpoint)
             .with_bucket_name(&self.bucket)
             .with_region(&self.region)
             // Our own retries can go to another endpoint.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        if self.checksums {
+            builder = builder.with_checksum_algorithm(Checksum::SHA256);
+        }
         if let Some(id) = &self.access_key_id {
             builder = builder.with_access_key_id(id);
         }
@@ -146,5 +188,30 @@ impl S3Config {
             builder = builder.with_secret_access_key(secret.trim());
         }
         Ok(Arc::new(builder.build().map_err(|cause| Error::Config(cause.to_string()))?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use AmazonS3ConfigKey::{
+        AccessKeyId, S3Endpoint, SecretAccessKey, Token, VirtualHostedStyleRequest,
+    };
+
+    use super::*;
+
+    #[test]
+    fn the_environment_supplies_only_the_credentials_that_the_file_lacks() {
+        let taken = |keys: &str| {
+            let file = format!("endpoints = []\nbucket = 'b'\nregion = 'r'\n{keys}");
+            let names = "ACCESS_KEY_ID SECRET_ACCESS_KEY SESSION_TOKEN ENDPOINT_URL_S3 VIRTUAL_HOSTED_STYLE_REQUEST";
+            let variables =
+                names.split(' ').map(|name| (format!("AWS_{name}").into(), "true".into()));
+            let builder = toml::from_str::<S3Config>(&file).unwrap().credentials_from(variables);
+            let keys = [AccessKeyId, SecretAccessKey, Token, S3Endpoint, VirtualHostedStyleRequest];
+            let is_set = |key: &_| builder.get_config_value(key).as_deref() == Some("true");
+            Vec::from_iter(keys.into_iter().filter(is_set))
+        };
+        assert_eq!(taken(""), [AccessKeyId, SecretAccessKey, Token]);
+        assert_eq!(taken("access_key_id = 'id'\nsecret_key_file = 'secret'"), []);
     }
 }

@@ -11,11 +11,16 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Error;
+use super::failure::is_throttling;
 
 /// The time limit for a request with all its retries.
 pub(super) const TIMEOUT: Duration = Duration::from_secs(20);
 const ATTEMPTS_MAX: u32 = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// The pause after an answer such as `SlowDown` doubles up to the longer of these. Such an answer
+/// uses up no attempt.
+const BACKOFF_MIN: Duration = Duration::from_millis(100);
+const BACKOFF_MAX: Duration = Duration::from_secs(4);
 /// An attempt is hedged once it has taken this multiple of the mean latency. A store that is slow
 /// for everyone therefore gets no extra load.
 const HEDGE_FACTOR: u32 = 4;
@@ -68,7 +73,7 @@ impl EndpointPool {
         let deadline = Instant::now() + TIMEOUT;
         let mut running = FuturesUnordered::new();
         let mut tried: Vec<usize> = Vec::new();
-        let mut failure = None;
+        let (mut failure, mut backoff) = (None, BACKOFF_MIN);
         loop {
             if tried.len() < ATTEMPTS_MAX as usize {
                 let endpoint = self.choose(tried.last().copied());
@@ -85,6 +90,14 @@ impl EndpointPool {
                     Ok(answer) => {
                         self.succeeded(endpoint, started.elapsed(), &tried);
                         return Ok(answer);
+                    }
+                    Err(cause) if is_throttling(&cause) && Instant::now() + backoff < deadline => {
+                        self.endpoints[endpoint].avoid();
+                        tried.pop();
+                        // The request keeps its place in the window, so fewer are sent. Chance keeps
+                        // the refused requests from coming back all at once.
+                        sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+                        backoff = (2 * backoff).min(BACKOFF_MAX);
                     }
                     Err(cause) => {
                         self.endpoints[endpoint].avoid();

@@ -23,7 +23,7 @@ use trunkline_model::Object;
 
 use super::endpoints::TIMEOUT;
 use super::mark::Mark;
-use super::{Area, Error, FOUNDERS, staging};
+use super::{Area, Error, FOUNDERS, failure, staging};
 
 /// Each thread writes one batch at a time. An fsync of the Raft log may wait behind all those
 /// batches.
@@ -156,10 +156,10 @@ impl Folder {
             while timeout(TIMEOUT, outcomes.try_next()).await??.is_some() {}
             Ok(())
         };
-        all.await.map_err(|cause: io::Error| {
-            metrics::counter!("trunkline_store_errors_total").increment(1);
+        let written = all.await.map_err(|cause: io::Error| {
             Error::Unavailable(format!("cannot write to {}: {cause}", self.path.display()))
-        })
+        });
+        written.inspect_err(failure::report)
     }
 }
 

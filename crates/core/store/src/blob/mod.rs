@@ -3,6 +3,7 @@
 mod circuit_breaker;
 mod config;
 mod endpoints;
+mod failure;
 mod folder;
 mod mark;
 mod read;
@@ -101,7 +102,7 @@ impl RequestPool {
         let mut place = self.window.enter().await;
         let answer = self.endpoints.call(request).await;
         place.has_succeeded = answer.is_ok();
-        answer.inspect_err(|_| counter!("trunkline_store_errors_total").increment(1))
+        answer.inspect_err(failure::report)
     }
 }
 
@@ -180,7 +181,7 @@ impl BlobStore {
         let key = &Path::from(name);
         let read = |store: Arc<dyn ObjectStore>| async move {
             match store.get(key).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(cause) if failure::is_absence(&cause) => Ok(None),
                 found => found?.bytes().await.map(Some),
             }
         };
@@ -227,7 +228,7 @@ impl BlobStore {
         let key = &Path::from(name);
         let delete = |store: Arc<dyn ObjectStore>| async move {
             match store.delete(key).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                Err(cause) if failure::is_absence(&cause) => Ok(()),
                 outcome => outcome,
             }
         };

@@ -13,7 +13,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_model::{OBJECT_BYTES_MAX, Object, ObjectId};
 
-use super::{Area, BlobStore, Error};
+use super::{Area, BlobStore, Error, failure};
 
 /// A folder is read in batches, each on one thread. Reading through `object_store` would switch
 /// threads twice per object, which costs several times as much as the read.
@@ -97,7 +97,7 @@ impl BlobStore {
                 Ok(found) if found.meta.size > OBJECT_BYTES_MAX as u64 => Ok(Some(oversized())),
                 // A short body is a slice of the connection's much larger buffer, so copy it.
                 Ok(found) => found.bytes().await.map(|body| Some(Bytes::copy_from_slice(&body))),
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(cause) if failure::is_absence(&cause) => Ok(None),
                 Err(cause) => Err(cause),
             }
         };

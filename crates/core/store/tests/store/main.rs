@@ -1,6 +1,7 @@
 //! The blob store and the parts of a cache, through their public interface.
 
 mod blob;
+mod bucket;
 mod disk;
 mod single_flight;
 

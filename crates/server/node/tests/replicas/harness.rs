@@ -196,6 +196,7 @@ impl Cluster {
             secret_key_file: Some(secret),
             allow_http: true,
             atomic_puts: false,
+            checksums: false,
             requests_max: S3Config::default_requests_max(),
         });
         let store = if is_down { down } else { self.working_store() };
