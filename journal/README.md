@@ -17,6 +17,7 @@ section "What holds today", and leave the rest.
 | 115 | [An approval binds exact contents](115-approvals-bind-exact-contents.md) |
 | 123 | [A Git gateway that is behind serves its newest commit](123-a-gateway-that-is-behind.md) |
 | 124 | [Git names a change by its id](124-git-names-a-change-by-its-id.md) |
+| [127](127-retain-and-read-back.md) | Retain stored contents, and seal the store's folder |
 
 ## Landing
 

@@ -10,6 +10,10 @@ Bugs with one cause share a file.
 
 - [A cluster of one replica restarted on an older disk, and forgot the lands from an outage of the blob store](log-single-replica-on-an-older-disk-forgets-lands.md)
 - [The server's rebase guessed what an edit means](draft-rebase-guessed-what-an-edit-means.md)
+- [A land was lost because the blob store's acknowledgement was never checked](log-an-acknowledged-put-was-never-checked.md)
+- [Whole folders were deleted with other people's files in them](git-first-start-deletes-a-folder-named-restored.md)
+- [A bucket's settings and answers were misread](log-a-buckets-answers-were-misread.md)
+- [Nodes did not suit the defaults of nginx and systemd](use-proxies-and-systemd-have-defaults-too.md)
 
 - [A push for review guessed which commit was an amend](git-amends-were-guessed.md)
 - [The documented clone left the token readable by everyone](git-url-leaves-the-token-readable-by-everyone.md)

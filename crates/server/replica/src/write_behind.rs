@@ -14,14 +14,15 @@ use futures::future::{ready, try_join4};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::counter;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::Role;
 use trunkline_database::damaged;
 use trunkline_model::{Object, ObjectId};
 use trunkline_state::{
-    BacklogBatch, BatchNumber, Command, InlineObject, STAGING_FEATURE_LEVEL, StateInfo, Tables,
-    Upload, UploadNumber, UploadStatus, backlog_object, uploaded_object,
+    BacklogBatch, BatchNumber, Command, InlineObject, RETENTION_FEATURE_LEVEL,
+    STAGING_FEATURE_LEVEL, StateInfo, Tables, Upload, UploadNumber, UploadStatus, backlog_object,
+    uploaded_object,
 };
 
 use crate::service::Replica;
@@ -48,6 +49,7 @@ const MARKS_AT_ONCE: usize = 4;
 /// Also how long caches get the newest contents from the replicas, where they look first.
 const MARK_DELAY: Duration = Duration::from_millis(500);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const NEW_CLUSTER_WAIT: Duration = Duration::from_secs(5);
 /// How many named uploads are chosen at a time. The store idles briefly between two choices.
 const NAMED_UPLOADS_AT_ONCE: usize = 1024;
 /// Likewise for uploads that move to staging to make room.
@@ -63,6 +65,9 @@ struct Group {
 
 /// Runs for as long as it is polled.
 pub(crate) async fn keep_storing(replica: Replica) {
+    // Below this level nothing is retained, and a new cluster reaches it in about a second.
+    let can_retain = replica.state.reach(|info| info.feature_level >= RETENTION_FEATURE_LEVEL);
+    timeout(NEW_CLUSTER_WAIT, can_retain).await.ok();
     let mut status = replica.log.status();
     while status.wait_for(|status| status.role == Role::Leader).await.is_ok() {
         let deposed = async { status.wait_for(|status| status.role != Role::Leader).await.is_ok() };

@@ -67,7 +67,7 @@ async fn an_old_copy_beneath_the_mount_point_takes_nothing_however_long_the_volu
     let [volume, copy] = ["volume", "copy"].map(|name| folder.with_extension(name));
     assert!(Command::new("cp").arg("-a").args([&folder, &copy]).status().unwrap().success());
     start_retaining(&mut cluster).await;
-    let seals = || fs::read_dir(folder.join("founders")).unwrap().count() - 3;
+    let seals = || fs::read_dir(folder.join("founders")).unwrap().count() - 1;
     until(async || (seals() > 0).then_some(())).await;
     let first = request("1", 0, &[("a", "first")]);
     cluster.client.land(first).await.unwrap();
