@@ -5,13 +5,16 @@
 //!   why they rely on no library's parser.
 //! - [`pack`] writes a pack as a stream, and reads a pushed pack within limits.
 //! - [`fsck`] checks the texts of the files that Git itself reads.
+//! - [`ignore`] and [`attributes`] tell what `.gitignore` and `.gitattributes` files say about a path.
 //! - [`packet`] and [`request`] are the framing and the requests of Git's protocol.
 //!
 //! Every parser here takes hostile input. None of them panics or recurses.
 
+pub mod attributes;
 pub mod commit;
 pub mod fsck;
 mod id;
+pub mod ignore;
 pub mod pack;
 pub mod packet;
 pub mod request;

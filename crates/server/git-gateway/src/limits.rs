@@ -78,6 +78,8 @@ pub(crate) const PUSH_COMPARED_BYTES_MAX: usize = 1 << 30;
 /// With more files on either side, or more bytes in all, only unchanged files count as moved.
 pub(crate) const SIMILAR_FILES_MAX: usize = 200;
 pub(crate) const SIMILAR_BYTES_MAX: usize = 8 << 20;
+/// Parsed `.gitignore` and `.gitattributes` files take about this many times their size.
+pub(crate) const MEMORY_PER_RULE_BYTE: usize = 64;
 /// How many of the heads that a token fetched are offered as bases for its pushes.
 pub(crate) const FETCHED_HEADS_MAX: usize = 128;
 /// How many drafts of one token may land with the same `Change-Id:`. A push for review reads them one

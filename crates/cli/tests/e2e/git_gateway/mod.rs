@@ -6,6 +6,7 @@ mod ids;
 mod libraries;
 mod like_upload_pack;
 mod node;
+mod outer_rules;
 mod pushing;
 mod reused_contents;
 mod review;

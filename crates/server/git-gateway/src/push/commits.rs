@@ -17,6 +17,7 @@ use trunkline_model::{
 };
 use trunkline_protocol::{Error, NewChangeset, Result};
 
+use super::outer_rules::{RULE_FILES, WrittenFile, is_plain};
 use super::renames::{self, Unpaired};
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
@@ -32,6 +33,8 @@ pub(super) struct Chain {
     pub(super) commits: Vec<PushedCommit>,
     /// The objects of each content that came in the pack.
     pub(super) contents: HashMap<ContentId, Vec<Object>>,
+    /// The bytes of each content that came in the pack.
+    pub(super) blobs: HashMap<ContentId, Bytes>,
     /// The files that the commits write, as in [`ChangeReader::files`].
     pub(super) files: Arc<HashMap<(GitId, bool), FileEntry>>,
 }
@@ -43,6 +46,10 @@ pub(super) struct PushedCommit {
     pub(super) changes: Changes,
     /// The files that the commit may have moved and edited.
     pub(super) unpaired: Unpaired,
+    /// The files that it writes, if the repository has a folder above it.
+    pub(super) written: Arc<[WrittenFile]>,
+    /// The commit's `.gitignore` and `.gitattributes` files that apply to those files.
+    pub(super) rule_files: Vec<(RepoPath, FileEntry)>,
     raw: Bytes,
     pub(super) message: String,
 }
@@ -100,7 +107,7 @@ pub(super) fn read(
     counter!("trunkline_git_objects_received_total").increment(objects.len() as u64);
 
     let (base, new_commits) = find_new_commits(repository, &objects, update)?;
-    let (files, contents) = Default::default();
+    let (files, contents, blobs) = Default::default();
     let (cost, compared_bytes) = Default::default();
     let mut reader = ChangeReader {
         repository,
@@ -108,6 +115,7 @@ pub(super) fn read(
         memory,
         files,
         contents,
+        blobs,
         cost,
         compared_bytes,
     };
@@ -115,7 +123,8 @@ pub(super) fn read(
     for (id, raw, commit) in new_commits.into_iter().rev() {
         let changes = reader.changes(parent_tree.replace(commit.tree), commit.tree);
         let in_commit = |error: Error| Error { message: format!("commit {id}: {error}"), ..error };
-        let (changes, unpaired) = changes.map_err(in_commit)?;
+        let TreeDifference { changes, unpaired, written, rule_files } =
+            changes.map_err(in_commit)?;
         // A rebase keeps an empty commit that it does not find upstream, so it would land again.
         if changes.is_empty() {
             return Err(Error::invalid(format!(
@@ -134,9 +143,12 @@ pub(super) fn read(
             message,
             changes,
             unpaired,
+            written: written.into(),
+            rule_files,
         });
     }
-    Ok(Chain { base, commits, contents: reader.contents, files: Arc::new(reader.files) })
+    let ChangeReader { contents, blobs, files, .. } = reader;
+    Ok(Chain { base, commits, contents, blobs, files: Arc::new(files) })
 }
 
 type NewCommit<'a> = (GitId, &'a Bytes, GitCommit<'a>);
@@ -219,19 +231,32 @@ struct ChangeReader<'a> {
     /// entries' modes are ignored.
     files: HashMap<(GitId, bool), FileEntry>,
     contents: HashMap<ContentId, Vec<Object>>,
+    blobs: HashMap<ContentId, Bytes>,
     /// A few trees can name each other so often that they describe billions of files. These two
     /// totals end such a push early.
     cost: LandCost,
     compared_bytes: usize,
 }
 
+/// How a commit's tree differs from its parent's. [`PushedCommit`] explains the fields.
+struct TreeDifference {
+    changes: Changes,
+    unpaired: Unpaired,
+    written: Vec<WrittenFile>,
+    rule_files: Vec<(RepoPath, FileEntry)>,
+}
+
 impl ChangeReader<'_> {
-    fn changes(&mut self, old: Option<GitId>, new: GitId) -> Result<(Changes, Unpaired)> {
+    fn changes(&mut self, old: Option<GitId>, new: GitId) -> Result<TreeDifference> {
         let (mut changes, mut added) = (Vec::new(), Vec::new());
-        let mut deleted = Vec::new();
+        let (mut deleted, mut old_files, mut rule_files) = (Vec::new(), Vec::new(), Vec::new());
+        let has_folder_above = !self.repository.name.folder().is_root();
         let mut folders = vec![(self.repository.name.folder(), old, Some(new))];
         while let Some((folder, old, new)) = folders.pop() {
             let (old, new) = (self.tree(old)?, self.tree(new)?);
+            if has_folder_above {
+                rule_files.extend(self.rule_files(&folder, &new)?);
+            }
             for (old, new) in new.changes_from(&old) {
                 let entry = new.or(old).expect("one side of a change exists");
                 let path = folder.join(&Name::new(entry.name)?)?;
@@ -246,13 +271,38 @@ impl ChangeReader<'_> {
                     }
                     (_, Some(new)) => {
                         added.extend(old.is_none().then_some((changes.len(), new.id)));
+                        if has_folder_above {
+                            let old = old.map(|old| self.known_file(old)).transpose()?;
+                            old_files.push((changes.len(), old));
+                        }
                         changes.push(Change::write(path, self.file(new)?));
                     }
                 }
             }
         }
         let unpaired = renames::pair_equal_files(&mut changes, added, deleted);
-        Ok((Changes::new(changes)?, unpaired))
+        let written = old_files.into_iter().filter_map(|(place, old)| {
+            let Change { path, file, copied_from } = &changes[place];
+            let is_new = old.is_none() && copied_from.is_none();
+            Some(WrittenFile { path: path.clone(), file: (*file)?, old: old.flatten(), is_new })
+        });
+        let written = written.collect();
+        Ok(TreeDifference { changes: Changes::new(changes)?, unpaired, written, rule_files })
+    }
+
+    fn rule_files(
+        &mut self,
+        folder: &RepoPath,
+        tree: &GitTree,
+    ) -> Result<Vec<(RepoPath, FileEntry)>> {
+        let mut found = Vec::new();
+        for entry in tree.entries().filter(|entry| !entry.is_folder()) {
+            if RULE_FILES.iter().any(|name| name.as_bytes() == entry.name) {
+                let path = folder.join(&Name::new(entry.name)?)?;
+                found.extend(Some(self.file(entry)?).filter(is_plain).map(|file| (path, file)));
+            }
+        }
+        Ok(found)
     }
 
     fn count(&mut self, path: &RepoPath) -> Result<()> {
@@ -295,7 +345,7 @@ impl ChangeReader<'_> {
         let key = (id, mode == Mode::Gitlink);
         let file = match (self.files.get(&key), self.objects.get(&id)) {
             (Some(file), _) => *file,
-            _ if mode == Mode::Gitlink => self.pack(id.to_string().as_bytes())?,
+            _ if mode == Mode::Gitlink => self.pack(&id.to_string().into())?,
             (_, Some((GitKind::Blob, bytes))) => self.pack(bytes)?,
             _ => self.repository.store.find_blob(id)?.ok_or_else(|| missing("blob", id))?,
         };
@@ -303,10 +353,19 @@ impl ChangeReader<'_> {
         Ok(FileEntry { mode, ..file })
     }
 
-    fn pack(&mut self, bytes: &[u8]) -> Result<FileEntry> {
+    /// The content of a file that has landed, or that an earlier commit of the push wrote.
+    fn known_file(&self, Entry { id, .. }: Entry<'_>) -> Result<Option<FileEntry>> {
+        match self.files.get(&(id, false)) {
+            Some(file) => Ok(Some(*file)),
+            None => self.repository.store.find_blob(id),
+        }
+    }
+
+    fn pack(&mut self, bytes: &Bytes) -> Result<FileEntry> {
         self.memory.add(bytes.len())?;
         let (file, objects) = pack_content(bytes, Mode::File);
         self.contents.insert(file.content, objects);
+        self.blobs.insert(file.content, bytes.clone());
         Ok(file)
     }
 }

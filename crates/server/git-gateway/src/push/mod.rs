@@ -7,6 +7,7 @@
 mod commits;
 mod drafts;
 mod land;
+mod outer_rules;
 mod renames;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use trunkline_model::{RepoPath, VersionNumber};
 use trunkline_protocol::{Caller, Error, ErrorCode, Result, Role};
 
 use self::land::PushInProgress;
+use self::outer_rules::SKIP_OPTION;
 use crate::fetch::put_refs;
 use crate::limits::CONFLICTS_SHOWN_MAX;
 use crate::repository::{MAIN_BRANCH, RepositoryName};
@@ -82,6 +84,7 @@ impl GitGateway {
         let outcome = async {
             let update = check_request(&push)?.clone();
             let is_for_review = is_for_review(&update);
+            let skips_outer_rules = push.options.iter().any(|option| option == SKIP_OPTION);
             let replaceable = replaceable_versions(&push.options, is_for_review)?;
             // A push that lands must wait for its own commit anyway. If it waits first, a push that
             // runs out of time has landed nothing.
@@ -105,6 +108,9 @@ impl GitGateway {
                 caller,
                 chain,
             };
+            if !skips_outer_rules {
+                push.check_outer_rules().await?;
+            }
             if is_for_review {
                 return push.save_drafts(&replaceable).await;
             }
@@ -158,7 +164,7 @@ fn replaceable_versions(options: &[String], is_for_review: bool) -> Result<Vec<V
         let unknown = || Error::invalid(format!("there is no push option {option:.40?}"));
         version.and_then(|version| version.parse().ok()).ok_or_else(unknown)
     };
-    options.iter().map(parse).collect()
+    options.iter().filter(|option| *option != SKIP_OPTION).map(parse).collect()
 }
 
 /// `outcome` holds the text for the user.
