@@ -14,6 +14,9 @@ Bugs with one cause share a file.
 - [Whole folders were deleted with other people's files in them](git-first-start-deletes-a-folder-named-restored.md)
 - [A bucket's settings and answers were misread](log-a-buckets-answers-were-misread.md)
 - [Nodes did not suit the defaults of nginx and systemd](use-proxies-and-systemd-have-defaults-too.md)
+- [Omitted fields of JSON requests had unsafe defaults](draft-omitted-fields-had-unsafe-defaults.md)
+- [Names in tokens and policies were never checked against each other](draft-names-were-never-checked.md)
+- [A refusal by a policy did not last](draft-refusal-by-a-policy-did-not-last.md)
 
 - [A push for review guessed which commit was an amend](git-amends-were-guessed.md)
 - [The documented clone left the token readable by everyone](git-url-leaves-the-token-readable-by-everyone.md)
@@ -191,7 +194,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A submit conflicted with the land of its own parent](draft-false-conflict-with-its-own-parent.md)
 - [The hint of a refused submit advised to read a diff that left out the stranger's files](draft-hint-leaves-out-a-replaced-parent.md)
 - [A program could not name the version that it wanted rebased](draft-http-rebase-takes-no-version.md)
-- [A late copy of a land was accepted after the policy had refused that land (open)](draft-late-copy-lands-after-a-refusal-by-policy.md)
+- [A late copy of a land was accepted after the policy had refused that land](draft-late-copy-lands-after-a-refusal-by-policy.md)
 - [A late copy of a save that had changed nothing replaced the next version](draft-late-copy-of-an-unchanged-save-replaces-the-next-version.md)
 - [A backup by an older program revived a voided approval](draft-older-program-backs-up-a-voided-approval.md)
 - [One lost content of a draft stopped the backup of all drafts](draft-one-lost-content-stops-the-backup-of-all-drafts.md)

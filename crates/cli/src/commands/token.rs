@@ -45,7 +45,8 @@ enum Action {
         paths: Vec<RepoPath>,
         /// Make the token for an agent of the person whose token has this name
         ///
-        /// In a review the two count as one author, so neither can approve the other's draft.
+        /// In a review the two count as one author, so neither can approve the other's draft. If the
+        /// name is an agent's, the token is for that agent's person. A token or a policy must have the name.
         #[arg(long = "for", value_name = "NAME")]
         acts_for: Option<String>,
         /// How long the token lasts, such as `12h` or `30days`

@@ -150,6 +150,8 @@ impl Writer {
                 stack,
                 replaces,
                 objects,
+                spares_other_saves: false,
+                keeps_mode: Vec::new(),
             };
             self.client.save_drafts(request).await
         };
@@ -380,6 +382,8 @@ fn a_draft_expires_unless_it_is_saved_again_and_a_landed_review_stays() {
             stack,
             replaces,
             objects,
+            spares_other_saves: false,
+            keeps_mode: Vec::new(),
         };
         newest = runtime.block_on(client.save_drafts(request)).unwrap()[0];
         !cluster.path("cluster/blobs/staging/0").exists()

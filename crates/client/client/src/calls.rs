@@ -205,7 +205,8 @@ impl Client {
 
     /// Lands a stack, and gives its last number. After a retryable error it may or may not have
     /// landed: send it again. [`Self::stage`] also packs and uploads the files.
-    pub async fn land(&self, request: LandRequest) -> Result<Seq> {
+    pub async fn land(&self, mut request: LandRequest) -> Result<Seq> {
+        request.retry_id.get_or_insert_with(trunkline_protocol::new_retry_id);
         let seq = self.asking_for(Freshness::Confirmed).call(request).await?;
         self.note_seen(seq, Ok(seq))
     }

@@ -102,8 +102,15 @@ impl Caller {
     /// An admin token with paths may create a token with an owner's name. So such a token is known
     /// as `ISSUER/NAME`, and counts as an agent of its issuer.
     pub fn actor(&self) -> Actor {
-        let Grant { name, acts_for, .. } = &self.grant;
-        match &self.issuer {
+        self.grant.actor(self.issuer.as_ref())
+    }
+}
+
+impl Grant {
+    /// How policies and reviews know a token with this grant and this issuer.
+    pub fn actor(&self, issuer: Option<&Issuer>) -> Actor {
+        let Grant { name, acts_for, .. } = self;
+        match issuer {
             None => Actor { name: name.clone(), acts_for: acts_for.clone() },
             Some(Issuer { name: issuer, .. }) => {
                 Actor { name: format!("{issuer}/{name}"), acts_for: Some(issuer.clone()) }

@@ -38,6 +38,10 @@ pub struct SaveRequest {
     pub replaces: Vec<VersionNumber>,
     /// Contents sent inline. Any other content must have been uploaded, saved or landed.
     pub objects: Vec<PackedObject>,
+    /// Makes the save `stale` if it would supersede another token name's save that `replaces` lacks.
+    pub spares_other_saves: bool,
+    /// As [`LandRequest::keeps_mode`](crate::LandRequest::keeps_mode).
+    pub keeps_mode: Vec<bool>,
 }
 
 /// Changes the records of one draft.
@@ -100,10 +104,11 @@ pub struct SubmitRequest {
     /// The draft.
     #[n(0)]
     pub id: ChangeId,
-    /// Makes the request safe to repeat.
+    /// Makes the request safe to repeat. Once the policy has refused one copy, no other lands.
     #[n(1)]
     pub retry_id: RetryId,
-    /// If this is not the draft's newest version, the request is `stale`.
+    /// If this is not the draft's newest version, the request is `stale`. Without it, so is the submit
+    /// of a draft that was saved several times, unless the submitter made the last save.
     #[n(2)]
     pub version: Option<VersionNumber>,
     /// If the draft does not meet the policy yet, the server lands it later instead of refusing.

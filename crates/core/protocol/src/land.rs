@@ -1,7 +1,9 @@
 //! What a writer sends to land.
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{ChangeId, Changes, ChangesetId, LandCost, RepoPath, Seq, Timestamp};
+use trunkline_model::{
+    ChangeId, Changes, ChangesetId, LandCost, RepoPath, RetryId, Seq, Timestamp,
+};
 
 use crate::{Error, PackedObject, Result};
 
@@ -21,6 +23,11 @@ pub struct LandRequest {
     pub unchanged: Vec<RepoPath>,
     /// Overrides the policy, and records this reason. Only for administrators.
     pub override_reason: Option<String>,
+    /// The same in all copies of one attempt. Once the policy has refused one copy, no other lands.
+    pub retry_id: Option<RetryId>,
+    /// For each change of the first changeset, whether it keeps the mode of the file that it replaces.
+    /// Empty if none does.
+    pub keeps_mode: Vec<bool>,
 }
 
 impl LandRequest {

@@ -12,6 +12,18 @@ pub fn policy_folder(path: &RepoPath) -> Option<RepoPath> {
     path.is_policy_file().then(|| path.parent())?
 }
 
+/// Whether a file is no policy only because of its letter case, stray spaces, `.txt` or `.toml`.
+pub fn is_misnamed_policy(path: &RepoPath) -> bool {
+    let name = path.as_bytes().rsplit(|byte| *byte == b'/').next().unwrap_or_default();
+    let is_like = |like: &&str| name.trim_ascii().eq_ignore_ascii_case(like.as_bytes());
+    ["policy", "policy.txt", "policy.toml"].iter().any(is_like) && !path.is_policy_file()
+}
+
+/// The form in which two names that people would take for the same are equal.
+pub fn simplified_name(name: &str) -> String {
+    name.trim().to_lowercase()
+}
+
 /// What is wrong with a `POLICY` file.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -20,7 +32,7 @@ pub struct InvalidPolicy(String);
 /// One parsed `POLICY` file.
 ///
 /// An unknown key is an error, because a misspelled requirement would otherwise protect nothing.
-#[derive(Debug, Default, Deserialize)]
+#[derive(Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
     pub(crate) owners: Vec<String>,
@@ -32,7 +44,7 @@ pub struct Policy {
     pub(crate) groups: BTreeMap<String, BTreeSet<String>>,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Check {
     pub(crate) by: String,
@@ -59,6 +71,12 @@ impl Policy {
                 "the group `{group}` is not defined under `[groups]` in the root's POLICY"
             ))),
         }
+    }
+
+    /// The names of tokens that this policy lists, also in its groups.
+    pub fn token_names(&self) -> impl Iterator<Item = &str> {
+        let names = self.names().chain(self.groups.values().flatten());
+        names.map(String::as_str).filter(|name| !name.starts_with('@'))
     }
 
     /// Stands in for a stored file that does not parse. Only an administrator can get past it.

@@ -25,7 +25,7 @@ mod needs;
 mod rules;
 mod set;
 
-pub use file::{InvalidPolicy, Policy, policy_folder};
+pub use file::{InvalidPolicy, Policy, is_misnamed_policy, policy_folder, simplified_name};
 pub use growth::{TooManyPolicies, Writer};
 pub use limits::{NEEDS_MAX, POLICY_BYTES_MAX};
 pub use needs::{DraftReview, Evidence, paths_need};

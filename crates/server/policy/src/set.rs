@@ -83,6 +83,12 @@ impl Policies {
         self.at(b"").map(PolicyFile::policy)
     }
 
+    /// Each name of a token that a policy lists, with that policy's folder.
+    pub fn token_names(&self) -> impl Iterator<Item = (&RepoPath, &str)> {
+        let files = self.by_folder.values();
+        files.flat_map(|file| file.policy().token_names().map(|name| (&file.folder, name)))
+    }
+
     /// Whether `listed`, which is a token name or an `@group`, includes the token name `name`.
     pub fn includes(&self, listed: &str, name: &str) -> bool {
         match listed.strip_prefix('@') {

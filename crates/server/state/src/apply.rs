@@ -7,8 +7,8 @@ use bytes::Bytes;
 use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
-    StateInfo, Tables, UploadEvent, Writes, backlog, check_feature_level, drafts, git_heads,
-    kept_numbers, policies, quotas, retained, rule, staging, tokens, uploads, weeks,
+    StateInfo, Tables, UploadEvent, Writes, attempts, backlog, check_feature_level, drafts,
+    git_heads, kept_numbers, policies, quotas, retained, rule, staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -92,6 +92,9 @@ fn execute(
             if !judgement_holds(state, &land, header)? {
                 return Ok(Err(Refusal::PolicyChanged));
             }
+            if attempts::stops(state, &land, header.attempt)? {
+                return Ok(Err(Refusal::RefusedBefore));
+            }
             return rule::land(state, land, objects);
         }
         Command::StageFragment(fragment) => return staging::stage(state, fragment),
@@ -104,6 +107,9 @@ fn execute(
                 return Ok(Err(Refusal::PolicyChanged));
             }
             staging::remove(state, fragment.land)?;
+            if attempts::stops(state, &land, header.attempt)? {
+                return Ok(Err(Refusal::RefusedBefore));
+            }
             return rule::land(state, land, objects);
         }
         Command::Draft(command) => return drafts::apply(state, *command),
@@ -115,6 +121,7 @@ fn execute(
             return drafts::apply(state, command);
         }
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
+        Command::RefuseAttempt(attempt) => attempts::refuse(state, attempt),
         Command::AbandonLand(id) => staging::remove(state, id)?,
         Command::StoredThrough(number) => backlog::mark_stored(state, number)?,
         Command::Release(through) => retained::release(state, through)?,

@@ -134,6 +134,24 @@ impl LandRecord {
         Ok(changes)
     }
 
+    /// The file that this land wrote at each path. Sorted paths read each page only once.
+    pub fn files_written<'a>(
+        &self,
+        tables: &dyn Tables,
+        paths: impl Iterator<Item = &'a RepoPath>,
+    ) -> io::Result<Vec<Option<FileEntry>>> {
+        let (mut files, mut loaded_page, mut changes) = (Vec::new(), None, Vec::new());
+        for path in paths {
+            let page = self.page_ends.partition_point(|end| end < path);
+            if loaded_page.replace(page) != Some(page) {
+                changes = self.page(tables, page)?;
+            }
+            let found = changes.binary_search_by(|change| change.path.cmp(path));
+            files.push(found.ok().and_then(|at| changes[at].file));
+        }
+        Ok(files)
+    }
+
     /// All the changes, in order, a page at a time.
     pub fn pages<'a>(
         &'a self,

@@ -37,6 +37,12 @@ pub fn files_beneath(tables: &dyn Tables, path: &RepoPath) -> io::Result<u64> {
     Ok(row.unwrap_or_default().files_beneath)
 }
 
+/// The land that wrote the file at a path other than the root, if the head has a file there.
+pub fn last_write(tables: &dyn Tables, path: &RepoPath) -> io::Result<Option<Seq>> {
+    let row: Option<PathRow> = read(tables, Table::Paths, PathKey::of(path).as_bytes())?;
+    Ok(row.filter(|row| row.is_file).map(|row| row.touched))
+}
+
 /// The paths at, above or beneath which a land after `base` wrote or deleted a file, in order.
 /// The root is not in the index, and is never among them.
 pub fn touched_since<'a>(

@@ -32,6 +32,7 @@
 //! ```
 
 mod apply;
+mod attempts;
 mod backlog;
 mod command;
 mod drafts;
@@ -58,6 +59,7 @@ mod uploads;
 mod weeks;
 
 pub use apply::{Applied, apply};
+pub use attempts::{REFUSED_ATTEMPTS_FEATURE_LEVEL, is_attempt_refused};
 pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
     CREATOR_ROOM_FEATURE_LEVEL, Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand,
@@ -73,7 +75,7 @@ pub use drafts::{
 };
 pub use git_heads::offered_git_head;
 pub use history::{LandRecord, find_change};
-pub use index::{files_beneath, touched_since};
+pub use index::{files_beneath, last_write, touched_since};
 pub use info::{
     Backlog, BatchNumber, DraftTotals, RetainedNumber, RetainedTotals, Seal, StateInfo,
     UploadNumber, UploadTotals,

@@ -131,6 +131,12 @@ pub enum Refusal {
         .0.as_str()
     )]
     ChangeIdOfDraft(#[n(0)] ChangeId),
+    /// The policy has refused another copy of this attempt.
+    #[n(17)]
+    #[error(
+        "the policy has refused this very request before; to try again, send it with a new `retry_id`"
+    )]
+    RefusedBefore,
 }
 
 /// A path of a land that another land touched after the base.

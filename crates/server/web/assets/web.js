@@ -75,7 +75,7 @@ async function showAgain() {
 async function send(form, button) {
   if (form.ariaBusy || (button.dataset.confirm && !confirm(button.dataset.confirm))) return;
   const body = new URLSearchParams(new FormData(form, button));
-  // The same request keeps its id until it succeeds, so that it takes effect only once.
+  // The same request keeps its id until it is decided, so that it takes effect only once.
   if (form.dataset.sent !== `${body}`) {
     form.dataset.sent = body;
     form.dataset.retryId = crypto.getRandomValues(new Uint32Array(4)).join();
@@ -96,6 +96,8 @@ async function send(form, button) {
   } else {
     output.value = (await problemIn(answer)) ?? "The node did not answer. It is safe to try again.";
   }
+  // A refusal is final for its id, so pressing the button again must start a new request.
+  if (answer && answer.status !== 429 && answer.status < 500) delete form.dataset.sent;
   form.ariaBusy = null;
 }
 

@@ -37,7 +37,14 @@ pub async fn find_the_end(team: &Team, drafts: &[DraftFile]) -> Result<End> {
     });
     waits.buffer_unordered(READS_IN_FLIGHT).count().await;
     let (id, tag) = (team.unique("last"), team.unique("save"));
-    let save = Request::Save { id: id.clone(), tag, base: 1, parent: None, files: Files::new() };
+    let save = Request::Save {
+        id: id.clone(),
+        tag,
+        base: 1,
+        parent: None,
+        replaces: None,
+        files: Files::new(),
+    };
     let _ = team.settle(ADMINISTRATOR, &save).await;
     let head = team.client.head(team.any_url(), 0, true).await;
     match (head, team.ask(team.any_url(), &Request::Show { id }).await) {

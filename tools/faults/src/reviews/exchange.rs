@@ -87,7 +87,14 @@ pub enum Request {
     /// A land without a draft.
     Land { id: String, base: u64, files: Files, unchanged: Vec<String>, overrides: bool },
     /// A new version.
-    Save { id: String, tag: String, base: u64, parent: Option<u64>, files: Files },
+    Save {
+        id: String,
+        tag: String,
+        base: u64,
+        parent: Option<u64>,
+        replaces: Option<u64>,
+        files: Files,
+    },
     /// A comment, and perhaps a vote.
     Review { id: String, tag: String, version: u64, vote: Option<String> },
     /// The result of a check.
@@ -248,7 +255,8 @@ impl Request {
     pub fn final_codes(&self) -> &'static [&'static str] {
         match self {
             Self::Land { .. } => &["conflict", "stale", "policy"],
-            Self::Save { .. } | Self::Review { .. } => &["landed", "expired"],
+            Self::Save { .. } => &["landed", "expired", "stale"],
+            Self::Review { .. } => &["landed", "expired"],
             Self::Check { .. } => &["landed", "expired", "forbidden"],
             Self::Rebase { .. } => &["landed", "expired", "conflict", "stale"],
             Self::Submit { .. } => &["policy", "conflict", "stale", "expired", "unauthenticated"],
@@ -283,9 +291,9 @@ impl Request {
                     "unchanged": unchanged, "override": reason(overrides)});
                 (Method::POST, "land".into(), body)
             }
-            Self::Save { id, tag, base, parent, files } => {
+            Self::Save { id, tag, base, parent, replaces, files } => {
                 let body = json!({"retry_id": tag, "message": tag, "base": base, "parent": name(parent),
-                    "changes": changes(files)});
+                    "replaces": name(replaces), "changes": changes(files)});
                 (Method::PUT, format!("draft/{id}"), body)
             }
             Self::Review { id, tag, version, vote } => {

@@ -35,7 +35,12 @@ const ROUNDS_MAX: usize = 4;
 /// Makes the tokens, and lands the first policies and the shared files.
 pub async fn prepare(team: &Team, random: &mut StdRng) -> Result<()> {
     let names = PEOPLE.into_iter().chain([ADMINISTRATOR, BOT]).chain(CHECKS.map(|check| check.1));
-    try_join_all(names.map(|name| team.add_member(name))).await?;
+    // An agent's token needs its person's.
+    let (people, agents): (Vec<_>, Vec<_>) =
+        names.partition(|name| super::exchange::person(name) == *name);
+    for names in [people, agents] {
+        try_join_all(names.into_iter().map(|name| team.add_member(name))).await?;
+    }
     let mut files = Files::from([("POLICY".into(), Some(policy("", "first", random)))]);
     for project in 0..PROJECTS {
         let folder = format!("p{project}");
@@ -176,7 +181,14 @@ impl<'a> Worker<'a> {
                 files.extend([self.new_policy()]);
             }
             let tag = self.team.unique("save");
-            let save = Request::Save { id: id.clone(), tag, base, parent, files: files.clone() };
+            let save = Request::Save {
+                id: id.clone(),
+                tag,
+                base,
+                parent,
+                replaces: None,
+                files: files.clone(),
+            };
             let Ok(Reply::Number(version)) = self.team.settle(author, &save).await else {
                 return None;
             };
@@ -295,7 +307,7 @@ impl<'a> Worker<'a> {
             30..34 => self.vote(index, anyone, None),
             34..44 => self.report(index, "test", false),
             44..58 => {
-                let Saved { id, mut files, base, parent, .. } = saved;
+                let Saved { id, version, mut files, base, parent, .. } = saved;
                 // An approver who saves a version becomes an author, even with the same files.
                 let by = if self.random.random_ratio(1, 3) { approver } else { author };
                 if let Some(path) =
@@ -305,7 +317,10 @@ impl<'a> Worker<'a> {
                     files.insert(path, Some(self.with_a_new_line(&text)));
                 }
                 let tag = self.team.unique("save");
-                Move::Send(by.into(), Request::Save { id, tag, base, parent, files })
+                Move::Send(
+                    by.into(),
+                    Request::Save { id, tag, base, parent, replaces: Some(version), files },
+                )
             }
             58..66 => Move::Send(anyone.into(), self.rebase()),
             66..86 => {

@@ -105,8 +105,17 @@ pub(super) async fn send(
             };
             let (changeset, objects) = changeset(draft, index, edited(&edits, index));
             let (stack, replaces) = (vec![changeset], Vec::new());
-            let request =
-                SaveRequest { retry_id, base, base_id: None, parent, stack, replaces, objects };
+            let request = SaveRequest {
+                retry_id,
+                base,
+                base_id: None,
+                parent,
+                stack,
+                replaces,
+                objects,
+                spares_other_saves: false,
+                keeps_mode: Vec::new(),
+            };
             Ok(Answer::Saved(replica.save_drafts(context, request).await?[0]))
         }
         Action::SaveAgain(number) => {
@@ -117,8 +126,17 @@ pub(super) async fn send(
             let changeset =
                 NewChangeset { change_id, message, authorship: None, changes, git_commit: None };
             let (stack, replaces, objects) = (vec![changeset], vec![number], Vec::new());
-            let request =
-                SaveRequest { retry_id, base, base_id: None, parent, stack, replaces, objects };
+            let request = SaveRequest {
+                retry_id,
+                base,
+                base_id: None,
+                parent,
+                stack,
+                replaces,
+                objects,
+                spares_other_saves: false,
+                keeps_mode: Vec::new(),
+            };
             Ok(Answer::Saved(replica.save_drafts(context, request).await?[0]))
         }
         Action::Vote(id, version, vote) => {

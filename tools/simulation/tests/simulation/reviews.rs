@@ -58,6 +58,8 @@ fn save_draft(world: &mut World, host: usize, id: &ChangeId) {
         stack: vec![changeset(id, "new", file)],
         replaces: Vec::new(),
         objects: objects.into_iter().map(Into::into).collect(),
+        spares_other_saves: false,
+        keeps_mode: Vec::new(),
     };
     let saved = world
         .send(host, |replica, admin, _| async move { replica.save_drafts(&admin, request).await });

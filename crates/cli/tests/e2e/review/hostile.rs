@@ -16,14 +16,14 @@ fn an_administrator_does_not_land_a_strangers_policy_by_submitting_it() {
     // This version arrives just before the administrator submits the draft that Olga has approved.
     let version = mallory.save("typo", &[("a", "1"), ("POLICY", "direct = ['mallory']")]);
     assert_eq!(admin.submit("typo").needs(), ["approval of POLICY from olga"]);
-    assert_eq!(admin.act("typo", "submit", json!({"wait": true})).0, 202);
+    assert_eq!(admin.act("typo", "submit", json!({"wait": true, "version": version})).0, 202);
     admin.act("typo", "cancel-submit", json!({})).ok();
 
     admin.vote("typo", &version, "approve");
     let version = mallory.save("typo", &[("a", "1"), ("POLICY", "owners = ['mallory']")]);
     assert_eq!(admin.submit("typo").needs(), ["approval of POLICY from olga"]);
     admin.vote("typo", &version, "approve");
-    admin.submit("typo").ok();
+    admin.act("typo", "submit", json!({"version": version})).ok();
 
     admin.save("own", &[("POLICY", "owners = ['olga']")]);
     admin.submit("own").ok();
@@ -62,6 +62,7 @@ fn a_token_with_paths_cannot_take_over_a_draft_of_other_paths() {
 #[test]
 fn an_agent_cannot_create_a_token_that_hides_its_person() {
     let cluster = Cluster::small();
+    Person::named(&cluster, "olga");
     let agent = Person::named(&cluster, "agent --role admin --path lib --for olga");
     let create = format!(
         "TRUNKLINE_TOKEN={} trunkline token create --name other --role land --path lib 2>&1 || true",
@@ -119,7 +120,7 @@ fn the_author_of_a_land_is_whoever_saved_the_version_that_lands() {
     mallory.save("typo", &[("build.sh", "evil")]);
     ada.land("elsewhere", &[("b", "1")]).ok();
     ada.act("typo", "rebase", json!({})).ok();
-    ada.submit("typo").ok();
+    ada.act("typo", "submit", json!({"version": "d3"})).ok();
     assert_eq!(ada.get("/v1/changeset/2").ok()["author"], "mallory");
 }
 

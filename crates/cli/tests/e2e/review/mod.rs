@@ -1,5 +1,6 @@
 //! Drafts, their review and `POLICY` files, as people with nothing but curl see them.
 
+mod defaults;
 mod drafts;
 pub mod evidence;
 mod hostile;
@@ -118,11 +119,22 @@ impl<'a> Person<'a> {
         self.land_with(id, files, json!({}))
     }
 
-    /// Saves on the head, with these further fields in the body.
+    /// Saves on the head, with these further fields in the body. Without `replaces`, it saves over
+    /// anybody's version.
     pub fn save_with(&self, id: &str, files: &[(&str, &str)], mut body: Value) -> Reply {
         (body["message"], body["changes"]) = (format!("Change {id}").into(), changes(files));
         body.as_object_mut().unwrap().entry("base").or_insert_with(|| self.head().into());
+        let reply = self.send("PUT", &format!("/v1/draft/{id}"), &body);
+        if reply.1["error"] != "stale" || body.get("replaces").is_some() {
+            return reply;
+        }
+        body["replaces"] = self.newest(id).into();
         self.send("PUT", &format!("/v1/draft/{id}"), &body)
+    }
+
+    fn newest(&self, id: &str) -> String {
+        let draft = self.draft(id);
+        draft["versions"].as_array().unwrap().last().unwrap()["version"].as_str().unwrap().into()
     }
 
     /// Gives the version.

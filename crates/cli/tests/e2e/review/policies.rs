@@ -75,7 +75,7 @@ fn a_block_holds_until_it_is_withdrawn_or_an_administrator_overrides() {
     admin.submit("x").refused(409, "policy");
     ada.act("x", "submit", json!({"override": "Trust me"})).refused(403, "forbidden");
     admin.act("x", "submit", json!({"override": " "})).refused(400, "invalid");
-    admin.act("x", "submit", json!({"override": "The site is down"})).ok();
+    admin.act("x", "submit", json!({"override": "The site is down", "version": "d2"})).ok();
     assert_eq!(ada.get("/v1/changeset/2").ok()["override"], "The site is down");
     assert_eq!(
         ada.draft("x")["events"].as_array().unwrap().last().unwrap()["override"],
@@ -233,7 +233,7 @@ fn a_block_also_stops_a_direct_land_of_the_draft() {
     sam.vote("x", &version, "block");
     assert_eq!(ada.land("x", &[("a", "1")]).needs(), ["unblock of a from olga"]);
     olga.vote("x", &version, "withdraw");
-    ada.land("x", &[("a", "1")]).ok();
+    ada.land_with("x", &[("a", "1")], json!({"retry_id": "unblocked"})).ok();
 }
 
 #[test]

@@ -77,6 +77,9 @@ pub(crate) struct State {
     /// command is under way, this also holds folders. It is `None` rather than empty.
     #[n(13)]
     pub(crate) formerly_ignored: Option<BTreeSet<RepoPath>>,
+    /// Set while a land is unanswered, so that a refusal of its next copy also holds for the first.
+    #[n(20)]
+    pub(crate) land_retry_id: Option<trunkline_model::RetryId>,
 }
 
 /// What a land asks of the trunk, beside its commits.
@@ -368,6 +371,7 @@ impl State {
             rebase: None,
             drafts: None,
             land_conditions: None,
+            land_retry_id: None,
             formerly_ignored: None,
         }
     }

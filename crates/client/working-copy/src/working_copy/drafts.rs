@@ -106,6 +106,8 @@ impl WorkingCopy<'_> {
             stack: stack.clone(),
             replaces,
             objects,
+            spares_other_saves: false,
+            keeps_mode: Vec::new(),
         })?;
         let drafts = Vec::from_iter(stack.into_iter().zip(versions));
         self.record_versions(&drafts);

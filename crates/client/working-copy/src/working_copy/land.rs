@@ -104,6 +104,7 @@ impl WorkingCopy<'_> {
             let inline_objects = self.stage(&ids)?;
             let may_retry = is_first_attempt && inline_objects.len() < ids.len();
             self.state.land_status = LandStatus::Unanswered;
+            self.state.land_retry_id = Some(trunkline_protocol::new_retry_id());
             self.state.land_conditions =
                 Some(conditions.clone()).filter(|it| *it != LandConditions::default());
             self.save()?;
@@ -154,7 +155,16 @@ impl WorkingCopy<'_> {
         let stack = self.state.commits_to_land().cloned().collect();
         let LandConditions { unchanged, override_reason } =
             self.state.land_conditions.clone().unwrap_or_default();
-        let request = LandRequest { base, base_id, stack, objects, unchanged, override_reason };
+        let request = LandRequest {
+            base,
+            base_id,
+            stack,
+            objects,
+            unchanged,
+            override_reason,
+            retry_id: self.state.land_retry_id,
+            keeps_mode: Vec::new(),
+        };
         let answer = match self.host.land(request.clone()) {
             Err(Error::Trunk(refusal)) if refusal.needs_contents == Some(true) => {
                 // If this machine lacks a content too, the land must wait for the blob store.
@@ -175,7 +185,7 @@ impl WorkingCopy<'_> {
         };
         self.state.land_status =
             verdict.as_ref().map_or(LandStatus::Idle, |seq| LandStatus::Acknowledged(*seq));
-        self.state.land_conditions = None;
+        (self.state.land_conditions, self.state.land_retry_id) = (None, None);
         self.save()?;
         Ok(verdict?)
     }

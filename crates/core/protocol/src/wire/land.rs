@@ -28,6 +28,10 @@ struct LandFields<Stack, Paths> {
     unchanged: Option<Paths>,
     #[n(4)]
     override_reason: Option<String>,
+    #[n(5)]
+    retry_id: Option<RetryId>,
+    #[n(6)]
+    keeps_mode: Option<Vec<bool>>,
 }
 
 /// A [`SaveRequest`] without its objects.
@@ -45,6 +49,10 @@ struct SaveFields<Stack, Versions> {
     parent: Option<VersionNumber>,
     #[n(5)]
     retry_id: RetryId,
+    #[n(6)]
+    keeps_mode: Option<Vec<bool>>,
+    #[n(7)]
+    spares_other_saves: Option<bool>,
 }
 
 /// The lengths of the lists in a [`LandFields`] or a [`SaveFields`].
@@ -65,6 +73,8 @@ impl Wire for LandRequest {
             stack: &self.stack,
             unchanged: Some(&self.unchanged).filter(|paths| !paths.is_empty()),
             override_reason: self.override_reason.clone(),
+            retry_id: self.retry_id,
+            keeps_mode: Some(self.keeps_mode.clone()).filter(|flags| !flags.is_empty()),
         });
         put_objects(&mut out, &self.objects);
         out.into()
@@ -74,10 +84,27 @@ impl Wire for LandRequest {
         // Counting enforces the limits before anything is allocated.
         decoded_bytes(&bytes)?;
         Reader::all(&bytes, |reader| {
-            let LandFields { base, base_id, stack, unchanged, override_reason } =
-                reader.fields()?;
+            let LandFields {
+                base,
+                base_id,
+                stack,
+                unchanged,
+                override_reason,
+                retry_id,
+                keeps_mode,
+            } = reader.fields()?;
             let (unchanged, objects) = (Option::unwrap_or_default(unchanged), reader.objects()?);
-            Ok(LandRequest { base, base_id, stack, objects, unchanged, override_reason })
+            let keeps_mode = keeps_mode.unwrap_or_default();
+            Ok(LandRequest {
+                base,
+                base_id,
+                stack,
+                objects,
+                unchanged,
+                override_reason,
+                retry_id,
+                keeps_mode,
+            })
         })
     }
 
@@ -89,8 +116,16 @@ impl Wire for LandRequest {
 impl Wire for SaveRequest {
     fn encode(&self) -> Bytes {
         let &SaveRequest { retry_id, base, base_id, parent, ref stack, ref replaces, .. } = self;
-        let mut out =
-            codec::encode(&SaveFields { base, base_id, stack, replaces, parent, retry_id });
+        let mut out = codec::encode(&SaveFields {
+            base,
+            base_id,
+            stack,
+            replaces,
+            parent,
+            retry_id,
+            keeps_mode: Some(self.keeps_mode.clone()).filter(|flags| !flags.is_empty()),
+            spares_other_saves: self.spares_other_saves.then_some(true),
+        });
         put_objects(&mut out, &self.objects);
         out.into()
     }
@@ -98,10 +133,28 @@ impl Wire for SaveRequest {
     fn decode(bytes: Bytes) -> Result<Self> {
         decoded_bytes(&bytes)?;
         Reader::all(&bytes, |reader| {
-            let SaveFields { base, base_id, stack, replaces, parent, retry_id } =
-                reader.fields()?;
+            let SaveFields {
+                base,
+                base_id,
+                stack,
+                replaces,
+                parent,
+                retry_id,
+                keeps_mode,
+                spares_other_saves,
+            } = reader.fields()?;
             let objects = reader.objects()?;
-            Ok(SaveRequest { retry_id, base, base_id, parent, stack, replaces, objects })
+            Ok(SaveRequest {
+                retry_id,
+                base,
+                base_id,
+                parent,
+                stack,
+                replaces,
+                objects,
+                spares_other_saves: spares_other_saves == Some(true),
+                keeps_mode: keeps_mode.unwrap_or_default(),
+            })
         })
     }
 

@@ -272,6 +272,8 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         stack: stack.clone(),
         replaces: vec![number],
         objects,
+        spares_other_saves: false,
+        keeps_mode: Vec::new(),
     };
     let changes = vec![DraftChange {
         change: change.clone(),

@@ -67,6 +67,8 @@ impl PushInProgress<'_> {
             stack,
             replaces: targets.iter().filter_map(Target::replaced_version).collect(),
             objects: self.send_contents(self.payer.client.stage_draft(), commits).await?,
+            spares_other_saves: false,
+            keeps_mode: Vec::new(),
         };
         let mut text = String::new();
         let versions = self.payer.client.save_drafts(request).await?;

@@ -24,7 +24,8 @@ use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
 
 use super::land::{
-    BODY_BYTES_MAX, CheckedChange, FileChange, pack_changeset, parse_base_id, parse_body,
+    BODY_BYTES_MAX, CheckedChange, FileChange, PackedChangeset, pack_changeset, parse_base_id,
+    parse_body,
 };
 use super::strict_json::{Name, Object};
 use super::{rebase_version, to_json, url, watch};
@@ -100,7 +101,8 @@ struct Save {
     changes: Vec<CheckedChange>,
     /// The version of another draft on which this one is stacked, such as `d6`.
     parent: Option<String>,
-    /// The save is `stale` unless this is the draft's newest version.
+    /// The save is `stale` unless this is the draft's newest version. It is needed to save over
+    /// another token name's save.
     replaces: Option<String>,
     /// Any text. If the same request is sent again with the same text, it takes effect once.
     retry_id: Option<String>,
@@ -128,7 +130,8 @@ pub(super) async fn save(
     let id = draft_id(&uri)?;
     let request = parse_body(&repo, body, move |body| {
         let save: Save = parse(body)?;
-        let (changeset, objects) = pack_changeset(id, save.message, save.changes)?;
+        let PackedChangeset { changeset, objects, keeps_mode } =
+            pack_changeset(id, save.message, save.changes)?;
         Ok(SaveRequest {
             retry_id: retry_id(save.retry_id),
             base: Seq(save.base),
@@ -137,6 +140,8 @@ pub(super) async fn save(
             stack: vec![changeset],
             replaces: Vec::from_iter(version(save.replaces)?),
             objects,
+            spares_other_saves: true,
+            keeps_mode,
         })
     });
     let versions = app.service.save_drafts(repo.context(), request.await?).await?;
@@ -353,7 +358,8 @@ pub(super) async fn cancel_submit(
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct SubmitBody {
-    /// The request is `stale` unless this is the draft's newest version.
+    /// The request is `stale` unless this is the draft's newest version. It is needed if the draft
+    /// was saved several times, and last by another token name.
     version: Option<String>,
     /// If the draft does not meet the policy yet, let the server land it once it does.
     #[serde(default)]
@@ -361,7 +367,8 @@ struct SubmitBody {
     /// Land it even if the policy forbids it, and record this reason. Only an administrator may.
     #[serde(rename = "override")]
     override_reason: Option<String>,
-    /// Any text. Requests of one token with the same text start one wait on one draft.
+    /// Any text. Requests of one token with the same text start one wait on one draft. Once the
+    /// policy has refused one of them, all are refused, so send another text to try again.
     retry_id: Option<String>,
 }
 

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use http::Uri;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use trunkline_model::{Change, ChangeId, Changes, ChangesetId, Mode, RepoPath, Seq, pack_content};
+use trunkline_model::{
+    Change, ChangeId, Changes, ChangesetId, Mode, RepoPath, RetryId, Seq, pack_content,
+};
 use trunkline_protocol::{Error, LandRequest, NewChangeset, PackedObject, Result};
 use trunkline_repo::Repo;
 use utoipa::ToSchema;
@@ -52,6 +54,10 @@ struct Land {
     /// Land it even if the policy forbids it, and record this reason. Only an administrator may.
     #[serde(rename = "override")]
     override_reason: Option<String>,
+    /// Any text. Once the policy has refused a body, the same body is always refused, so that no
+    /// delayed copy can land. Send another text here to try again.
+    #[expect(dead_code, reason = "it only makes the body's hash differ")]
+    retry_id: Option<String>,
 }
 
 /// Stops at the limit, so that millions of short paths cannot pile up first.
@@ -94,6 +100,8 @@ pub(super) struct FileChange {
     base64: Option<String>,
     #[serde(default)]
     delete: bool,
+    /// Without it, an executable stays executable, and any other file is a plain file. A change of a
+    /// symlink needs it.
     #[schema(value_type = Option<FileMode>)]
     mode: Option<Name<FileMode>>,
 }
@@ -113,6 +121,7 @@ enum FileMode {
 pub(super) struct CheckedChange {
     path: RepoPath,
     content: Option<(Vec<u8>, Mode)>,
+    keeps_mode: bool,
 }
 
 impl TryFrom<Object<FileChange>> for CheckedChange {
@@ -124,6 +133,7 @@ impl TryFrom<Object<FileChange>> for CheckedChange {
         if change.delete && change.mode.is_some() {
             return Err(Error::invalid(format!("{path:?} is deleted, so it cannot have a `mode`")));
         }
+        let keeps_mode = change.mode.is_none() && !change.delete;
         let mode = match change.mode.map(|Name(mode)| mode) {
             None | Some(FileMode::File) => Mode::File,
             Some(FileMode::Exec) => Mode::Exec,
@@ -137,7 +147,7 @@ impl TryFrom<Object<FileChange>> for CheckedChange {
         if mode == Mode::Symlink && content.as_ref().is_some_and(|target| target.contains(&0)) {
             return Err(Error::invalid(format!("the target of the symlink {path:?} contains NUL")));
         }
-        Ok(CheckedChange { path, content: content.map(|bytes| (bytes, mode)) })
+        Ok(CheckedChange { path, content: content.map(|bytes| (bytes, mode)), keeps_mode })
     }
 }
 
@@ -155,11 +165,22 @@ pub fn parse_json_land(body: &[u8]) -> Result<LandRequest> {
     let Object::<Land>(land) = serde_json::from_slice(body).map_err(|cause| {
         Error::invalid(format!("the land is malformed: {:.1000}", cause.to_string()))
     })?;
-    let Land { change_id, base, base_id, message, changes, unchanged, override_reason } = land;
-    let (changeset, objects) = pack_changeset(ChangeId::new(change_id)?, message, changes)?;
+    let Land { change_id, base, base_id, message, changes, unchanged, override_reason, .. } = land;
+    let PackedChangeset { changeset, objects, keeps_mode } =
+        pack_changeset(ChangeId::new(change_id)?, message, changes)?;
     let (base, stack) = (Seq(base), vec![changeset]);
     let base_id = parse_base_id(base_id)?;
-    Ok(LandRequest { base, base_id, stack, objects, unchanged, override_reason })
+    let retry_id = Some(RetryId::of(body));
+    Ok(LandRequest {
+        base,
+        base_id,
+        stack,
+        objects,
+        unchanged,
+        override_reason,
+        retry_id,
+        keeps_mode,
+    })
 }
 
 pub(super) fn parse_base_id(text: Option<String>) -> Result<Option<ChangesetId>> {
@@ -167,13 +188,23 @@ pub(super) fn parse_base_id(text: Option<String>) -> Result<Option<ChangesetId>>
     text.map(|text| text.parse().map_err(malformed)).transpose()
 }
 
+pub(super) struct PackedChangeset {
+    pub(super) changeset: NewChangeset,
+    pub(super) objects: Vec<PackedObject>,
+    /// For each of the changeset's changes, whether the caller has left out its mode.
+    pub(super) keeps_mode: Vec<bool>,
+}
+
 pub(super) fn pack_changeset(
     change_id: ChangeId,
     message: String,
-    changes: Vec<CheckedChange>,
-) -> Result<(NewChangeset, Vec<PackedObject>)> {
+    mut changes: Vec<CheckedChange>,
+) -> Result<PackedChangeset> {
+    // The flags must be in the order in which `Changes` keeps its paths.
+    changes.sort_by(|one, other| one.path.cmp(&other.path));
+    let keeps_mode = changes.iter().map(|change| change.keeps_mode).collect();
     let mut objects = Vec::new();
-    let changes = changes.into_iter().map(|CheckedChange { path, content }| match content {
+    let changes = changes.into_iter().map(|CheckedChange { path, content, .. }| match content {
         None => Change::delete(path),
         Some((bytes, mode)) => {
             let (file, packed) = pack_content(&bytes, mode);
@@ -184,7 +215,9 @@ pub(super) fn pack_changeset(
     let changes = Changes::new(changes.collect())?;
     let mut seen = std::collections::HashSet::new();
     objects.retain(|object| seen.insert(object.id));
-    Ok((NewChangeset { change_id, message, authorship: None, changes, git_commit: None }, objects))
+    let changeset =
+        NewChangeset { change_id, message, authorship: None, changes, git_commit: None };
+    Ok(PackedChangeset { changeset, objects, keeps_mode })
 }
 
 /// Parses a body that holds contents, and charges the memory that this takes.

@@ -14,7 +14,17 @@ async fn save(
     parent: Option<VersionNumber>,
 ) -> Result<VersionNumber> {
     let (retry_id, replaces) = (new_retry_id(), Vec::new());
-    let request = SaveRequest { retry_id, base, base_id: None, parent, stack, replaces, objects };
+    let request = SaveRequest {
+        retry_id,
+        base,
+        base_id: None,
+        parent,
+        stack,
+        replaces,
+        objects,
+        spares_other_saves: false,
+        keeps_mode: Vec::new(),
+    };
     Ok(client.save_drafts(request).await?[0])
 }
 
@@ -75,7 +85,17 @@ async fn a_submit_cannot_leave_a_receipt_that_a_later_save_takes_for_its_own() {
     client.submit_draft(SubmitRequest { retry_id: derived, wait: true, ..submit }).await.unwrap();
 
     let (sent, replaces) = (stack[0].changes.digest(), Vec::new());
-    let request = SaveRequest { retry_id, base, base_id: None, parent, stack, replaces, objects };
+    let request = SaveRequest {
+        retry_id,
+        base,
+        base_id: None,
+        parent,
+        stack,
+        replaces,
+        objects,
+        spares_other_saves: false,
+        keeps_mode: Vec::new(),
+    };
     let child = client.save_drafts(request).await.unwrap()[1];
     let beneath = client.draft_version(child).await.unwrap().parent.unwrap();
     assert_eq!(client.draft_version(beneath).await.unwrap().digest, sent);

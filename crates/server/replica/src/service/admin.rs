@@ -34,6 +34,7 @@ pub(super) async fn admin(
     let done = |outcome: Result<(), _>| outcome.map(|()| AdminReply::Done).map_err(log_error);
     match request {
         AdminRequest::CreateToken { grant, lifetime_s } => {
+            let grant = super::token_names::resolve(replica, context, grant).await?;
             let serial = take_serial(replica, caller).await?;
             let marks = deployment::marks(replica, serial).await?;
             let token = replica.key.sign_for(caller, &grant, serial, lifetime_s, marks);

@@ -123,7 +123,7 @@ pub(super) async fn land(
 async fn decide(
     replica: &Replica,
     context: &RequestContext,
-    request: LandRequest,
+    mut request: LandRequest,
     drafts: Vec<Arc<ReviewedVersion>>,
 ) -> Result<Seq> {
     replica.check_ready()?;
@@ -132,6 +132,9 @@ async fn decide(
     // A submit has paid for its changes already, when it read them.
     let paid_bytes: usize = drafts.iter().map(|it| it.files.len() * CHANGE_MEMORY_BYTES).sum();
     budget.keep(budget.reserve(memory_bytes(&request, cost).saturating_sub(paid_bytes)).await?);
+    if request.keeps_mode.contains(&true) {
+        request = Box::pin(super::kept_modes::apply_to_land(replica, budget, request)).await?;
+    }
     // A submit's base was checked when its draft was saved.
     let is_bare = request.base_id.is_none() && drafts.is_empty();
     let LandRequest { base, stack, unchanged, .. } = &request;

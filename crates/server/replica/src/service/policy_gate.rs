@@ -6,14 +6,15 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use metrics::counter;
-use trunkline_admission::Budget;
+use trunkline_admission::{Budget, QuotaPurpose};
 use trunkline_model::{
     Actor, Change, ChangeId, ChangesDigest, Content, ContentId, DraftVersion, Extensions,
-    FileEntry, Header, Mode, ObjectId, RepoPath, Review, Vote,
+    FileEntry, Header, Mode, ObjectId, RepoPath, RetryId, Review, Vote,
 };
 use trunkline_policy::{
     DraftReview, Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICY_BYTES_MAX, Policies,
@@ -24,12 +25,13 @@ use trunkline_protocol::{
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftRecord, EntryHeader, POLICY_WRITERS_FEATURE_LEVEL, PolicyEdit, Proposal, Refusal,
-    STRICT_RULES_FEATURE_LEVEL, find_change,
+    Command, DraftRecord, EntryHeader, POLICY_WRITERS_FEATURE_LEVEL, PolicyEdit, Proposal,
+    REFUSED_ATTEMPTS_FEATURE_LEVEL, Refusal, STRICT_RULES_FEATURE_LEVEL, find_change,
 };
 
+use super::quota::QuotaCharge;
 use super::validate::{validate_conditions, validate_stack};
-use super::{Replica, disk_error, git_files, objects};
+use super::{Replica, disk_error, git_files, objects, policy_mistakes};
 use crate::state::{LiveState, refusal_error};
 
 /// A land of up to this many files is judged in less time than a hop to another thread takes.
@@ -40,6 +42,8 @@ const INLINE_POLICIES_MAX: usize = 16;
 const CHANGESET_POLICY_BYTES_MAX: usize = 768 << 10;
 /// The `POLICY` files of one whole stack.
 const STACK_POLICY_BYTES_MAX: u64 = 16 << 20;
+/// What a refusal counts against the caller's quota, since it is kept for good.
+const REFUSAL_BYTES: u64 = 1024;
 
 /// A version of a draft with all that a policy looks at.
 pub(super) struct ReviewedVersion {
@@ -99,6 +103,7 @@ pub(super) struct ParsedEdit {
 pub(super) struct Judgement {
     policy_version: Option<u64>,
     drafts_revision: Option<u64>,
+    attempt: Option<RetryId>,
 }
 
 impl Judgement {
@@ -106,6 +111,7 @@ impl Judgement {
     pub(super) fn mark(self, entry: &Bytes) -> Result<Bytes> {
         EntryHeader::judged_by(entry, self.policy_version)
             .and_then(|entry| EntryHeader::judged_with_drafts(&entry, self.drafts_revision))
+            .and_then(|entry| EntryHeader::of_attempt(&entry, self.attempt))
             .map_err(disk_error)
     }
 }
@@ -122,6 +128,7 @@ pub(super) struct PolicyGate {
     /// The paths to which the token is limited.
     token_paths: Vec<RepoPath>,
     override_reason: Option<String>,
+    attempt: Option<RetryId>,
     /// Whether the log may be unable to notice a direct land that a draft's record forbids.
     guards_drafts: bool,
     /// The revisions of the drafts on which such a land depends.
@@ -156,6 +163,7 @@ impl PolicyGate {
             is_admin: caller.grant.is_full_admin(),
             token_paths: caller.grant.paths.clone(),
             override_reason: request.override_reason.clone(),
+            attempt: request.retry_id.map(|retry_id| attempt_of(caller, retry_id)),
             guards_drafts: must_guard_drafts,
             guarded_revisions: None,
         };
@@ -163,7 +171,9 @@ impl PolicyGate {
             Box::pin(gate.guard_drafts(replica, &context.budget)).await?;
         }
         // Boxed, so that the rare case does not enlarge the future of every land.
-        if policy_files(&request.stack).next().is_some() {
+        if policy_files(&request.stack).next().is_some()
+            || policy_mistakes::lookalikes(&request.stack).next().is_some()
+        {
             match Box::pin(read_edits(replica, context, &request.stack, &request.objects)).await {
                 Ok(edits) => gate.edits = edits,
                 // The land may be a retry from before the cluster knew of policies.
@@ -283,6 +293,13 @@ impl PolicyGate {
         replica.confirm().await?;
         let reads_drafts = replica.state.info().drafts.is_some();
         let (judgement, verdict) = self.judge_now(replica, budget, reads_drafts).await?;
+        // A submit is planned again instead, and that plan may find nothing lacking.
+        if let (Some(attempt), [Subject::Direct { .. }, ..]) = (self.attempt, &self.subjects[..])
+            && verdict.as_ref().is_err_and(|refusal| refusal.code == ErrorCode::Policy)
+            && !self.has_landed_id(replica, budget).await?
+        {
+            refuse_for_good(replica, budget, attempt).await?;
+        }
         // The ids are read after the policies, because this very land may have changed the policies.
         if verdict.is_err() && !self.has_landed_id(replica, budget).await? {
             verdict?;
@@ -297,8 +314,10 @@ impl PolicyGate {
         reads_drafts: bool,
     ) -> Result<(Judgement, Result<()>)> {
         let (policy_version, policies) = replica.state.policies();
+        // No policy can have refused an attempt before the first policy has landed.
+        let attempt = self.attempt.filter(|_| policy_version.is_some());
         if !reads_drafts && self.is_quick_to_judge(&policies) {
-            let judgement = Judgement { policy_version, drafts_revision: None };
+            let judgement = Judgement { policy_version, drafts_revision: None, attempt };
             return Ok((judgement, self.verdict(&policies, &DraftsOfLand::new())));
         }
         let gate = self.clone();
@@ -306,7 +325,10 @@ impl PolicyGate {
             let drafts = if reads_drafts { gate.read_drafts(live)? } else { DraftsOfLand::new() };
             let drafts_revision =
                 (!drafts.is_empty()).then(|| DraftRecord::joint_revision(drafts.values()));
-            Ok((Judgement { policy_version, drafts_revision }, gate.verdict(&policies, &drafts)))
+            Ok((
+                Judgement { policy_version, drafts_revision, attempt },
+                gate.verdict(&policies, &drafts),
+            ))
         };
         replica.compute(budget, judge).await
     }
@@ -418,6 +440,28 @@ impl Subject {
     }
 }
 
+/// The name of an attempt in the log. It covers the caller, so nobody can refuse another's attempt.
+pub(super) fn attempt_of(caller: &Caller, retry_id: RetryId) -> RetryId {
+    retry_id.step(caller.actor().name)
+}
+
+/// Keeps every later copy of an attempt from landing. Afterwards this replica's state shows whether
+/// an earlier copy has landed.
+pub(super) async fn refuse_for_good(
+    replica: &Replica,
+    budget: &Budget,
+    attempt: RetryId,
+) -> Result<()> {
+    // During an upgrade from 0.1.0, a refusal must still be given.
+    if replica.state.info().feature_level < REFUSED_ATTEMPTS_FEATURE_LEVEL {
+        return Ok(());
+    }
+    QuotaCharge::spend(replica, budget, QuotaPurpose::Land, REFUSAL_BYTES)?.keep(REFUSAL_BYTES);
+    let command = Command::RefuseAttempt(attempt).encode();
+    replica.propose_for(budget, command, Duration::ZERO).await?.map_err(refusal_error)?;
+    replica.confirm().await
+}
+
 /// Under the strict rules, the log itself notices a direct land that a draft's record forbids.
 fn must_guard_drafts(replica: &Replica) -> bool {
     let info = replica.state.info();
@@ -446,6 +490,7 @@ pub(super) async fn read_edits(
     stack: &[NewChangeset],
     inline: &[PackedObject],
 ) -> Result<Vec<ParsedEdit>> {
+    policy_mistakes::refuse_misnamed_files(replica, context, stack, inline).await?;
     let files = Vec::from_iter(
         policy_files(stack).map(|(at, folder, file)| (at, folder, file, stack[at].is_imported())),
     );
@@ -501,7 +546,15 @@ pub(super) async fn read_edits(
             policy,
         })
     };
-    replica.compute(&context.budget, move |_, _| files.into_iter().map(parse).collect()).await
+    let parse_all = move |replica: &Replica, live: &LiveState| {
+        let edits = files.into_iter().map(parse).collect::<Result<Vec<_>>>()?;
+        let own = edits.iter().filter(|parsed| !parsed.edit.is_imported);
+        let policies =
+            own.filter_map(|parsed| Some((&parsed.edit.folder, parsed.policy.as_ref()?)));
+        policy_mistakes::refuse_misspelt_names(replica, live, policies)?;
+        Ok(edits)
+    };
+    replica.compute(&context.budget, parse_all).await
 }
 
 /// Reads files of one blob each, from the request or else from wherever the cluster has them.

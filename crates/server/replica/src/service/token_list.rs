@@ -1,8 +1,8 @@
 //! The list of the tokens that the replicas have created.
 
 use trunkline_auth::TokenVerifier;
-use trunkline_model::{Page, codec};
-use trunkline_protocol::{Caller, Error, Result, TokenCursor, TokenInfo};
+use trunkline_model::{Actor, Page, codec};
+use trunkline_protocol::{Caller, Error, Result, Revocations, TokenCursor, TokenInfo};
 use trunkline_repo::RequestContext;
 use trunkline_state::{Command, TOKEN_LIST_FEATURE_LEVEL, TokenRecord, token_records};
 
@@ -48,15 +48,40 @@ pub(super) async fn list(
     let next = records.last().filter(|_| records.len() == PAGE_TOKENS);
     let mut page = Page { items: Vec::new(), next: next.map(|last| (last.expires, last.serial)) };
     let (caller, revocations) = (&context.caller().grant, replica.state.progress().revocations);
-    for TokenRecord { serial, description, .. } in records {
-        let damaged = |_| Error::unavailable("a record of a token is damaged; ask another replica");
-        let mut info: TokenInfo = codec::decode(&description).map_err(damaged)?;
+    for record in records {
+        let info = describe(&record, &revocations)?;
         let issuer = info.issuer.as_ref();
-        info.is_revoked = revocations.voids(&info.grant.name, serial)
-            || issuer.is_some_and(|issuer| revocations.voids(&issuer.name, issuer.serial));
         if caller.is_full_admin() || issuer.is_some_and(|issuer| issuer.name == caller.name) {
             page.items.push(info);
         }
     }
     Ok(page)
+}
+
+/// A listed token, as a review knows it.
+pub(super) struct ListedActor {
+    pub(super) actor: Actor,
+    pub(super) is_revoked: bool,
+}
+
+/// Every listed token that has not expired.
+pub(super) fn actors(replica: &Replica, live: &LiveState) -> Result<Vec<ListedActor>> {
+    let revocations = replica.state.progress().revocations;
+    let actor = |record: std::io::Result<TokenRecord>| {
+        let TokenInfo { grant, issuer, is_revoked, .. } =
+            describe(&record.map_err(disk_error)?, &revocations)?;
+        Ok(ListedActor { actor: grant.actor(issuer.as_ref()), is_revoked })
+    };
+    token_records(live, (trunkline_auth::now(), 0)).map(actor).collect()
+}
+
+fn describe(record: &TokenRecord, revocations: &Revocations) -> Result<TokenInfo> {
+    let damaged = |_| Error::unavailable("a record of a token is damaged; ask another replica");
+    let mut info: TokenInfo = codec::decode(&record.description).map_err(damaged)?;
+    info.is_revoked = revocations.voids(&info.grant.name, record.serial)
+        || info
+            .issuer
+            .as_ref()
+            .is_some_and(|issuer| revocations.voids(&issuer.name, issuer.serial));
+    Ok(info)
 }

@@ -1,6 +1,6 @@
 //! Translates the state machine's rows and refusals into the protocol's messages.
 
-use trunkline_protocol::{Caller, Error, ErrorCode, Summary};
+use trunkline_protocol::{Caller, Error, ErrorCode, Needs, Summary};
 use trunkline_state::{InvalidProposal, LandRecord, Refusal, TokenId};
 
 pub(crate) fn token_id(caller: &Caller) -> TokenId {
@@ -34,6 +34,10 @@ pub(crate) fn refusal_error(refusal: Refusal) -> Error {
         Refusal::DraftLanded(seq) => Error::new(ErrorCode::Landed, message).with_seq(seq),
         Refusal::DraftFull => Error::too_large(message),
         Refusal::ChangeIdOfDraft(_) => Error::forbidden(message),
+        Refusal::RefusedBefore => Error {
+            needs: Some(Box::new(Needs(Vec::new()))),
+            ..Error::new(ErrorCode::Policy, message)
+        },
         Refusal::PolicyChanged => Error::unavailable(message),
         Refusal::StagingFull | Refusal::TurnTaken => Error::overloaded(message),
         // A late duplicate of the entry may still succeed, so these must not sound final.

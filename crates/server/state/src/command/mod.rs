@@ -7,7 +7,7 @@ use std::io;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    ChangesDigest, Chunk, Extensions, Header, Object, ObjectId, ObjectKind, RepoPath, Seq,
+    ChangesDigest, Chunk, Extensions, Header, Object, ObjectId, ObjectKind, RepoPath, RetryId, Seq,
     Timestamp, codec,
 };
 
@@ -115,6 +115,9 @@ pub struct EntryHeader {
     /// Of an upload: a hash of the account that sent it. This has no effect on the state.
     #[n(5)]
     pub uploader: Option<u64>,
+    /// Of a land: the attempt of which it is a copy, if [`Command::RefuseAttempt`] may name that.
+    #[n(6)]
+    pub attempt: Option<RetryId>,
 }
 
 impl EntryHeader {
@@ -143,6 +146,14 @@ impl EntryHeader {
     pub fn judged_with_drafts(entry: &Bytes, drafts_revision: Option<u64>) -> io::Result<Bytes> {
         match drafts_revision {
             Some(_) => Self::rewrite(entry, |header| EntryHeader { drafts_revision, ..header }),
+            None => Ok(entry.clone()),
+        }
+    }
+
+    /// A land's entry, marked with its [attempt](Self::attempt).
+    pub fn of_attempt(entry: &Bytes, attempt: Option<RetryId>) -> io::Result<Bytes> {
+        match attempt {
+            Some(_) => Self::rewrite(entry, |header| EntryHeader { attempt, ..header }),
             None => Ok(entry.clone()),
         }
     }
@@ -237,6 +248,10 @@ pub enum Command {
     /// command, and removes its staged fragments.
     #[n(13)]
     FinishDraft(#[n(0)] Fragment),
+    /// Refuses every later land of this [attempt](EntryHeader::attempt). A duplicate writes the same
+    /// row again.
+    #[n(14)]
+    RefuseAttempt(#[n(0)] RetryId),
     /// Records that a part of a [week](crate::Week) has passed. Only the tick after the state's last
     /// tick has an effect, so a duplicate has none.
     #[n(20)]
@@ -466,6 +481,7 @@ impl Command {
             policy_version: None,
             drafts_revision: None,
             uploader: None,
+            attempt: None,
         };
         let mut entry = Vec::with_capacity(codec::encoded_len(&header) + codec::encoded_len(self));
         codec::encode_into(&header, &mut entry);
@@ -480,6 +496,7 @@ impl Command {
             Command::Land { land, .. } => land.feature_level(),
             Command::Draft(command) => command.feature_level(),
             Command::FinishDraft(_) => DRAFTS_FEATURE_LEVEL,
+            Command::RefuseAttempt(_) => crate::REFUSED_ATTEMPTS_FEATURE_LEVEL,
             Command::StageFragment(_)
             | Command::FinishLand { .. }
             | Command::AbandonLand(_)

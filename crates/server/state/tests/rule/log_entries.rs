@@ -196,6 +196,7 @@ fn a_command_from_a_higher_feature_level_is_refused_unread() {
         policy_version: None,
         drafts_revision: None,
         uploader: None,
+        attempt: None,
     });
     let entry = Bytes::from([&header[..], b"a command that this version lacks"].concat());
     assert_eq!(trunk.apply(entry), Err(Refusal::FeatureNotEnabled(level)));

@@ -118,6 +118,12 @@ impl Judge<'_> {
             (Request::Rebase { id, .. }, _, Some(refusal)) if refusal.error == "stale" => {
                 self.judge_protected_submit(event, by, id)
             }
+            (Request::Save { id, replaces, .. }, _, Some(refusal)) if refusal.error == "stale" => {
+                let newest = self.model.newest(id, self.feed_lengths.at_most(event.answered_us()));
+                require(newest != *replaces, Promise::DraftRecords, || {
+                    "it named the newest version".into()
+                })
+            }
             (_, _, Some(refusal)) if refusal.error == "landed" => {
                 let is_due = refusal.seq.is_some_and(|seq| seq <= high);
                 require(is_due, Promise::DraftRecords, || "the draft had not landed".into())

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Change, ChangeId, DraftChange, DraftState, DraftVersion, FileEntry, LandCost, RetryId, Seq,
-    VersionNumber, codec,
+    Actor, Change, ChangeId, DraftChange, DraftState, DraftVersion, FileEntry, LandCost, RetryId,
+    Seq, VersionNumber, codec,
 };
 use trunkline_policy::Exemptions;
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
@@ -25,7 +25,7 @@ use super::{
 use crate::service::bare_base::DoubtfulBase;
 use crate::service::policy_gate::{read_edits, touched_file};
 use crate::service::validate::validate_stack;
-use crate::service::{Replica, disk_error, git_files, staging, views};
+use crate::service::{Replica, disk_error, git_files, kept_modes, staging, views};
 use crate::state::{LiveState, proposal_error, refusal_error};
 
 /// How many checks one save asks CI to run. A submit asks for any others.
@@ -50,7 +50,17 @@ pub(super) async fn save(
     context: &RequestContext,
     request: SaveRequest,
 ) -> Result<Vec<VersionNumber>> {
-    let SaveRequest { retry_id, base, base_id, parent, stack, replaces, objects } = request;
+    let SaveRequest {
+        retry_id,
+        base,
+        base_id,
+        parent,
+        stack,
+        replaces,
+        objects,
+        spares_other_saves,
+        keeps_mode,
+    } = request;
     let budget = &context.budget;
     let cost: LandCost = stack.iter().map(NewChangeset::cost).sum();
     budget.keep(
@@ -78,23 +88,14 @@ pub(super) async fn save(
             doubtful.map_or(Ok(()), |base| base.check(live))?;
         }
         let beneath = Beneath::load(replica, live, &own_context.budget, base, parent, &stack)?;
-        let replaced = replaced_versions(live, &stack, &replaces)?;
-        // A save that is sure to be refused must stage nothing.
-        for (changeset, replaced) in stack.iter().zip(&replaced) {
-            let id = &changeset.change_id;
-            refuse_id_like_version(live, id)?;
-            if DraftReceipt::read(live, id, &own_context.caller().actor(), retry_id)
-                .map_err(disk_error)?
-                .is_none()
-                && let Some(newest) = newest_of(live, id)?.map(|(_, newest)| newest)
-                && newest.digest != changeset.changes.digest()
-            {
-                check_replaces(&newest, *replaced)?;
-            }
-        }
+        let unnamed = if spares_other_saves { Replaces::OwnSave } else { Replaces::Anything };
+        let replaced = replaced_versions(live, &stack, &replaces, unnamed)?;
+        stack
+            .iter()
+            .try_for_each(|changeset| refuse_id_like_version(live, &changeset.change_id))?;
         Ok((stack, beneath, replaced, retry_id))
     };
-    let (stack, beneath, replaced, retry_id) = replica.compute(budget, prepare).await?;
+    let (mut stack, beneath, replaced, retry_id) = replica.compute(budget, prepare).await?;
 
     let mut tree = views::view(replica, budget, base).await?;
     let (mut befores, mut below) = (Vec::new(), &beneath.changes[..]);
@@ -105,6 +106,28 @@ pub(super) async fn save(
         befores.push(files_replaced(replica, budget, &tree, &changeset.changes).await?);
         below = &changeset.changes;
     }
+    let (actor, first_befores, own_replaced) =
+        (context.caller().actor(), befores[0].clone(), replaced.clone());
+    // A save that is sure to be refused must stage nothing.
+    let check = move |_: &Replica, live: &LiveState| {
+        kept_modes::apply(&mut stack[0].changes, &keeps_mode, &first_befores)?;
+        for (changeset, replaced) in stack.iter().zip(own_replaced) {
+            // The receipt is read last, so that a concurrent copy is not taken for another save.
+            let (id, newest) = (&changeset.change_id, newest_of(live, &changeset.change_id));
+            if DraftReceipt::read(live, id, &actor, retry_id).map_err(disk_error)?.is_none()
+                && let Some((_, newest)) = newest?
+                && newest.digest != changeset.changes.digest()
+            {
+                replaced.check(
+                    &newest,
+                    &read_existing_version(live, newest.saved_as())?.actor,
+                    &actor,
+                )?;
+            }
+        }
+        Ok(stack)
+    };
+    let stack = replica.compute(budget, check).await?;
     read_edits(replica, context, &stack, &objects).await?;
     if git_files::is_needed(&stack) {
         git_files::check(replica, context, &stack, &objects).await?;
@@ -208,13 +231,14 @@ fn replaced_versions(
     live: &LiveState,
     stack: &[NewChangeset],
     replaces: &[VersionNumber],
-) -> Result<Vec<Option<VersionNumber>>> {
-    let mut replaced = vec![None; stack.len()];
+    unnamed: Replaces,
+) -> Result<Vec<Replaces>> {
+    let mut replaced = vec![unnamed; stack.len()];
     for &number in replaces {
         let version = trunkline_state::read_version(live, number).map_err(disk_error)?;
         match version.and_then(|version| stack.iter().position(|it| it.change_id == version.draft))
         {
-            Some(at) => replaced[at] = Some(number),
+            Some(at) => replaced[at] = Replaces::Version(number),
             None => {
                 let message = format!("{number} is not a version of the draft that is being saved");
                 return Err(Error::new(ErrorCode::Stale, message));
@@ -224,15 +248,34 @@ fn replaced_versions(
     Ok(replaced)
 }
 
-fn check_replaces(newest: &DraftVersion, replaces: Option<VersionNumber>) -> Result<()> {
-    let Some(replaces) = replaces.filter(|number| *number != newest.number) else { return Ok(()) };
-    let message = format!(
-        "{} has saved {} of the draft {:?} since {replaces}; take that version, then save again",
-        newest.actor.name,
-        newest.number,
-        newest.draft.as_str()
-    );
-    Err(Error::new(ErrorCode::Stale, message))
+/// Which newest version of its draft a save may supersede.
+#[derive(Clone, Copy)]
+enum Replaces {
+    Version(VersionNumber),
+    /// One that the caller has saved, or a rebase of that.
+    OwnSave,
+    Anything,
+}
+
+impl Replaces {
+    /// `saved_by` made the save of which `newest` may be a rebase.
+    fn check(self, newest: &DraftVersion, saved_by: &Actor, caller: &Actor) -> Result<()> {
+        let (number, id) = (newest.number, newest.draft.as_str());
+        let message = match self {
+            Replaces::Version(known) if known != number => format!(
+                "{} has saved {number} of the draft {id:?} since {known}; take that version, then \
+                 save again",
+                newest.actor.name
+            ),
+            Replaces::OwnSave if saved_by.name != caller.name => format!(
+                "{} has saved the draft {id:?}; to save over that work, read {number} and send it as \
+                 `replaces`, or else use another id",
+                saved_by.name
+            ),
+            _ => return Ok(()),
+        };
+        Err(Error::new(ErrorCode::Stale, message))
+    }
 }
 
 /// Saving makes the caller an author, who can end the draft. So a token that is limited to some paths
@@ -275,7 +318,7 @@ async fn save_one(
     retry_id: RetryId,
     unsaved: &Unsaved<'_>,
     before: &[Option<FileEntry>],
-    replaces: Option<VersionNumber>,
+    replaces: Replaces,
 ) -> Result<VersionNumber> {
     for _ in 0..ATTEMPTS_MAX {
         let (id, actor, budget) =
@@ -306,8 +349,11 @@ async fn save_one(
             Found::Newest(previous) => Some(previous),
             Found::Nothing => None,
         };
-        previous.iter().try_for_each(|it| check_takeover(context.caller(), it))?;
-        previous.iter().try_for_each(|it| check_replaces(&it.reviewed.version, replaces))?;
+        if let Some(previous) = &previous {
+            let (caller, newest) = (context.caller(), &previous.reviewed);
+            check_takeover(caller, previous)?;
+            replaces.check(&newest.version, &newest.saved_by, &caller.actor())?;
+        }
         let changes = unsaved.changeset.changes.iter().zip(before).map(|(change, &before)| {
             DraftChange { change: change.clone(), before, unchanged_since: None }
         });

@@ -1,12 +1,14 @@
 //! Lands a draft together with the drafts beneath it.
 
 use trunkline_admission::Workload;
-use trunkline_model::{ChangeId, Changes, RetryId, Seq, VersionNumber, codec};
+use trunkline_model::{Actor, ChangeId, Changes, RetryId, Seq, VersionNumber, codec};
 use trunkline_protocol::{
     Error, ErrorCode, LandRequest, Need, NewChangeset, Result, SubmitRequest, Submitted,
 };
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftOperation, DraftRecord, DraftRoom, Refusal, WaitingSubmit};
+use trunkline_state::{
+    DraftOperation, DraftRecord, DraftRoom, Refusal, WaitingSubmit, is_attempt_refused,
+};
 
 use super::lineage::is_clean_rebase;
 use super::stack::{LoadedVersion, Stack, ancestry};
@@ -14,6 +16,7 @@ use super::{
     ATTEMPTS_MAX, find_receipt, keeps_changing, read_existing_version, read_record, record,
     refuse_to_displace_submit, require_open,
 };
+use crate::service::policy_gate::{attempt_of, refuse_for_good};
 use crate::service::validate::{validate_conditions, validate_stack};
 use crate::service::{Replica, disk_error, land};
 use crate::state::{LiveState, refusal_error, token_id};
@@ -29,6 +32,8 @@ pub(super) struct Target {
     pub(super) override_reason: Option<String>,
     /// The waiting submit on whose behalf the server acts.
     pub(super) waiting: Option<RetryId>,
+    /// Set for a submit that does not wait, because a refusal must stop its other copies.
+    pub(super) retry_id: Option<RetryId>,
 }
 
 pub(super) enum Attempt {
@@ -70,7 +75,14 @@ async fn land_or_wait(
     let SubmitRequest { id, retry_id, version, wait, override_reason } = request;
     let caller = context.caller();
     validate_conditions(&[], override_reason.as_deref(), &caller.grant)?;
-    let target = Target { id: id.clone(), version, override_reason, waiting: None };
+    let land_retry_id = retry_id.step(codec::encode(&(&id, version, &override_reason)));
+    let target = Target {
+        id: id.clone(),
+        version,
+        override_reason,
+        waiting: None,
+        retry_id: (!wait).then_some(land_retry_id),
+    };
     // A caller who reuses a retry id for another version makes another submit. The id is derived
     // even without a version, or a caller could choose the id of a save's receipt.
     let retry_id = retry_id.step(codec::encode(&version));
@@ -82,7 +94,14 @@ async fn land_or_wait(
             Attempt::Landed(seq) => return Ok(Submitted::Landed { seq }),
             Attempt::Unmet(unmet) if wait => unmet,
             Attempt::Unmet(unmet) => {
-                return Err(Error::policy("the draft cannot land yet", unmet.needs));
+                refuse_for_good(replica, &context.budget, attempt_of(caller, land_retry_id))
+                    .await?;
+                // Another copy may have landed the draft just before that refusal.
+                let actor = caller.actor();
+                let find = move |_: &Replica, live: &LiveState| landed_as(live, &target, &actor);
+                let landed = replica.compute(&context.budget, find).await?;
+                let refusal = || Error::policy("the draft cannot land yet", unmet.needs);
+                return landed.map(|seq| Submitted::Landed { seq }).ok_or_else(refusal);
             }
         };
         let submit = WaitingSubmit {
@@ -126,14 +145,43 @@ async fn refuse_if_cancelled(
     Err(Error::new(ErrorCode::Stale, message))
 }
 
-/// The number of a draft that has landed. It is an error if what landed is not the `named` version
-/// with the drafts beneath it.
-fn landed_as(
-    live: &LiveState,
-    record: &DraftRecord,
-    named: Option<VersionNumber>,
-) -> Result<Option<Seq>> {
+/// Fails unless the submitter can know which files a submit without a version lands. That is so if
+/// the draft was saved only once, or last by the submitter. A rebase brings in the newest saves of the
+/// drafts beneath, so the same must then hold for those.
+fn require_known_files(live: &LiveState, newest: VersionNumber, submitter: &Actor) -> Result<()> {
+    for version in ancestry(live, Some(newest))?.into_iter().rev() {
+        let record = read_record(live, &version.draft)?;
+        let saved = read_existing_version(live, version.saved_as())?;
+        let mut writers =
+            Vec::from_iter((saved.number != record.versions[0]).then_some(saved.actor.name));
+        let rebases = record.versions.iter().filter(|number| **number > saved.number);
+        for &number in rebases.filter(|number| **number <= version.number) {
+            writers
+                .extend(read_existing_version(live, number)?.merged_authors.into_iter().flatten());
+        }
+        if let Some(other) = writers.iter().find(|name| **name != submitter.name) {
+            let message = format!(
+                "{other} has changed the draft {:?} since its first version, so its id does not say \
+                 which files you mean; read {newest}, and send it as `version`",
+                version.draft.as_str()
+            );
+            return Err(Error::new(ErrorCode::Stale, message));
+        }
+        if version.rebase_of.is_none() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// The number of a draft that has landed. It is an error if what landed is not the version that the
+/// submitter means, with the drafts beneath it.
+fn landed_as(live: &LiveState, target: &Target, submitter: &Actor) -> Result<Option<Seq>> {
+    let (record, named) = (&read_record(live, &target.id)?, target.version);
     let Some(seq) = record.landed_as else { return Ok(None) };
+    if named.is_none() && target.waiting.is_none() {
+        require_known_files(live, record.newest(), submitter)?;
+    }
     let what = match (record.landed_version, named) {
         (None, _) => "with other files than any of its versions".to_owned(),
         (Some(landed), Some(named)) if !has_landed(live, record, named)? => {
@@ -182,7 +230,7 @@ pub(super) async fn attempt(
         let plan = move |replica: &Replica, live: &LiveState| {
             let planned = plan(replica, live, &own_context, &own_target, will_wait);
             // If the draft has landed, even while it was being read, nothing else matters.
-            landed_as(live, &read_record(live, &own_target.id)?, own_target.version)?
+            landed_as(live, &own_target, &own_context.caller().actor())?
                 .map_or(planned, |seq| Ok(Plan::Landed(seq)))
         };
         match replica.compute(&context.budget, plan).await? {
@@ -282,6 +330,9 @@ fn plan(
         return Err(Error { message: message.into(), ..conflict });
     }
     needs.splice(..0, stack.other_needs());
+    if target.version.is_none() && target.waiting.is_none() && (will_wait || needs.is_empty()) {
+        require_known_files(live, stack.top().version.number, &context.caller().actor())?;
+    }
     if will_wait && !stack.parent_needs.is_empty() {
         return Err(Error::policy("the draft cannot land as it is", needs));
     } else if !needs.is_empty() {
@@ -290,9 +341,19 @@ fn plan(
         }
         return Ok(Plan::Unmet(stack, needs));
     }
-    let override_reason = target.override_reason.clone();
-    let request =
-        LandRequest { base: stack.base, stack: changesets, override_reason, ..Default::default() };
+    if let Some(retry_id) = target.retry_id
+        && is_attempt_refused(live, attempt_of(context.caller(), retry_id)).map_err(disk_error)?
+    {
+        return Err(refusal_error(Refusal::RefusedBefore));
+    }
+    let (override_reason, retry_id) = (target.override_reason.clone(), target.retry_id);
+    let request = LandRequest {
+        base: stack.base,
+        stack: changesets,
+        override_reason,
+        retry_id,
+        ..Default::default()
+    };
     Ok(Plan::Land(stack, request))
 }
 

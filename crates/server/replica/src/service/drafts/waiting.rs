@@ -160,6 +160,7 @@ async fn try_to_land(
         version: None,
         override_reason: None,
         waiting: Some(waiting.retry_id),
+        retry_id: None,
     };
     let land = async {
         let token = Arc::new(token_of(&waiting));

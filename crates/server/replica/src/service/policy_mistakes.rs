@@ -1,0 +1,81 @@
+//! Refuses a policy that would silently guard less than its author means.
+
+use std::collections::{BTreeSet, HashMap};
+
+use trunkline_model::{FileEntry, Mode, RepoPath};
+use trunkline_policy::{POLICY_BYTES_MAX, Policy, is_misnamed_policy, simplified_name};
+use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
+use trunkline_repo::RequestContext;
+
+use super::policy_gate::read_blobs;
+use super::{Replica, token_list};
+use crate::state::LiveState;
+
+/// How many files with a name like `POLICY` are read for one stack.
+const LOOKALIKES_MAX: usize = 64;
+
+/// The files of a stack that have a name like `POLICY.txt`. Imported history stays as it is.
+pub(super) fn lookalikes(stack: &[NewChangeset]) -> impl Iterator<Item = (&RepoPath, FileEntry)> {
+    let own = stack.iter().filter(|changeset| !changeset.is_imported());
+    own.flat_map(|changeset| changeset.changes.iter())
+        .filter(|change| is_misnamed_policy(&change.path))
+        .filter_map(|change| Some((&change.path, change.file?)))
+        .filter(|(_, file)| {
+            matches!(file.mode, Mode::File | Mode::Exec) && file.size <= POLICY_BYTES_MAX
+        })
+        .take(LOOKALIKES_MAX)
+}
+
+/// Refuses a file that has nearly the name of a policy, and the contents of one.
+pub(super) async fn refuse_misnamed_files(
+    replica: &Replica,
+    context: &RequestContext,
+    stack: &[NewChangeset],
+    inline: &[PackedObject],
+) -> Result<()> {
+    for (path, file) in lookalikes(stack) {
+        let _memory = context.budget.reserve(8 * file.size as usize).await?;
+        let texts = read_blobs(replica, context, &[file], inline).await?;
+        let is_policy = move |_: &Replica, _: &LiveState| {
+            let text = texts.get(&file.content).and_then(|bytes| str::from_utf8(bytes).ok());
+            let policy = text.and_then(|text| Policy::parse(text, true).ok());
+            Ok(policy.is_some_and(|policy| policy != Policy::default()))
+        };
+        if replica.compute(&context.budget, is_policy).await? {
+            return Err(Error::invalid(format!(
+                "{:?} is written as a policy, but only a file named exactly POLICY guards a folder; \
+                 rename it to POLICY, or to an unlike name if it should guard nothing",
+                path.to_string()
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a policy that names no token `Pat`, while there is a token `pat`.
+pub(super) fn refuse_misspelt_names<'a>(
+    replica: &Replica,
+    live: &LiveState,
+    policies: impl Iterator<Item = (&'a RepoPath, &'a Policy)>,
+) -> Result<()> {
+    let names =
+        policies.flat_map(|(folder, policy)| policy.token_names().map(move |name| (folder, name)));
+    let names = Vec::from_iter(names);
+    if names.is_empty() {
+        return Ok(());
+    }
+    let tokens = token_list::actors(replica, live)?.into_iter().filter(|token| !token.is_revoked);
+    let known = BTreeSet::from_iter(tokens.map(|token| token.actor.name));
+    let similar =
+        HashMap::<_, _>::from_iter(known.iter().map(|name| (simplified_name(name), name)));
+    for (folder, name) in names.into_iter().filter(|(_, name)| !known.contains(*name)) {
+        if let Some(token) = similar.get(&simplified_name(name)) {
+            let separator = if folder.is_root() { "" } else { "/" };
+            return Err(Error::invalid(format!(
+                "the policy {folder}{separator}POLICY names {name:?}, but the token's name is \
+                 {token:?}; spell it as the token does"
+            )));
+        }
+    }
+    Ok(())
+}
