@@ -2,7 +2,9 @@
 
 use std::collections::{HashMap, HashSet};
 
-use trunkline_model::{BLOB_BYTES_MAX, Change, FileEntry, FileLines, RepoPath, pair_similar_files};
+use trunkline_model::{
+    BLOB_BYTES_MAX, Change, FileEntry, FileLines, RepoPath, pair_equal_files, pair_similar_files,
+};
 
 use crate::contents::ContentStore;
 use crate::error::Result;
@@ -91,37 +93,9 @@ fn match_equal(edits: &[FileEdit]) -> (HashMap<RepoPath, RepoPath>, Side<'_>, Si
             _ => {}
         }
     }
-    let mut sources = HashMap::new();
-    // Files with the same name are paired first, because a moved folder may hold many equal files.
-    match_by(&mut deleted, &mut added, &mut sources, |path, file| {
-        Some((file.content, path.name()))
-    });
-    match_by(&mut deleted, &mut added, &mut sources, |_, file| {
-        (file.size > 0).then_some(file.content)
-    });
+    let sources =
+        pair_equal_files(&mut deleted, &mut added, |file| file.content, |file| file.size == 0);
     (sources, deleted, added)
-}
-
-/// Pairs files with equal keys, and takes them out of both sides.
-fn match_by<Key: Eq + std::hash::Hash>(
-    deleted: &mut Side<'_>,
-    added: &mut Side<'_>,
-    sources: &mut HashMap<RepoPath, RepoPath>,
-    key: impl Fn(&RepoPath, &FileEntry) -> Option<Key>,
-) {
-    let mut by_key: HashMap<_, Vec<_>> = HashMap::new();
-    for (path, file) in deleted.iter().rev() {
-        by_key.entry(key(path, file)).or_default().push(*path);
-    }
-    by_key.remove(&None);
-    let mut used = HashSet::new();
-    added.retain(|(path, file)| {
-        let Some(source) = by_key.get_mut(&key(path, file)).and_then(Vec::pop) else { return true };
-        sources.insert((*path).clone(), source.clone());
-        used.insert(source);
-        false
-    });
-    deleted.retain(|(path, _)| !used.contains(path));
 }
 
 /// Pairs files that were renamed and edited.

@@ -57,7 +57,7 @@ pub use patch::{ChangedLines, FilePatch};
 pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath};
 pub use revision::{InvalidRevision, Revision, RevisionName, VersionNumber};
 pub use selection::Selection;
-pub use similarity::{FileLines, pair_similar_files};
+pub use similarity::{FileLines, pair_equal_files, pair_similar_files};
 pub use tree::{
     DerivedTree, MissingNodes, TreeEntry, TreeFetcher, TreeItem, TreeNode, TreeShard, TreeSource,
     derive, resolve,

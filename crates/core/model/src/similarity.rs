@@ -1,9 +1,46 @@
-//! Finds which added files are deleted files that were renamed and edited.
+//! Finds which added files are deleted files that were renamed, with or without an edit.
 
 use std::collections::{HashMap, HashSet};
-use std::hash::{DefaultHasher, Hasher};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use crate::RepoPath;
+
+/// Pairs deleted and added files that have equal contents, and takes them out of both lists. The
+/// result maps each new path to its old path.
+///
+/// Empty files are all equal, so they are paired only if they also have the same name.
+pub fn pair_equal_files<File, Content: Eq + Hash>(
+    deleted: &mut Vec<(&RepoPath, File)>,
+    added: &mut Vec<(&RepoPath, File)>,
+    content: impl Fn(&File) -> Content,
+    is_empty: impl Fn(&File) -> bool,
+) -> HashMap<RepoPath, RepoPath> {
+    // Files with the same name are paired first, because a moved folder may hold many equal files.
+    let mut sources = pair_by(deleted, added, |path, file| Some((content(file), path.name())));
+    sources.extend(pair_by(deleted, added, |_, file| (!is_empty(file)).then(|| content(file))));
+    sources
+}
+
+fn pair_by<File, Key: Eq + Hash>(
+    deleted: &mut Vec<(&RepoPath, File)>,
+    added: &mut Vec<(&RepoPath, File)>,
+    key: impl Fn(&RepoPath, &File) -> Option<Key>,
+) -> HashMap<RepoPath, RepoPath> {
+    let mut by_key: HashMap<_, Vec<_>> = HashMap::new();
+    for (path, file) in deleted.iter().rev() {
+        by_key.entry(key(path, file)).or_default().push(*path);
+    }
+    by_key.remove(&None);
+    let (mut sources, mut used) = (HashMap::new(), HashSet::new());
+    added.retain(|(path, file)| {
+        let Some(source) = by_key.get_mut(&key(path, file)).and_then(Vec::pop) else { return true };
+        sources.insert((*path).clone(), source.clone());
+        used.insert(source);
+        false
+    });
+    deleted.retain(|(path, _)| !used.contains(path));
+    sources
+}
 
 /// A file's path, and the hashes of its distinct lines.
 pub struct FileLines {

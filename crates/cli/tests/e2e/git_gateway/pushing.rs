@@ -303,6 +303,17 @@ fn log_follows_a_file_through_pushed_commits_that_move_and_edit_it() {
 }
 
 #[test]
+fn equal_files_that_a_push_moves_keep_their_own_histories() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = "mkdir old; save old/x same; save old/y same; mkdir first second
+        git mv old/y first; git mv old/x second; git commit -qm Move; git push -q";
+    cluster.in_app(script).ok();
+    assert_eq!(cluster.run("log --oneline app/first/y").ok(), "4 Move\n3 Write old/y\n");
+    assert_eq!(cluster.run("log --oneline app/second/x").ok(), "4 Move\n2 Write old/x\n");
+}
+
+#[test]
 fn a_push_lands_although_the_gateway_cannot_compare_its_moved_files() {
     let cluster = small_cluster();
     cluster.clone_app();

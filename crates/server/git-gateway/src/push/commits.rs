@@ -280,7 +280,7 @@ impl ChangeReader<'_> {
                 }
             }
         }
-        let unpaired = renames::pair_equal_files(&mut changes, added, deleted);
+        let unpaired = renames::mark_unchanged_moves(&mut changes, added, deleted);
         let written = old_files.into_iter().filter_map(|(place, old)| {
             let Change { path, file, copied_from } = &changes[place];
             let is_new = old.is_none() && copied_from.is_none();

@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use trunkline_git_format::GitId;
+use trunkline_git_format::{GitId, GitKind};
 use trunkline_model::{
-    Change, Changes, ContentId, FileEntry, FileLines, Mode, RepoPath, pair_similar_files,
+    Change, Changes, ContentId, FileEntry, FileLines, Mode, RepoPath, pair_equal_files,
+    pair_similar_files,
 };
 use trunkline_protocol::Result;
 
@@ -28,24 +29,22 @@ pub(super) struct Unpaired {
 }
 
 /// Marks the files that move unchanged. `added` holds places in `changes`.
-pub(super) fn pair_equal_files(
+pub(super) fn mark_unchanged_moves(
     changes: &mut [Change],
     added: Vec<(usize, GitId)>,
     deleted: Vec<(RepoPath, GitId)>,
 ) -> Unpaired {
-    let mut by_id = HashMap::<GitId, Vec<RepoPath>>::new();
-    deleted.into_iter().for_each(|(path, id)| by_id.entry(id).or_default().push(path));
-    let mut unpaired = Unpaired::default();
-    for (place, id) in added.into_iter().rev() {
+    let empty = GitId::of(GitKind::Blob, b"").ok();
+    let mut deleted = Vec::from_iter(deleted.iter().map(|(path, id)| (path, *id)));
+    let mut new = Vec::from_iter(added.iter().map(|(place, id)| (&changes[*place].path, *id)));
+    let mut sources = pair_equal_files(&mut deleted, &mut new, |id| *id, |id| Some(*id) == empty);
+    let deleted = deleted.into_iter().map(|(path, id)| (path.clone(), id)).collect();
+    let mut unpaired = Unpaired { added: Vec::new(), deleted };
+    for (place, _) in added {
         let change = &mut changes[place];
-        let Some(file) = change.file.filter(|file| file.size > 0) else { continue };
-        change.copied_from = by_id.get_mut(&id).and_then(Vec::pop);
-        if change.copied_from.is_none() && is_comparable(&file) {
-            unpaired.added.push((change.path.clone(), file));
-        }
-    }
-    for (id, paths) in by_id {
-        unpaired.deleted.extend(paths.into_iter().map(|path| (path, id)));
+        change.copied_from = sources.remove(&change.path);
+        let file = change.file.filter(|file| change.copied_from.is_none() && is_comparable(file));
+        unpaired.added.extend(file.map(|file| (change.path.clone(), file)));
     }
     let counts = [unpaired.added.len(), unpaired.deleted.len()];
     let is_worth_comparing = counts.iter().all(|count| (1..=SIMILAR_FILES_MAX).contains(count));
