@@ -21,6 +21,8 @@ Bugs with one cause share a file.
 - [A push for review guessed which commit was an amend](git-amends-were-guessed.md)
 - [The documented clone left the token readable by everyone](git-url-leaves-the-token-readable-by-everyone.md)
 - [A clone of a folder lacked the rules above it, and landed ignored files](git-folder-clone-lacks-the-rules-above-it.md)
+- [Submodules lost their URLs in a folder, without a word](git-submodules-lose-their-urls-in-a-folder.md)
+- [A push with a lease is always stale (open)](git-push-with-a-lease-is-always-stale.md)
 - [Pacing writers for the Git gateways raced with the log, and refused stacks for ever](git-pacing-for-gateways-raced.md)
 ## Found by testing commit a0f6f1e from outside
 

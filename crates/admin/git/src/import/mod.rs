@@ -91,6 +91,15 @@ pub enum ImportWarning {
         /// What is special about the commit.
         reason: &'static str,
     },
+    /// Git reads `.gitmodules` only at the root of a repository.
+    #[error(
+        "Git will find the URLs of the submodules only in a clone of the folder {prefix:?}. For clones \
+         of the whole trunk, copy their entries into the root's .gitmodules, with their full paths."
+    )]
+    SubmodulesInFolder {
+        /// The folder that gets the files.
+        prefix: RepoPath,
+    },
     /// The trunk holds only UTF-8. Converting a commit would change its Git id.
     #[error(
         "Commit {commit} is not in UTF-8, so Trunkline shows its author and message with wrong \
@@ -161,6 +170,11 @@ pub async fn import(
         return Ok(report);
     }
 
+    let moves_submodules =
+        !options.prefix.is_root() && block_in_place(|| repository.lists_submodules(tip))?;
+    let submodule_warning = moves_submodules
+        .then(|| ImportWarning::SubmodulesInFolder { prefix: options.prefix.clone() })
+        .inspect(on_warning);
     let rules = commit::FileRules {
         skips_invalid_files: options.skip_invalid_files,
         // Otherwise the replicas refuse a large file, and tell the user how to raise the limit.
@@ -186,6 +200,7 @@ pub async fn import(
         next = prepared?;
     }
     batcher.finish(&mut report);
+    report.warnings.extend(submodule_warning);
     Ok(report)
 }
 

@@ -82,6 +82,11 @@ impl Repository {
             as u64)
     }
 
+    /// Whether a commit has a `.gitmodules` at its root.
+    pub(super) fn lists_submodules(&self, commit: &GitId) -> io::Result<bool> {
+        Ok(!self.output(&["ls-tree", "--full-tree", &commit.0, ".gitmodules"])?.is_empty())
+    }
+
     /// Each file of a commit as `MODE TYPE ID<tab>PATH`, in the order of its trees.
     pub(super) fn list_files(&self, commit: &GitId) -> io::Result<Vec<Vec<u8>>> {
         let listing = self.output_bytes(&["ls-tree", "-r", "-z", "--full-tree", &commit.0])?;

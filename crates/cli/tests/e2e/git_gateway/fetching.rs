@@ -90,3 +90,17 @@ fn a_land_whose_file_list_has_several_pages_is_derived_whole() {
         rm -rf bare; git clone -q --bare $GIT/trunk.git$name bare; git -C bare ls-tree -r main | wc -l; done";
     assert_eq!(cluster.shell(count).ok(), "15000\n5000\n5000\n5000\n");
 }
+
+#[test]
+fn a_clone_or_an_import_that_parts_a_submodule_from_its_url_says_so() {
+    let cluster = small_cluster();
+    let source = r#"git init -q -b main source; cd source
+        printf '[submodule "dep"]\npath = app/dep\nurl = https://example.com/dep\n' > .gitmodules
+        git add -A; git update-index --add --cacheinfo 160000,$(echo | git hash-object --stdin),app/dep
+        git commit -qm Start; trunkline import git . 2>&1"#;
+    let mentions_it = |script: &str| cluster.shell(script).ok().contains(".gitmodules");
+    assert!(!mentions_it(source));
+    assert!(mentions_it("trunkline import git source --prefix second 2>&1"));
+    assert!(mentions_it("git clone $GIT/trunk.git:/app.git 2>&1"));
+    assert!(!mentions_it("git clone $GIT/trunk.git:/second.git 2>&1"));
+}

@@ -123,6 +123,14 @@ fn a_forced_push_is_told_that_the_commits_which_it_drops_stay() {
 }
 
 #[test]
+fn a_push_with_a_lease_works_in_the_form_that_the_guide_gives() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.in_app("save a mine; git push --force-with-lease=main:").ok();
+    assert_eq!(cluster.cat("app/a"), "mine\n");
+}
+
+#[test]
 fn an_atomic_push_is_accepted() {
     let cluster = small_cluster();
     cluster.clone_app();

@@ -33,6 +33,10 @@ const BOUNDARY_NOTE: &str = "The history ends at an imported merge, so this clon
     If Git rejects that, fetch with --update-shallow. For a history without merges,\n\
     use the URL that ends in /trunk.git:/.git, where commits have other ids.\n";
 
+const SUBMODULE_NOTE: &str = "This folder holds a submodule, but no .gitmodules file of its own, so Git \
+    lacks the submodule's URL.\nCopy its entry from the .gitmodules above into one in this folder, \
+    with a path that starts here.\n";
+
 /// What the gateway offers in protocol version 2.
 pub(crate) fn capabilities() -> Vec<u8> {
     let mut out = Vec::new();
@@ -231,6 +235,12 @@ fn answer(
             Band::Message,
             repository.describe_left_out(known, *newest)?.as_bytes(),
         );
+        if pack.has_new_submodule && !repository.name.folder().is_root() {
+            let root = repository.store.tree(Some(repository.commit(*newest)?.tree))?;
+            if root.entries().all(|entry| entry.name != b".gitmodules") {
+                put_band(&mut opening, Band::Message, SUBMODULE_NOTE.as_bytes());
+            }
+        }
     }
     Ok(Answer { opening, pack: Some(pack) })
 }

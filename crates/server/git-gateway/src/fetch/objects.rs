@@ -58,6 +58,8 @@ pub(super) struct PackList {
     /// Each with its size.
     pub(super) trees: Vec<(GitId, u64)>,
     pub(super) blobs: Vec<FileEntry>,
+    /// Whether one of the trees brings a submodule that the client lacks.
+    pub(super) has_new_submodule: bool,
 }
 
 impl PackList {
@@ -183,6 +185,7 @@ impl Walk<'_> {
                 continue;
             }
             for (old, new) in new_tree.changes_from(&self.store.tree(old)?) {
+                self.list.has_new_submodule |= old.is_none() && !new.iter().all(is_object);
                 let old = old.filter(is_object);
                 old.iter().for_each(|old| self.mark_as_had(old.id, level + 1));
                 match (old, new.filter(is_object)) {

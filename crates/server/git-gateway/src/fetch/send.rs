@@ -75,7 +75,7 @@ impl PackSender {
         let _writer_memory = self.payer.budget.reserve(WRITER_BYTES).await?;
         counter!("trunkline_git_objects_sent_total").increment(list.len() as u64);
         let mut writer = PackWriter::new(list.len() as u32);
-        let PackList { commits, trees, blobs } = list;
+        let PackList { commits, trees, blobs, .. } = list;
 
         let mut stored = stored_pieces(repository, commits, trees).peekable();
         let mut has_more = true;
