@@ -20,6 +20,9 @@ section "What holds today", and leave the rest.
 | [127](127-retain-and-read-back.md) | Retain stored contents, and seal the store's folder |
 | 116 | [What an omitted field of a JSON request means](116-omitted-fields.md) |
 | 117 | [The log remembers a refusal by a policy](117-lasting-refusals-by-a-policy.md) |
+| [111](111-private-folder-of-a-mount.md) | A mount keeps local work in a private folder, under a lock, and the kernel caches everything again |
+| [112](112-times-and-numbers-in-a-mount.md) | A mount keeps the times of changed files in a journal, and derives inode numbers from names |
+| [113](113-mapped-writes-in-a-mount.md) | `syncfs` tells a mount which files have been written through memory maps |
 
 ## Landing
 

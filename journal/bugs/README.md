@@ -17,6 +17,8 @@ Bugs with one cause share a file.
 - [Omitted fields of JSON requests had unsafe defaults](draft-omitted-fields-had-unsafe-defaults.md)
 - [Names in tokens and policies were never checked against each other](draft-names-were-never-checked.md)
 - [A refusal by a policy did not last](draft-refusal-by-a-policy-did-not-last.md)
+- [A mount's local work had other writers: a second container undid a land, and an open file missed an edit](wc-mount-has-a-second-writer.md)
+- [A mount lost a file's time and inode number when the kernel forgot the file](wc-mount-forgets-times-and-inode-numbers.md)
 
 - [A push for review guessed which commit was an amend](git-amends-were-guessed.md)
 - [The documented clone left the token readable by everyone](git-url-leaves-the-token-readable-by-everyone.md)

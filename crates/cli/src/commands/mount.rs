@@ -13,8 +13,8 @@ use crate::working_copy::NodeHost;
 
 /// Mount the whole repository, and fetch each file on first use
 ///
-/// The command needs FUSE, and either root or `fusermount3`. Your changes are stored in the folder
-/// itself, beneath the mount. After a reboot or `daemon stop`, run the same command to get the
+/// The command needs FUSE, and either root or `fusermount3`. Your changes are stored beneath the
+/// mount, in `.trunkline/upper`. After a reboot or `daemon stop`, run the same command to get the
 /// mount back with all your changes.
 ///
 /// Remove the mount with `trunkline release`.
@@ -29,7 +29,9 @@ pub struct Args {
 pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
     let is_new = matches!(dir.try_exists(), Ok(false));
     let is_here = dir.canonicalize().is_ok_and(|it| std::env::current_dir().ok() == Some(it));
-    let (seq, fetched_bytes) = NodeHost::new(context).mount(&std::path::absolute(&dir)?, at.at)?;
+    let host = NodeHost::new(context);
+    let (seq, fetched_bytes) = host.mount(&std::path::absolute(&dir)?, at.at)?;
+    host.warn_of_stray_files();
     is_new.then(|| crate::daemon::apply_umask(&dir)).transpose().map_err(lost_if_io_failed)?;
     if is_here {
         context.ui.note("A shell that is in it must `cd \"$PWD\"` to see the files.");

@@ -6,7 +6,7 @@ use trunkline_working_copy::{Error, Layout};
 
 use crate::context::Context;
 use crate::daemon;
-use crate::error::Result;
+use crate::error::{CommandError, Result};
 use crate::working_copy::CurrentWorkingCopy;
 
 /// Remove a working copy
@@ -52,6 +52,9 @@ fn mark_released(context: &Context, folder: &Path) -> Result {
         other => other?.layout,
     };
     let current = CurrentWorkingCopy::at(context, folder)?;
+    if let Some(report) = current.host.stray_files_report() {
+        return Err(CommandError::failed(report).hint("`trunkline release --force` deletes them"));
+    }
     if layout == Layout::Checkout {
         trunkline_checkout::check_no_mounts_within(current.root()).map_err(Failure::from)?;
     }

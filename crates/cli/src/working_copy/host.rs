@@ -24,9 +24,11 @@ use trunkline_working_copy::{
     ChangedPaths, Error, FileEdit, Layout, Origin, Result, WorkingCopyHost,
 };
 
+use super::report::NOTED_PATHS_MAX;
 use crate::context::Context;
 use crate::daemon;
 use crate::error::CommandError;
+use crate::render::harmless;
 
 /// Less work than this is over before a bar could be read.
 const PROGRESS_ITEMS_MIN: usize = 50;
@@ -45,6 +47,8 @@ pub struct NodeHost<'a> {
     daemon: Mutex<Option<DaemonClient>>,
     client: OnceLock<Client>,
     bar: Mutex<Option<ProgressBar>>,
+    /// What programs had saved beneath the mount when it was started or brought back.
+    stray_names: OnceLock<Vec<String>>,
     /// Whether a land also sends the contents that the cluster believes it has.
     pub uploads_all: bool,
 }
@@ -61,6 +65,7 @@ impl<'a> NodeHost<'a> {
             daemon,
             client,
             bar,
+            stray_names: OnceLock::new(),
             uploads_all: false,
         }
     }
@@ -108,7 +113,34 @@ impl<'a> NodeHost<'a> {
         let root = trunkline_daemon::real_path(folder);
         let call =
             |resources| calls::StartMount { root: root.clone(), at, may_create, resources, draft };
-        self.ask_daemon(|daemon| daemon.call_with_resources(call))
+        let mounted = self.ask_daemon(|daemon| daemon.call_with_resources(call));
+        if mounted.is_err() && trunkline_working_copy::has_signpost(&root) {
+            // A node cache of release 0.1.0 says only that the folder holds no working copy.
+            self.call(calls::CheckMountLayout {})?;
+        }
+        if let Ok(calls::Mounted { stray_names: Some(names), .. }) = &mounted {
+            self.stray_names.get_or_init(|| names.clone());
+        }
+        mounted
+    }
+
+    /// Names the files that programs have saved beneath the mount, if there are any, and says how to
+    /// get them.
+    pub fn stray_files_report(&self) -> Option<String> {
+        let names = self.stray_names.get()?;
+        let shown = harmless(&names[..names.len().min(NOTED_PATHS_MAX)].join(", ")).into_owned();
+        let more = if names.len() > NOTED_PATHS_MAX { ", and more" } else { "" };
+        Some(format!(
+            "these files were saved beneath the mount, and are no part of the working copy: \
+             {shown}{more}. Run `trunkline daemon stop` to uncover them, and move them elsewhere"
+        ))
+    }
+
+    /// Prints [`Self::stray_files_report`] as a warning.
+    pub fn warn_of_stray_files(&self) {
+        if let Some(report) = self.stray_files_report() {
+            self.context.ui.note(format_args!("warning: {report}."));
+        }
     }
 
     /// The trunk number that a revision is based on.

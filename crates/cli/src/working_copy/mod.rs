@@ -12,12 +12,13 @@ use std::path::{Path, PathBuf};
 
 use trunkline_daemon::Failure;
 use trunkline_model::{RepoPath, Selection};
+use trunkline_mount::CoveredFolder;
 use trunkline_working_copy::{
     Error as WorkingCopyError, LandStatus, Layout, PowerCutRecovery, WorkingCopy,
 };
 
 use self::current_folder::{check_not_covered, current_folder};
-use self::report::{FORMERLY_IGNORED_HINT, NEWLY_IGNORED_HINT};
+use self::report::{FORMERLY_IGNORED_HINT, NEWLY_IGNORED_HINT, NOTED_PATHS_MAX};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::{count, harmless};
@@ -28,9 +29,6 @@ pub use paths::{locate, select};
 pub use report::{
     commit_json, commit_line, conflicts, path_text, paths_json, print_patch, stopped_at,
 };
-
-/// A longer list would push the command's result off the screen.
-const NOTED_PATHS_MAX: usize = 20;
 
 /// The root of the working copy that holds the current folder, even if that is a mount that has died.
 pub fn current_root() -> Result<&'static Path> {
@@ -68,9 +66,10 @@ impl<'a> CurrentWorkingCopy<'a> {
             return Err(Failure::from(trunkline_checkout::Error::Dormant(root.to_owned())).into());
         }
         // This is found out before the command itself can mount the folder again. It is reported
-        // afterwards, because by then a mount shows the edits that were made beneath it.
+        // afterwards, so that entering the folder again leads into the mount.
         let uncovered = check_not_covered();
         let current = CurrentWorkingCopy::at(context, root);
+        current.iter().for_each(|current| current.host.warn_of_stray_files());
         uncovered.and(current)
     }
 
@@ -91,9 +90,15 @@ impl<'a> CurrentWorkingCopy<'a> {
             .hint("run `trunkline daemon stop` and `cd \"$PWD\"`, and try again"));
         }
         let trunk = context.client()?.trunk();
+        let host = NodeHost::new(context);
+        if trunkline_working_copy::origin(root).is_ok_and(|origin| origin.layout == Layout::Mount) {
+            // The mount may be served in another container.
+            let (covered, _lock) = CoveredFolder::claim(root).map_err(Failure::from)?;
+            return Ok(trunkline_working_copy::reattach(&covered.upper(), trunk, &host)?);
+        }
         let dormant = trunkline_checkout::DormantCheckout::lock(root).map_err(Failure::from)?;
         let root = dormant.as_ref().map_or_else(|| root.to_owned(), |it| it.upper_folder());
-        Ok(trunkline_working_copy::reattach(&root, trunk, &NodeHost::new(context))?)
+        Ok(trunkline_working_copy::reattach(&root, trunk, &host)?)
     }
 
     /// The one with this root.

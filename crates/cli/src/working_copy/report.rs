@@ -11,6 +11,9 @@ use crate::error::{CommandError, Result};
 use crate::render::{count, harmless};
 use crate::ui::Ui;
 
+/// A longer list would push the command's result off the screen.
+pub(super) const NOTED_PATHS_MAX: usize = 20;
+
 pub(super) const NEWLY_IGNORED_HINT: &str = "`trunkline track PATH` makes one count again, and `trunkline track --undo PATH` accepts the rule";
 
 pub(super) const FORMERLY_IGNORED_HINT: &str = "`trunkline track PATH` makes one count as new; otherwise remove it, or name it in a `.gitignore`";

@@ -2,8 +2,11 @@
 
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
+use std::{fs, io};
 
-use trunkline_working_copy::{WorkingCopyLock, is_released, mounts_within};
+use trunkline_working_copy::{
+    MOUNT_UPPER, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within,
+};
 
 use crate::error::At;
 use crate::layout::{self, is_dormant};
@@ -59,13 +62,24 @@ pub fn release(
     remove::working_copy(&root, force)
 }
 
-/// Undoes [`Target::fill_with_state_only`](crate::Target::fill_with_state_only). The root stays,
-/// with whatever the user has saved in it.
+/// Undoes [`Target::fill_with_state_only`](crate::Target::fill_with_state_only). The root stays.
+/// So does the whole working copy, if it has taken in a file that the user has saved meanwhile.
 pub fn remove_state_only(root: &Path) -> Result<()> {
     let Some(_lock) = WorkingCopyLock::acquire(root)? else { return Ok(()) };
+    let upper = root.join(MOUNT_UPPER);
+    let is_users = |entry: io::Result<fs::DirEntry>| {
+        !entry.is_ok_and(|entry| entry.file_name() == STATE_FOLDER)
+    };
+    if fs::read_dir(upper).is_ok_and(|mut entries| entries.any(is_users)) {
+        return Ok(());
+    }
     remove::state_folder(root).at(root)
 }
 
 fn may_remove(root: &Path, force: bool) -> bool {
-    force || has_begun(root) || target::is_abandoned(root) || is_released(&layout::upper(root))
+    let uppers = [layout::upper(root), root.join(MOUNT_UPPER)];
+    force
+        || has_begun(root)
+        || target::is_abandoned(root)
+        || uppers.iter().any(|upper| is_released(upper))
 }

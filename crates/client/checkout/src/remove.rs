@@ -5,7 +5,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use trunkline_working_copy::{RELEASED_MARKER, STATE_FOLDER, checked_at, is_released};
+use trunkline_working_copy::{MOUNT_UPPER, RELEASED_MARKER, STATE_FOLDER, checked_at, is_released};
 
 use crate::error::At;
 use crate::layout::{LAYERS, MARKER_FILES, UPPER, is_dormant, readme_listing};
@@ -29,12 +29,13 @@ pub(crate) fn working_copy(root: &Path, force: bool) -> Result<()> {
 fn checked_files(root: &Path) -> io::Result<Vec<PathBuf>> {
     let marker = root.join(STATE_FOLDER).join(RELEASED_MARKER);
     let layers = if is_dormant(root) { root.join(LAYERS) } else { marker };
-    if !layers.is_dir() {
-        return sweep(root, Removable::UnchangedSince(checked_at(root)?), &[STATE_FOLDER]);
-    }
-    // No check has seen what lay beneath the overlay.
-    let mut kept = sweep(root, Removable::Written(&readme_listing()), &[STATE_FOLDER])?;
-    let upper = layers.join(UPPER);
+    let (upper, written) = match root.join(MOUNT_UPPER) {
+        upper if upper.is_dir() => (upper, Vec::new()),
+        _ if layers.is_dir() => (layers.join(UPPER), readme_listing()),
+        _ => return sweep(root, Removable::UnchangedSince(checked_at(root)?), &[STATE_FOLDER]),
+    };
+    // No check has seen what lay beneath the mount or the overlay.
+    let mut kept = sweep(root, Removable::Written(&written), &[STATE_FOLDER])?;
     if upper.is_dir() {
         let time = checked_at(&upper).or_else(|_| checked_at(root))?;
         kept.extend(sweep(&upper, Removable::UnchangedSince(time), &[STATE_FOLDER])?);

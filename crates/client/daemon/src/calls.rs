@@ -96,6 +96,7 @@ calls! {
     35: FindLandedInMount => LandedFiles;
     36: PinInMount => Done;
     37: SetBypass => Done;
+    38: CheckMountLayout => Done;
 }
 
 messages! {
@@ -298,7 +299,11 @@ messages! {
         #[n(0)] base: Seq,
         /// What crossed the wire to make it usable.
         #[n(1)] fetched_bytes: u64,
+        /// What programs have saved in the folder beneath the mount. It is `None` rather than empty.
+        #[n(2)] stray_names: Option<Vec<String>>,
     }
+    /// Fails only in a daemon that is too old to find a mount's work in its private folder.
+    CheckMountLayout {}
     /// Unmounts a mount that is being released, whether its daemon is this one or has died.
     StopMount {
         /// The mount's real path.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use fuser::Errno;
 use trunkline_model::{FileEntry, MissingNodes, TreeId};
+use trunkline_working_copy::MOUNT_UPPER;
 
 /// The result of asking a mount.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -21,6 +22,12 @@ pub enum Error {
     /// Another process is serving the folder.
     #[error("{} is mounted by another node cache", .0.display())]
     MountedElsewhere(PathBuf),
+    /// The folder is the private one in which a mount keeps its local work.
+    #[error("{} holds only the changed files of a mount", .0.display())]
+    UpperFolder(PathBuf),
+    /// The local work in this folder could not be moved into the private folder.
+    #[error("cannot move the files in {} to {MOUNT_UPPER}: {}", .0.display(), .1)]
+    CannotMove(PathBuf, io::Error),
     /// The folder beneath the mount could not be read or written.
     #[error("cannot use the mount's folder: {0}")]
     Io(#[from] io::Error),

@@ -18,20 +18,19 @@ use fuser::{
     ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
     SecurityContext, SetAttr, WriteFlags,
 };
-use rustix::fs::{FileType, OFlags};
+use rustix::fs::FileType;
 
 use crate::limits::{BACKGROUND_REQUESTS_MAX, NAME_BYTES_MAX, WRITE_BYTES_MAX};
 use crate::loopback;
 use crate::server::MountServer;
-use crate::tree::{MergedTree, NewEntry, fuse_kind};
+use crate::tree::{NewEntry, fuse_kind};
 use crate::watch_events::{NameChange, Replay};
 
-/// The kernel may trust no name and no attributes, because a program may change the upper layer from
-/// beneath the mount at any time.
-const CACHE_TIME: &Duration = &Duration::ZERO;
+/// Nothing expires, because a move of the base invalidates what it changes.
+const CACHE_TIME: &Duration = &Duration::from_secs(1 << 30);
 const GENERATION: Generation = Generation(0);
 
-/// The answer to a lookup of a name that does not exist.
+/// Unlike `ENOENT`, this answer to a lookup lets the kernel cache that the name does not exist.
 const NO_INODE: INodeNo = INodeNo(0);
 /// An inode number that no file has, for a deleted name whose deletion is being replayed.
 const DELETED_INODE: INodeNo = INodeNo(u64::MAX - 1);
@@ -74,12 +73,7 @@ impl FuseAdapter {
         self.server.serve(
             reply,
             move |tree, fetched, _| match is_replay {
-                false => match new {
-                    NewEntry::HardLink(number) => {
-                        tree.change_inode(number, |tree| tree.make(fetched, folder, &name, &new))
-                    }
-                    _ => tree.make(fetched, folder, &name, &new),
-                },
+                false => tree.make(fetched, folder, &name, &new),
                 true => {
                     let NewEntry::Node(kind, _) = new else {
                         return tree.look_up_kind(fetched, folder, &name, FileType::Symlink);
@@ -102,7 +96,7 @@ impl FuseAdapter {
         match self.server.tree.lock().attributes(folder) {
             Ok(like) => {
                 let attributes = FileAttr { ino, kind: fuse_kind(kind), size: 0, ..like };
-                reply.entry(CACHE_TIME, &attributes, GENERATION);
+                reply.entry_with_ttls(CACHE_TIME, &Duration::ZERO, &attributes, GENERATION);
             }
             Err(cause) => reply.error(cause.into()),
         }
@@ -117,8 +111,7 @@ impl Filesystem for FuseAdapter {
         config
             .add_capabilities(needed)
             .map_err(|_| io::Error::other("Linux 5.1 or later is needed"))?;
-        // Symlinks are not cached, because a new one may get the inode number of the one it replaces.
-        let wanted = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_AUTO_INVAL_DATA;
+        let wanted = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS;
         let _ = config.add_capabilities(wanted & config.capabilities());
         let _ = config.set_max_write(WRITE_BYTES_MAX);
         let _ = config.set_max_background(BACKGROUND_REQUESTS_MAX);
@@ -126,7 +119,7 @@ impl Filesystem for FuseAdapter {
     }
 
     fn destroy(&self) {
-        self.server.tree.lock().is_stopped = true;
+        self.server.stop();
     }
 
     fn lookup(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -135,14 +128,19 @@ impl Filesystem for FuseAdapter {
         {
             return self.look_up_before_change(folder, change, reply);
         }
-        let name = name.to_owned();
+        let (name, replay) = (name.to_owned(), self.replay.clone());
         self.server.serve(
             reply,
             move |tree, fetched, _| match tree.look_up(fetched, folder, &name)? {
                 Some(attributes) => Ok(attributes),
                 None => Ok(FileAttr { ino: NO_INODE, ..tree.attributes(folder)? }),
             },
-            reply_entry,
+            move |reply, outcome| match outcome {
+                Ok(missing) if missing.ino == NO_INODE && replay.has_pending_events() => {
+                    reply.error(Errno::ENOENT);
+                }
+                other => reply_entry(reply, other),
+            },
         );
     }
 
@@ -150,19 +148,8 @@ impl Filesystem for FuseAdapter {
         self.server.tree.lock().forget(number, lookups);
     }
 
-    fn getattr(&self, _: &Request, number: INodeNo, open: Option<FileHandle>, reply: ReplyAttr) {
-        self.server.serve(
-            reply,
-            move |tree, _, _| {
-                // The kernel names the open file when it asks for its own use, and never for `fstat`.
-                if open.is_some() {
-                    return Ok(tree.attributes_before_read(number)?);
-                }
-                tree.recheck_folder(number);
-                Ok(tree.attributes(number)?)
-            },
-            reply_attributes,
-        );
+    fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.server.serve(reply, move |tree, _, _| Ok(tree.attributes(number)?), reply_attributes);
     }
 
     fn setattr(
@@ -177,9 +164,7 @@ impl Filesystem for FuseAdapter {
         let to = if loopback::has_sent(request) { SetAttr::default() } else { to };
         self.server.serve(
             reply,
-            move |tree, fetched, _| {
-                tree.change_inode(number, |tree| tree.set_attributes(fetched, number, &to))
-            },
+            move |tree, fetched, _| tree.set_attributes(fetched, number, &to),
             reply_attributes,
         );
     }
@@ -258,9 +243,7 @@ impl Filesystem for FuseAdapter {
         self.server.serve(
             reply,
             move |tree, fetched, _| match is_replay {
-                false => {
-                    tree.change_name((folder, &name), |tree| tree.remove(fetched, folder, &name))
-                }
+                false => tree.remove(fetched, folder, &name),
                 // After a success the kernel caches that the name is gone, which must be true.
                 true if tree.has_entry(fetched, folder, &name)? => {
                     Err(rustix::io::Errno::EXIST.into())
@@ -296,11 +279,10 @@ impl Filesystem for FuseAdapter {
             reply,
             move |tree, fetched, _| {
                 let (from, to) = ((folder, &*name), (new_folder, &*new_name));
-                let rename = |tree: &mut MergedTree| match is_exchange {
+                match is_exchange {
                     true => tree.exchange(fetched, from, to),
                     false => tree.rename(fetched, from, to),
-                };
-                tree.change_name(from, |tree| tree.change_name(to, rename))
+                }
             },
             reply_done,
         );
@@ -335,16 +317,14 @@ impl Filesystem for FuseAdapter {
         _: FileHandle,
         offset: u64,
         data: &[u8],
-        _: WriteFlags,
-        flags: OpenFlags,
+        flags: WriteFlags,
+        _: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        // The kernel appends at the size that it has cached.
-        let is_append = OFlags::from_bits_retain(flags.0 as u32).contains(OFlags::APPEND);
-        let true_size =
-            is_append.then(|| self.server.tree.lock().size_changed_from_beneath(number));
-        let offset = true_size.flatten().unwrap_or(offset);
+        if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            self.server.tree.lock().written_back.insert(number);
+        }
         self.server.write(number, offset, data, reply);
     }
 
@@ -362,10 +342,8 @@ impl Filesystem for FuseAdapter {
         self.server.serve(
             reply,
             move |tree, fetched, _| {
-                tree.change_inode(number, |tree| {
-                    let file = tree.writable(fetched, number)?;
-                    Ok(rustix::fs::fallocate(file, mode, offset, length)?)
-                })
+                let file = tree.writable(fetched, number)?;
+                Ok(rustix::fs::fallocate(file, mode, offset, length)?)
             },
             reply_done,
         );
@@ -397,16 +375,22 @@ impl Filesystem for FuseAdapter {
         offset: u64,
         reply: ReplyDirectoryPlus,
     ) {
+        let server = self.server.clone();
         self.server.serve(
             reply,
             move |tree, fetched, reply| {
                 let add = |at, name: &OsStr, entry: &FileAttr| {
                     reply.add(at, name, CACHE_TIME, entry, GENERATION)
                 };
-                tree.read_folder(fetched, folder, offset, add).map(drop)
+                tree.read_folder(fetched, folder, offset, add)
             },
-            |reply, outcome| match outcome {
-                Ok(()) => reply.ok(),
+            move |reply, outcome| match outcome {
+                Ok(is_at_end) => {
+                    reply.ok();
+                    if is_at_end {
+                        server.refresh_attributes(folder);
+                    }
+                }
                 Err(errno) => reply.error(errno),
             },
         );

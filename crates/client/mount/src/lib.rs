@@ -4,42 +4,49 @@
 //!
 //! - The *base* is the trunk at one number, read through the node cache. Listing a folder and
 //!   `stat` need tree nodes, but no file contents.
-//! - The *upper layer* is the folder that the mount covers. New files are made there, and a file of
+//! - The *upper layer* is a private folder beneath the mount. New files are made there, and a file of
 //!   the base is copied up when it is first changed. A journal of *whiteouts* lists the base's paths
 //!   that have been deleted. A file that has only been moved is a *stub*, which names its content.
 //!
 //! Local work therefore lies in the user's own folder, where it survives cache eviction, a killed
 //! node cache and a reboot.
 //!
-//! The kernel caches contents and listings, and never reports an `open`. It asks for names and
-//! attributes at every use, because a program may change the upper layer from beneath the mount. When
-//! the base moves, exactly the files and folders that changed are invalidated.
+//! Only the mount changes the upper layer. So the kernel caches names, attributes, listings and
+//! contents without a time limit, and never reports an `open`. When the base moves, exactly the files
+//! and folders that changed are invalidated.
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `mount` | Starting and stopping a mount, and what commands ask of it |
+//! | `saved_base` | The base that a mount comes back with |
 //! | `bypass` | Build folders that go around FUSE |
 //! | `fuse` | The kernel's requests |
-//! | `watch_events`, `loopback` | System calls that this process makes on its own mounts |
+//! | `watch_events`, `mapped_writes`, `loopback` | System calls that this process makes on its own mounts |
 //! | `server` | Running an operation, and fetching what it lacks |
 //! | `tree` | The two layers as one tree, without the kernel or the network |
+//! | `covered`, `migration` | The folder beneath the mount, and its older layout |
 //! | `upper`, `source` | The two layers' storage |
 
 mod busy_poll;
 mod bypass;
+mod covered;
 mod error;
 mod fuse;
 mod keyed_mutex;
 mod limits;
 mod loopback;
+mod mapped_writes;
+mod migration;
 mod mount;
 mod mount_point;
+mod saved_base;
 mod server;
 mod source;
 mod tree;
 mod upper;
 mod watch_events;
 
+pub use covered::CoveredFolder;
 pub use error::{Error, Result};
 pub use keyed_mutex::KeyedMutex;
 pub use mount::Mount;

@@ -9,13 +9,23 @@ pub const WRITE_BYTES_MAX: u32 = 1 << 20;
 /// The block size that `stat` reports. Programs write in pieces of this size, each one request.
 pub const IO_BYTES: u32 = 128 << 10;
 /// How many of the kernel's read-ahead requests may wait for the network at once.
-pub const BACKGROUND_REQUESTS_MAX: u16 = 256;
+/// Beyond three quarters of this, the kernel puts off writing back memory maps.
+pub const BACKGROUND_REQUESTS_MAX: u16 = 1024;
+/// How often a command asks for more pages of memory maps, while programs keep changing new files.
+pub const WRITE_BACK_ROUNDS_MAX: usize = 100;
 /// How many upper files one mount keeps open. Any other is opened again when it is used.
 pub const OPEN_FILES_MAX: usize = 128;
 /// With more unsynced folders than this, syncing the whole file system is likely to be quicker.
 pub const SYNCS_MAX: usize = 64;
 /// The memory that copying one file into the upper layer takes.
 pub const COPY_BUFFER_BYTES: usize = 8 << 20;
+
+/// How long a folder that another server holds is waited for, in case that server is ending.
+pub const SERVER_END_WAIT: Duration = Duration::from_secs(3);
+/// How often the folder is tried meanwhile.
+pub const SERVER_END_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The times that the kernel gives to files lag behind the system's clock by at most this much.
+pub const FILE_CLOCK_LAG_MAX: Duration = Duration::from_millis(20);
 
 /// A program that waits for a cache miss gets an I/O error after this long.
 pub const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,7 +54,9 @@ pub const BUSY_POLL_TIME: Duration = Duration::from_micros(100);
 /// After polls that found nothing, at most this many answers in a row are followed by no poll.
 pub const BUSY_POLL_SKIPS_MAX: u32 = 64;
 
-/// Further jobs for the loopback thread are dropped. Nothing that a mount shows depends on them.
+/// Further jobs for a loopback thread are dropped. Nothing that a mount shows depends on them.
 pub const LOOPBACK_JOBS_MAX: usize = 8192;
+/// The kernel may mark a file's attributes stale only once its reader has woken.
+pub const REFRESH_DELAY: Duration = Duration::from_millis(5);
 /// How long a move of the base waits for its inotify events. The rest follow in the background.
 pub const WATCH_EVENTS_WAIT: Duration = Duration::from_millis(250);

@@ -4,20 +4,23 @@
 //! closed. The device closes only when the last thread that shares its descriptor has ended. So a
 //! killed node cache would wait for itself forever, unless the waiting thread shares no descriptors.
 
+use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::Instant;
 
-use crate::limits::LOOPBACK_JOBS_MAX;
+use crate::limits::{LOOPBACK_JOBS_MAX, REFRESH_DELAY};
 
 type Job = Box<dyn FnOnce() + Send>;
 
 static JOBS: LazyLock<SyncSender<Job>> = LazyLock::new(|| {
-    let (sender, receiver) = sync_channel(LOOPBACK_JOBS_MAX);
-    // Without the thread every job is dropped, which no caller depends on.
-    let _ = std::thread::Builder::new().name("replay".to_owned()).spawn(|| run_jobs(receiver));
-    sender
+    start_thread("replay", || {
+        THREAD_ID.store(rustix::thread::gettid().as_raw_nonzero().get() as u32, Ordering::Relaxed);
+    })
 });
+/// These have their own queue, so that a search of many files makes no watcher miss an event.
+static REFRESHES: LazyLock<SyncSender<Job>> = LazyLock::new(|| start_thread("refresh", || ()));
 
 /// No thread has this id, which stands until the loopback thread has started.
 static THREAD_ID: AtomicU32 = AtomicU32::new(u32::MAX);
@@ -45,11 +48,29 @@ pub(crate) fn has_sent(request: &fuser::Request) -> bool {
     request.pid() == THREAD_ID.load(Ordering::Relaxed)
 }
 
-fn run_jobs(jobs: Receiver<Job>) {
-    if give_up_descriptors().is_ok() {
-        THREAD_ID.store(rustix::thread::gettid().as_raw_nonzero().get() as u32, Ordering::Relaxed);
-        jobs.into_iter().for_each(|job| job());
-    }
+/// Has the kernel fetch the attributes of a file or folder that has just been read through the mount.
+///
+/// Every read that reaches this process makes the kernel distrust the file's atime, even under
+/// `noatime`. The next `stat` would therefore be a request too, and nearly every program calls `fstat`
+/// on what it opens. No notification can renew attributes, so a thread here calls `stat` first.
+pub(crate) fn refresh_attributes(path: PathBuf) {
+    let due = Instant::now() + REFRESH_DELAY;
+    let _ = REFRESHES.try_send(Box::new(move || {
+        std::thread::sleep(due.saturating_duration_since(Instant::now()));
+        let _ = path.symlink_metadata();
+    }));
+}
+
+fn start_thread(name: &str, on_start: fn()) -> SyncSender<Job> {
+    let (sender, jobs) = sync_channel::<Job>(LOOPBACK_JOBS_MAX);
+    // Without the thread every job is dropped, which no caller depends on.
+    let _ = std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+        if give_up_descriptors().is_ok() {
+            on_start();
+            jobs.into_iter().for_each(|job| job());
+        }
+    });
+    sender
 }
 
 #[expect(unsafe_code, reason = "no safe wrapper gives one thread an empty descriptor table")]

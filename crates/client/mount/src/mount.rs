@@ -4,44 +4,29 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionUnmounter};
-use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use rustix::fs::{Mode, OFlags, ResolveFlags, openat, openat2};
-use rustix::io::Errno;
 use tokio::task::block_in_place;
 use trunkline_model::{
-    ChangesetId, FileChange, FileEntry, RepoPath, Revision, Selection, Seq, TreeFetcher,
-    TreeSource, TrunkId, VersionNumber, View, codec, resolve,
+    ChangesetId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId, VersionNumber, View,
 };
 use trunkline_protocol::ErrorCode;
-use trunkline_working_copy::{Mounted, Origin, WorkingCopyLock};
+use trunkline_working_copy::Mounted;
 
 use crate::busy_poll::BusyPoll;
 use crate::bypass::{Bypasses, fence_saved_folders};
+use crate::covered::CoveredFolder;
 use crate::error::{Error, Result};
 use crate::fuse::FuseAdapter;
 use crate::limits::WATCH_EVENTS_WAIT;
-use crate::loopback;
 use crate::mount_point::{NAME, detach, device_at, is_mounted};
 use crate::server::{MountServer, check_expiry_periodically, check_token_periodically};
 use crate::source::TrunkSource;
-use crate::tree::{BaseMove, MergedTree, MountBase, disk_path};
+use crate::tree::{BaseMove, MergedTree, disk_path};
 use crate::upper::UpperLayer;
 use crate::watch_events::Replay;
-
-/// Holds the base, so that the mount can come back while the cluster cannot be reached.
-const BASE_FILE: &str = "base";
-
-#[derive(Encode, Decode)]
-struct SavedBase {
-    #[n(0)]
-    view: View,
-    #[n(1)]
-    time: SystemTime,
-}
+use crate::{mapped_writes, saved_base};
 
 /// A working copy that this process serves. It needs a runtime with several threads.
 pub struct Mount {
@@ -62,27 +47,13 @@ impl Mount {
     /// Serves the working copy whose state is in the folder with the real path `root`. A caller that has
     /// just fetched the `view` of its base can pass it, which saves a round trip.
     pub async fn start(root: &Path, source: TrunkSource, view: Option<View>) -> Result<Mount> {
-        // Keeps another node cache from mounting or removing the folder meanwhile.
-        let _lock = block_in_place(|| WorkingCopyLock::acquire(root))?;
-        if is_mounted(root)? {
-            return Err(Error::MountedElsewhere(root.to_owned()));
-        }
-        let Origin { trunk, base: seq, base_id, draft, .. } = trunkline_working_copy::origin(root)?;
-        check_trunk(trunk, &source)?;
-        block_in_place(|| trunkline_working_copy::make_durable(root))?;
-        let upper = UpperLayer::open(root)?;
-        let base = match load_base(&upper).filter(|base| base.view.id() == base_id) {
-            Some(base) => base,
-            None => {
-                let view = match view {
-                    Some(view) => view,
-                    None => source.client.view(Revision::new(seq, draft)).await?,
-                };
-                save_base(&upper, &source, view, base_id).await?
-            }
-        };
-        let server =
-            Arc::new(MountServer::new(root.to_owned(), MergedTree::new(upper, base)?, source));
+        let (covered, _lock) = block_in_place(|| CoveredFolder::claim(root))?;
+        let origin = trunkline_working_copy::origin(root)?;
+        check_trunk(origin.trunk, &source)?;
+        let (upper, draft) = (UpperLayer::open(&covered.upper())?, origin.draft);
+        let (base, times) = saved_base::load(&upper, &source, &origin, view).await?;
+        let tree = MergedTree::new(upper, Arc::new(base), times)?;
+        let server = Arc::new(MountServer::new(root.to_owned(), covered, tree, source));
 
         fence_saved_folders(&mut server.tree.lock());
 
@@ -95,7 +66,8 @@ impl Mount {
         ];
         let replay = Arc::<Replay>::default();
         let adapter = FuseAdapter { server: server.clone(), replay: replay.clone() };
-        let session = block_in_place(|| Session::new(adapter, root, &config));
+        let session =
+            block_in_place(|| server.covered.cover(|| Session::new(adapter, root, &config)));
         let mut session = session.map_err(Error::NoFuse)?;
         *server.busy_poll.lock() = Some(BusyPoll::new(session.as_fd().try_clone_to_owned()?));
         let (notifier, unmounter) = (session.notifier(), session.unmount_callable().into());
@@ -135,45 +107,20 @@ impl Mount {
         if is_replaced { Err(Error::MountedElsewhere(self.server.root())) } else { Ok(()) }
     }
 
-    /// Makes the kernel forget what it knows of the files that a program has changed from beneath
-    /// the mount, as a shell does that was in the folder before the mount came.
-    ///
-    /// The caller must not cancel this future, or the kernel may go on showing old files.
-    pub async fn show_changes_from_beneath(&self) {
-        let _moving = self.moving.lock().await;
-        block_in_place(|| {
-            let changed = self.server.tree.lock().find_changes_from_beneath();
-            self.invalidate(&changed);
-        });
+    /// The names of the files and folders that programs have saved beneath the mount. They are no part
+    /// of the working copy.
+    pub fn stray_names(&self) -> io::Result<Vec<String>> {
+        self.server.covered.stray_names()
     }
 
     /// Makes the kernel send all that programs have written through memory maps, and waits for it.
-    ///
-    /// The kernel does so whenever a file is closed, and keeps the pages. `syncfs` would not wait,
-    /// and invalidating the files would empty the cache.
     pub fn write_back_maps(&self) -> io::Result<()> {
-        let (root, paths) = (self.server.root(), self.server.tree.lock().inodes.files_with_pages());
-        if paths.is_empty() {
-            return Ok(());
-        }
-        let open_and_close = || {
-            let Ok(root) = rustix::fs::open(root, OFlags::PATH, Mode::empty()) else { return };
-            let rules = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
-            for path in paths {
-                // A file that has gone or cannot be read is no file that a command could take.
-                let opened = openat2(&root, &path, OFlags::NONBLOCK, Mode::empty(), rules);
-                // Linux before 5.6 lacks that call, and so do some sandboxes.
-                if let Err(Errno::NOSYS | Errno::PERM) = opened {
-                    let _ = openat(&root, path, OFlags::NONBLOCK | OFlags::NOFOLLOW, Mode::empty());
-                }
-            }
-        };
-        block_in_place(|| loopback::run_now(open_and_close))
+        block_in_place(|| mapped_writes::write_back(&self.server))
     }
 
     /// Whether a command has marked the working copy as released. This does not enter the mount.
     pub fn is_released(&self) -> bool {
-        trunkline_working_copy::is_released(&self.server.upper.path())
+        self.server.covered.is_released()
     }
 
     /// Unmounts. Programs that are still inside get errors, and the folder keeps all local work.
@@ -189,7 +136,7 @@ impl Mount {
         if unmounted.is_err() && is_mounted(&root)? {
             return unmounted;
         }
-        self.server.tree.lock().is_stopped = true;
+        self.server.stop();
         Ok(())
     }
 
@@ -218,11 +165,7 @@ impl Mount {
     /// The selected files of the base, in path order.
     pub async fn files(&self, selection: &Selection) -> Result<Vec<FileChange>> {
         let (view, source) = (self.view(), self.server.source());
-        let (empty, start) = (View::default(), RepoPath::root());
-        let all = |trees: &dyn TreeSource| {
-            view.changes_since(trees, &empty, selection, &start, usize::MAX)
-        };
-        Ok(resolve(&*source, all).await?.items)
+        Ok(saved_base::differences(&source, &View::default(), &view, selection).await?)
     }
 
     /// For each path, the file there if it is known to be a landed one that has not been changed.
@@ -252,11 +195,17 @@ impl Mount {
         block_in_place(|| self.bypasses().end_where_files_come(changes))?;
         block_in_place(|| self.write_back_mapped_pages(changes));
         let (source, old_view) = (self.server.source(), self.view());
-        let base =
-            save_base(&self.server.upper, &source, source.client.view(seq).await?, id).await?;
+        let view = Arc::new(source.client.view(seq).await?);
+        saved_base::prepare(&source, &view, id).await?;
+        let pending = self.replay.expect_events();
         let mut moved =
-            self.server.run(|tree, fetched| tree.move_base(fetched, &base, changes)).await?;
+            self.server.run(|tree, fetched| tree.move_base(fetched, &view, changes)).await?;
         block_in_place(|| self.invalidate(&moved));
+        self.server.tree.lock().finish_move(&moved);
+        // The mount has moved, so this is no failure of the command.
+        if let Err(cause) = block_in_place(|| self.save_base()) {
+            tracing::warn!(%cause, "cannot save a mount's base; its next start needs the cluster");
+        }
 
         // What the user has just landed should be readable without the cluster, as it was before.
         let (dropped, prefetcher) = (std::mem::take(&mut moved.dropped_copies), source.clone());
@@ -264,7 +213,8 @@ impl Mount {
 
         let (replay, root) = (self.replay.clone(), self.server.root());
         let announcing = tokio::spawn(async move {
-            if let Err(cause) = replay.announce(root, source, [old_view, base.view], moved).await {
+            let announced = replay.announce(root, source, [old_view, view], moved, pending).await;
+            if let Err(cause) = announced {
                 tracing::warn!(%cause, "cannot tell file watchers what a pull has changed");
             }
         });
@@ -275,6 +225,15 @@ impl Mount {
     /// Lets a folder that the base lacks go around FUSE, or ends that. It needs root.
     pub fn set_bypass(&self, folder: &RepoPath, is_on: bool) -> Result<()> {
         block_in_place(|| self.bypasses().set(folder, is_on))
+    }
+
+    fn save_base(&self) -> io::Result<()> {
+        let (upper, mut tree) = (&self.server.upper, self.server.tree.lock());
+        if tree.is_stopped {
+            return Err(io::ErrorKind::NotConnected.into());
+        }
+        tree.times.save(upper)?;
+        saved_base::save(upper, &tree.base, tree.times.initial())
     }
 
     fn bypasses(&self) -> Bypasses<'_> {
@@ -306,15 +265,15 @@ impl Mount {
                 .filter(io::Result::is_ok)
                 .unwrap_or_else(|| self.notifier.inval_entry(*folder, name))
         });
-        let inodes = moved.stale_folders.iter().chain(&moved.stale_files);
-        let inodes = inodes.map(|inode| self.notifier.inval_inode(*inode, 0, 0));
+        let inodes =
+            moved.stale_folders.iter().map(|inode| self.notifier.inval_inode(*inode, 0, 0));
         for cause in names.chain(inodes).filter_map(Result::err) {
             tracing::warn!(%cause, "the kernel refused to forget a part of a mount");
         }
     }
 
     fn view(&self) -> Arc<View> {
-        self.server.tree.lock().base.view.clone()
+        self.server.tree.lock().base.clone()
     }
 }
 
@@ -330,29 +289,4 @@ fn check_trunk(trunk: TrunkId, source: &TrunkSource) -> Result<()> {
     let message = "this mount is of another trunk than the token, or from before a restore";
     let wrong = || trunkline_protocol::Error::new(ErrorCode::WrongTrunk, message).into();
     (source.client.trunk() == trunk).then_some(()).ok_or_else(wrong)
-}
-
-/// `None` if the file is missing or unreadable, in which case the view is fetched again.
-fn load_base(upper: &UpperLayer) -> Option<MountBase> {
-    let SavedBase { view, time } =
-        codec::decode(&std::fs::read(upper.private(BASE_FILE)).ok()?).ok()?;
-    Some(MountBase { view: Arc::new(view), time })
-}
-
-/// Saves the view as the mount's base. Fails unless it is the view of the land `id`.
-async fn save_base(
-    upper: &UpperLayer,
-    source: &TrunkSource,
-    view: View,
-    id: ChangesetId,
-) -> Result<MountBase> {
-    if view.id() != id {
-        return Err(trunkline_protocol::Error::lost_base(view.seq()).into());
-    }
-    if let Some(root) = view.checkpoint().root.filter(|root| source.node(*root).is_none()) {
-        source.fetch(vec![root]).await?;
-    }
-    let saved = SavedBase { view, time: SystemTime::now() };
-    block_in_place(|| upper.replace_private(BASE_FILE, &codec::encode(&saved)))?;
-    Ok(MountBase { view: Arc::new(saved.view), time: saved.time })
 }

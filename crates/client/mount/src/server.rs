@@ -23,12 +23,14 @@ use trunkline_model::{FileEntry, Mode, Seq, TreeFetcher, VersionNumber};
 use trunkline_protocol::ErrorCode;
 
 use crate::busy_poll::BusyPoll;
+use crate::covered::CoveredFolder;
 use crate::error::{Attempt, AttemptError, Error, Result};
 use crate::keyed_mutex::KeyedMutex;
 use crate::limits::{
     COPY_BUFFER_BYTES, EXPIRY_CHECK_INTERVAL, EXPIRY_CHECK_PAUSE_PER_PATH, PREFETCHES_MAX,
     READ_AHEAD_BYTES, TOKEN_CHECK_INTERVAL,
 };
+use crate::loopback;
 use crate::source::TrunkSource;
 use crate::tree::{Fetched, MergedTree, ReadSource};
 use crate::upper::{TemporaryFile, UpperLayer};
@@ -37,6 +39,7 @@ use crate::upper::{TemporaryFile, UpperLayer};
 pub(crate) struct MountServer {
     pub tree: Mutex<MergedTree>,
     pub upper: UpperLayer,
+    pub covered: CoveredFolder,
     /// The mount point's real path, which changes when a folder above it is renamed.
     root: RwLock<PathBuf>,
     pub runtime: Handle,
@@ -56,10 +59,16 @@ pub(crate) struct MountServer {
 }
 
 impl MountServer {
-    pub fn new(root: PathBuf, tree: MergedTree, source: TrunkSource) -> Self {
+    pub fn new(
+        root: PathBuf,
+        covered: CoveredFolder,
+        tree: MergedTree,
+        source: TrunkSource,
+    ) -> Self {
         MountServer {
             root: RwLock::new(root),
             upper: tree.upper.clone(),
+            covered,
             tree: Mutex::new(tree),
             runtime: Handle::current(),
             source: RwLock::new(Arc::new(source)),
@@ -70,6 +79,18 @@ impl MountServer {
             prefetch_permits: Arc::new(Semaphore::new(PREFETCHES_MAX)),
             copying: KeyedMutex::default(),
         }
+    }
+
+    /// Makes every further operation fail, and then lets another server have the folder.
+    pub fn stop(&self) {
+        self.tree.lock().is_stopped = true;
+        self.covered.give_up();
+    }
+
+    /// Call this when the kernel has read a file or a folder to its end.
+    pub fn refresh_attributes(&self, number: INodeNo) {
+        let path = self.tree.lock().inodes.path(number);
+        path.into_iter().for_each(|path| loopback::refresh_attributes(self.root().join(path)));
     }
 
     pub fn root(&self) -> PathBuf {
@@ -220,7 +241,7 @@ impl MountServer {
             Ok(ReadSource::SymlinkTarget(target)) => reply.data(&target),
             Ok(ReadSource::UpperFile(file)) => {
                 let bytes = read_upper(&file, offset, length).map_err(Error::from);
-                answer_read(reply, bytes);
+                server.answer_read(number, length, reply, bytes);
             }
             Ok(ReadSource::BaseFile { file, is_read_ahead_due }) => {
                 if let Err(refused) = server.check_access() {
@@ -228,7 +249,7 @@ impl MountServer {
                 }
                 let source = server.source();
                 if let Some(bytes) = source.read_cached(&file, offset, length) {
-                    return answer_read(reply, Ok(bytes));
+                    return server.answer_read(number, length, reply, Ok(bytes));
                 } else if !file.is_chunked() {
                     server.prefetch_siblings(number);
                 } else if is_read_ahead_due {
@@ -237,9 +258,9 @@ impl MountServer {
                         source.read(&file, offset, READ_AHEAD_BYTES).await
                     });
                 }
-                server.runtime.spawn(async move {
+                server.runtime.clone().spawn(async move {
                     let bytes = source.read(&file, offset, length).await.map_err(Error::from);
-                    answer_read(reply, bytes);
+                    server.answer_read(number, length, reply, bytes);
                 });
             }
         });
@@ -267,19 +288,24 @@ impl MountServer {
         self.poll_for_next_request();
     }
 
+    fn answer_read(&self, number: INodeNo, length: usize, reply: ReplyData, bytes: Result<Bytes>) {
+        let bytes = match bytes {
+            Ok(bytes) => bytes,
+            Err(error) => return reply.error(error.errno()),
+        };
+        reply.data(&bytes);
+        let is_at_end = bytes.len() < length;
+        if is_at_end {
+            self.refresh_attributes(number);
+        }
+    }
+
     fn prefetch_siblings(&self, missed: INodeNo) {
         let (source, fetched) = (self.source(), self.nothing_fetched());
         let siblings = self.tree.lock().siblings_to_fetch(&fetched, missed).unwrap_or_default();
         if !siblings.is_empty() {
             self.spawn_prefetch(async move { source.prefetch(&siblings).await });
         }
-    }
-}
-
-fn answer_read(reply: ReplyData, outcome: Result<Bytes, Error>) {
-    match outcome {
-        Ok(bytes) => reply.data(&bytes),
-        Err(error) => reply.error(error.errno()),
     }
 }
 

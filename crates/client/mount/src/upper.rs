@@ -1,4 +1,4 @@
-//! The upper layer: the folder beneath the mount, reached through a descriptor that was opened before
+//! The upper layer: the private folder beneath the mount, reached through a descriptor that was opened before
 //! the mount covered it.
 //!
 //! No path here leads through a symlink. Paths are built from inodes that are known to be folders,
@@ -25,6 +25,8 @@ use crate::limits::SYNCS_MAX;
 
 /// Holds the mount's own files, and is not shown in the mount.
 pub(crate) const PRIVATE_FOLDER: &str = ".trunkline/mount";
+/// One of those files, which lists the deleted paths.
+pub(crate) const WHITEOUT_JOURNAL: &str = "hidden";
 const TEMPORARY_FOLDER: &str = ".trunkline/mount/tmp";
 const STUB_PREFIX: &[u8] = b"\x01tl1:";
 const ESCAPE_PREFIX: &[u8] = b"\x01tl0:";

@@ -13,7 +13,7 @@ use std::ffi::{OsStr, OsString};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
@@ -48,9 +48,31 @@ pub(crate) struct Replay {
     current: Mutex<Option<WatchEvent>>,
     /// Set when this mount answers a `statfs` of the loopback thread.
     has_been_probed: AtomicBool,
+    /// How many values of [`PendingEvents`] there are.
+    pending_count: AtomicUsize,
+}
+
+/// Lives from before a move of the base until its events have been raised.
+pub(crate) struct PendingEvents(Arc<Replay>);
+
+impl Drop for PendingEvents {
+    fn drop(&mut self) {
+        self.0.pending_count.fetch_sub(1, Ordering::SeqCst);
+    }
 }
 
 impl Replay {
+    pub fn expect_events(self: &Arc<Self>) -> PendingEvents {
+        self.pending_count.fetch_add(1, Ordering::SeqCst);
+        PendingEvents(self.clone())
+    }
+
+    /// Whether the kernel must not cache that a name is missing. It would refuse to replay the
+    /// deletion of such a name.
+    pub fn has_pending_events(&self) -> bool {
+        self.pending_count.load(Ordering::SeqCst) > 0
+    }
+
     /// The change to this name that is being replayed, if any.
     pub fn change_of(&self, folder: INodeNo, name: &OsStr) -> Option<NameChange> {
         let current = self.current.lock();
@@ -68,6 +90,7 @@ impl Replay {
         source: Arc<TrunkSource>,
         [old, new]: [Arc<View>; 2],
         moved: BaseMove,
+        pending: PendingEvents,
     ) -> Result<()> {
         let mut events = resolve(&*source, |trees| list_events(trees, &old, &new, &moved)).await?;
         // Each folder is opened once. The sort is stable, so a deletion stays before its replacement.
@@ -80,7 +103,7 @@ impl Replay {
                     in_folder.iter().for_each(|event| self.replay(&folder, event));
                 }
             });
-            drop(job_ended);
+            drop((pending, job_ended));
         });
         let _ = tokio::task::spawn_blocking(move || ending.recv_timeout(WATCH_EVENTS_WAIT)).await;
         Ok(())

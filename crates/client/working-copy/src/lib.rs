@@ -59,7 +59,8 @@ pub use patch::{patch, rename_patch};
 pub use rebase::short_id;
 pub use renames::{recorded_renames, renames_in_commit, stored_renames};
 pub use state::{
-    LandConditions, LandStatus, Layout, Origin, Unsynced, create, make_durable, origin,
+    LandConditions, LandStatus, Layout, MOUNT_UPPER, Origin, Unsynced, create, has_signpost,
+    origin, signpost,
 };
 pub use working_copy::{
     ConflictKind, DraftStatus, LandOutcome, LineSource, LocalHistory, LocalRevision, MarkerPolicy,

@@ -1,5 +1,6 @@
 //! Running different versions together, and bringing data over from older ones.
 
+mod mounts;
 mod other_formats;
 mod rolling;
 mod stored_data;

@@ -4,7 +4,7 @@ use serde_json::Value;
 
 use super::version::Version;
 use crate::backups::{destroy_and_restore, everything};
-use crate::harness::{Cluster, repository, wait_until};
+use crate::harness::{Cluster, needs, repository, wait_until};
 
 /// Lands a text, a script, a symlink and a chunked file, and then a rename and a deletion.
 const HISTORY: &str = "trunkline checkout first; cd first
@@ -21,6 +21,10 @@ const LOCAL_WORK: &str = "trunkline checkout work; cd work
     echo first >> a; trunkline commit -m 'Local one'
     echo second > new; trunkline commit -m 'Local two'
     echo uncommitted >> a; rm link";
+
+const MOUNTED_WORK: &str = "trunkline mount mounted; cd mounted
+    echo committed > new; trunkline commit -m Mounted
+    echo uncommitted >> a; rm link run large; mv lib moved";
 
 /// What identifies each land, in fields that every version prints.
 fn lands(log: &str) -> Vec<[Value; 7]> {
@@ -61,6 +65,7 @@ fn data_opens(short_commit: &str, feature_level: u64) {
         old.shell(&cluster, REVIEWED_DRAFT);
     }
     old.shell(&cluster, LOCAL_WORK);
+    let has_mount = needs::fuse().then(|| old.shell(&cluster, MOUNTED_WORK)).is_some();
     let old_log = old.shell(&cluster, "trunkline log --json");
     old.shell(
         &cluster,
@@ -68,6 +73,12 @@ fn data_opens(short_commit: &str, feature_level: u64) {
     );
 
     cluster.restart();
+    if has_mount {
+        let script = "trunkline mount mounted >&2; cd mounted; grep -r . a new moved/b; ls
+            trunkline status | grep -c Mounted; cd ..; trunkline release --force mounted >&2";
+        let expected = "a:one\na:uncommitted\nnew:committed\nmoved/b:two\na\nmoved\nnew\n1\n";
+        assert_eq!(cluster.shell(script).ok(), expected);
+    }
     assert_holds_the_history(&cluster, &old_log);
     if has_drafts {
         assert_the_approved_draft_lands(&cluster);

@@ -504,7 +504,9 @@ fn release_and_resume_keep_the_daemon_out_of_its_own_mount() {
         trunkline checkout --resume work > /dev/null
         kill $!; wait $! || true
         grep -q sendmsg calls && echo traced
-        grep -F \"$PWD/work\" calls | grep -v sendmsg || cat work/a"
+        # This one thread may, since it has given up the process's descriptors.
+        apart=$(grep -lx refresh /proc/{pid}/task/*/comm | cut -d/ -f5)
+        grep -F \"$PWD/work\" calls | grep -v -e sendmsg -e \"^$apart \" || cat work/a"
     );
     assert_eq!(cluster.shell(&script).ok(), "exit 1\ntraced\n2\n");
 }

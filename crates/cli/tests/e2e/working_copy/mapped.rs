@@ -127,3 +127,24 @@ fn a_mount_sees_a_mapped_write_on_a_kernel_without_openat2() {
     );
     assert_eq!(printed(&cluster, &script), "data\n");
 }
+
+/// The kernel stops writing back for `syncfs` once many requests are under way.
+#[test]
+fn a_mount_sees_writes_to_many_files_that_are_still_mapped() {
+    if !(needs::fuse() && needs::programs(&["python3"])) {
+        return;
+    }
+    let cluster =
+        Kind::Mount.in_new_cluster("seq 9 > data; for n in {1..900}; do seq 6000 > $n; done");
+    let write = while_mapped(
+        "import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (2000, 2000))
+maps = [mmap.mmap(os.open(str(n), os.O_RDWR), 0) for n in range(1, 901)]
+for m in maps: m[::8192] = b'XXXX'
+print(flush=True); input()",
+    );
+    let script = format!(
+        "coproc {{ {write}; }}
+        read <&${{COPROC[0]}}; trunkline diff --name-only | wc -l; echo >&${{COPROC[1]}}; wait"
+    );
+    assert_eq!(printed(&cluster, &script), "900\n");
+}

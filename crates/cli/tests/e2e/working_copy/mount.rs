@@ -2,12 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::os::unix::fs::FileExt;
 
 use insta::assert_snapshot;
-use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{elsewhere, kill_daemon, transcript};
@@ -291,7 +288,9 @@ fn it_mounts_without_root() {
     }
     let cluster = Cluster::small();
     cluster.land("Start", &[("folder/file", "1\n")]);
-    let as_nobody = "trap './trunkline daemon stop' EXIT; ./trunkline mount work; cd work; echo 2 >> folder/file
+    let as_nobody = "trap './trunkline daemon stop' EXIT; mkdir work; cd work; ../trunkline mount .
+        touch beneath 2>&1 | grep 'Permission denied'; ../trunkline daemon stop
+        touch beneath 2>&1 | grep 'Permission denied'; ../trunkline mount .; cd ../work; echo 2 >> folder/file
         mkdir -p held/in; echo 1 > held/in/f; ../trunkline land -m Held; cd ..; ./trunkline mount other
         chmod 555 other/held; chmod -R a-w other/held; test $(stat -c %a other/held) = 555; ./trunkline release other; cd work
         (umask 222; echo locked > locked); mv folder moved; ../trunkline land -m Unprivileged; cd ..; ./trunkline release work";
@@ -403,52 +402,6 @@ fn moving_files_and_landing_that_fetches_none_of_them() {
 }
 
 #[test]
-fn edits_from_beneath_a_mount_are_seen_and_commands_from_there_are_refused() {
-    if !needs::fuse() {
-        return;
-    }
-    let first_land = "mkdir d; echo old | tee appended replaced covered d/file";
-    let cluster = super::Kind::Mount.in_new_cluster(first_land);
-    let script = r#"echo before | tee work/{appended,replaced,removed} >&2; trunkline daemon stop >&2
-        cd work; trunkline status >&2
-        (cd "$PWD"; ls . d; cat appended replaced covered removed; test ! -e new) >&2
-        echo work >> appended; echo work > next; mv next replaced; rm removed
-        mkdir d; echo work | tee covered new d/new >&2
-        trunkline land -m Beneath || echo exit $?
-        cd "$PWD"; grep -r . * | sort | xargs; trunkline land -m Above >&2; trunkline cat appended"#;
-    assert_eq!(
-        cluster.shell(script).ok(),
-        "exit 75\nappended:before appended:work covered:work d/file:old d/new:work new:work \
-         replaced:work\nbefore\nwork\n"
-    );
-}
-
-#[test]
-fn an_edit_from_beneath_a_mount_that_keeps_the_size_and_the_time_is_seen() {
-    if !needs::fuse() {
-        return;
-    }
-    let cluster = super::Kind::Mount.in_new_cluster("echo old > file");
-    let script = r#"echo old > work/file; touch -r work/file time; trunkline daemon stop >&2
-        cd work; trunkline status >&2; cat "$PWD/file"
-        echo new > file; touch -r ../time file
-        cd ..; trunkline release work >&2 || cat work/file"#;
-    assert_eq!(cluster.shell(script).ok(), "old\nnew\n");
-}
-
-#[test]
-fn an_append_through_a_mount_follows_one_from_beneath() {
-    if !needs::fuse() {
-        return;
-    }
-    let cluster = super::Kind::Mount.in_new_cluster("echo old > file");
-    let script = r#"echo first > work/file; trunkline daemon stop >&2; cd work; trunkline status >&2
-        test -s "$PWD/file"; echo beneath >> file; echo through >> "$PWD/file"
-        cd "$PWD"; trunkline status >&2; cat file"#;
-    assert_eq!(cluster.shell(script).ok(), "first\nbeneath\nthrough\n");
-}
-
-#[test]
 fn a_command_that_meets_a_dead_mount_may_be_tried_again() {
     if !needs::fuse() {
         return;
@@ -498,105 +451,8 @@ fn a_mount_goes_on_working_after_a_folder_above_it_is_renamed() {
         mkdir a; trunkline mount a/work; (cd b/work; trunkline land -m Edit)
         trunkline release b/work; test ! -e b/work
         mv a c; (cd c/work; trunkline pull); grep edit c/work/file
-        mv c d; trunkline daemon stop; test -d d/work/.trunkline/mount";
+        mv c d; trunkline daemon stop; test -d d/work/.trunkline/upper";
     cluster.shell(script).ok();
-}
-
-#[test]
-fn a_mount_shows_edits_from_beneath_before_any_command_has_run() {
-    if !needs::fuse() {
-        return;
-    }
-    let cluster = super::Kind::Mount.in_new_cluster("mkdir d; echo old | tee covered d/file");
-    let script = r#"echo old | tee work/{edited,replaced,removed} >&2; trunkline daemon stop >&2
-        touch -d '1 hour ago' work work/edited; cd work; trunkline status >&2
-        show() (cd "$PWD"; grep -r . * | sort | xargs; test -e new || echo none)
-        show; echo new > edited; echo new > next; mv next replaced; rm removed
-        mkdir d; echo new | tee covered new d/new >&2; show"#;
-    assert_eq!(
-        cluster.shell(script).ok(),
-        "covered:old d/file:old edited:old removed:old replaced:old\nnone\n\
-         covered:new d/file:old d/new:new edited:new new:new replaced:new\n"
-    );
-}
-
-#[test]
-fn a_mount_shows_an_edit_from_beneath_that_keeps_the_size_and_the_mtime() {
-    if !needs::fuse() {
-        return;
-    }
-    let cluster = super::Kind::Mount.in_new_cluster("touch other");
-    let script = r#"echo old > work/file; trunkline daemon stop >&2; cd work; trunkline status >&2
-        for text in 1 2 3 4 5; do
-            echo $text > file; touch -d @1000 file; cat "$PWD/file"; stat -c %.9Y "$PWD/file"
-        done"#;
-    let expected = String::from_iter((1..=5).map(|text| format!("{text}\n1000.000000000\n")));
-    assert_eq!(cluster.shell(script).ok(), expected);
-}
-
-/// A mount of these files in `work`, and a descriptor of the folder beneath it with a path that leads there.
-fn mount_with_a_way_beneath(files: &str) -> (Cluster, File, PathBuf) {
-    let cluster = Cluster::small();
-    elsewhere(&cluster, files);
-    fs::create_dir(cluster.path("work")).unwrap();
-    let folder = File::open(cluster.path("work")).unwrap();
-    cluster.run("mount work").ok();
-    let beneath = PathBuf::from(format!("/proc/self/fd/{}", folder.as_raw_fd()));
-    (cluster, folder, beneath)
-}
-
-fn read_start(file: &File) -> rustix::io::Result<String> {
-    let mut bytes = [0; 64];
-    let length = rustix::io::pread(file, &mut bytes, 0)?;
-    Ok(String::from_utf8_lossy(&bytes[..length]).into_owned())
-}
-
-#[test]
-fn an_open_file_shows_an_edit_from_beneath_that_keeps_the_size_and_the_mtime() {
-    if !needs::fuse() {
-        return;
-    }
-    let (cluster, _folder, beneath) = mount_with_a_way_beneath("touch other");
-    fs::write(cluster.path("work/file"), "0").unwrap();
-    let open = File::open(cluster.path("work/file")).unwrap();
-    assert_eq!(read_start(&open).unwrap(), "0");
-    let editor = File::options().write(true).open(beneath.join("file")).unwrap();
-    let mtime = editor.metadata().unwrap().modified().unwrap();
-    let ctime = || editor.metadata().map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
-    for text in ["1", "2", "3"] {
-        let before = ctime();
-        wait_until("the edit has another ctime", || {
-            editor.write_all_at(text.as_bytes(), 0).unwrap();
-            editor.set_modified(mtime).unwrap();
-            ctime() != before
-        });
-        assert_eq!(read_start(&open).unwrap(), text);
-    }
-    assert_eq!(open.metadata().unwrap().modified().unwrap(), mtime);
-}
-
-#[test]
-fn an_open_file_is_stale_after_its_first_edit_from_beneath() {
-    if !needs::fuse() {
-        return;
-    }
-    let files = "mkdir a; for name in a/read written cut script; do echo old > $name; done; chmod +x script";
-    let (cluster, _folder, beneath) = mount_with_a_way_beneath(files);
-    let names = ["a/read", "written", "cut", "script"];
-    let in_mount = |name| cluster.path("work").join(name);
-    let open = names.map(|it| File::options().read(true).write(true).open(in_mount(it)).unwrap());
-    open.iter().for_each(|file| assert_eq!(read_start(file).unwrap(), "old\n"));
-    fs::create_dir(beneath.join("a")).unwrap();
-    names.iter().for_each(|name| fs::write(beneath.join(name), "new\n").unwrap());
-
-    let [read, written, cut, script] = open;
-    assert_eq!(rustix::io::pwrite(&written, b"x", 0), Err(Errno::STALE));
-    assert_eq!(rustix::fs::ftruncate(&cut, 0), Err(Errno::STALE));
-    assert_eq!(read_start(&read), Err(Errno::STALE));
-    assert_eq!(read_start(&script).unwrap(), "old\n");
-    for name in names {
-        assert_eq!(fs::read_to_string(in_mount(name)).unwrap(), "new\n");
-    }
 }
 
 #[test]
@@ -618,30 +474,108 @@ fn status_answers_without_the_cluster_although_a_deleted_file_is_not_cached() {
     assert!(status.to_string().contains("the cluster does not answer"), "{status}");
 }
 
-/// No program is beneath the mount when it starts. A bind mount of the folder above leads there later.
 #[test]
-fn a_mount_shows_an_edit_that_comes_through_a_bind_mount() {
-    if !needs::root() || !needs::fuse() || !needs::programs(&["unshare"]) {
+fn files_that_root_saves_beneath_a_mount_are_reported_and_kept() {
+    let Some(cluster) = needs::root().then(|| cold_mount("echo old > file")).flatten() else {
+        return;
+    };
+    assert_snapshot!(transcript(&cluster, ".", r#"
+        echo mine > work/file; trunkline daemon stop; cd work; ls -A; trunkline mount .
+        echo beneath | tee file > new; trunkline land -m Beneath
+        cd "$PWD"; grep -r . *; trunkline land -m Above; trunkline cat file
+        cd ..; trunkline release work
+        trunkline daemon stop; mkdir saved; mv work/* saved; trunkline release work; grep -r . saved | sort
+    "#), @r#"
+    $ echo mine > work/file; trunkline daemon stop; cd work; ls -A; trunkline mount .
+    Stopped the node cache.
+    .trunkline
+    A shell that is in it must `cd "$PWD"` to see the files.
+    Mounted trunk 1 at ..
+    $ echo beneath | tee file > new; trunkline land -m Beneath
+    warning: these files were saved beneath the mount, and are no part of the working copy: file, new. Run `trunkline daemon stop` to uncover them, and move them elsewhere.
+    Error: the current folder lies beneath a mount that was made after it was entered
+    Hint: enter it again with `cd "$PWD"`
+    [exit 75]
+    $ cd "$PWD"; grep -r . *; trunkline land -m Above; trunkline cat file
+    mine
+    warning: these files were saved beneath the mount, and are no part of the working copy: file, new. Run `trunkline daemon stop` to uncover them, and move them elsewhere.
+    Landed as 2.
+    mine
+    $ cd ..; trunkline release work
+    Error: these files were saved beneath the mount, and are no part of the working copy: file, new. Run `trunkline daemon stop` to uncover them, and move them elsewhere
+    Hint: `trunkline release --force` deletes them
+    [exit 1]
+    $ trunkline daemon stop; mkdir saved; mv work/* saved; trunkline release work; grep -r . saved | sort
+    Stopped the node cache.
+    Mounted $ROOT/work again. A shell that is in it must `cd "$PWD"`.
+    Released work.
+    saved/file:beneath
+    saved/new:beneath
+    "#);
+}
+
+#[test]
+fn a_folder_that_another_container_serves_is_not_mounted_or_changed() {
+    if !(needs::root() && needs::fuse() && needs::programs(&["unshare"])) {
         return;
     }
     let cluster = Cluster::small();
-    cluster.land("First", &[("file", "old\n")]);
-    let script = r#"mkdir above other; trunkline mount above/work >&2; grep -r . above/work/*
-        for text in new newer; do
-            unshare --mount bash -ec "mount --bind above other; echo $text > other/work/file"
-            cat above/work/file
-        done"#;
-    assert_eq!(cluster.shell(script).ok(), "old\nnew\nnewer\n");
+    cluster.land("Start", &[("file", "old\n")]);
+    let script = r#"trap 'trunkline daemon stop >&2' EXIT; trunkline mount work >&2
+        second() {
+            unshare --mount bash -c "umount -lq work; export TRUNKLINE_CACHE_DIR=$PWD/cache2
+                (cd work; trunkline $*) 2>&1 | head -1; trunkline daemon stop >&2"
+        }
+        second pull; second pull --reattach
+        (cd work; echo mine > file; trunkline land -m Mine)
+        trunkline daemon stop >&2; (cd work/.trunkline/upper; trunkline status 2>&1 | head -1)
+        trunkline mount work >&2; trunkline daemon stop >&2; second mount ."#;
+    let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-ec", script]));
+    assert_snapshot!(shown.ok().replace(cluster.path("work").to_str().unwrap(), "work"), @r#"
+    Error: work is mounted by another node cache
+    Error: work is mounted by another node cache
+    Landed as 2.
+    Error: work/.trunkline/upper holds only the changed files of a mount
+    A shell that is in it must `cd "$PWD"` to see the files.
+    "#);
 }
 
-/// A file system such as ext4 gives the new symlink the inode number of the old one.
 #[test]
-fn a_mount_shows_a_symlink_that_has_been_replaced_from_beneath() {
-    if !needs::fuse() {
+fn a_time_changes_only_with_the_content_even_if_the_node_cache_misses_the_pull() {
+    if !(needs::fuse() && needs::programs(&["strace"])) {
         return;
     }
-    let cluster = super::Kind::Mount.in_new_cluster("touch other");
-    let script = r#"trunkline daemon stop >&2; cd work; trunkline status >&2
-        for target in {1..9}; do rm -f link; ln -s $target link; readlink -n "$PWD/link"; done"#;
-    assert_eq!(cluster.shell(script).ok(), "123456789");
+    let cluster = super::Kind::Mount.in_new_cluster("mkdir d; echo 0 | tee d/kept > d/changed");
+    let times = || {
+        cluster.run("mount work").ok();
+        let time = |name| cluster.path(name).metadata().unwrap().modified().unwrap();
+        ["work/d/kept", "work/d/changed"].map(time)
+    };
+    let mut before = times();
+    // Some of these kills come after the pull is saved, and before the mount has moved.
+    for count in 1.. {
+        cluster.land("Change", &[("d/changed", &count.to_string())]);
+        let killer = super::interrupted::killer("sendmsg", count);
+        let was_killed = super::interrupted::was_killed(&cluster, &killer, "pull");
+        cluster.shell("trunkline daemon stop; trunkline mount work; cd work; trunkline pull").ok();
+        let after = times();
+        assert!(
+            after[0] == before[0] && after[1] > before[1],
+            "kill {count}: {before:?} {after:?}"
+        );
+        kill_daemon(&cluster);
+        assert_eq!(times(), after);
+        before = after;
+        if !was_killed {
+            assert!(count > 3, "the pull makes more calls than that");
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_new_folder_inherits_the_set_group_id_bit() {
+    let Some(cluster) = cold_mount("touch file") else { return };
+    let script = "cd work; umask 022; mkdir a; chmod g+s a; mkdir a/b; stat -c %a a/b";
+    assert_eq!(cluster.shell(script).ok(), "2755\n");
 }

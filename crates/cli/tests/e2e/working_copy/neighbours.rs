@@ -280,5 +280,5 @@ for name in sys.argv[1:]:
     cluster.shell("python3 change.py work/large expected").ok();
     let spent_mib = written_mib() - before_mib;
     assert!(spent_mib < 4 * 16, "{spent_mib} MiB were written");
-    cluster.shell("trunkline daemon stop; cmp work/large expected").ok();
+    cluster.shell("trunkline daemon stop; cmp work/.trunkline/upper/large expected").ok();
 }

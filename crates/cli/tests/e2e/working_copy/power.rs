@@ -28,7 +28,7 @@ reboot() {
     mountpoint -q /proc/sys/kernel/random/boot_id || mount --bind boot /proc/sys/kernel/random/boot_id
 }
 come_back() {
-    if [ -d disk/work/.trunkline/mount ]; then trunkline mount disk/work; else trunkline checkout --resume disk/work; fi
+    if [ -d disk/work/.trunkline/upper ]; then trunkline mount disk/work; else trunkline checkout --resume disk/work; fi
     cd disk/work
 } > /dev/null
 "#;

@@ -21,8 +21,8 @@ use trunkline_working_copy::{Layout, Origin, WorkingCopyLock, mounts_within};
 use super::cluster::Remote;
 use super::session::Request;
 use crate::calls::{
-    BaseFiles, Done, FindLandedInMount, GetTouchedInMount, LandedFiles, ListMountBase, Mounted,
-    MoveMount, PinInMount, SetBypass, StartMount, StopMount, TouchedPaths,
+    BaseFiles, CheckMountLayout, Done, FindLandedInMount, GetTouchedInMount, LandedFiles,
+    ListMountBase, Mounted, MoveMount, PinInMount, SetBypass, StartMount, StopMount, TouchedPaths,
 };
 use crate::{Failure, Result};
 
@@ -31,10 +31,15 @@ impl Request<'_> {
         self.mounts()?;
         let (daemon, remote) = (self.daemon.clone(), self.remote().await?);
         self.run_to_the_end(async move {
-            let base = daemon.mounts.mount(&remote, call).await?;
-            Ok(Mounted { base, fetched_bytes: remote.fetched_bytes() })
+            let mount = daemon.mounts.mount(&remote, call).await?;
+            let stray_names = Some(mount.stray_names()?).filter(|names| !names.is_empty());
+            Ok(Mounted { base: mount.base(), fetched_bytes: remote.fetched_bytes(), stray_names })
         })
         .await
+    }
+
+    pub async fn check_mount_layout(&mut self, _: CheckMountLayout) -> Result<Done> {
+        Ok(Done {})
     }
 
     pub async fn stop_mount(&mut self, StopMount { root, force }: StopMount) -> Result<Done> {
@@ -65,11 +70,7 @@ impl Request<'_> {
     }
 
     pub async fn get_touched_in_mount(&mut self, call: GetTouchedInMount) -> Result<TouchedPaths> {
-        let mount = self.mounts()?.get(&call.root)?;
-        // The command may have waited for its lock since it began, and a release deletes whatever
-        // was saved before this scan.
-        mount.show_changes_from_beneath().await;
-        Ok(TouchedPaths { paths: mount.touched().await? })
+        Ok(TouchedPaths { paths: self.mounts()?.get(&call.root)?.touched().await? })
     }
 
     pub async fn list_mount_base(&mut self, call: ListMountBase) -> Result<BaseFiles> {
@@ -187,8 +188,8 @@ impl Mounts {
         ))
     }
 
-    /// Mounts the working copy that is at `root`, or a new one, and returns its base.
-    async fn mount(&self, remote: &Remote, call: StartMount) -> Result<Seq> {
+    /// Mounts the working copy that is at `root`, or a new one.
+    async fn mount(&self, remote: &Remote, call: StartMount) -> Result<Arc<Mount>> {
         let StartMount { root, at, may_create, draft, .. } = call;
         let (client, contents) = (remote.client.clone(), remote.contents.clone());
         let source = TrunkSource { client, contents, trees: self.trees.clone() };
@@ -205,7 +206,6 @@ impl Mounts {
             Ok(mount) => {
                 mount.set_source(source).await?;
                 mount.write_back_maps()?;
-                mount.show_changes_from_beneath().await;
                 mount
             }
             Err(_) => {
@@ -228,7 +228,7 @@ impl Mounts {
                 "leave out --at to use it, or name a new folder",
             ));
         }
-        Ok(mount.base())
+        Ok(mount)
     }
 
     async fn create(
@@ -237,7 +237,7 @@ impl Mounts {
         root: &Path,
         at: Option<Seq>,
         draft: Option<VersionNumber>,
-    ) -> Result<Seq> {
+    ) -> Result<Arc<Mount>> {
         let existed = root.exists();
         let target = block_in_place(|| Target::claim(root))?;
         let base = match at {
@@ -249,7 +249,8 @@ impl Mounts {
         let origin =
             Origin { trunk, base, selection, layout: Layout::Mount, base_id: view.id(), draft };
         block_in_place(|| target.fill_with_state_only(origin))?;
-        if let Err(failure) = self.start(root, source, Some(view)).await {
+        let started = self.start(root, source, Some(view)).await;
+        if started.is_err() {
             block_in_place(|| {
                 trunkline_mount::ensure_unmounted(root)?;
                 Ok::<_, Failure>(trunkline_checkout::remove_state_only(root)?)
@@ -257,9 +258,8 @@ impl Mounts {
             if !existed {
                 let _ = std::fs::remove_dir(root);
             }
-            return Err(failure);
         }
-        Ok(base)
+        started
     }
 
     async fn start(
@@ -310,9 +310,13 @@ impl From<Error> for Failure {
             }
             Error::CannotBypass(_) => "without root, send the build's output to a folder elsewhere",
             Error::MountedElsewhere(_) => {
-                "set TRUNKLINE_CACHE_DIR as it was when it was mounted; if it has been moved since, \
-                 run `trunkline daemon stop`"
+                "work in the container and with the TRUNKLINE_CACHE_DIR that mounted it, or run \
+                 `trunkline daemon stop` there first"
             }
+            Error::UpperFolder(_) => {
+                "run `trunkline mount` with the folder that holds this `.trunkline`"
+            }
+            Error::CannotMove(..) => "nothing is lost; put that right, and run the command again",
             Error::Io(_) | Error::State(_) => "",
         };
         Failure::local(error, hint)

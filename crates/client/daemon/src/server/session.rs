@@ -213,6 +213,7 @@ impl Request<'_> {
             ReadFiles => read_files,
             GetDraftBase => get_draft_base,
             StartMount => start_mount,
+            CheckMountLayout => check_mount_layout,
             StopMount => stop_mount,
             MoveMount => move_mount,
             GetTouchedInMount => get_touched_in_mount,

@@ -84,9 +84,6 @@ impl MergedTree {
         if to.size.is_none() && mode.is_none() && uid.is_none() && gid.is_none() && !sets_times {
             return Ok(now);
         }
-        if now.kind == fuser::FileType::RegularFile {
-            self.recheck_open_file(number)?;
-        }
         // Truncating to nothing need not fetch the old content.
         if to.size == Some(0) {
             self.copy_up_empty(number)?;

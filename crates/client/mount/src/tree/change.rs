@@ -41,11 +41,8 @@ impl MergedTree {
         offset: u64,
         data: &[u8],
     ) -> Attempt<u32> {
-        self.inodes.get_mut(number)?.has_pages = true;
-        self.change_inode(number, |tree| {
-            tree.writable(fetched, number)?.write_all_at(data, offset)?;
-            Ok(data.len() as u32)
-        })
+        self.writable(fetched, number)?.write_all_at(data, offset)?;
+        Ok(data.len() as u32)
     }
 
     pub fn make(
@@ -61,10 +58,12 @@ impl MergedTree {
         }
         self.copy_up_folder(folder)?;
         let number = match new {
-            NewEntry::Node(kind, permissions) => self.make_node(&path, *kind, *permissions)?,
+            NewEntry::Node(kind, permissions) => {
+                self.make_node((folder, name), &path, *kind, *permissions)?
+            }
             NewEntry::Symlink(target) => {
                 self.upper.make_symlink(&path, target.as_os_str().as_bytes())?;
-                self.inodes.add(Backing::Upper(FileType::Symlink), self.base.time)
+                self.inodes.add_upper((folder, name), FileType::Symlink)
             }
             NewEntry::HardLink(number) => {
                 let original = self.inodes.path(*number)?;
@@ -74,14 +73,17 @@ impl MergedTree {
             }
         };
         self.inodes.link(number, folder, name)?;
-        if self.inodes.get(number)?.stamp.is_none() {
-            self.renew_stamp(number);
-        }
         self.inodes.count_lookup(number);
         Ok(self.attributes(number)?)
     }
 
-    fn make_node(&mut self, path: &Path, kind: FileType, permissions: u32) -> Attempt<INodeNo> {
+    fn make_node(
+        &mut self,
+        place: (INodeNo, &OsStr),
+        path: &Path,
+        kind: FileType,
+        permissions: u32,
+    ) -> Attempt<INodeNo> {
         let (mode, mut file) = (fs::Mode::from_raw_mode(permissions), None);
         match kind {
             FileType::Directory => fs::mkdirat(&self.upper, path, mode)?,
@@ -95,9 +97,13 @@ impl MergedTree {
         // Creating has applied this process's umask, which is not the program's.
         match &file {
             Some(file) => fs::fchmod(file, mode)?,
-            None => self.upper.set_mode(path, permissions)?,
+            None => {
+                // A new folder has inherited this bit from its parent.
+                let made = self.upper.stat(path)?.ok_or(Errno::NOENT)?;
+                self.upper.set_mode(path, permissions | made.st_mode & libc::S_ISGID)?;
+            }
         }
-        let number = self.inodes.add(Backing::Upper(kind), self.base.time);
+        let number = self.inodes.add_upper(place, kind);
         file.map(|file| self.keep_open(number, file.into()));
         Ok(number)
     }
@@ -247,8 +253,6 @@ impl MergedTree {
 
     /// Opens a regular file for writing, after copying it up.
     pub fn writable(&mut self, fetched: &mut Fetched, number: INodeNo) -> Attempt<Arc<File>> {
-        // A copy must not replace a file that has been made from beneath.
-        self.recheck_open_file(number)?;
         self.copy_up(fetched, number)?;
         Ok(self.file(number)?)
     }
@@ -289,7 +293,7 @@ impl MergedTree {
             if let Backing::BaseFile(file) = backing {
                 self.upper.make_stub(&path, &file)?;
                 self.unsynced.add(path.parent().unwrap_or(&path));
-                let time = inode.map_or(self.base.time, |inode| {
+                let time = inode.map_or(self.times.of(path.as_os_str().as_bytes()), |inode| {
                     inode.has_stub = true;
                     inode.time
                 });
@@ -309,7 +313,7 @@ impl MergedTree {
         if let Some(folder) = repo_path(&path).filter(|it| self.whiteouts.covering(it).is_none()) {
             // Asks for the tree nodes a level at a time, where the walk below would ask one by one.
             let (all, start) = (Selection::from(vec![folder]), Default::default());
-            self.base.view.changes_since(fetched, &View::default(), &all, &start, usize::MAX)?;
+            self.base.changes_since(fetched, &View::default(), &all, &start, usize::MAX)?;
         }
         let is_upper = self.inodes.get(top)?.backing != Backing::BaseFolder;
         let (mut base_only, mut folders) = (Vec::new(), vec![(path, Some(top), is_upper)]);

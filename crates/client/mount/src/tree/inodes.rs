@@ -1,8 +1,14 @@
 //! The files and folders that the kernel knows by number.
+//!
+//! Programs such as `tar` compare inode numbers, so a file must keep its number when the kernel
+//! forgets it. An inode's *natural* number is a hash of its folder's number and its name, which the
+//! next lookup computes again. An inode that has any other number, as after a rename, stays in memory
+//! for as long as it has a name.
 
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -11,8 +17,11 @@ use fuser::INodeNo;
 use rustix::fs::FileType;
 use rustix::io::Errno;
 use trunkline_model::FileEntry;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::beneath::UpperStamp;
+/// Natural numbers start here, and stay below 2^53, which JavaScript can hold. Spare numbers count up
+/// from the root's.
+const NATURAL_NUMBER_MIN: u64 = 1 << 52;
 
 /// Where an inode's data is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,8 +41,6 @@ pub(crate) struct Inode {
     pub links: Vec<(INodeNo, OsString)>,
     /// Whether this file of the base has a stub in the upper layer.
     pub has_stub: bool,
-    /// Whether a program has made a file in the place of this file of the base, from beneath the mount.
-    pub is_overwritten: bool,
     /// The times of a file of the base.
     pub time: SystemTime,
     /// Keeps a removed file usable for the programs that have it open.
@@ -44,10 +51,6 @@ pub(crate) struct Inode {
     pub miss_count: u32,
     /// Of a file of the base: how much has been read.
     pub read_bytes: u64,
-    /// Whether the kernel may hold pages of this file, because it has read or written some.
-    pub has_pages: bool,
-    /// Of an inode of the upper layer, once the mount has looked at it.
-    pub stamp: Option<UpperStamp>,
     children: HashMap<OsString, INodeNo>,
     /// How many references the kernel holds.
     lookups: u64,
@@ -58,17 +61,45 @@ pub(crate) struct Inode {
 pub(crate) struct Inodes {
     table: HashMap<INodeNo, Inode>,
     by_upper_number: HashMap<u64, INodeNo>,
-    /// Numbers are never used twice, so a stale request cannot reach another file.
-    last: u64,
+    /// The last number that was given to an inode whose natural number was in use.
+    last_spare: u64,
+}
+
+fn natural_number(folder: INodeNo, name: &OsStr) -> INodeNo {
+    INodeNo(NATURAL_NUMBER_MIN + xxh3_64_with_seed(name.as_bytes(), folder.0) % NATURAL_NUMBER_MIN)
+}
+
+impl Inode {
+    fn new(backing: Backing, time: SystemTime) -> Self {
+        Inode {
+            backing,
+            links: Vec::new(),
+            has_stub: false,
+            time,
+            orphan: None,
+            listing: None,
+            miss_count: 0,
+            read_bytes: 0,
+            children: HashMap::new(),
+            lookups: 0,
+            shared_as: None,
+        }
+    }
+
+    /// Whether nothing refers to the inode, and no later lookup needs it to find its number.
+    fn can_be_dropped(&self, number: INodeNo) -> bool {
+        let is_natural = |(folder, name): &(INodeNo, OsString)| {
+            self.shared_as.is_none() && natural_number(*folder, name) == number
+        };
+        self.lookups == 0 && self.children.is_empty() && self.links.iter().all(is_natural)
+    }
 }
 
 impl Inodes {
     pub fn new() -> Self {
-        let mut inodes = Inodes { table: HashMap::new(), by_upper_number: HashMap::new(), last: 0 };
-        let root = inodes.add(Backing::Upper(FileType::Directory), SystemTime::UNIX_EPOCH);
-        assert_eq!(root, INodeNo::ROOT, "the kernel expects the root to have the first number");
-        inodes.count_lookup(root);
-        inodes
+        let root = Inode::new(Backing::Upper(FileType::Directory), SystemTime::UNIX_EPOCH);
+        let table = HashMap::from([(INodeNo::ROOT, root)]);
+        Inodes { table, by_upper_number: HashMap::new(), last_spare: INodeNo::ROOT.0 }
     }
 
     pub fn get(&self, number: INodeNo) -> Result<&Inode, Errno> {
@@ -89,11 +120,6 @@ impl Inodes {
         numbers.filter_map(|number| self.table.get(number))
     }
 
-    /// The names in a folder that the kernel knows.
-    pub fn child_names(&self, folder: INodeNo) -> Vec<OsString> {
-        self.table.get(&folder).into_iter().flat_map(|it| it.children.keys().cloned()).collect()
-    }
-
     /// The inode at a path, if the kernel knows it.
     pub fn at(&self, path: &Path) -> Option<INodeNo> {
         path.iter().try_fold(INodeNo::ROOT, |folder, name| self.child(folder, name))
@@ -110,32 +136,26 @@ impl Inodes {
         Ok(names.into_iter().rev().collect())
     }
 
-    /// The files that a program may have written to through a memory map.
-    pub fn files_with_pages(&self) -> Vec<PathBuf> {
-        let files = self.table.iter().filter(|(_, inode)| inode.has_pages);
-        files.filter_map(|(number, _)| self.path(*number).ok()).collect()
+    /// Makes the inode that is about to be linked at this name in this folder.
+    pub fn add(
+        &mut self,
+        (folder, name): (INodeNo, &OsStr),
+        backing: Backing,
+        time: SystemTime,
+    ) -> INodeNo {
+        let mut number = natural_number(folder, name);
+        // The name's previous inode may have been renamed, or may still be open.
+        if self.table.contains_key(&number) {
+            self.last_spare += 1;
+            number = INodeNo(self.last_spare);
+        }
+        self.table.insert(number, Inode::new(backing, time));
+        number
     }
 
-    pub fn add(&mut self, backing: Backing, time: SystemTime) -> INodeNo {
-        self.last += 1;
-        let inode = Inode {
-            backing,
-            links: Vec::new(),
-            has_stub: false,
-            is_overwritten: false,
-            time,
-            orphan: None,
-            listing: None,
-            miss_count: 0,
-            read_bytes: 0,
-            has_pages: false,
-            stamp: None,
-            children: HashMap::new(),
-            lookups: 0,
-            shared_as: None,
-        };
-        self.table.insert(INodeNo(self.last), inode);
-        INodeNo(self.last)
+    /// Like [`Self::add`], for an inode of the upper layer, which has its times there.
+    pub fn add_upper(&mut self, place: (INodeNo, &OsStr), kind: FileType) -> INodeNo {
+        self.add(place, Backing::Upper(kind), SystemTime::UNIX_EPOCH)
     }
 
     /// The inode of a file with several links, if the kernel knows it by another name already.
@@ -163,28 +183,37 @@ impl Inodes {
         Ok(())
     }
 
+    /// Takes a name away. A folder loses the names of all that is beneath it too.
     pub fn unlink(&mut self, folder: INodeNo, name: &OsStr) -> Option<INodeNo> {
-        let number = self.table.get_mut(&folder)?.children.remove(name)?;
-        let inode = self.table.get_mut(&number)?;
-        inode.links.retain(|link| (link.0, &*link.1) != (folder, name));
-        if inode.links.is_empty() && inode.backing != Backing::Upper(FileType::RegularFile) {
-            // Only a regular file is kept open, so the upper layer may reuse this inode's number.
-            self.unshare(number);
+        let top = self.child(folder, name)?;
+        let (mut names, mut nameless) = (vec![(folder, name.to_owned())], Vec::new());
+        while let Some(link) = names.pop() {
+            let number = self.table.get_mut(&link.0)?.children.remove(&link.1)?;
+            let inode = self.table.get_mut(&number)?;
+            inode.links.retain(|other| *other != link);
+            if inode.links.is_empty() && inode.orphan.is_none() {
+                names.extend(inode.children.keys().map(|name| (number, name.clone())));
+                // Nothing keeps the inode open, so the upper layer may reuse its number.
+                self.unshare(number);
+                nameless.push(number);
+            }
         }
-        Some(number)
+        // The kernel sends no `forget` for an inode that was kept only for its number.
+        nameless.into_iter().for_each(|number| self.forget(number, 0));
+        Some(top)
     }
 
     pub fn count_lookup(&mut self, number: INodeNo) {
         self.table.entry(number).and_modify(|inode| inode.lookups += 1);
     }
 
-    /// Takes back references of the kernel. An inode without references or children is dropped, and
+    /// Takes back references of the kernel. An inode that is no longer needed is dropped, and
     /// then perhaps the folders above it.
     pub fn forget(&mut self, number: INodeNo, lookups: u64) {
         self.table.entry(number).and_modify(|it| it.lookups = it.lookups.saturating_sub(lookups));
         let mut candidates = vec![number];
         while let Some(number) = candidates.pop() {
-            let is_unused = |inode: &Inode| inode.lookups == 0 && inode.children.is_empty();
+            let is_unused = |inode: &Inode| inode.can_be_dropped(number);
             if number == INodeNo::ROOT || !self.table.get(&number).is_some_and(is_unused) {
                 continue;
             }

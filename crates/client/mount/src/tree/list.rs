@@ -85,7 +85,7 @@ impl MergedTree {
         else {
             return Ok(Vec::new());
         };
-        let entries = self.base.view.list(fetched, &folder, None, usize::MAX)?;
+        let entries = self.base.list(fetched, &folder, None, usize::MAX)?;
         let shows =
             |name: &Name| folder.join(name).is_ok_and(|it| self.whiteouts.covering(&it).is_none());
         let shown = entries.into_iter().flat_map(|page| page.items).filter(|(name, _)| shows(name));
@@ -111,7 +111,7 @@ impl MergedTree {
         };
         // Later misses lie beyond what the first batch covered, so they go on from there.
         let after = Name::new(name.as_bytes()).ok().filter(|_| misses > 2);
-        let entries = self.base.view.list(fetched, &path, after.as_ref(), SIBLINGS_MAX)?;
+        let entries = self.base.list(fetched, &path, after.as_ref(), SIBLINGS_MAX)?;
         let mut bytes = 0;
         let in_base = entries.into_iter().flat_map(|page| page.items).filter_map(|it| it.1.file());
         let moved_here = self.inodes.children(folder).filter_map(|inode| match inode.backing {

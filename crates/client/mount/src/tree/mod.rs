@@ -4,13 +4,13 @@
 //! lacks a tree node or a file's content ends with an `AttemptError` that names what it needs.
 
 mod attributes;
-mod beneath;
 mod change;
 mod inodes;
 mod list;
 mod rebase;
 #[cfg(test)]
 mod tests;
+mod times;
 mod whiteouts;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -20,7 +20,6 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use fuser::{FileAttr, INodeNo};
 use rustix::fs::{FileType, Stat};
@@ -36,6 +35,7 @@ use crate::upper::{PRIVATE_FOLDER, TemporaryFile, UnsyncedFolders, UpperLayer, k
 pub(crate) use attributes::fuse_kind;
 pub(crate) use change::NewEntry;
 pub(crate) use rebase::BaseMove;
+pub(crate) use times::BaseTimes;
 #[cfg(feature = "fuzzing")]
 pub use whiteouts::hidden_by;
 
@@ -70,18 +70,11 @@ pub(crate) enum ReadSource {
     BaseFile { file: FileEntry, is_read_ahead_due: bool },
 }
 
-/// The trunk at one number, as a mount shows it.
-#[derive(Clone)]
-pub(crate) struct MountBase {
-    pub view: Arc<View>,
-    /// When the mount moved to this base. A file gets this time when the kernel first asks for it,
-    /// so a file that a pull has changed is newer than whatever was built before the pull.
-    pub time: SystemTime,
-}
-
 pub(crate) struct MergedTree {
     pub upper: UpperLayer,
-    pub base: MountBase,
+    /// The trunk at one number.
+    pub base: Arc<View>,
+    pub times: BaseTimes,
     whiteouts: Whiteouts,
     pub inodes: Inodes,
     pub unsynced: UnsyncedFolders,
@@ -92,8 +85,8 @@ pub(crate) struct MergedTree {
     pub fenced: HashSet<PathBuf>,
     /// Set once the upper layer may belong to another mount, or be removed. Every operation then fails.
     pub is_stopped: bool,
-    /// When the upper layer was last searched for changes from beneath the mount.
-    compared_at: SystemTime,
+    /// The files for which the kernel has sent pages of memory maps, since those were last asked for.
+    pub written_back: HashSet<INodeNo>,
     /// The kernel reports no `open`, so files are opened on demand and kept open for a while.
     open_files: HashMap<INodeNo, Arc<File>>,
 }
@@ -116,17 +109,18 @@ fn backing_of(found: PathEntry) -> Backing {
 }
 
 impl MergedTree {
-    pub fn new(upper: UpperLayer, base: MountBase) -> io::Result<Self> {
+    pub fn new(upper: UpperLayer, base: Arc<View>, times: BaseTimes) -> io::Result<Self> {
         Ok(MergedTree {
             whiteouts: Whiteouts::open(&upper)?,
             upper,
             base,
+            times,
             inodes: Inodes::new(),
             unsynced: UnsyncedFolders::default(),
             bypassed: HashSet::new(),
             fenced: HashSet::new(),
             is_stopped: false,
-            compared_at: SystemTime::now(),
+            written_back: HashSet::new(),
             open_files: HashMap::new(),
         })
     }
@@ -134,7 +128,7 @@ impl MergedTree {
     /// What the base has at `path`, unless that has been deleted.
     fn in_base(&self, fetched: &Fetched, path: &Path) -> Attempt<Option<PathEntry>> {
         match repo_path(path).filter(|path| self.whiteouts.covering(path).is_none()) {
-            Some(path) => Ok(self.base.view.find(fetched, &path)?),
+            Some(path) => Ok(self.base.find(fetched, &path)?),
             None => Ok(None),
         }
     }
@@ -147,14 +141,8 @@ impl MergedTree {
         folder: INodeNo,
         name: &OsStr,
     ) -> Attempt<Option<FileAttr>> {
-        let is_edited = self.recheck_name(folder, name);
         let Some(number) = self.child(fetched, folder, name)? else { return Ok(None) };
-        let mut attributes = self.attributes(number)?;
-        if is_edited {
-            // The kernel drops a file's pages only for another size or mtime, and the edit may have
-            // kept both. No program sees this time, because these attributes expire at once.
-            attributes.mtime += Duration::from_nanos(1);
-        }
+        let attributes = self.attributes(number)?;
         self.inodes.count_lookup(number);
         Ok(Some(attributes))
     }
@@ -199,9 +187,12 @@ impl MergedTree {
         }
         let may_be_upper = self.inodes.get(folder)?.backing != Backing::BaseFolder;
         let number = match if may_be_upper { self.upper.stat(&path)? } else { None } {
-            Some(stat) => self.inode_of_upper(&path, &stat)?,
+            Some(stat) => self.inode_of_upper((folder, name), &path, &stat)?,
             None => match self.in_base(fetched, &path)? {
-                Some(found) => self.inodes.add(backing_of(found), self.base.time),
+                Some(found) => {
+                    let time = self.times.of(path.as_os_str().as_bytes());
+                    self.inodes.add((folder, name), backing_of(found), time)
+                }
                 None => return Ok(None),
             },
         };
@@ -209,16 +200,20 @@ impl MergedTree {
         Ok(Some(number))
     }
 
-    fn inode_of_upper(&mut self, path: &Path, stat: &Stat) -> io::Result<INodeNo> {
+    fn inode_of_upper(
+        &mut self,
+        place: (INodeNo, &OsStr),
+        path: &Path,
+        stat: &Stat,
+    ) -> io::Result<INodeNo> {
         if let Some(file) = self.upper.stub(path, stat)? {
             let time = attributes::system_time(stat.st_mtime, stat.st_mtime_nsec);
-            let number = self.inodes.add(Backing::BaseFile(file), time);
+            let number = self.inodes.add(place, Backing::BaseFile(file), time);
             self.inodes.get_mut(number)?.has_stub = true;
             return Ok(number);
         }
         Ok(self.inodes.sharing(stat.st_ino).unwrap_or_else(|| {
-            let number = self.inodes.add(Backing::Upper(kind_of(stat)), self.base.time);
-            self.inodes.get_mut(number).into_iter().for_each(|it| it.stamp = Some(stat.into()));
+            let number = self.inodes.add_upper(place, kind_of(stat));
             if stat.st_nlink > 1 && kind_of(stat) != FileType::Directory {
                 self.inodes.share(number, stat.st_ino);
             }
@@ -237,6 +232,12 @@ impl MergedTree {
     pub fn forget(&mut self, number: INodeNo, lookups: u64) {
         self.inodes.forget(number, lookups);
         self.open_files.remove(&number);
+        self.written_back.remove(&number);
+    }
+
+    /// The paths of [`Self::written_back`], which starts anew.
+    pub fn take_written_back(&mut self) -> Vec<PathBuf> {
+        self.written_back.drain().filter_map(|number| self.inodes.path(number).ok()).collect()
     }
 
     /// Opens a regular file of the upper layer.
@@ -260,7 +261,6 @@ impl MergedTree {
     /// Finds the bytes for a read of `length` bytes from a file or a symlink.
     pub fn start_read(&mut self, number: INodeNo, length: usize) -> io::Result<ReadSource> {
         let inode = self.inodes.get_mut(number)?;
-        inode.has_pages = true;
         Ok(match inode.backing {
             Backing::BaseFile(file) => {
                 let intervals_before = inode.read_bytes / READ_AHEAD_INTERVAL_BYTES;

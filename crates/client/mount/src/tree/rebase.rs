@@ -5,30 +5,39 @@ use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
 
 use fuser::INodeNo;
 use rustix::fs::{self, AtFlags, FileType};
 use trunkline_model::{
-    FileChange, FileEntry, Mode, Name, PathEntry, RepoPath, Selection, TreeId, identify_content,
+    FileChange, FileEntry, Mode, Name, PathEntry, RepoPath, Selection, TreeId, View,
+    identify_content,
 };
 
 use super::attributes::{permissions, system_time};
 use super::inodes::Backing;
-use super::{Fetched, MergedTree, MountBase, backing_of, repo_path};
+use super::{Fetched, MergedTree, backing_of, disk_path, repo_path};
 use crate::error::Attempt;
 use crate::upper::kind_of;
 
-/// What is left to do after a move of the base, or after changes from beneath the mount.
+/// What is left to do after a move of the base.
 #[derive(Default)]
 pub(crate) struct BaseMove {
     /// The names, each in a folder, for which the kernel may have cached a wrong answer.
     pub stale_names: HashMap<(INodeNo, OsString), StaleName>,
     /// Folders whose entries may differ.
     pub stale_folders: HashSet<INodeNo>,
-    /// Files whose contents or attributes may differ.
-    pub stale_files: Vec<INodeNo>,
     /// Upper files that equalled the new base, and are now read from the base.
     pub dropped_copies: Vec<FileEntry>,
+}
+
+impl BaseMove {
+    /// The inodes of which the kernel must be told.
+    fn inodes(&self) -> impl Iterator<Item = INodeNo> {
+        let replaced = self.stale_names.values().filter_map(|stale| stale.old_inode);
+        replaced.chain(self.stale_folders.iter().copied())
+    }
 }
 
 pub(crate) struct StaleName {
@@ -88,10 +97,12 @@ impl MergedTree {
     ///
     /// A file that changed gets a new inode, so a program that has it open goes on reading the old
     /// bytes, as it would if the file had been replaced by a rename.
+    ///
+    /// The caller must invalidate the kernel's cache, and then call [`Self::finish_move`].
     pub fn move_base(
         &mut self,
         fetched: &Fetched,
-        new: &MountBase,
+        new: &Arc<View>,
         changes: &[FileChange],
     ) -> Attempt<BaseMove> {
         // All missing tree nodes are collected, so that one round trip fetches a whole level.
@@ -101,7 +112,7 @@ impl MergedTree {
         let bypassed = self.hide_bypassed()?;
         let mut revealed = BTreeSet::new();
         for path in self.whiteouts.paths().filter(|it| !bypassed.iter().any(|to| it.covers(to))) {
-            if new.view.find(fetched, path).map_err(|lack| missing.extend(lack.0)) == Ok(None) {
+            if new.find(fetched, path).map_err(|lack| missing.extend(lack.0)) == Ok(None) {
                 revealed.insert(path.clone());
             }
         }
@@ -116,13 +127,21 @@ impl MergedTree {
         revealed
             .extend(redundant.iter().filter_map(|it| self.whiteouts.covering(&it.path)).cloned());
         self.whiteouts.reveal(&self.upper, &revealed)?;
+        let now = SystemTime::now();
+        for change in changes {
+            if !self.has_same_content(fetched, change) {
+                self.times.note_change(&change.path, now);
+            }
+        }
         self.base = new.clone();
+        // No other inode may get one of these numbers before the kernel has been told of it.
+        moved.inodes().for_each(|number| self.inodes.count_lookup(number));
         for (folder, name) in moved.stale_names.keys() {
             self.inodes.unlink(*folder, name);
         }
         for folder in &moved.stale_folders {
             let inode = self.inodes.get_mut(*folder)?;
-            (inode.time, inode.listing) = (new.time, None);
+            (inode.time, inode.listing) = (now, None);
             if inode.backing == Backing::Upper(FileType::Directory) {
                 let _ = self.mark_changed(*folder);
             }
@@ -135,11 +154,27 @@ impl MergedTree {
         Ok(moved)
     }
 
+    pub fn finish_move(&mut self, moved: &BaseMove) {
+        moved.inodes().for_each(|number| self.forget(number, 1));
+    }
+
+    /// Whether the present base is known to have this content already, as it has if lands have changed
+    /// only the mode, or have changed the file and changed it back. Nothing is fetched for this.
+    fn has_same_content(&self, fetched: &Fetched, FileChange { path, file }: &FileChange) -> bool {
+        let known = self.inodes.at(disk_path(path)).and_then(|number| self.inodes.get(number).ok());
+        let old = match known.map(|inode| (inode.backing, inode.has_stub)) {
+            Some((Backing::BaseFile(old), false)) => Some(old),
+            _ => self.base.find(fetched, path).ok().flatten().and_then(PathEntry::file),
+        };
+        let data = |file: FileEntry| (file.content, file.mode == Mode::Symlink);
+        old.is_some() && old.map(data) == file.map(data)
+    }
+
     /// Follows each changed path down through the folders that the kernel knows.
     fn find_stale_names(
         &self,
         fetched: &Fetched,
-        new: &MountBase,
+        new: &View,
         changes: &[FileChange],
         missing: &mut Vec<TreeId>,
     ) -> Attempt<BaseMove> {
@@ -160,10 +195,8 @@ impl MergedTree {
                     // A folder that stays keeps its inode, since a shell may be in it.
                     Some((Backing::BaseFolder, _)) => {
                         !holds_changed_file && checked_folders.insert(child) && {
-                            let found = new
-                                .view
-                                .find(fetched, &path())
-                                .map_err(|lack| missing.extend(lack.0));
+                            let found =
+                                new.find(fetched, &path()).map_err(|lack| missing.extend(lack.0));
                             found.is_ok_and(|found| {
                                 found.map(backing_of) != Some(Backing::BaseFolder)
                             })
@@ -216,13 +249,14 @@ impl MergedTree {
         let path = upper_path(change.path.as_bytes());
         let Some((file, stat)) = change.file.zip(self.upper.stat(path)?) else { return Ok(None) };
         fs::unlinkat(&self.upper, path, AtFlags::empty())?;
+        let time = system_time(stat.st_mtime, stat.st_mtime_nsec);
+        self.times.set(change.path.as_bytes(), time);
         if let Some(number) = self.inodes.at(path) {
             self.open_files.remove(&number);
             self.inodes.unshare(number);
             let inode = self.inodes.get_mut(number)?;
             (inode.backing, inode.orphan, inode.has_stub) = (Backing::BaseFile(file), None, false);
-            inode.stamp = None;
-            inode.time = system_time(stat.st_mtime, stat.st_mtime_nsec);
+            inode.time = time;
         }
         Ok((kind_of(&stat) == FileType::RegularFile).then_some(file))
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -23,11 +24,16 @@ struct Fixture {
     copy_count: usize,
 }
 
+fn open_tree(folder: &Path, base: Arc<View>) -> MergedTree {
+    let upper = UpperLayer::open(folder).unwrap();
+    let times = BaseTimes::open(&upper, SystemTime::UNIX_EPOCH).unwrap();
+    MergedTree::new(upper, base, times).unwrap()
+}
+
 impl Fixture {
     fn new(files: &[(&str, &str)]) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let base = MountBase { view: Arc::default(), time: SystemTime::UNIX_EPOCH };
-        let tree = MergedTree::new(UpperLayer::open(folder.path()).unwrap(), base).unwrap();
+        let tree = open_tree(folder.path(), Arc::default());
         let mut fixture = Fixture { folder, tree, texts: HashMap::new(), copy_count: 0 };
         fixture.pull(&Vec::from_iter(files.iter().map(|(path, text)| (*path, Some(*text)))));
         fixture
@@ -41,19 +47,21 @@ impl Fixture {
             Change { path: path.parse().unwrap(), file, copied_from: None }
         };
         let changes = Vec::from_iter(files.iter().map(&mut change));
-        let old = &self.tree.base.view;
+        let old = &self.tree.base;
         let view = old.advanced(Seq(old.seq().0 + 1), Default::default(), &changes);
-        let base = MountBase { view: Arc::new(view), time: SystemTime::now() };
+        let base = Arc::new(view);
         let changes = Vec::from_iter(
             changes.into_iter().map(|it| FileChange { path: it.path, file: it.file }),
         );
-        self.run(|tree, fetched| tree.move_base(fetched, &base, &changes)).unwrap()
+        let moved = self.run(|tree, fetched| tree.move_base(fetched, &base, &changes)).unwrap();
+        self.tree.finish_move(&moved);
+        self.tree.times.save(&self.tree.upper).unwrap();
+        moved
     }
 
     /// Forgets all that is in memory, as a restart of the node cache does.
     fn restart(&mut self) {
-        let upper = UpperLayer::open(self.folder.path()).unwrap();
-        self.tree = MergedTree::new(upper, self.tree.base.clone()).unwrap();
+        self.tree = open_tree(self.folder.path(), self.tree.base.clone());
     }
 
     fn run<T>(
@@ -206,6 +214,53 @@ fn work_that_has_landed_stops_being_touched_and_hides_no_later_land() {
 
     mount.pull(&[("deleted", Some("2")), ("edited", Some("2"))]);
     assert_eq!(mount.files(), "deleted=2 edited=2");
+}
+
+#[test]
+fn a_time_changes_only_with_the_content_across_pulls_and_restarts() {
+    let names = ["kept", "changed", "changed back", "landed", "moved"];
+    let mut mount = Fixture::new(&names.map(|name| (name, "1")));
+    mount.append("landed", "+");
+    let times = |mount: &mut Fixture| names.map(|name| mount.look_up(name).unwrap().mtime);
+    let before = times(&mut mount);
+    mount.restart();
+    mount.pull(&[("changed", Some("2")), ("changed back", Some("1")), ("landed", Some("1+"))]);
+    mount.rename("moved", "away").unwrap();
+    mount.rename("away", "moved").unwrap();
+    let after = times(&mut mount);
+    let changed = Vec::from_iter((0..5).filter(|at| before[*at] != after[*at]).map(|at| names[at]));
+    assert_eq!(changed, ["changed"]);
+
+    // Enough moves to compact the journal.
+    for round in 0..20 {
+        mount.pull(&[("other", Some(&round.to_string()))]);
+        mount.restart();
+        assert_eq!(times(&mut mount), after);
+    }
+    assert!(std::fs::metadata(mount.tree.upper.private("times")).unwrap().len() < 16 * 16);
+}
+
+#[test]
+fn a_file_keeps_its_inode_number_when_the_kernel_forgets_it() {
+    let mut mount = Fixture::new(&[("d/landed", "1"), ("d/pulled", "1"), ("old/inner", "1")]);
+    mount.look_up("d/pulled");
+    mount.pull(&[("d/pulled", Some("2"))]);
+    mount.append("d/new", "1");
+    mount.rename("d/new", "d/renamed").unwrap();
+    mount.append("d/new", "2");
+    mount.rename("old", "moved").unwrap();
+    let (file, folder) = (mount.look_up("d/landed").unwrap().ino, mount.look_up("d").unwrap().ino);
+    let link = NewEntry::HardLink(file);
+    mount.run(|tree, fetched| tree.make(fetched, folder, "link".as_ref(), &link)).unwrap();
+
+    let paths =
+        ["d/link", "d/landed", "d/pulled", "d/new", "d/renamed", "d", "moved/inner", "moved"];
+    let numbers = |mount: &mut Fixture| paths.map(|path| mount.look_up(path).unwrap().ino);
+    let before = numbers(&mut mount);
+    before.iter().for_each(|number| mount.tree.forget(*number, u64::MAX));
+    assert!(mount.tree.inodes.at(Path::new("moved/inner")).is_none(), "its memory is freed");
+    assert_eq!(numbers(&mut mount), before);
+    assert_eq!(HashSet::from(before).len(), paths.len() - 1, "only the two links share a number");
 }
 
 #[test]

@@ -9,9 +9,7 @@ use std::sync::Arc;
 
 use trunkline_model::RepoPath;
 
-use crate::upper::UpperLayer;
-
-const JOURNAL: &str = "hidden";
+use crate::upper::{UpperLayer, WHITEOUT_JOURNAL as JOURNAL};
 
 pub(crate) struct Whiteouts {
     /// No path here lies beneath another.

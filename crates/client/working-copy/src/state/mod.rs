@@ -8,6 +8,7 @@
 mod base;
 mod drafts;
 pub(crate) mod file;
+mod signpost;
 mod version_6;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,7 @@ use crate::host::WorkingCopyHost;
 use crate::lock::is_released;
 
 pub(crate) use self::drafts::SavedDraft;
+pub use self::signpost::{MOUNT_UPPER, has_signpost, signpost};
 
 const STATE_FILE: &str = "state";
 
@@ -309,12 +311,6 @@ pub(crate) fn hide_from_git(state_folder: &Path) -> io::Result<()> {
     if rules.metadata().is_ok_and(|file| file.len() > 0) { Ok(()) } else { fs::write(rules, "*\n") }
 }
 
-/// Makes the state that [`create`] wrote survive a power cut.
-pub fn make_durable(root: &Path) -> Result<()> {
-    let folder = root.join(STATE_FOLDER);
-    [&folder.join(STATE_FILE), &folder, root].into_iter().try_for_each(sync_path)
-}
-
 /// What the working copy at `root` is a copy of. The rest of the state is skipped, so a node cache
 /// can go on serving a working copy that a newer command has changed.
 pub fn origin(root: &Path) -> Result<Origin> {
@@ -322,7 +318,15 @@ pub fn origin(root: &Path) -> Result<Origin> {
     struct FirstField(#[n(0)] Origin);
 
     let current = |body: &[u8]| codec::decode(body).ok().map(|FirstField(origin)| origin);
-    read_state_file(&root.join(STATE_FOLDER), current, version_6::read_origin)
+    let read =
+        |root: &Path| read_state_file(&root.join(STATE_FOLDER), current, version_6::read_origin);
+    match read(root) {
+        Err(Error::MountLost) if has_signpost(root) => match read(&root.join(MOUNT_UPPER)) {
+            Err(Error::Released(_)) => Err(Error::Released(display_path(root))),
+            other => other,
+        },
+        other => other,
+    }
 }
 
 /// Decodes the state file in `folder` with the function for its version.
@@ -341,6 +345,7 @@ fn read_state_file<T>(
         Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(cause).at(&path),
         Err(_) if is_released(root) => return Err(Error::Released(display_path(root))),
         Err(_) => return Err(Error::NotAWorkingCopy(display_path(root))),
+        Ok(bytes) if bytes == signpost() => return Err(Error::MountLost),
         Ok(bytes) => bytes,
     };
     match file::open(&path, &bytes)? {

@@ -1,0 +1,95 @@
+//! Mounts of release 0.1.0, which kept local work in the folder that they covered.
+
+use insta::assert_snapshot;
+
+use super::version::Version;
+use crate::harness::{Cluster, needs};
+
+const WORK: &str = "trunkline mount work; cd work
+    echo committed > a; trunkline commit -m Local
+    echo edited >> b; rm c; mv d moved; mkdir -p new/empty new/locked; echo new > new/locked/file
+    ln -s b link; ln b hard; chmod 555 new/locked; touch -d @1000 b new/locked; chmod 750 .";
+/// All that a user can see in the current folder.
+const SHOW: &str = "export LC_ALL=C; trunkline status; grep -r . * | sort
+    find . -name .trunkline -prune -o -type d -print -o -printf '%p %y %m %n %l\\n' | sort
+    stat -c %a .; stat -c %y b e";
+
+/// A cluster with a running mount of the old version in `work`, and what that mount shows.
+fn old_mount() -> Option<(Version, Cluster, String)> {
+    let old = needs::fuse().then(Version::oldest)??;
+    let cluster = Cluster::small();
+    cluster.land("Start", &["a", "b", "c", "d/file", "e"].map(|path| (path, "old\n")));
+    let shown = old.shell(&cluster, &format!("{{ {WORK}; }} >&2; {SHOW}"));
+    Some((old, cluster, shown))
+}
+
+#[test]
+fn an_old_mount_opens_whole_wherever_its_migration_is_killed() {
+    let Some((old, cluster, shown)) = needs::programs(&["strace"]).then(old_mount).flatten() else {
+        return;
+    };
+    old.shell(&cluster, "trunkline daemon stop; mv work original");
+    cluster.run("mount keeps-the-node-cache-running").ok();
+    let mut kills = 0;
+    for calls in ["/^rename", "/^(rmdir|unlink)", "/^(fsync|fchmod)$"] {
+        for count in 1.. {
+            // This command migrates the folder in its own process.
+            let run = cluster.shell(&format!(
+                "cp -a original work; cd work
+                strace -qq -o /dev/null -e 'trace={calls}' -e 'inject={calls}:signal=KILL:when={count}' \
+                    trunkline pull --reattach || exit"
+            ));
+            let again = cluster.shell(&format!("trunkline mount work >&2; cd work; {SHOW}"));
+            assert_eq!(again.ok(), shown, "killed at {calls} {count}");
+            assert!(!again.to_string().contains("warning"), "{again}");
+            cluster.run("release --force work").ok();
+            // A later kill would hit the pull.
+            if !run.to_string().contains("Killed") || count == 14 {
+                break;
+            }
+            kills += 1;
+        }
+    }
+    assert!(kills > 20, "only {kills} points were found");
+}
+
+#[test]
+fn a_shell_in_an_old_mounts_folder_cannot_write_to_the_migrated_work() {
+    let Some((old, cluster, shown)) = old_mount() else { return };
+    old.shell(&cluster, "trunkline daemon stop");
+    let script = format!(
+        "top=$PWD; cd work/moved; trunkline mount $top/work >&2
+        if touch late; then exit 1; fi; cd $top/work; {SHOW}"
+    );
+    assert_eq!(cluster.shell(&script).ok(), shown);
+    assert_eq!(cluster.shell("stat -c '%a %Y' work/new/locked").ok(), "555 1000\n");
+    cluster.run_in("work", "land -m Rest").ok();
+    assert_eq!(cluster.run("cat hard").ok(), "old\nedited\n");
+}
+
+#[test]
+fn versions_refuse_a_mount_that_they_cannot_share() {
+    let Some((old, cluster, shown)) = needs::root().then(old_mount).flatten() else { return };
+    let show = || cluster.shell(&format!("cd work; {SHOW}")).ok();
+    assert_eq!(show(), shown, "new commands work with the old node cache");
+    let in_another_container = "umount -l work; export TRUNKLINE_CACHE_DIR=$PWD/cache2
+        trunkline mount work 2>&1 | head -1; trunkline daemon stop >&2";
+    let mut unshare = cluster.command("unshare");
+    let mut said = cluster.finish(unshare.args(["--mount", "sh", "-c", in_another_container])).ok();
+
+    cluster.shell("trunkline daemon stop; trunkline mount work; trunkline daemon stop").ok();
+    let commands = "trunkline mount other >&2; cd work
+        for command in status pull 'release .' 'mount .'; do trunkline $command 2>&1 | head -1; done";
+    said += &old.shell(&cluster, &format!("set +o pipefail; {commands}"));
+    said += cluster.run("mount work").to_string().lines().nth(1).unwrap();
+    assert_snapshot!(said.replace(cluster.path("work").to_str().unwrap(), "work"), @r#"
+    Error: work is mounted by another node cache
+    Error: work/.trunkline/state was written by a newer version of trunkline
+    Error: work/.trunkline/state was written by a newer version of trunkline
+    Error: work/.trunkline/state was written by a newer version of trunkline
+    Error: work exists and is not an empty folder
+    Error: the running node cache is too old for this command
+    "#);
+    cluster.shell("trunkline daemon stop; trunkline mount work").ok();
+    assert_eq!(show(), shown);
+}
