@@ -23,6 +23,7 @@ section "What holds today", and leave the rest.
 | [111](111-private-folder-of-a-mount.md) | A mount keeps local work in a private folder, under a lock, and the kernel caches everything again |
 | [112](112-times-and-numbers-in-a-mount.md) | A mount keeps the times of changed files in a journal, and derives inode numbers from names |
 | [113](113-mapped-writes-in-a-mount.md) | `syncfs` tells a mount which files have been written through memory maps |
+| [128](128-confirmed-revocations.md) | `token revoke` waits until every node has confirmed |
 
 ## Landing
 

@@ -26,6 +26,7 @@ Bugs with one cause share a file.
 - [Submodules lost their URLs in a folder, without a word](git-submodules-lose-their-urls-in-a-folder.md)
 - [A push with a lease is always stale (open)](git-push-with-a-lease-is-always-stale.md)
 - [Pacing writers for the Git gateways raced with the log, and refused stacks for ever](git-pacing-for-gateways-raced.md)
+- [A node that was cut off served a token after `token revoke` had returned](read-cut-off-node-serves-a-revoked-token-for-a-minute.md)
 ## Found by testing commit a0f6f1e from outside
 
 Each bug has a file of its own, which says how it showed, its cause, its fix, its test and what the fix costs. A *case* is the script that first showed

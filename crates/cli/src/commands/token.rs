@@ -1,10 +1,14 @@
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 use trunkline_client::Client;
 use trunkline_model::RepoPath;
-use trunkline_protocol::{AdminReply, AdminRequest, Grant, Role, TokenInfo};
+use trunkline_protocol::{
+    AdminReply, AdminRequest, ErrorCode, Grant, Revocations, Role, TokenInfo,
+};
 
 use super::cluster::note_running;
 use crate::context::Context;
@@ -12,6 +16,9 @@ use crate::error::{CommandError, Result};
 use crate::flags::repo_path;
 use crate::render::{self, harmless, table};
 use crate::working_copy::{path_text, paths_json};
+
+/// Covers a heartbeat that was on its way, and the time that a node takes to end open downloads.
+const LEASE_MARGIN: Duration = Duration::from_secs(5);
 
 /// The cluster has no record of these tokens, and cannot tell whether any of them is still valid.
 const UNLISTED: &str = "This list leaves out the tokens that `init` and `up` wrote, any that were \
@@ -65,11 +72,14 @@ enum Action {
     List,
     /// Revoke every token with a given name
     ///
-    /// The tokens cannot land from that moment on. Within 5 s, every connected node also refuses
-    /// their reads. A token that is created later with the same name is valid.
+    /// The tokens cannot land from that moment on. The command returns once no replica or regional cache
+    /// can serve their reads, which takes about a minute if one is down or cut off. A token that is created later with the same name is valid.
     Revoke {
         /// The name that the tokens were created with
         name: String,
+        /// Return even if some nodes have not confirmed the revocation, and name those nodes
+        #[arg(long)]
+        no_wait: bool,
     },
 }
 
@@ -95,19 +105,25 @@ pub async fn run(context: &Context, args: Args) -> Result {
             context.ui.result(&json!({"token": token, "trunk": client.trunk().to_string()}), token)
         }
         Action::List => list(context, &client).await,
-        Action::Revoke { name } => revoke(context, &client, &name).await,
+        Action::Revoke { name, no_wait } => revoke(context, &client, &name, no_wait).await,
     }
 }
 
-async fn revoke(context: &Context, client: &Client, name: &str) -> Result {
+async fn revoke(context: &Context, client: &Client, name: &str, no_wait: bool) -> Result {
     // The list comes first, because the caller may be revoking their own token. Not every token is
     // listed, so the revocation is recorded whatever the list holds.
     let listed = match listed_tokens(client).await {
         Err(error) if error.exit_code() == 75 => return Err(error),
         listed => listed.unwrap_or_default(),
     };
-    client.admin(AdminRequest::RevokeToken { name: name.to_owned() }).await?;
     note_running(context, client, None);
+    let reply = match client.admin(AdminRequest::RevokeTokenAndWait { name: name.into() }).await {
+        Err(error) if error.code == ErrorCode::Unsupported => {
+            client.admin(AdminRequest::RevokeToken { name: name.into() }).await?
+        }
+        reply => reply?,
+    };
+    wait_for_nodes(context, client, reply, no_wait).await;
     let names = || listed.iter().filter(|it| !it.is_revoked).map(|it| it.grant.name.as_str());
     let simplified = |name: &str| name.trim().to_lowercase();
     let similar =
@@ -123,6 +139,37 @@ async fn revoke(context: &Context, client: &Client, name: &str) -> Result {
     text.extend(similar.iter().map(|it| format!("\nThe tokens of {it:?} are still valid.")));
     let answer = json!({"revoked": name, "token_count": token_count, "similar_names": similar});
     context.ui.result(&answer, text)
+}
+
+/// Waits until every node has confirmed a revocation, or must have stopped serving for lack of news.
+async fn wait_for_nodes(context: &Context, client: &Client, reply: AdminReply, no_wait: bool) {
+    let AdminReply::UninformedNodes { version, names } = reply else {
+        return context.ui.note(
+            "Warning: until the cluster's upgrade is complete, a node that is cut off can serve the \
+             tokens for some minutes more.",
+        );
+    };
+    if names.is_empty() {
+        return;
+    }
+    context.ui.note(format_args!(
+        "These nodes have not confirmed the revocation, and may serve reads for {} s more: {}. If a \
+         cache is gone for good, revoke its name too.",
+        Revocations::LEASE.as_secs(),
+        harmless(&names.join(", "))
+    ));
+    let all_confirmed = async {
+        loop {
+            // The request fails if the caller has revoked their own token. Only time helps then.
+            match client.admin(AdminRequest::ListUninformedNodes { version }).await {
+                Ok(AdminReply::UninformedNodes { names, .. }) if names.is_empty() => return,
+                _ => sleep(Duration::from_secs(1)).await,
+            }
+        }
+    };
+    if !no_wait {
+        timeout(Revocations::LEASE + LEASE_MARGIN, all_confirmed).await.ok();
+    }
 }
 
 async fn listed_tokens(client: &Client) -> Result<Vec<TokenInfo>> {

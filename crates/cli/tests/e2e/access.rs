@@ -274,6 +274,32 @@ fn nodes_without_a_majority_learn_of_a_revocation_from_the_blob_store_and_serve_
 }
 
 #[test]
+fn a_revocation_returns_only_once_every_node_refuses_the_token() {
+    let cluster = Cluster::with("--caches 2");
+    let [ada, bob] =
+        ["ada", "bob"].map(|name| create_token(&cluster, &format!("--name {name} --role read")));
+    let nodes = [cluster.names("replica"), cluster.names("cache")].concat();
+    cluster.run("token revoke ada").ok();
+    nodes.iter().for_each(|node| assert_eq!(read_status(&cluster, node, &ada), 401, "{node}"));
+
+    let revoke = format!("token revoke bob --url {}", cluster.node("replica-1").url);
+    let is_named =
+        || cluster.run(&format!("{revoke} --no-wait")).to_string().contains("cache:cache-2");
+    wait_until("the cache has confirmed", || !is_named());
+    cluster.signal("cache-2", Signal::STOP);
+    assert!(is_named());
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| cluster.shell(&format!("trunkline {revoke} 2>note")).ok());
+        wait_until("the command waits", || {
+            std::fs::read_to_string(cluster.path("note")).is_ok_and(|note| note.contains("cache-2"))
+        });
+        assert!(is_named() && !waiting.is_finished());
+        cluster.signal("cache-2", Signal::CONT);
+    });
+    assert_eq!(read_status(&cluster, "cache-2", &bob), 401);
+}
+
+#[test]
 fn a_revocation_outlasts_a_restart_of_everything_and_the_loss_of_every_disk() {
     let cluster = Cluster::with("--caches 1");
     let nodes = [cluster.names("replica"), cluster.names("cache")].concat();

@@ -1,16 +1,19 @@
 //! The calls that have a single reply.
 
+use std::sync::Arc;
+
 use trunkline_model::{
     Change, ChangeId, Chunk, ObjectId, Page, RepoPath, Revision, Selection, Seq, View,
 };
 use trunkline_protocol::wire::{
-    ChangesCall, DraftUploadCall, FindChangeCall, FindGitCommitCall, HeadCall, MissingBlobsCall,
-    MissingDraftBlobsCall, RevisionsCall, StatusCall, UploadCall, ViewCall,
+    ChangesCall, ConfirmRevocationsCall, DraftUploadCall, FindChangeCall, FindGitCommitCall,
+    HeadCall, MissingBlobsCall, MissingDraftBlobsCall, RevisionsCall, RevocationNews,
+    RevocationNewsCall, StatusCall, UploadCall, ViewCall,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, GitHeadOffer,
     LandRequest, LogRequest, Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision,
-    Result, Status, Summary,
+    Result, Revocations, Status, Summary,
 };
 
 use crate::Client;
@@ -214,6 +217,16 @@ impl Client {
     /// Records the head that a Git gateway is about to offer, and gives the newest such head.
     pub async fn offer_git_head(&self, offer: GitHeadOffer) -> Result<Option<Seq>> {
         self.asking_for(Freshness::Confirmed).call(offer).await
+    }
+
+    /// The revocations that a node knows, with their age.
+    pub async fn revocation_news(&self) -> Result<RevocationNews> {
+        self.call(RevocationNewsCall).await
+    }
+
+    /// See [`ConfirmRevocationsCall`].
+    pub async fn confirm_revocations(&self, known: Arc<Revocations>) -> Result<bool> {
+        self.call(ConfirmRevocationsCall(known)).await
     }
 
     /// Makes an administrator's request. [`AdminRequest::AcceptDataLoss`] is sent at most once.

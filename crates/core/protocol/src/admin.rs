@@ -143,6 +143,10 @@ impl fmt::Debug for Caller {
 pub struct Revocations(#[n(0)] pub BTreeMap<String, u64>);
 
 impl Revocations {
+    /// A node stops serving once its news of revocations is this old. That is far longer than an
+    /// election or a restart takes.
+    pub const LEASE: std::time::Duration = std::time::Duration::from_secs(60);
+
     /// No token has this name. After an accepted loss of data, it is revoked through the number of the
     /// new era once the log holds all the stored revocations. Every version of the program can apply that.
     pub const ERA_MARK: &str = "";
@@ -254,6 +258,21 @@ pub enum AdminRequest {
     /// Asks for the size of the largest file that the answering replica lets land.
     #[n(20)]
     GetFileLimit,
+    /// Like [`Self::RevokeToken`]. It then waits briefly for every node to confirm the revocation, and
+    /// answers as [`Self::ListUninformedNodes`] does, because the caller's own token may be gone.
+    #[n(30)]
+    RevokeTokenAndWait {
+        /// The name in the tokens' grants.
+        #[n(0)]
+        name: String,
+    },
+    /// Lists the replicas and regional caches that have not confirmed the revocations.
+    #[n(31)]
+    ListUninformedNodes {
+        /// From an earlier [`AdminReply::UninformedNodes`].
+        #[n(0)]
+        version: u64,
+    },
 }
 
 /// A token's expiry and serial, by which the list of tokens is sorted.
@@ -317,4 +336,14 @@ pub enum AdminReply {
     /// The size of the largest file that may land, in bytes.
     #[n(20)]
     FileLimit(#[n(0)] u64),
+    /// The nodes that may serve a revoked token until [their lease](Revocations::LEASE) ends.
+    #[n(30)]
+    UninformedNodes {
+        /// Stands for the revocations so far.
+        #[n(0)]
+        version: u64,
+        /// Each name has the node's kind in front, as in `cache:eu-1`.
+        #[n(1)]
+        names: Vec<String>,
+    },
 }

@@ -12,10 +12,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::Budget;
 use trunkline_model::Seq;
 use trunkline_protocol::wire::{
-    Call, ChangesCall, DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall,
-    DraftOverlayCall, DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall, Frame, HeadCall,
-    MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall, StatusCall, UploadCall,
-    ViewCall, VoidedEventsCall, Wire, encode_objects,
+    Call, ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall, DraftChangesCall,
+    DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall,
+    Frame, HeadCall, MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall,
+    RevocationNews, RevocationNewsCall, StatusCall, UploadCall, ViewCall, VoidedEventsCall, Wire,
+    encode_objects,
 };
 use trunkline_protocol::{
     AdminRequest, BlameRequest, DraftQuery, DraftUpdate, Error, GitHeadOffer, LandRequest,
@@ -123,6 +124,17 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         .write(RoutePolicy::HISTORY, |node, context, VoidedEventsCall(after)| async move {
             node.voided_events(&context, after).await
         })
+        .write(RoutePolicy::READ.prompt(), |node, _, RevocationNewsCall| async move {
+            // The age is read first, so that the list is at least that new.
+            let age_ms = node.revocations_age().as_millis() as u64;
+            Ok(RevocationNews { revocations: node.known_revocations()?, age_ms })
+        })
+        .write(
+            RoutePolicy::READ.prompt(),
+            |node, context, ConfirmRevocationsCall(known)| async move {
+                node.confirm_revocations(&context, &known).await
+            },
+        )
         .write(RoutePolicy::ADMIN, |node, context, request: AdminRequest| async move {
             node.admin(&context, request).await
         })

@@ -1,17 +1,19 @@
-//! Learns of revocations while the replicas' feed is silent.
+//! Learns of revocations while the replicas' feed is silent, and confirms those that the feed brings.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use trunkline_client::Client;
-use trunkline_protocol::{FeedEvent, Revocations};
+use trunkline_protocol::{ErrorCode, FeedEvent, Revocations};
 use trunkline_store::StoredRevocations;
 
-use crate::limits::REVOCATIONS_WAIT;
+use crate::limits::{CONFIRMATION_INTERVAL, REVOCATIONS_WAIT};
 use crate::trunk::TrunkState;
 
-/// Asks the blob store, and otherwise each of `upstreams`. A node answers only while its own lease lasts.
+/// Asks the blob store, and otherwise each of `upstreams`. News from another node keeps its age, so
+/// the leases of several tiers end together.
 pub(crate) async fn keep_current(
     trunk: Arc<TrunkState>,
     mut copies: Option<StoredRevocations>,
@@ -20,24 +22,58 @@ pub(crate) async fn keep_current(
     loop {
         let asked_at = trunk.revocation_lease.wait_until_news_is_due().await;
         let Some(known) = trunk.revocations_from_log() else { continue };
-        let from_store = async { copies.as_mut()?.read_missing(&known).await.ok().map(Arc::new) };
+        let from_store = async {
+            copies
+                .as_mut()?
+                .read_missing(&known)
+                .await
+                .ok()
+                .map(|found| (Arc::new(found), Duration::ZERO))
+        };
         let mut news = timeout(REVOCATIONS_WAIT, from_store).await.ok().flatten();
         for upstream in &upstreams {
             if news.is_none() {
                 news = timeout(REVOCATIONS_WAIT, ask(upstream, &trunk)).await.ok().flatten();
             }
         }
-        if let Some(news) = news {
+        if let Some((news, age)) = news
+            && let Some(complete_at) = asked_at.checked_sub(age)
+        {
             trunk.learn_revocations(&news);
-            trunk.revocation_lease.renew(asked_at);
+            trunk.revocation_lease.renew(complete_at);
         }
     }
 }
 
-/// Every feed begins with the revocations.
-async fn ask(upstream: &Client, trunk: &TrunkState) -> Option<Arc<Revocations>> {
-    match upstream.feed(trunk.newest().next()).try_next().await {
-        Ok(Some(FeedEvent::Revocations(revocations))) => Some(revocations),
-        _ => None,
+async fn ask(upstream: &Client, trunk: &TrunkState) -> Option<(Arc<Revocations>, Duration)> {
+    match upstream.revocation_news().await {
+        Ok(news) => Some((news.revocations, Duration::from_millis(news.age_ms))),
+        // A node of 0.1.0 tells no age. Its feed begins with the revocations.
+        Err(error) if error.code == ErrorCode::Unsupported => {
+            match upstream.feed(trunk.newest().next()).try_next().await {
+                Ok(Some(FeedEvent::Revocations(revocations))) => {
+                    Some((revocations, Duration::ZERO))
+                }
+                _ => None,
+            }
+        }
+        Err(_) => None,
+    }
+}
+
+/// Tells the replicas of each list that this cache has received, because `token revoke` waits for that.
+pub(crate) async fn keep_confirming(trunk: Arc<TrunkState>, replicas: Client) {
+    let (replicas, mut confirmed) = (replicas.with_deadline(REVOCATIONS_WAIT), None);
+    loop {
+        sleep(CONFIRMATION_INTERVAL).await;
+        let Some(known) = trunk.revocations_from_log() else { continue };
+        if confirmed.as_ref().is_some_and(|confirmed| Arc::ptr_eq(confirmed, &known)) {
+            continue;
+        }
+        match replicas.confirm_revocations(known.clone()).await {
+            Ok(true) => confirmed = Some(known),
+            Ok(false) => {}
+            Err(_) => sleep(REVOCATIONS_WAIT).await,
+        }
     }
 }

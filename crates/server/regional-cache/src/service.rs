@@ -51,6 +51,10 @@ impl ReadService for RegionalCache {
         }
     }
 
+    fn revocations_age(&self) -> std::time::Duration {
+        self.trunk.revocation_lease.age()
+    }
+
     fn revocations(&self) -> Option<Arc<Revocations>> {
         self.trunk.revocations()
     }

@@ -85,6 +85,7 @@ async fn assemble(
     let trunk = Arc::new(TrunkState::new(replicas.clone(), trunk_bytes, run.clone()));
     let copies = store.clone().map(|store| StoredRevocations::new(store, trunk_id));
     let upstreams = near_region.iter().cloned().chain([replicas.client()]).collect();
+    tasks.spawn(revocations::keep_confirming(trunk.clone(), replicas.client()));
     tasks.spawn(revocations::keep_current(trunk.clone(), copies, upstreams));
     let objects = Arc::new(ObjectCache::new(
         LocalObjects::new(objects_bytes, disk),

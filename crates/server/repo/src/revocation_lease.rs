@@ -5,23 +5,23 @@
 //! A node that has no source at all stops serving when its lease ends.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 use trunkline_protocol::Revocations;
 
-/// How long a node serves without news of revocations. It is far longer than an election or a restart.
-const LEASE: Duration = Duration::from_secs(60);
 /// After this long without news, the node asks for it. A revocation must take effect within 5 s.
 const NEWS_INTERVAL: Duration = Duration::from_secs(1);
+/// After a longer silence, a heartbeat may be an old one that has waited in a buffer.
+const HEARTBEAT_GAP_MAX: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// When a node last had news of revocations, and what it has learned outside the log.
+#[derive(Default)]
 pub struct RevocationLease {
-    renewed_at: Mutex<Instant>,
-    has_ended: AtomicBool,
+    /// `None` until the first news, so that a restart does not extend a lease.
+    renewed_at: RwLock<Option<Instant>>,
     learned: RwLock<Option<Learned>>,
 }
 
@@ -32,24 +32,30 @@ struct Learned {
     all: Arc<Revocations>,
 }
 
-impl Default for RevocationLease {
-    fn default() -> Self {
-        let (has_ended, learned) = Default::default();
-        RevocationLease { renewed_at: Mutex::new(Instant::now()), has_ended, learned }
-    }
-}
-
 impl RevocationLease {
     /// Records that the node's revocations were complete at this time.
     pub fn renew(&self, time: Instant) {
-        let mut renewed_at = self.renewed_at.lock();
-        *renewed_at = time.max(*renewed_at);
-        self.has_ended.store(renewed_at.elapsed() > LEASE, Ordering::Release);
+        let mut renewed_at = self.renewed_at.write();
+        *renewed_at = Some(time).max(*renewed_at);
+    }
+
+    /// Renews the lease for a heartbeat of the replicas, which does not say when it was sent.
+    pub fn renew_by_heartbeat(&self) {
+        let is_prompt =
+            self.renewed_at.read().is_none_or(|time| time.elapsed() < HEARTBEAT_GAP_MAX);
+        if is_prompt {
+            self.renew(Instant::now());
+        }
+    }
+
+    /// How long ago the node's revocations were complete. Without any news, that is a whole lease.
+    pub fn age(&self) -> Duration {
+        self.renewed_at.read().map_or(Revocations::LEASE, |time| time.elapsed())
     }
 
     /// Whether the node has been without news for too long, and must let nobody in.
     pub fn has_ended(&self) -> bool {
-        self.has_ended.load(Ordering::Acquire)
+        self.age() >= Revocations::LEASE
     }
 
     /// Adds revocations that the log has not brought. Tells whether any is new.
@@ -87,13 +93,11 @@ impl RevocationLease {
         (!self.has_ended() && all.last_loss() == followed).then_some(all)
     }
 
-    /// Waits until the node must ask for news, and returns that time. The lease ends here if it is due.
+    /// Waits until the node must ask for news, and returns that time.
     pub async fn wait_until_news_is_due(&self) -> Instant {
         loop {
             sleep(CHECK_INTERVAL).await;
-            let renewed_at = self.renewed_at.lock();
-            self.has_ended.store(renewed_at.elapsed() > LEASE, Ordering::Release);
-            if renewed_at.elapsed() >= NEWS_INTERVAL {
+            if self.age() >= NEWS_INTERVAL {
                 return Instant::now();
             }
         }
@@ -107,10 +111,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_lease_ends_without_news_and_begins_again_with_news() {
         let (lease, began) = (RevocationLease::default(), Instant::now());
-        while lease.wait_until_news_is_due().await <= began + LEASE {
+        assert!(lease.has_ended());
+        lease.renew_by_heartbeat();
+        while lease.wait_until_news_is_due().await < began + Revocations::LEASE {
             assert!(!lease.has_ended());
         }
-        assert!(lease.has_ended());
+        lease.renew_by_heartbeat();
+        assert!(lease.has_ended(), "a heartbeat after a long pause may be old");
         lease.renew(began);
         assert!(lease.has_ended());
         lease.renew(Instant::now());
@@ -123,6 +130,7 @@ mod tests {
         let loss = |era: u64| only(Revocations::LOSS_MARK, era << Revocations::COUNT_BITS);
         let recovery = |era| only(Revocations::ERA_MARK, era);
         let lease = RevocationLease::default();
+        lease.renew(Instant::now());
         lease.learn(&loss(2));
         for behind in [Arc::default(), loss(1), recovery(1)] {
             assert_eq!(lease.current(behind), None);

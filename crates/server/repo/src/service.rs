@@ -59,6 +59,11 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
     /// refused, and once its [lease](crate::RevocationLease) has ended. Nobody is let in then.
     fn revocations(&self) -> Option<Arc<Revocations>>;
 
+    /// How long ago the revocations were known to be complete. A node without a lease cannot tell.
+    fn revocations_age(&self) -> std::time::Duration {
+        Revocations::LEASE
+    }
+
     /// Like [`Self::revocations`], with the error for a caller who cannot be let in.
     fn known_revocations(&self) -> Result<Arc<Revocations>> {
         self.revocations().ok_or_else(|| {
@@ -232,4 +237,10 @@ pub trait DraftService: Send + Sync + 'static {
 pub trait AdminService: Send + Sync + 'static {
     /// Carries out an administrator's request.
     async fn admin(&self, context: &RequestContext, request: AdminRequest) -> Result<AdminReply>;
+
+    /// Records that the calling regional cache knows these revocations, unless they are out of date.
+    /// Only a replica does that.
+    async fn confirm_revocations(&self, _: &RequestContext, _: &Revocations) -> Result<bool> {
+        Ok(false)
+    }
 }

@@ -152,6 +152,9 @@ fn execute(
         }
         Command::Tick(number) => weeks::tick(&mut state.info, number),
         Command::BlobsStored(blobs) => uploads::add_lasting_receipts(state, &blobs)?,
+        Command::RecordInformed { token, version } => {
+            tokens::record_informed(state, token, version)?
+        }
         Command::RecordToken(record) => tokens::record(state, &record)?,
         Command::RecordQuotaUse { id, added } => quotas::record(state, id, added)?,
         Command::OfferGitHead { repository, seq } => git_heads::offer(state, &repository, seq)?,

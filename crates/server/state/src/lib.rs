@@ -63,11 +63,12 @@ pub use attempts::{REFUSED_ATTEMPTS_FEATURE_LEVEL, is_attempt_refused};
 pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
     CREATOR_ROOM_FEATURE_LEVEL, Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand,
-    DraftOperation, EntryHeader, FEATURE_LEVEL, Fragment, GIT_HEADS_FEATURE_LEVEL, InlineObject,
-    LASTING_REFUSALS_FEATURE_LEVEL, NewVersion, POLICY_WRITERS_FEATURE_LEVEL, PolicyEdit,
-    PreparedLand, RENEWAL_FEATURE_LEVEL, RETENTION_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL,
-    STAGING_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL,
-    TokenId, TokenRecord, UploadedObject, WaitingSubmit, check_feature_level,
+    DraftOperation, EntryHeader, FEATURE_LEVEL, Fragment, GIT_HEADS_FEATURE_LEVEL,
+    INFORMED_NODES_FEATURE_LEVEL, InlineObject, LASTING_REFUSALS_FEATURE_LEVEL, NewVersion,
+    POLICY_WRITERS_FEATURE_LEVEL, PolicyEdit, PreparedLand, RENEWAL_FEATURE_LEVEL,
+    RETENTION_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL,
+    STRICT_RULES_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord,
+    UploadedObject, WaitingSubmit, check_feature_level,
 };
 pub use drafts::{
     DRAFT_KEY_PREFIX, DraftRecord, DraftRoom, drafts_in_state, read_draft_event, read_version,
@@ -94,7 +95,7 @@ pub use restore::{DraftHistoryEntry, HistoryItem};
 pub use retained::{RetainedBatch, is_retained};
 pub use staging::{LandEntries, StagedLand, staged_lands};
 pub use tables::{KeyRange, Rows, Table, Tables, Writes};
-pub use tokens::{revocations, token_records};
+pub use tokens::{informed_nodes, revocations, token_records};
 pub use uploads::{Upload, UploadEvent, UploadReceipt, UploadStatus, uploaded_object};
 pub use weeks::{Week, oldest_live_week};
 

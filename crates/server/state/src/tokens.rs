@@ -11,6 +11,7 @@ use crate::transaction::Transaction;
 use crate::{KeyRange, Outcome, Refusal, Reply, Table, Tables, TokenId, TokenRecord};
 
 const REVOKED_PREFIX: &[u8] = b"revoked/";
+const INFORMED_PREFIX: &[u8] = b"informed/";
 const RECORD_PREFIX: &[u8] = b"token/";
 /// Each new token removes up to this many expired ones, so the list shrinks faster than it grows.
 const EXPIRED_PER_RECORD: usize = 4;
@@ -74,6 +75,40 @@ pub(crate) fn revoke(state: &mut Transaction<'_>, name: String, through: u64) ->
         let key = revocation_key(&newest.name);
         state.put(Table::Metadata, &key, &RevocationRow { name: newest.name, through });
         state.info.revocations_version += 1;
+    }
+    Ok(())
+}
+
+#[derive(Encode, Decode)]
+struct InformedRow {
+    #[n(0)]
+    token: TokenId,
+    #[n(1)]
+    version: u64,
+}
+
+/// For each node, by the name on its token, the newest version of the revocations that it has
+/// confirmed. A node whose own token is revoked has been retired, and is left out.
+pub fn informed_nodes(tables: &dyn Tables) -> io::Result<BTreeMap<String, u64>> {
+    let mut nodes = BTreeMap::new();
+    for row in tables.scan(Table::Metadata, &KeyRange::prefix(INFORMED_PREFIX)) {
+        let InformedRow { token, version } = decode(&row?.1)?;
+        if !is_revoked(tables, &token)? {
+            nodes.insert(token.name, version);
+        }
+    }
+    Ok(nodes)
+}
+
+pub(crate) fn record_informed(
+    state: &mut Transaction<'_>,
+    token: TokenId,
+    version: u64,
+) -> io::Result<()> {
+    let key = [INFORMED_PREFIX, blake3::hash(token.name.as_bytes()).as_bytes()].concat();
+    let earlier: Option<InformedRow> = read(state, Table::Metadata, &key)?;
+    if earlier.is_none_or(|row| (row.version, row.token.serial) < (version, token.serial)) {
+        state.put(Table::Metadata, &key, &InformedRow { token, version });
     }
     Ok(())
 }

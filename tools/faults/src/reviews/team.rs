@@ -73,7 +73,7 @@ impl Team {
     pub async fn revoke(&self, name: &str) {
         let request = Request::Revoke { name: name.into() };
         let attempt = || async {
-            let revoked = self.command(&["token", "revoke", name]).await;
+            let revoked = self.command(&["token", "revoke", name, "--no-wait"]).await;
             revoked.map_err(|_| Failure::Lost("command".into()))?;
             self.client.head(self.any_url(), 0, true).await.map(Reply::Number)
         };

@@ -20,6 +20,7 @@ fn cluster_with_a_stuck_gateway() -> Cluster {
         cluster.set_variable(&format!("BO_{number}"), url);
     }
     cluster.land("Start", &[("app/a", "old\n")]);
+    cluster.wait_until_only_stored(1);
     for name in REPOSITORIES {
         cluster.shell(&format!("git ls-remote $BO_1/{name}; git ls-remote $BO_2/{name}")).ok();
     }
@@ -32,6 +33,7 @@ fn cluster_with_a_stuck_gateway() -> Cluster {
         (1..=3).map(|number| format!("replica-{number}")).all(|replica| {
             cluster.get(&replica, "/v1/status").json()["head"] == 2
                 && cluster.metric(&replica, "trunkline_write_behind_backlog") == 0
+                && cluster.metric(&replica, "trunkline_retained_bytes") == 0
         })
     });
     cluster.shell("mv cluster/blobs away").ok();

@@ -52,6 +52,28 @@ pub struct FindChangeCall(#[n(0)] pub ChangeId, #[n(1)] pub Freshness);
 #[derive(Debug, Encode, Decode)]
 pub struct FindGitCommitCall(#[n(0)] pub String);
 
+/// Asks a node for the revocations that it knows.
+#[derive(Debug, Encode, Decode)]
+pub struct RevocationNewsCall;
+
+/// A node's revocations, and how long ago they were known to be complete.
+#[derive(Debug, Encode, Decode)]
+pub struct RevocationNews {
+    /// All revoked tokens.
+    #[cbor(n(0), with = "trunkline_model::codec::foreign")]
+    pub revocations: std::sync::Arc<crate::Revocations>,
+    /// The caller's lease must end when the sender's does, so it starts this much earlier.
+    #[n(1)]
+    pub age_ms: u64,
+}
+
+/// Tells the replicas that the calling regional cache refuses these tokens. The reply says whether that
+/// was recorded. It is not if the list is out of date.
+#[derive(Debug, Encode, Decode)]
+pub struct ConfirmRevocationsCall(
+    #[cbor(n(0), with = "trunkline_model::codec::foreign")] pub std::sync::Arc<crate::Revocations>,
+);
+
 /// Asks for every land from this number on, without end.
 #[derive(Debug, Encode, Decode)]
 pub struct FeedCall(#[n(0)] pub Seq);
@@ -165,6 +187,7 @@ calls! {
     "admin": AdminRequest => AdminReply;
     "blame": BlameRequest => Blame;
     "changes": ChangesCall => Page<Change, RepoPath>;
+    "confirm-revocations": ConfirmRevocationsCall => bool, up to 4 << 20;
     "draft": DraftCall => Draft;
     "draft-base": DraftBaseCall => Seq;
     "draft-changes": DraftChangesCall => Page<DraftChange, RepoPath>;
@@ -187,6 +210,7 @@ calls! {
     "objects": ObjectsCall => Frame, up to 34 * OBJECT_IDS_MAX + 1024;
     "offer-git-head": GitHeadOffer => Option<Seq>;
     "revisions": RevisionsCall => Vec<PathRevision>;
+    "revocation-news": RevocationNewsCall => RevocationNews;
     "status": StatusCall => Status;
     "upload": UploadCall => (), up to 64 << 20;
     "upload-for-draft": DraftUploadCall => (), up to 64 << 20;
@@ -216,6 +240,7 @@ as_message! {
     AdminRequest, BlameRequest, ChangesCall, FeedCall, FindChangeCall, FindGitCommitCall,
     GitHeadOffer, HeadCall, LogRequest, MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall,
     StatusCall, ViewCall, VoidedEventsCall, VoidedEvents,
+    ConfirmRevocationsCall, RevocationNewsCall, RevocationNews,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
 }
 
@@ -238,7 +263,7 @@ macro_rules! as_single_field {
     )*};
 }
 
-as_single_field! { Option<Seq>, Seq, Vec<ObjectId>, Vec<PathRevision>, Vec<Summary>, Vec<VersionNumber>, }
+as_single_field! { bool, Option<Seq>, Seq, Vec<ObjectId>, Vec<PathRevision>, Vec<Summary>, Vec<VersionNumber>, }
 
 impl Wire for () {
     fn encode(&self) -> Bytes {

@@ -15,10 +15,11 @@ mod reader;
 
 use bytes::Bytes;
 pub use calls::{
-    ChangesCall, DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftOverlayCall,
-    DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall, FindGitCommitCall, HeadCall,
-    MissingBlobsCall, MissingDraftBlobsCall, OBJECT_IDS_MAX, ObjectsCall, RevisionsCall,
-    StatusCall, UploadCall, ViewCall, VoidedEventsCall,
+    ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall, DraftChangesCall,
+    DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall,
+    FindGitCommitCall, HeadCall, MissingBlobsCall, MissingDraftBlobsCall, OBJECT_IDS_MAX,
+    ObjectsCall, RevisionsCall, RevocationNews, RevocationNewsCall, StatusCall, UploadCall,
+    ViewCall, VoidedEventsCall,
 };
 pub use frame::{Frame, FrameReader, encode_objects};
 

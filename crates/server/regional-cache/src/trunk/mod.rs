@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{RwLock, RwLockReadGuard};
 use quick_cache::Weighter;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use trunkline_admission::{Budget, FairPool};
 use trunkline_client::Client;
@@ -135,7 +135,7 @@ impl TrunkState {
             }
             FeedEvent::Revocations(received) => self.revoke(&received),
             FeedEvent::Heartbeat(head) => {
-                self.revocation_lease.renew(Instant::now());
+                self.revocation_lease.renew_by_heartbeat();
                 self.record_seq(head);
             }
             FeedEvent::ChangesPage(page) => return self.recent.write().push_page(page),

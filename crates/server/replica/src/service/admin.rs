@@ -7,6 +7,7 @@ use trunkline_protocol::{
 use trunkline_repo::{ReadService, RequestContext};
 use trunkline_state::{Command, Outcome};
 
+use super::informed_nodes::list_uninformed;
 use super::validate::is_one_line;
 use super::{Replica, deployment, eras, log_error, stored_revocations, token_list, unexpected};
 use crate::state::token_id;
@@ -45,13 +46,13 @@ pub(super) async fn admin(
             Ok(AdminReply::Tokens(token_list::list(replica, context, after).await?))
         }
         AdminRequest::RevokeToken { name } => {
-            let through = take_serial(replica, caller).await?;
-            replica.propose(Command::Revoke { name: name.clone(), through }.encode()).await?;
-            // Catch up, so that this replica refuses the token's reads by the time that it replies.
-            replica.confirm().await?;
-            stored_revocations::store(replica, name, through).await?;
-            Ok(AdminReply::Done)
+            revoke(replica, caller, name).await.map(|()| AdminReply::Done)
         }
+        AdminRequest::RevokeTokenAndWait { name } => {
+            revoke(replica, caller, name).await?;
+            list_uninformed(replica, replica.state.info().revocations_version).await
+        }
+        AdminRequest::ListUninformedNodes { version } => list_uninformed(replica, version).await,
         AdminRequest::GetFileLimit => Ok(AdminReply::FileLimit(replica.limits.file_bytes_max)),
         AdminRequest::ListMembers => {
             Ok(AdminReply::Members(replica.log.members().into_iter().map(member_info).collect()))
@@ -69,6 +70,14 @@ pub(super) async fn admin(
             done(replica.log.accept_data_loss_in(token_id(caller).encode(), claim).await)
         }
     }
+}
+
+async fn revoke(replica: &Replica, caller: &Caller, name: String) -> Result<()> {
+    let through = take_serial(replica, caller).await?;
+    replica.propose(Command::Revoke { name: name.clone(), through }.encode()).await?;
+    // Catch up, so that this replica refuses the token's reads by the time that it replies.
+    replica.confirm().await?;
+    stored_revocations::store(replica, name, through).await
 }
 
 fn member_info(
@@ -147,7 +156,9 @@ fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
 fn check_form(request: &AdminRequest) -> Result<()> {
     match request {
         AdminRequest::CreateToken { grant, .. } => check_grant(grant),
-        AdminRequest::RevokeToken { name } => check_name(name),
+        AdminRequest::RevokeToken { name } | AdminRequest::RevokeTokenAndWait { name } => {
+            check_name(name)
+        }
         AdminRequest::AddReplica { name, address } => check_name(name).and(check_address(address)),
         _ => Ok(()),
     }

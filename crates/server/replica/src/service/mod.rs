@@ -11,6 +11,7 @@ mod feed;
 mod git_files;
 mod git_heads;
 mod history;
+mod informed_nodes;
 mod kept_modes;
 mod land;
 mod lost_contents;
@@ -161,6 +162,7 @@ impl Replica {
         tasks.spawn(maintenance::run(replica.clone()));
         tasks.spawn(feature_level::keep_raising(replica.log.clone(), state.clone()));
         tasks.spawn(stored_revocations::keep_complete(replica.clone()));
+        tasks.spawn(informed_nodes::keep_confirming(replica.clone()));
         tasks.spawn(stored_revocations::keep_current(replica.clone()));
         (replica, tasks)
     }
@@ -179,6 +181,9 @@ impl Replica {
             derived,
             store,
         } = assembly;
+        // A replica serves nothing until it has caught up, which is later than this.
+        let revocation_lease = trunkline_repo::RevocationLease::default();
+        revocation_lease.renew(tokio::time::Instant::now());
         Replica(Arc::new(ReplicaInner {
             name,
             git_gateways,
@@ -202,7 +207,7 @@ impl Replica {
             views: views::cache(),
             far_view_lock: Mutex::default(),
             last_seen_era: AtomicU64::new(0),
-            revocation_lease: Default::default(),
+            revocation_lease,
             heartbeat: watch::Sender::new(()),
         }))
     }
@@ -379,6 +384,10 @@ impl ReadService for Replica {
         }
     }
 
+    fn revocations_age(&self) -> std::time::Duration {
+        self.revocation_lease.age()
+    }
+
     fn revocations(&self) -> Option<Arc<Revocations>> {
         let is_ready = self.log.status().borrow().role.is_ready();
         let from_log = stored_revocations::if_complete(self)?;
@@ -523,5 +532,13 @@ impl WriteService for Replica {
 impl AdminService for Replica {
     async fn admin(&self, context: &RequestContext, request: AdminRequest) -> Result<AdminReply> {
         self.on_one_state(admin::admin(self, context, request)).await
+    }
+
+    async fn confirm_revocations(
+        &self,
+        context: &RequestContext,
+        known: &Revocations,
+    ) -> Result<bool> {
+        informed_nodes::confirm(self, context.caller(), known).await
     }
 }

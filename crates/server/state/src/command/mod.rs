@@ -74,6 +74,9 @@ pub const GIT_HEADS_FEATURE_LEVEL: u32 = 5;
 /// From this level on, stored contents are retained until they are released, and seals are recorded.
 pub const RETENTION_FEATURE_LEVEL: u32 = 5;
 
+/// From this level on, the state records which nodes have confirmed the revocations.
+pub const INFORMED_NODES_FEATURE_LEVEL: u32 = 5;
+
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
     if cluster_level <= FEATURE_LEVEL {
@@ -301,6 +304,17 @@ pub enum Command {
     /// Records that the blob store holds this seal. A late duplicate changes nothing.
     #[n(51)]
     RecordSeal(#[n(0)] crate::Seal),
+    /// Records that a node refuses the tokens of this version of the revocations. A late duplicate
+    /// changes nothing.
+    #[n(52)]
+    RecordInformed {
+        /// The node's token.
+        #[n(0)]
+        token: TokenId,
+        /// A [`revocations_version`](crate::StateInfo::revocations_version).
+        #[n(1)]
+        version: u64,
+    },
 }
 
 /// A well-formed stack of changesets that land together. Only a [`Proposal`](crate::Proposal) makes
@@ -513,6 +527,7 @@ impl Command {
             }
             Command::FinishRestore | Command::FollowLoss(_) => STRICT_RULES_FEATURE_LEVEL,
             Command::Release(_) | Command::RecordSeal(_) => RETENTION_FEATURE_LEVEL,
+            Command::RecordInformed { .. } => INFORMED_NODES_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
             Command::OfferGitHead { .. } => GIT_HEADS_FEATURE_LEVEL,
