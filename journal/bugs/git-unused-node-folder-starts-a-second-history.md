@@ -17,3 +17,10 @@ The tokens that a cluster creates are now bound to it. Before its first token, t
 **Attempt to break it.** An independent review created the first tokens at three replicas at once, and used each at every node. It also used such tokens with nodes and commands of a0f6f1e and 978f3a5, after a restart, after a restore, and after a loss that took the mark from the log. All of that held. It found that [such a token could still accept a loss of data](another-deployments-token-accepts-a-loss.md) in a second deployment.
 
 **Cost.** A token is about 25 characters longer. A node that is cut off from the replicas and the blob store before the cluster's first token cannot let that token in. If an accepted loss takes the mark, and the blob store was down when the tokens were created, those tokens are refused. An older node checks no mark.
+
+**A further step in 0.2.0.** The administrator's token from `init` now serves only for the first contact. The first `cluster status`, `token create` or `token revoke` replaces it in `client.toml`
+with a token that names the cluster's mark. So the token that people use, copy and leak is good in one deployment only, and the steps of the setup are unchanged.
+The test above checks that too.
+
+Drawing the trunk id and the key at the first start was considered and not built. `init` would write an enrolment secret instead, and that secret would be just as good in a second deployment as its tokens are now.
+The caches would also have to enrol, and the folder would no longer hold the key that adding a node needs. What stays open is a token that was read from the folder before its first use, or from a cache's folder. The case now uses such a token.

@@ -19,12 +19,13 @@ def main(tmp):
             return subprocess.Popen([binary(), "serve", "replica", "--config", tmp / machine / "node.toml"], stderr=subprocess.DEVNULL)
 
     need(first := deploy("first"), "the first bootstrap failed")
+    first_token = cli("token", "print")[1].decode().strip()
     cli("token", "create", "--name", "successor", "--role", "admin")
     cli("token", "revoke", "admin")
     need(cli("head", code=None)[0] != 0, "the token that `init` wrote was not revoked")
     first.kill(), first.wait()
     shutil.rmtree(tmp / "blobs")
-    expect(not deploy("second") or cli("head", code=None)[0] != 0,
+    expect(not deploy("second") or cli("head", "--token", first_token, code=None)[0] != 0,
            "a second history runs under the old trunk id, and accepts the token from `init`, which the first had revoked")
     return "the token is refused"
 

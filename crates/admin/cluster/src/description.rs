@@ -178,8 +178,8 @@ impl Host {
         }
     }
 
-    /// A loopback host listens only on loopback. Any other host listens on all addresses, because
-    /// its name may resolve to any of them.
+    /// A loopback host listens only on loopback. Any other host listens on all addresses of one
+    /// family. For a name that is IPv4, because some machines cannot open an IPv6 socket.
     pub(crate) fn listen_address(&self, port: u16) -> SocketAddr {
         let address = match self.0.parse::<IpAddr>() {
             Ok(address) if address.is_loopback() => address,

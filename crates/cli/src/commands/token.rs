@@ -97,7 +97,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
             let AdminReply::Token(token) = client.admin(request).await? else {
                 return Err(CommandError::failed("the cluster answered with no token"));
             };
-            note_running(context, &client, None);
+            note_running(context, &client, None).await;
             context.ui.result(&json!({"token": token}), &token)
         }
         Action::Print => {
@@ -116,7 +116,7 @@ async fn revoke(context: &Context, client: &Client, name: &str, no_wait: bool) -
         Err(error) if error.exit_code() == 75 => return Err(error),
         listed => listed.unwrap_or_default(),
     };
-    note_running(context, client, None);
+    note_running(context, client, None).await;
     let reply = match client.admin(AdminRequest::RevokeTokenAndWait { name: name.into() }).await {
         Err(error) if error.code == ErrorCode::Unsupported => {
             client.admin(AdminRequest::RevokeToken { name: name.into() }).await?

@@ -245,8 +245,9 @@ fn a_second_deployment_of_one_folder_accepts_no_token_that_the_first_has_created
     sandbox.run("init cluster.toml --dir admin").ok();
     sandbox.set_variable("TRUNKLINE_CONFIG", sandbox.path("admin/client.toml").display());
     sandbox.shell("cp -r admin/r first; cp -r admin/r second").ok();
+    sandbox.shell("cp admin/client.toml unused.toml").ok();
     let deploy = |machine: &str| {
-        sandbox.shell("rm -rf data blobs").ok();
+        sandbox.shell("rm -rf data blobs; cp unused.toml admin/client.toml").ok();
         let config = format!("--config {machine}/node.toml");
         sandbox.run(&format!("cluster bootstrap {config}")).ok();
         let replica = Running::start(&mut sandbox.trunkline(&format!("serve replica {config}")));
@@ -256,9 +257,11 @@ fn a_second_deployment_of_one_folder_accepts_no_token_that_the_first_has_created
     let create = || sandbox.run("token create --name ada --role admin").ok().trim().to_owned();
     let first = deploy("first");
     let old = create();
+    let admins_own = sandbox.run("token print").ok().trim().to_owned();
     drop(first);
 
     let _second = deploy("second");
+    assert_eq!(sandbox.run(&format!("head --token {admins_own}")).code(), 75);
     let create_with_old = format!("token create --name eve --role read --token {old}");
     assert_eq!(sandbox.run(&format!("head --token {old}")).code(), 75);
     assert_eq!(sandbox.run(&create_with_old).code(), 75);

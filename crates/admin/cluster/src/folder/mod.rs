@@ -158,7 +158,10 @@ impl ClusterFolder {
     /// Takes note that a quorum of `trunk` has answered. If `dir` is that trunk's cluster folder, it
     /// loses its bootstrap files. They could otherwise start a second history, which would know of
     /// no revocation and would accept the tokens that `init` wrote.
-    pub fn note_running(dir: &Path, trunk: TrunkId) -> Result<()> {
+    ///
+    /// A copy of the folder may still have those files. So the admin token from `init`, which is good
+    /// in every deployment, is replaced with one that only this cluster accepts.
+    pub async fn note_running(dir: &Path, trunk: TrunkId) -> Result<()> {
         if !dir.join(KEYS).join(SIGNING_KEY).exists() {
             return Ok(());
         }
@@ -167,8 +170,23 @@ impl ClusterFolder {
             && ClusterKeys::open(&dir.join(KEYS), false, false)?.trunk() == trunk
         {
             remove_bootstrap_files(&cluster)?;
+            cluster.replace_first_admin_token().await?;
         }
         Ok(())
+    }
+
+    async fn replace_first_admin_token(&self) -> Result<()> {
+        let (first, client) =
+            (self.admin_token()?, self.client()?.with_deadline(TOKEN_CHECK_TIMEOUT));
+        let grant =
+            Grant { name: "admin".into(), role: Role::Admin, paths: Vec::new(), acts_for: None };
+        let request = AdminRequest::CreateToken { grant, lifetime_s: FIRST_TOKENS_LIFETIME_S };
+        let AdminReply::Token(bound) = client.admin(request).await? else {
+            bail!("the cluster answered with no token")
+        };
+        // An operator may have added other settings to the file.
+        let settings = fs::read_to_string(self.settings_file())?;
+        replace_file(&self.settings_file(), settings.replace(&first, &bound))
     }
 
     /// The keys or a node's folder that an earlier cluster has left in `dir`, if there are any.

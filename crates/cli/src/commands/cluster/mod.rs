@@ -42,12 +42,13 @@ pub async fn run(context: &Context, args: Args) -> Result {
 
 /// Tells a cluster folder that its cluster has answered. Without `dir`, that is the folder of the
 /// settings file. The command has done its work by now, so a failure is only a warning.
-pub(super) fn note_running(context: &Context, client: &Client, dir: Option<&Path>) {
+pub(super) async fn note_running(context: &Context, client: &Client, dir: Option<&Path>) {
     let Some(dir) = dir.or_else(|| context.settings().ok()?.config_dir.as_deref()) else { return };
-    if let Err(error) = ClusterFolder::note_running(dir, client.trunk()) {
+    if let Err(error) = ClusterFolder::note_running(dir, client.trunk()).await {
         context.ui.note(format!(
-            "Warning: cannot remove the files `node.bootstrap` from {} ({error:#}). Delete any that \
-             are there, because they can start a second cluster that knows of no revocation.",
+            "Warning: cannot retire the first admin token and the files `node.bootstrap` in {} \
+             ({error:#}). Delete any such file, because it can start a second cluster that knows of no \
+             revocation. Put a token from `token create` into `client.toml`.",
             dir.display()
         ));
     }

@@ -36,7 +36,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
     };
     let ClusterStatus { head, nodes, members } = &status;
     if members.is_some() {
-        note_running(context, &client, args.dir.as_deref());
+        note_running(context, &client, args.dir.as_deref()).await;
     }
     let leader = status.leader().and_then(|leader| leader.name.as_deref());
     let body = json!({
