@@ -318,7 +318,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [One token's connections could hold any amount of unfinished input](read-one-tokens-connections-pass-its-memory-bound.md)
 - [`git apply` reported success for a patch that lacked a large or binary file](read-patch-of-a-large-file-applies-as-an-empty-file.md)
 - [Tokens with many paths filled a node's memory](read-remembered-tokens-take-gigabytes.md)
-- [A replica whose state differed from the others' gave wrong answers until the next comparison (open)](read-replica-answers-from-a-state-that-differs.md)
+- [A replica whose state differed from the others' gave wrong answers until the next comparison](read-replica-answers-from-a-state-that-differs.md)
 - [Two tokens could take every connection of a node](read-two-tokens-take-every-connection.md)
 - [A replica whose disk filled during a request said that an acknowledged base does not exist](runs-full-disk-makes-a-valid-base-unknown.md)
 - [A landed symlink in a bypassed folder turned into another file](symlink-in-a-bypassed-folder-becomes-another-file.md)

@@ -1,4 +1,4 @@
-# A replica whose state differed from the others' gave wrong answers until the next comparison (open)
+# A replica whose state differed from the others' gave wrong answers until the next comparison
 
 Tier 2. Cases: `read-replica-answers-from-a-state-that-differs`.
 
@@ -20,3 +20,5 @@ The first point holds for every check inside one replica, since memory can go wr
 **Attempt to break it.** An independent review ran the case, which showed the bug, and checked the argument. It holds: the case flips every copy of the value, and could do so after any check. The review weighed three other fixes. Computing a changeset's id again for each answer would pass the case, but would not cover a flipped path, vote or revocation. Comparing memory with the disk in the background would only shorten the time. Sending every read to a majority breaks P33, and the node that compares the answers has memory too. The review also found that the 2 s are no bound. The digests cover only writes, so a wrong value that no land uses is never noticed, and lasts until it leaves the replica's memory. Memory with error correction is the usual defence.
 
 **Cost.** None.
+
+**Closed in 0.2.0** by a decision, with no change to the code. Memory that corrects its errors is [an assumption](../../docs/design/promises.md), and the comparison of states stays.

@@ -1,4 +1,4 @@
-//! A blob store's folder that loses its power or its volume. Replicas drop a content as soon as the store has it.
+//! A blob store's folder that loses its power or its volume.
 
 use std::fs;
 use std::path::PathBuf;
@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use trunkline_model::{Mode, Object, pack_content};
 use trunkline_store::{BlobStore, Config};
 
-use crate::harness::{Cluster, Sandbox, needs, numbered};
+use crate::harness::{Cluster, Sandbox, needs, numbered, repository, wait_until};
 
 /// An ext4 file system of its own.
 struct Disk(Sandbox);
@@ -85,9 +85,24 @@ fn no_replica_starts_before_its_stores_volume_is_there() {
     BlobStore::open(&Config::Folder(blobs.clone())).unwrap();
     let refusal = cluster.run("up --detach --dir cluster");
     assert!(refusal.to_string().contains("mount its volume"), "{refusal}");
+    let unit = fs::read_to_string(repository().join("deploy/trunkline@.service")).unwrap();
+    assert!(
+        unit.contains("\nStartLimitIntervalSec=0\n"),
+        "systemd would give up after five starts"
+    );
 
     fs::remove_dir_all(&blobs).unwrap();
     fs::rename(&away, &blobs).unwrap();
     cluster.restart();
     cluster.expect_checkout("machine", head, 0..10);
+}
+
+#[test]
+fn a_replica_logs_why_its_blob_store_fails() {
+    let cluster = Cluster::with("--caches 1");
+    cluster.shell("mv cluster/blobs away").ok();
+    cluster.land("First", &[("a", "one")]);
+    let log = format!("cluster/{}/node.log", cluster.leader());
+    let names_the_cause = |line: &str| line.contains("blob store fail") && line.contains("mounted");
+    wait_until("the cause is logged", || cluster.read(&log).lines().any(names_the_cause));
 }

@@ -143,7 +143,7 @@ fn return_by_snapshot(cluster: &Cluster, replica: &str) {
 
 /// Destroys the leader and one Garage node, and reads everything through an empty cache.
 fn expect_all_after_losses(cluster: &Cluster, garage: &Garage) {
-    cluster.wait_until_stored(LANDS);
+    cluster.wait_until_only_stored(LANDS);
     cluster.wipe("cache-1");
     cluster.restart();
     cluster.wipe(&cluster.leader());
@@ -289,7 +289,7 @@ fn a_backup_goes_to_s3_and_the_restored_cluster_stores_there() {
 fn with_the_store_silent_new_lands_are_read_and_stored_contents_are_refused_as_retryable() {
     let garage = Garage::start();
     let cluster = garage.cluster();
-    cluster.wait_until_stored(cluster.land_numbered(0..40));
+    cluster.wait_until_only_stored(cluster.land_numbered(0..40));
     (1..=3).for_each(|node| garage.signal(node, Signal::STOP));
     let head = cluster.land_numbered(40..50);
     cluster.wipe("cache-1");

@@ -26,6 +26,7 @@ mod local_cluster;
 mod main_job;
 mod node_cache;
 mod operations;
+mod proxies;
 mod regional_cache;
 mod review;
 mod upgrades;

@@ -165,3 +165,14 @@ async fn a_gap_between_two_files_is_damage_at_the_next_start() {
     DiskLog::new(folder).discard().await.unwrap();
     assert_eq!(read_back(folder).await.unwrap(), 0);
 }
+
+#[tokio::test]
+async fn discarding_a_log_keeps_the_other_files_in_its_folder() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = root.path().join("log");
+    write_history(&folder).await;
+    fs::write(folder.join("notes.txt"), "mine").unwrap();
+    DiskLog::new(&folder).discard().await.unwrap();
+    assert_eq!(fs::read(folder.join("notes.txt")).unwrap(), b"mine");
+    assert!(!root.path().join("log.discarded").exists());
+}
