@@ -91,7 +91,7 @@ fn the_timeline_and_the_plots_are_live_until_the_token_is_revoked() {
     cluster.stop("cache-2", Signal::KILL);
     browser.wait_for(".nodes tr:has(.down)", "cache-2");
 
-    cluster.run("token revoke web").ok();
+    cluster.run("token revoke web --no-wait").ok();
     browser.wait_for("#problem", "revoked");
     browser.enter("#sign-in input", "tl1.forged");
     browser.wait_for("#problem", "malformed");
