@@ -10,7 +10,7 @@ class Archivist(Client):
 
     def step(self):
         choices = [self.back_up] * 2 + [lambda: self.back_up(kill=1)]
-        if self.has_backup and not self.rig.has_old_programs():
+        if self.has_backup:
             choices += [self.overlap, self.kill_after_the_index] * 2
         self.rng.choice(choices)()
 

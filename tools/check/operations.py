@@ -1,4 +1,4 @@
-"""The faults that come from running a cluster for years: full disks, changes of membership, a flood, an upgrade, and Garage's outages."""
+"""The faults that come from running a cluster for years: full disks, changes of membership, a flood, an upgrade, and the outages of buckets."""
 import contextlib, os, shutil, signal, subprocess, sys, time
 from pathlib import Path
 from backups import Archivist
@@ -8,15 +8,19 @@ from rig import BESIDE_LOCK, Faults
 from working_copies import Amender
 
 DISK_SIZE = "6g"
+STORE_OF = {  # The faults that need one kind of blob store.
+    "hide_store": "folder", "damage_store": "folder", "kill_garage_node": "garage", "pause_garage": "garage",
+    "forget_newest_puts": "bucket", "slow_down_bucket": "bucket", "lose_an_endpoint": "bucket",
+}
 
 
 class Operations(Faults):
     OF_REPLICAS = Faults.OF_REPLICAS + "fill_minority fill_all fill_beside_a_dead_one add_and_remove remove_and_add flood".split()
-    BESIDE = Faults.BESIDE + "fill_cache fill_gateway kill_garage_node pause_garage".split()
+    BESIDE = Faults.BESIDE + "fill_cache fill_gateway kill_garage_node pause_garage forget_newest_puts slow_down_bucket lose_an_endpoint".split()
 
     def is_possible(self, name):
-        if "garage" in name or name in ("hide_store", "damage_store"):
-            return ("garage" in name) == bool(self.rig.garage)
+        if STORE_OF.get(name, self.rig.store) != self.rig.store:
+            return False
         return super().is_possible(name) and (self.rig.can_cut or "fill" not in name)
 
     def give_own_disk(self, node):
@@ -157,6 +161,25 @@ class Operations(Faults):
                 if how == signal.SIGSTOP:
                     self.hold("P40", 5)
         return self.rig.nodes
+
+    def forget_newest_puts(self):
+        """The audit shows whether a land was lost. The caches restart empty, so that they cannot hide that.
+        Nothing is promised for the contents of drafts, so those stay."""
+        self.rig.record.note("forgotten", count=self.rig.bucket.forget(self.rng.uniform(1, 5), "(?!staging/)"), t0=now())
+        return self.empty_caches()
+
+    def refuse_in_the_bucket(self, ports, refusal):
+        with BESIDE_LOCK, self.rig.store_present:
+            self.rig.bucket.refuse(ports, refusal)
+            self.hold("P40 P137", 5)
+            self.rig.bucket.refuse(ports, None)
+        return self.rig.nodes
+
+    def slow_down_bucket(self):
+        return self.refuse_in_the_bucket(self.rig.bucket.ports, (503, "SlowDown"))
+
+    def lose_an_endpoint(self):
+        return self.refuse_in_the_bucket([self.rng.choice(self.rig.bucket.ports)], (404, "NoSuchBucket"))
 
     def upgrade(self):
         """Replaces the old program on one machine at a time, in any order, while the clients go on and leaders die.

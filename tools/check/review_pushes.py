@@ -5,8 +5,8 @@ from record import now
 
 
 class ReviewPusher(GitUser, Author):
-    """Pushes unrelated commits to `refs/for/main`, amends them, and pushes them again. Like a script, it sometimes gives
-    the commits one subject and one date. Sometimes a colleague saves a version in between."""
+    """Pushes unrelated commits to `refs/for/main`, amends them, and pushes them again. Half have a `Change-Id:` line. Like a
+    script, it sometimes gives the commits one subject, one date and one file. Sometimes a colleague saves a version in between."""
     PAUSE = 1
 
     def step(self):
@@ -16,24 +16,27 @@ class ReviewPusher(GitUser, Author):
                 self.git("clone", self.url("review"), self.clone)
             subject, is_script = self.mark(), not self.rig.has_old_programs() and self.chance(0.5)
             self.env["GIT_AUTHOR_DATE"] = "2026-01-01T00:00:00Z"
-            for path in self.rng.sample("abcd", 2):
+            for path in "aa" if is_script else self.rng.sample("abcd", 2):
                 self.git("reset", "--hard", "origin/main")
                 self.propose_and_amend(subject if is_script else self.mark(), path)
         except ChildProcessError:
             shutil.rmtree(self.home, ignore_errors=True)
 
     def propose_and_amend(self, subject, path):
-        commit, colleagues_version = self.mark(), None
+        has_id, colleagues_version = self.rig.has_old_programs() or self.chance(0.5), None
+        commit = f"I{self.rng.randbytes(20).hex()}"
         for round in range(self.rng.choice([1, 2, 3])):
+            if not has_id:  # Each amend is then a change of its own.
+                commit, colleagues_version = self.mark(), None
             self.write(path, file := ("file", self.edited()))
-            change = self.change({f"review/{path}": file}, f"{subject}\n\n{self.mark()}")[0]
+            change = self.change({f"review/{path}": file}, f"{subject}\n\n{self.mark()}" + f"\n\nChange-Id: {commit}" * has_id)[0]
             self.git("add", "-A")
             self.git("commit", *["--amend"] * bool(round), "-m", change["message"])
             if not (id := self.push_for_review(commit, change, colleagues_version)):
                 return
             self.ids, self.files = [id], {id: {f"review/{path}": ("file", self.edited())}}
-            if not self.rig.has_old_programs() and self.chance(0.3):
-                if not (saved := self.save(id, "bob", base=self.rig.high.value, parent=None)):
+            if self.chance(0.3):
+                if not (saved := self.save_over(id, "bob", self.rig.high.value)):
                     return
                 colleagues_version = saved["version"]
 
@@ -41,7 +44,7 @@ class ReviewPusher(GitUser, Author):
         """Returns the id of the draft that Git showed."""
         for _ in range(10):
             event, output = self.git("push", "--porcelain", self.url("review"), "HEAD:refs/for/main", kill=0.15)
-            id = "".join(re.findall(r"Saved the draft (\w+)", event["said"])) if event["code"] == 0 else None
+            id = "".join(re.findall(r"Saved the draft ([\w:-]*\w)", event["said"])) if event["code"] == 0 else None
             self.note("draft", who=self.name, t0=event["t0"], t1=now(), answer="ok" if event["code"] == 0 else "lost", action="save", via="git",
                       id=id or None, ids=[id], change=change, version=None, body={"message": change["message"]},
                       commit=commit, colleagues_version=colleagues_version, said=event["said"] + output)

@@ -150,7 +150,7 @@ class Amender(Developer, Author):
 
     def work(self):
         """Returns False, so that each round starts in a new working copy."""
-        if not self.rig.has_old_programs() and self.commit_and_save():
+        if self.commit_and_save():
             self.rng.choice([self.land_amended, self.submit_amended, self.submit_the_older_version, self.be_replaced])()
         return False
 
@@ -182,9 +182,9 @@ class Amender(Developer, Author):
 
     def submit_amended(self):
         change = self.commit("--amend")
-        if change and all(self.send_drafts(args, self.ids, [change], self.base) == "ok" for args in (["draft", "save"], ["submit"])):
-            if self.run("pull", kill=0.2) and (status := self.run("status")):
-                self.compare("P97", [status["commits"], status["changes"]], [[], []], "the stack after its draft has landed")
+        has_landed = change and all(self.send_drafts(args, self.ids, [change], self.base) == "ok" for args in (["draft", "save"], ["submit"]))
+        if has_landed and self.run("pull", kill=0.2) and (status := self.run("status")):
+            self.compare("P97", [status["commits"], status["changes"]], [[], []], "the stack after its draft has landed")
 
     def submit_the_older_version(self):
         if self.commit("--amend") and (draft := self.look(self.ids[0])):
@@ -192,7 +192,7 @@ class Amender(Developer, Author):
 
     def be_replaced(self):
         self.files = {self.ids[0]: {path: ("file", self.edited()) for path in list(self.written)[:self.rng.choice([1, 2])]}}
-        if saved := self.save(self.ids[0], "bob", base=self.base, parent=None):
+        if saved := self.save_over(self.ids[0], "bob", self.base):
             answer = self.send_drafts(["submit"], self.ids, [], self.base)
             self.compare("P98", answer == "ok", False, f"whether `submit` landed the colleague's {saved['version']}")
             self.land_as_colleague(saved["version"])

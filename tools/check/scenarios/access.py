@@ -14,8 +14,7 @@ def delegate(it):
     listed = {token["name"]: token for token in it.do("token", "list")["tokens"]}
     it.observe("P119", "whether `token list` has two new tokens", lead in listed and olga in listed)
     it.observe("P118", "whether a token expires no later than its creator", listed[olga]["expires"] <= listed[lead]["expires"])
-    for args in ["token", "revoke", olga], ["cluster", "accept-data-loss", "--yes"]:
-        it.observe("P118", "the error of a limited administrator's command for full administrators", it.attempt(*args, who=lead)[1].get("error"), "forbidden", args)
+    it.observe("P118", "the error of a limited administrator's `token revoke`", it.attempt("token", "revoke", olga, who=lead)[1].get("error"), "forbidden")
     it.put({"team/gov/POLICY": f'owners = ["{olga}"]\n'})
     id, version = it.propose({"team/gov/file": "new\n"}, ada := it.person("ada"))
     it.approve(id, version, olga)
@@ -39,8 +38,7 @@ def revoke_beside_a_cut_off_cache(it):
     with rig.cut([cache], rig.replicas + rig.caches):
         time.sleep(6)  # An answer still gets through on an open connection, until the cache gives that up.
         it.do("token", "revoke", thief, "--url", rig.replicas[0]["url"])
-        time.sleep(10)
-        it.observe("P114", "whether a cache that is cut off served a token 10 s after its revocation", it.ask(path, node=cache, who=thief)[0]["answer"] == "ok", False)
+        it.observe("P114 P160", "whether a cache that is cut off served a token after `token revoke` had returned", it.ask(path, node=cache, who=thief)[0]["answer"] == "ok", False)
     it.newest(), it.must("/v1/head?fresh=true", node=cache)
     time.sleep(5.5)
     for node in rig.nodes:

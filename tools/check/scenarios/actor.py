@@ -73,6 +73,8 @@ class Actor(Operator):
         return self.saw(got["seq"])
 
     def try_save(self, id, files, who=None, **fields):
+        if version := self.newest_version(id):
+            fields = {"replaces": version} | fields
         return self.call(f"/v1/draft/{id}", self.request(files, retry_id=self.mark(), **fields), who=who, method="PUT")
 
     def propose(self, files, who=None, id=None, **fields):
@@ -82,6 +84,8 @@ class Actor(Operator):
         return id, got["version"]
 
     def post(self, id, action, who=None, **body):
+        if action == "submit":
+            body = {"version": self.newest_version(id)} | body
         return self.call(f"/v1/draft/{id}/{action}", body | {"retry_id": self.mark()}, who=who)[0]
 
     def approve(self, id, version, who):

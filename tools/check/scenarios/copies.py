@@ -35,7 +35,7 @@ def pull_after_a_backout(it):
     with it.copy() as work:
         work.commit({"file": numbered(l4="first")})
         work.commit({"file": numbered(l4="first", **{bad: "bad"})})
-        id, version = it.propose({"file": numbered(**{bad: "bad"}, **further)}, id=work.do("draft", "save")["drafts"][-1]["id"])
+        _, version = it.propose({"file": numbered(**{bad: "bad"}, **further)}, id=work.do("draft", "save")["drafts"][-1]["id"])
         back_out(it, it.do("submit", version)["seq"])
         code = work.attempt("pull")[0]
         work.attempt("land")
@@ -192,11 +192,8 @@ def write_through_a_memory_map(it):
 
 
 def rescue_an_upper_folder(it):
-    """The overlay is made by the older program, if the run has one."""
     it.put({"edited": "old\n", "untouched": "old\n"})
-    root, rescued = it.rig.tmp / it.mark(), it.rig.tmp / it.mark()
-    checkout = (it.rig.older_program or it.rig.program, "checkout", root, it.folder, "--method", "overlay", "--cache-dir", it.rig.tmp / "older-cache")
-    need(any(it.command(*checkout)[0]["code"] == 0 for _ in range(20)), "the overlay could not be made")
+    root, rescued = it.copy("overlay").root, it.rig.tmp / it.mark()
     (root / it.folder / "edited").write_text("new\n")
     run("umount", "-l", root)
     run("cp", "-r", root / ".trunkline/layers/upper", rescued)

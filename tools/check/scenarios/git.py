@@ -108,21 +108,5 @@ def push_malformed_objects(it):
         it.observe("P126", "whether a malformed push succeeded, and the files", [code == 0, it.trunk()], [False, {"file": "old\n"}], name)
 
 
-def push_twins_for_review(it):
-    """A script makes two branches in one second, whose commits have the same author and subject and edit the same file."""
-    it.put({"file": "a 1\nb 1\n"})
-    repo, pushed = clone(it, it.url(it.folder, who="admin")), []
-    it.env |= {"GIT_AUTHOR_DATE": "1700000000 +0000", "GIT_COMMITTER_DATE": "1700000000 +0000"}
-    for branch, text in ("a", "a 2\nb 1\n"), ("b", "a 1\nb 2\n"):
-        git(it, repo, "checkout", "-b", branch, "origin/main")
-        (repo / "file").write_text(text)
-        git(it, repo, "commit", "-am", "Update a dependency")
-        pushed += [text] * (git(it, repo, "push", "origin", "HEAD:refs/for/main", code=None) == 0)
-    need(pushed, "no push succeeded")
-    newest = [it.must(f"/v1/draft/{draft['id']}")["versions"][-1]["version"] for draft in it.must("/v1/drafts")["drafts"]]
-    texts = [it.must(f"/v1/file/{version}/{it.folder}/file").decode() for version in newest]
-    it.observe("P89", "the texts of the open drafts after two changes were pushed for review", sorted(texts), sorted(pushed))
-
-
 UNDER_FAULTS = [push_keeps_its_id, fetch_like_git]
-ALONE = [push_malformed_objects, push_twins_for_review]
+ALONE = [push_malformed_objects]

@@ -1,5 +1,5 @@
 """Scenarios in which something is gone: the newest disk of a single replica, the blob store or its records, or most of the replicas."""
-import contextlib, re, signal, threading, time
+import contextlib, re, shutil, signal, time
 from harness import each, need, run, until
 from record import now
 from scenarios.servers import add_replicas, copy_disk, landing, more_lands, note_fault, put_in_the_store, read_ledger, use_older_disk
@@ -14,7 +14,7 @@ def store_hidden(it):
 
 
 def single_replica_on_an_older_disk(it, outage=contextlib.nullcontext):
-    """The copy is taken while the replica runs. The replica may refuse to work on it, and gets its newest disk back in the end."""
+    """The copy is taken while the replica runs. If the replica refuses to work on it, it gets its newest disk back in the end."""
     rig, only = it.rig, it.rig.replicas[0]
     with landing(it, [only]) as acknowledged:
         more_lands(acknowledged)
@@ -25,13 +25,15 @@ def single_replica_on_an_older_disk(it, outage=contextlib.nullcontext):
             rig.kill(only)
         run("cp", "-a", only["data_dir"], newest := rig.tmp / "newest")
         use_older_disk(only)
+        restarted = now()
         rig.start(only)
         time.sleep(10)
         rig.kill(only)
         note_fault(it, "older_disk_of_a_single_replica")
-    newest.rename(only["data_dir"] + ".older")
-    use_older_disk(only)
-    it.note("ledger", promise="P43", scenario=it.name, acknowledged=acknowledged, trunks=[], t0=now())
+    if acknowledged[-1][2] < restarted:
+        newest.rename(only["data_dir"] + ".older")
+        use_older_disk(only)
+    it.note("ledger", promise="P43 P134", scenario=it.name, acknowledged=acknowledged, trunks=[], t0=now())
     if len({seq for seq, *_ in acknowledged}) == len(acknowledged):
         rig.start(only)
         read_ledger(it, "P43", acknowledged)
@@ -69,80 +71,77 @@ def newest_record_vanishes(it):
     all_records_vanish(it, count=1)
 
 
-def two_overrides_at_once(it, are_apart=False):
-    """Three replicas of five die under load, and one survivor lags. Each survivor then gets `accept-data-loss`, while
-    clients go on sending lands. Either command may be refused, but the lands from then on must form one history."""
+def overrides_overlap_or_are_killed(it):
+    """Three replicas of five die under load, and one survivor lags. `accept-data-loss` is killed several times, and then
+    runs twice at once. The new trunk must have all that the better survivor had, and be one history on all five."""
     rig = it.rig
-    if are_apart and not rig.can_cut:
-        return
     *lost, ahead, behind = rig.ranked()
-    with landing(it, lost) as forfeited:
-        more_lands(forfeited)
+    with landing(it, lost) as before:
+        more_lands(before)
         rig.kill(behind)
-        more_lands(forfeited)
+        more_lands(before)
+        held, old_trunk = rig.status(ahead)["head"], it.trunk_id(ahead)
         rig.kill(*lost)
     rig.start(behind)
-    rig.replicas[:] = survivors = [ahead, behind]
-    rig.nodes, rig.high.value = survivors + rig.caches, 0
-    def override(node):
-        return it.cli("cluster", "accept-data-loss", "--yes", "--url", node["url"], limit=60)[0]["code"]
-    with landing(it, survivors) as acknowledged:
-        with rig.cut([ahead, rig.caches[0]], [behind, rig.caches[1]]) if are_apart else contextlib.nullcontext():
-            until(lambda: 0 in each(override, survivors), "an override", 90)
-            time.sleep(8)
-        note_fault(it, "two_overrides_apart" if are_apart else "two_overrides")
-        def roles():
-            return sorted(rig.status(node).get("role", "") for node in survivors)
-        it.eventually("P60", roles, ["follower", "leader"], "the survivors' roles after two overrides")
-        joined = now() if are_apart else 0
-        time.sleep(3)
-        more_lands(acknowledged)
-    read_ledger(it, "P60", [land for land in acknowledged if land[2] > joined + 2])
+    until(lambda: rig.status(ahead)["role"] != "leader", "the survivors to have no leader", 30)
+    rig.tokens["old"] = it.env["TRUNKLINE_TOKEN"]
+    codes = [it.try_override(kill=1) for _ in range(4)]
+    until(lambda: 0 in each(lambda _: it.try_override(), range(2)), "an override", 90)
+    rig.adopt_the_new_trunk()
+    it.env["TRUNKLINE_TOKEN"] = rig.tokens["admin"]
+    note_fault(it, "two_overrides")
+    it.observe("P1 P60", "whether the trunk kept its id over killed and overlapping overrides", it.trunk_id(ahead) == old_trunk, False, codes)
+    with landing(it, rig.replicas + rig.caches) as after:
+        more_lands(after)
+        rig.start(*lost)
+        rig.settle()
+        more_lands(after)
+    read_ledger(it, "P60", [land for land in before if land[0] <= held] + after)
     def ids_on(node):
         return each(lambda seq: it.ask(f"/v1/changeset/{seq}", node=node)[1].get("change_id"), range(1, rig.high.value + 1), 4)
     wanted = ids_on(ahead)
     for cache in rig.caches:
-        it.eventually("P17 P60", lambda: sum(a != b for a, b in zip(ids_on(cache), wanted)), 0, f"the lands that differ on {cache['name']} after two overrides")
+        it.eventually("P17 P60", lambda cache=cache: ids_on(cache) == wanted, True, f"whether {cache['name']} has the new trunk after two overrides")
 
 
-def two_overrides_beside_a_cut(it):
-    """Each survivor reaches only one of the caches until both commands have ended. So each command gives up the other
-    survivor, and the lands from before the survivors meet again may be lost."""
-    two_overrides_at_once(it, are_apart=True)
-
-
-def two_overrides_at_the_same_moment(it):
-    """Two commands seldom start close enough together, so this sends their request itself. The delays make one arrive
-    during the election that the other has caused. Each round begins on the disks that the survivors had at the loss."""
-    rig, request = it.rig, bytes([0x82, 5, 0x80])
+def lost_replicas_return_as_they_were(it):
+    """The lost machines come back with their old settings and disks, and have a majority of the old trunk. Whatever they
+    then acknowledge, the new trunk's nodes must keep their own lands, and no token may reach both trunks."""
+    rig = it.rig
+    *lost, survivor = rig.ranked()
     it.put({"file": "kept\n"})
-    time.sleep(3)
-    survivors = rig.ranked()[-2:]
-    rig.kill(*rig.nodes)
-    rig.nodes = rig.replicas[:] = survivors
-    for node in survivors:
-        run("cp", "-a", node["data_dir"], rig.tmp / node["name"])
-    def override(node):
-        together.wait()
-        time.sleep(delay * (node is survivors[0]))
-        return rig.cluster.http(node, "/rpc/admin", request).status
-    for delay in [milliseconds / 1000 for milliseconds in range(0, 90, 3)]:
-        rig.start(*survivors)
-        together = threading.Barrier(2)
-        answers = until(lambda: 200 in (got := each(override, survivors)) and got, "an override", 60)
-        note_fault(it, "two_overrides")
-        with landing(it, survivors) as acknowledged:
-            deadline = now() + 20
-            while len(acknowledged) < 20 and now() < deadline:
-                time.sleep(0.1)
-        it.observe("P34 P60", "whether the survivors took lands within 20 s after one of two simultaneous overrides had succeeded", bool(acknowledged), True, f"{answers}, {delay} s apart")
-        if not acknowledged:
-            return
-        read_ledger(it, "P60", acknowledged)
-        rig.kill(*survivors)
-        for node in survivors:
-            run("cp", "-a", rig.tmp / node["name"], node["data_dir"] + ".older")
-            use_older_disk(node)
+    need(rig.settle(), "the cluster did not settle")
+    rig.kill(survivor, how=signal.SIGTERM)
+    it.put({"file": "lost\n"})
+    rig.kill(*lost)
+    ghosts = []
+    for node in lost:
+        shutil.copytree(rig.cluster.dir / node["name"], folder := rig.cluster.dir / f"old-{node['name']}")
+        ghosts.append(node | {"name": folder.name, "command": [*node["command"][:-1], str(folder / "node.toml")], "log": folder / "node.log"})
+    rig.start(survivor)
+    it.go_on_after_a_loss()
+    with landing(it, [survivor, *rig.caches, *ghosts]) as acknowledged:
+        more_lands(acknowledged)
+        rig.start(*ghosts)
+        note_fault(it, "lost_replicas_return")
+        time.sleep(8)
+        served = [node["name"] for node in ghosts if it.ask(f"/v1/file/2/{it.folder}/file", node=node)[1] == b"lost\n"]
+        it.observe("P17 P60", "the lost replicas that served a lost land to a token of the new trunk", served, [])
+        rig.kill(*ghosts)
+        rig.start(*lost)
+        more_lands(acknowledged)
+    read_ledger(it, "P60", acknowledged)
+
+
+def single_replica_without_the_store(it):
+    seq = it.put({"file": "text\n"})
+    with store_hidden(it):
+        body = {"change_id": it.mark()} | it.request({"other": "text\n"})
+        events = [it.ask("/v1/land", body, it.rig.replicas[0])[0] for _ in range(4)]
+        answers = [(event["answer"] in ("unavailable", "overloaded") and event["retryable"]) for event in events]
+        it.observe("P31 P134", "whether a single replica without its blob store refused each land retryably", answers, [True] * 4, events[0])
+    note_fault(it, "hide_store")
+    it.observe("P12 P34 P134", "the number of that land once the blob store was back", it.call("/v1/land", body)[1].get("seq"), seq + 1)
 
 
 def restart_without_the_store(it):
@@ -191,10 +190,9 @@ def revoke_beside_a_cache_that_reaches_nothing(it):
     with rig.cut([cache], rig.replicas + rig.caches):
         time.sleep(6)  # An answer still gets through on an open connection, until the cache gives that up.
         it.do("token", "revoke", thief, "--url", rig.replicas[0]["url"])
-        time.sleep(10)
         event = it.ask(path, node=cache, who=thief)[0]
     note_fault(it, "cut_cache_and_store")
-    it.observe("P114", "whether a cache that reaches no replica and no blob store served a token 10 s after its revocation", event["answer"] == "ok", False, event)
+    it.observe("P114 P160", "whether a cache that reaches no replica and no blob store served a token after `token revoke` had returned", event["answer"] == "ok", False, event)
 
 
 def restart_a_cache_without_the_replicas(it):
@@ -209,5 +207,5 @@ def restart_a_cache_without_the_replicas(it):
 
 
 REPLICAS = {single_replica_on_an_older_disk: 1, single_replica_forgets_during_an_outage: 1, all_records_vanish: 1, newest_record_vanishes: 1,
-            two_overrides_at_once: 5, two_overrides_beside_a_cut: 5, two_overrides_at_the_same_moment: 5}
+            single_replica_without_the_store: 1, overrides_overlap_or_are_killed: 5, lost_replicas_return_as_they_were: 3}
 ALONE = [*REPLICAS, restart_without_the_store, rename_without_the_store, revoke_beside_a_cache_that_reaches_nothing, restart_a_cache_without_the_replicas]

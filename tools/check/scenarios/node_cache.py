@@ -1,5 +1,5 @@
 """Scenarios in which a node cache dies, loses its folder, fills its disk, is shared, has no cluster, or loses its power."""
-import contextlib, errno, os, shutil, signal, time
+import contextlib, os, shutil, signal, time
 from pathlib import Path
 from harness import files_in, need, run, until
 from scenarios.actor import METHODS
@@ -150,32 +150,5 @@ def cut_the_power(it):
         it.observe("P100", "the files that are wrong on the trunk after a power cut and `land`", differences(it.trunk(), wanted), [], f"{method}: {event['said']}")
 
 
-def edit_an_open_file_from_beneath(it):
-    """One edit is the file's first, and the other keeps the size and the mtime. After the first, the mount may ask for a new `open`."""
-    it.put({"unchanged": "old\n"})
-    (root := it.rig.tmp / it.mark()).mkdir()
-    beneath = Path(f"/proc/self/fd/{os.open(root, os.O_RDONLY)}", it.folder)
-    it.do("mount", root)
-    (root / it.folder / "same-time").write_text("old\n")
-    held = {name: os.open(root / it.folder / name, os.O_RDONLY) for name in ("unchanged", "same-time")}
-    need([os.pread(file, 9, 0) for file in held.values()] == [b"old\n"] * 2, "the mount lacks the files")
-    before = (beneath / "same-time").stat()
-    for name in held:
-        (beneath / name).write_text("new\n")
-    os.utime(beneath / "same-time", ns=(before.st_atime_ns, before.st_mtime_ns))
-    def read(name):
-        try:
-            return os.pread(held[name], 9, 0).decode()
-        except OSError as error:
-            need(error.errno == errno.ESTALE and name == "unchanged", f"reading {name} failed: {error}")
-            return (root / it.folder / name).read_text()
-    shown = {name: read(name) for name in held}
-    for file in held.values():
-        os.close(file)
-    it.do("land", "-m", "From beneath", cwd=root)
-    it.observe("P92", "what landed after edits from beneath a mount, beside what its open files showed", it.trunk(), shown)
-    it.attempt("release", "--force", root)
-
-
 UNDER_FAULTS = [checkouts_outlive_the_cache, checkout_is_interrupted, mount_stops]
-ALONE = [work_offline, cache_disk_is_full, shared_node_cache, cut_the_power, edit_an_open_file_from_beneath]
+ALONE = [work_offline, cache_disk_is_full, shared_node_cache, cut_the_power]

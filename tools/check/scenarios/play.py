@@ -4,11 +4,12 @@ from harness import each
 from operations import Operations
 from record import now
 from rig import Rig
-from scenarios import access, copies, git, large_submits, losses, node_cache, older_programs, overload, restarts, reviews, servers, views
+from scenarios import access, copies, defaults, gateways, git, large_submits, losses, mounts, node_cache, ordinary_use, overload, restarts, reviews, servers, stores, upgrades, views
 from scenarios.actor import Actor, ScenarioRecord
 
-UNDER_FAULTS = [it for module in (copies, node_cache, reviews, access, git) for it in module.UNDER_FAULTS]
-ALONE = [it for module in (servers, losses, restarts, large_submits, older_programs, copies, node_cache, reviews, access, views, git, overload) for it in module.ALONE]
+MODULES = (servers, losses, restarts, large_submits, upgrades, stores, copies, ordinary_use, mounts, node_cache, reviews, defaults, access, views, git, gateways, overload)
+UNDER_FAULTS = [scenario for module in MODULES for scenario in getattr(module, "UNDER_FAULTS", [])]
+ALONE = [scenario for module in MODULES for scenario in getattr(module, "ALONE", [])]
 REPLICAS = {servers.first_replica_on_an_older_disk: 1, **losses.REPLICAS}  # The other scenarios that are alone get three.
 FAULTS = ("kill_leader stop_leader kill_minority pause_leader kill_majority empty_disk roll_back cut_leader".split(),
           "kill_cache pause_cache empty_caches kill_gateway cut_cache".split())
@@ -32,19 +33,21 @@ class Stage:
         """A scenario that could not finish must not pass for a promise that held."""
         try:
             work()
-        except Exception:
+        except Exception:  # noqa: BLE001
             self.record.note("mistake", what=f"In the scenario {name}: {traceback.format_exc()}")
 
-    def on_a_cluster(self, name, replicas, work, old_program=None):
+    def on_a_cluster(self, name, replicas, work, **options):
         def play():
             (tmp := self.tmp / name).mkdir()
-            rig = Rig(tmp, self.record, replicas, self.can_cut, limits={}, old_program=old_program)
+            rig = Rig(tmp, self.record, replicas, self.can_cut, **options)
             rig.older_program = self.older_program
             try:
                 work(rig)
             finally:
                 for process in rig.processes.values():
                     process.kill()
+                for machine in tmp.glob("machine-*"):
+                    rig.cluster.cli("daemon", "stop", "--cache-dir", machine, code=None)
                 for log in tmp.glob("cluster/*/node.log"):
                     shutil.copy(log, self.tmp / f"{name}-{log.parent.name}.log")
         self.guarded(name, play)
@@ -69,16 +72,19 @@ class Stage:
             thread.join()
 
     def alone(self, scenario):
-        if scenario in older_programs.ALONE and not self.older_program:
+        if scenario in upgrades.ALONE and not self.older_program:
             return
-        first_program = self.older_program if scenario in older_programs.BEGIN_OLDER else None
-        self.on_a_cluster(f"s{ALONE.index(scenario)}", REPLICAS.get(scenario, 3), lambda rig: scenario(Actor(rig, scenario.__name__)), first_program)
+        is_on_a_bucket = scenario in stores.ON_A_BUCKET
+        first_program = self.older_program if scenario in upgrades.BEGIN_OLDER else None
+        self.on_a_cluster(f"s{ALONE.index(scenario)}", REPLICAS.get(scenario, 3), lambda rig: scenario(Actor(rig, scenario.__name__)),
+                          old_program=first_program, store="bucket" if is_on_a_bucket else "folder",
+                          limits={"stored_keep_s": stores.KEEP_SECONDS if is_on_a_bucket else 0})
 
     def start(self):
         """Returns the processes that play the scenarios."""
         chosen = list(filter(self.is_chosen, ALONE))
         jobs = [lambda first=first: [self.alone(it) for it in chosen[first::3]] for first in range(3)]
-        processes = [multiprocessing.Process(target=it) for it in (lambda: self.on_a_cluster("shared", self.replicas, self.under_faults), *jobs)]
+        processes = [multiprocessing.Process(target=it) for it in (lambda: self.on_a_cluster("shared", self.replicas, self.under_faults, limits={}), *jobs)]
         for process in processes:
             process.start()
         return processes

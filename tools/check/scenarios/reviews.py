@@ -27,11 +27,26 @@ def rebase_again_and_again(it):
         it.put({"file": numbered(**(theirs := theirs | {f"l{line}": "theirs"}))}, override="A colleague")
         it.observe("P75", "the answer to a clean rebase", it.post(id, "rebase", ada), "ok")
     if it.chance(0.5):
-        it.observe("P75", "the answer to a submit after three clean rebases", it.post(id, "submit", ada), "ok")
+        version, evidence = it.newest_version(id), [("review", olga, {"vote": "approve"}), ("check", ci, {"name": "test", "passed": True})]
+        for action, who, body in it.rng.sample(evidence, 2):
+            it.observe("P66 P68", "the answer to a submit that lacks new evidence for a merged file", it.post(id, "submit", ada), "policy", action)
+            it.post(id, action, who, **body | {"version" if action == "review" else "at": version})
+        it.observe("P75", "the answer to a submit after three clean rebases and new evidence", it.post(id, "submit", ada), "ok")
         return it.observe("P75", "the file that landed after three clean rebases", it.trunk()["file"], numbered(l15="mine", **theirs))
     it.put({"file": numbered(l15="theirs", **theirs)}, override="A colleague")
     before, answer = it.must(f"/v1/draft/{id}")["versions"], it.post(id, "rebase", ada)
     it.observe("P75", "the answer to a rebase that conflicts, and the versions", [answer, it.must(f"/v1/draft/{id}")["versions"]], ["conflict", before])
+
+
+def rebase_like_git(it):
+    """A distant edit of the trunk must merge, whatever it looks like."""
+    body = "".join(f"[[package]]\nname = \"p{n}\"\n\n" for n in range(20))
+    it.put({"file": body})
+    id, _ = it.propose({"file": (ours := body + '[[package]]\nname = "last"\n')})
+    it.put({"file": (top := '#include <new.h>\n[[package]]\nname = "first"\n\n') + body})
+    it.observe("P75", "the answer to a rebase over a distant edit", it.post(id, "rebase"), "ok")
+    merged = it.must(f"/v1/file/{it.newest_version(id)}/{it.folder}/file").decode()
+    it.observe("P75", "whether a rebased file has both distant edits", merged == top + ours)
 
 
 def rebase_over_rearrangements(it):
@@ -69,6 +84,7 @@ HEADERS = {
     "single-line": ("@login\n@cached\n@traced\ndef help(): pass\n", "help", "admin"),
     "blank-line": ("@login\n@cached\n\n\ndef help():\n    pass\n", "help", "admin"),
     "comment": ("#[login]\n#[cached]\n// A page.\nfn help() {\n    run();\n}\n", "help", "admin"),
+    "statement": ("Host help\nPort 1\nUser u\nlogin yes\nZone a\n", "help", "admin"),
     "argument": ("page(\n    login,\n    cached,\n    '/help',\n)\n", "help", "admin"),
 }
 
@@ -116,9 +132,13 @@ def restore_after_a_revocation(it):
 
 def agents_do_not_approve(it):
     ada, olga, _ = govern(it, {"file": "old\n"})
-    id, version = it.propose({"file": "new\n"}, it.person("agent", "--for", olga))
-    it.approve(id, version, olga)
-    it.observe("P66", "the answer to a submit that only the agent's own person has approved", it.post(id, "submit", ada), "policy")
+    agent = it.person("agent", "--for", olga)
+    code, made = it.attempt("token", "create", "--name", helper := f"helper-{it.folder}", "--role", "land", "--for", agent)
+    it.rig.tokens[helper] = made.get("token")
+    for author in [agent, *[helper] * (code == 0)]:
+        id, version = it.propose({"file": f"{author}\n"}, author)
+        it.approve(id, version, olga)
+        it.observe("P66", "the answer to a submit that only the agent's own person has approved", it.post(id, "submit", ada), "policy", author)
 
 
 def change_a_policy(it):
@@ -165,6 +185,6 @@ def two_tokens_fill_the_room_for_policies(it):
     it.observe("P80", "the answer to a team's first policy after two strangers have landed all the policies that they can", answer, "ok", got)
 
 
-UNDER_FAULTS = [rebase_again_and_again, rebase_over_rearrangements, revoke_an_approver, agents_do_not_approve, change_a_policy]
+UNDER_FAULTS = [rebase_again_and_again, rebase_like_git, rebase_over_rearrangements, revoke_an_approver, agents_do_not_approve, change_a_policy]
 ALONE = [restore_after_a_revocation, strangers_fill_a_draft, rebase_under_a_new_header, rebase_under_a_changed_header,
          two_tokens_fill_the_room_for_policies]

@@ -163,16 +163,16 @@ def json_land_on_a_lost_base(it):
     it.do("token", "revoke", thief)
     rig.kill(*lost)
     rig.start(survivor)
-    until(lambda: it.attempt("cluster", "accept-data-loss", "--yes", "--url", survivor["url"])[0] == 0, "the override", 60)
+    it.go_on_after_a_loss()
     note_fault(it, "accept_data_loss")
     rig.nodes, colleague = [survivor], Actor(rig, "colleague")
     colleague.folder, colleague.env["TRUNKLINE_URL"] = it.folder, survivor["url"]
     with colleague.copy("plain") as work:
         work.write({"file": "a colleague's\n"})
         work.do("land", "-m", "After the loss")
-    answer = it.call("/v1/land", request)[0]
+    answer = it.call("/v1/land", request, who="old")[0]
     it.observe("P7 P60", "a colleague's file after a JSON land on a lost base", it.trunk()["file"], "a colleague's\n", answer)
-    it.observe("P116", "the answer to a land by a token whose revocation only the lost replicas held", it.try_put({"other": "x"}, thief)[0], "unauthenticated")
+    it.observe("P116", "whether a token could land whose revocation only the lost replicas held", it.try_put({"other": "x"}, thief)[0] == "ok", False)
 
 
 def metric(it, node, name):
@@ -227,6 +227,7 @@ def put_in_the_store(it, files):
     it.rig.settle()
     wait_for_zero("trunkline_write_behind_backlog")
     wait_for_zero("trunkline_derivation_lag_lands")
+    wait_for_zero("trunkline_retained_bytes")
     return new
 
 
@@ -374,22 +375,5 @@ def hold_idle_connections(it):
     it.observe("P128", "whether a token's idle connections kept to `total_memory_bytes`", growth <= bound_mib, True, f"{growth} MiB of {bound_mib} MiB")
 
 
-def older_program_meets_newer_data(it):
-    if not (rig := it.rig).older_program:
-        return
-    need(Operations(rig, it, []).has_risen(), "the feature level did not rise")
-    it.put({"file": "text"})
-    rig.kill(node := rig.replicas[0], how=signal.SIGTERM)
-    before = files_in(node["data_dir"])
-    event = it.command(rig.older_program, *node["command"][1:], limit=8)[0]
-    it.note("older program", **event)
-    if event["code"] != "hung":  # Otherwise the older program can read the folder.
-        after = files_in(node["data_dir"])
-        it.observe("P52", "the files that an older program changed in a folder that it refused", sorted(path for path in before | after if before.get(path) != after.get(path)), [], event["said"][-200:])
-    rig.start(node)
-    it.observe("P52", "whether a replica was ready again after an older program had tried its folder", rig.settle([node]))
-
-
 ALONE = [first_replica_on_an_older_disk, removed_machine_returns, replaced_machine_returns, emptied_machine_returns, json_land_on_a_lost_base, fail_over,
-         jobs_meet_empty_caches, repair_a_lost_content, rename_a_lost_content, collect_garbage, set_the_date, hold_idle_connections,
-         older_program_meets_newer_data]
+         jobs_meet_empty_caches, repair_a_lost_content, rename_a_lost_content, collect_garbage, set_the_date, hold_idle_connections]

@@ -1,0 +1,210 @@
+"""An S3 bucket on loopback that acknowledges a put before it has synced it, as SeaweedFS 4.18 does.
+
+The server is a process of its own and keeps its objects in memory. It checks no signature.
+"""
+
+import hashlib
+import http.client
+import json
+import multiprocessing
+import os
+import re
+import threading
+import time
+from dataclasses import dataclass, field
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.parse import parse_qs, unquote, urlsplit
+from xml.sax.saxutils import escape
+
+PAGE_KEYS = 1000
+UNSYNCED_SECONDS_MAX = 30
+
+
+@dataclass
+class Contents:
+    objects: dict[str, bytes] = field(default_factory=dict)
+    parts: dict[str, dict[int, bytes]] = field(default_factory=dict)
+    # The time of each recent put, its key, and what that key held before.
+    unsynced: list[tuple[float, str, bytes | None]] = field(default_factory=list)
+    # For each port, the status and the code with which it refuses every request.
+    refusals: dict[int, tuple[int, str] | None] = field(default_factory=dict)
+    lock: threading.Lock = field(default_factory=threading.Lock)
+
+    def put(self, key: str, data: bytes) -> None:
+        while self.unsynced and self.unsynced[0][0] < time.monotonic() - UNSYNCED_SECONDS_MAX:
+            self.unsynced.pop(0)
+        self.unsynced.append((time.monotonic(), key, self.objects.get(key)))
+        self.objects[key] = data
+
+    def forget(self, seconds: float, keys: str) -> int:
+        """Takes back the newest puts whose keys match, and returns their count. Older puts then count as synced."""
+        since = time.monotonic() - seconds
+        lost = [(key, before) for at, key, before in reversed(self.unsynced) if at > since and re.match(keys, key)]
+        for key, before in lost:
+            self.objects.pop(key, None)
+            if before is not None:
+                self.objects[key] = before
+        self.unsynced.clear()
+        return len(lost)
+
+
+@dataclass
+class Answer:
+    status: int = 200
+    body: bytes = b""
+    headers: dict[str, str] = field(default_factory=dict)
+
+
+def xml(tag: str, inner: str, status: int = 200) -> Answer:
+    return Answer(status, f"<{tag}>{inner}</{tag}>".encode())
+
+
+def error(status: int, code: str) -> Answer:
+    return xml("Error", f"<Code>{code}</Code><Message>{code}</Message>", status)
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
+    contents = Contents()
+
+    def serve(self) -> None:
+        url, length = urlsplit(self.path), int(self.headers["Content-Length"] or 0)
+        query = {name: values[0] for name, values in parse_qs(url.query, keep_blank_values=True).items()}
+        body = self.rfile.read(length)
+        if len(body) < length:  # The client died, and half an object must not be stored.
+            self.close_connection = True
+            return
+        with self.contents.lock:
+            if url.path == "/control":
+                answer = self.control(json.loads(body))
+            elif refusal := self.contents.refusals.get(self.connection.getsockname()[1]):
+                answer = error(*refusal)
+            else:
+                answer = self.answer(unquote(url.path).removeprefix("/bucket").lstrip("/"), query, body)
+        self.send_response(answer.status)
+        headers = {"Content-Length": str(len(answer.body)), "ETag": '"0"', "Last-Modified": self.date_time_string()}
+        for name, value in (headers | answer.headers).items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(b"" if self.command == "HEAD" else answer.body)
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = serve
+
+    def control(self, order: dict) -> Answer:
+        if "refuse" in order:
+            self.contents.refusals[order["port"]] = order["refuse"]
+        count = self.contents.forget(**order["forget"]) if "forget" in order else len(self.contents.objects)
+        return Answer(body=str(count).encode())
+
+    def answer(self, key: str, query: dict[str, str], body: bytes) -> Answer:
+        objects = self.contents.objects
+        if "list-type" in query:
+            return self.listing(query)
+        if "uploads" in query or "uploadId" in query:
+            return self.multipart(key, query, body)
+        if "delete" in query:
+            keys = re.findall("<Key>(.*?)</Key>", body.decode())
+            for deleted in keys:
+                objects.pop(deleted, None)
+            return xml("DeleteResult", "".join(f"<Deleted><Key>{deleted}</Key></Deleted>" for deleted in keys))
+        if self.command == "DELETE":
+            objects.pop(key, None)
+            return Answer(204)
+        if self.command == "PUT":
+            if self.headers["If-None-Match"] == "*" and key in objects:
+                return error(412, "PreconditionFailed")
+            if self.headers["x-amz-copy-source"]:
+                return error(501, "NotImplemented")
+            self.contents.put(key, body)
+            return Answer(headers={"ETag": f'"{hashlib.md5(body).hexdigest()}"'})
+        return self.read(objects[key]) if key in objects else error(404, "NoSuchKey")
+
+    def read(self, data: bytes) -> Answer:
+        if not (asked := re.fullmatch(r"bytes=(\d*)-(\d*)", self.headers["Range"] or "")):
+            return Answer(body=data)
+        first = int(asked[1]) if asked[1] else max(0, len(data) - int(asked[2]))
+        part = data[first : int(asked[2]) + 1 if asked[1] and asked[2] else None]
+        return Answer(206, part, {"Content-Range": f"bytes {first}-{first + len(part) - 1}/{len(data)}"})
+
+    def listing(self, query: dict[str, str]) -> Answer:
+        objects, prefix = self.contents.objects, query.get("prefix", "")
+        after = query.get("continuation-token") or query.get("start-after", "")
+        names = {key for key in objects if key.startswith(prefix)}
+        if "delimiter" in query:
+            names = {prefix + "".join(key.removeprefix(prefix).partition("/")[:2]) for key in names}
+        rest = sorted(name for name in names if name > after)
+        page = rest[:PAGE_KEYS]
+        items = [
+            f"<Contents><Key>{escape(name)}</Key><Size>{len(objects[name])}</Size>"
+            "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
+            for name in page
+            if name in objects
+        ]
+        items += [f"<CommonPrefixes><Prefix>{escape(name)}</Prefix></CommonPrefixes>" for name in page if name not in objects]
+        if len(page) < len(rest):
+            items.append(f"<IsTruncated>true</IsTruncated><NextContinuationToken>{page[-1]}</NextContinuationToken>")
+        return xml("ListBucketResult", "".join(items))
+
+    def multipart(self, key: str, query: dict[str, str], body: bytes) -> Answer:
+        parts = self.contents.parts
+        if "uploads" in query:
+            parts[upload := os.urandom(8).hex()] = {}
+            return xml("InitiateMultipartUploadResult", f"<UploadId>{upload}</UploadId>")
+        if (upload := query["uploadId"]) not in parts:
+            return error(404, "NoSuchUpload")
+        if self.command == "PUT":
+            parts[upload][int(query["partNumber"])] = body
+            return Answer()
+        received = parts.pop(upload)
+        if self.command == "DELETE":
+            return Answer(204)
+        self.contents.put(key, b"".join(received[number] for number in sorted(received)))
+        return xml("CompleteMultipartUploadResult", "<ETag>0</ETag>")
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+class Endpoint(ThreadingHTTPServer):
+    request_queue_size = 1024
+
+    def handle_error(self, *_: object) -> None:
+        """Nodes are killed in the middle of their requests all the time."""
+
+
+class Bucket:
+    """Starts the server with two endpoints, and writes the file that `up --store` and `backup` take."""
+
+    def __init__(self, settings: Path) -> None:
+        endpoints = [Endpoint(("127.0.0.1", 0), Handler) for _ in range(2)]
+        self.ports, self.settings = [endpoint.server_port for endpoint in endpoints], settings
+        self.urls = [f"http://127.0.0.1:{port}" for port in self.ports]
+
+        def serve() -> None:
+            threading.Thread(target=endpoints[0].serve_forever).start()
+            endpoints[1].serve_forever()
+
+        multiprocessing.Process(target=serve, daemon=True).start()
+        settings.with_suffix(".secret").write_text("secret")
+        settings.write_text(
+            f'[store.s3]\nendpoints = {json.dumps(self.urls)}\nbucket = "bucket"\nregion = "local"\n'
+            f'access_key_id = "id"\nsecret_key_file = "{settings.with_suffix(".secret")}"\nallow_http = true\n'
+        )
+
+    def order(self, **order: object) -> int:
+        link = http.client.HTTPConnection("127.0.0.1", self.ports[0])
+        link.request("POST", "/control", json.dumps(order))
+        return int(link.getresponse().read())
+
+    def object_count(self) -> int:
+        return self.order()
+
+    def forget(self, seconds: float, keys: str = "") -> int:
+        """Loses the puts of the last seconds whose keys match the pattern `keys`, as a power cut does."""
+        return self.order(forget={"seconds": seconds, "keys": keys})
+
+    def refuse(self, ports: list[int], refusal: tuple[int, str] | None) -> None:
+        """Makes these endpoints answer every request with a status and a code, or serve again."""
+        for port in ports:
+            self.order(port=port, refuse=refusal)

@@ -1,0 +1,144 @@
+"""Scenarios of the blob store: a bucket that forgets or refuses, and folders that only look like the right one."""
+
+import shutil
+import signal
+import time
+
+from bucket import Bucket
+from harness import each, need, run, until
+from scenarios.actor import Actor
+from scenarios.servers import empty_the_caches, metric, note_fault
+
+KEEP_SECONDS = 12  # How long the replicas keep a content after its put. The bucket forgets only newer puts.
+
+
+def unreadable(actor: Actor, files: dict[str, bytes]) -> list[str]:
+    """The first few files that are wrong or cannot be read at the head within 30 s, through empty caches."""
+    need(actor.rig.settle(), "the cluster did not settle")
+    actor.put({f"{actor.mark()}/f": "" for _ in range(1100)})
+    actor.eventually("P133", lambda: sum(metric(actor, node, "trunkline_retained_bytes") for node in actor.rig.replicas), 0, "the bytes that the replicas still retain")
+    empty_the_caches(actor)
+    deadline, left = time.monotonic() + 30, sorted(files)
+
+    def is_right(path: str) -> bool:
+        return time.monotonic() < deadline and actor.ask(f"/v1/file/head/{actor.folder}/{path}")[1] == files[path]
+
+    while left and time.monotonic() < deadline:
+        left = [path for path, is_read in zip(left, each(is_right, left), strict=True) if not is_read]
+    return left[:5]
+
+
+def let_the_replicas_move_on(actor: Actor) -> None:
+    """Gives the replicas every reason to drop their copies: the puts are acknowledged, and a checkpoint follows."""
+    time.sleep(2)
+    actor.put({f"{actor.mark()}/f": "" for _ in range(1100)})
+    until(lambda: not any(metric(actor, node, "trunkline_derivation_lag_lands") for node in actor.rig.replicas), "a checkpoint", 60)
+    time.sleep(3)
+
+
+def bucket_forgets_its_newest_puts(actor: Actor) -> None:
+    """Contents reach the trunk in three ways. The power cut takes the bucket, and the last time the replicas too."""
+    rig = actor.rig
+    for way in "a small land", "an upload", "a draft", "a small land, and a restart":
+        actor.folder = actor.mark()
+        files = {f"f{n}": actor.rng.randbytes(3_000_000 if way == "an upload" and n == 0 else 2000) for n in range(50)}
+        t0 = time.monotonic()
+        if way == "an upload":
+            with actor.copy("plain") as work:
+                work.top.mkdir(exist_ok=True)
+                for path, data in files.items():
+                    (work.top / path).write_bytes(data)
+                work.do("land", "-m", way)
+        elif way == "a draft":
+            need(actor.post(actor.propose(files)[0], "submit") == "ok", "the submit failed")
+        else:
+            actor.put(files)
+        let_the_replicas_move_on(actor)
+        need(count := rig.bucket.forget(min(time.monotonic() - t0, KEEP_SECONDS - 2)), "the bucket had no put to forget")
+        note_fault(actor, "forget_newest_puts")
+        if way.endswith("restart"):
+            with rig.killed(*rig.replicas):
+                pass
+        actor.observe("P2 P133", "the landed files that are gone after the bucket forgot its newest puts", unreadable(actor, files), [], f"{way}, {count} puts")
+
+
+def submit_a_draft_that_the_bucket_forgot(actor: Actor) -> None:
+    files = {f"f{n}": actor.rng.randbytes(2000) for n in range(20)}
+    draft = actor.propose(files)[0]
+    need(actor.rig.bucket.forget(KEEP_SECONDS), "the bucket had no put to forget")
+    note_fault(actor, "forget_newest_puts")
+    answer = actor.post(draft, "submit")
+    gone = unreadable(actor, files) if answer == "ok" else []
+    actor.observe("P5 P133", "the files that landed from a forgotten draft and cannot be read", gone, [], answer)
+
+
+def bucket_refuses_for_a_while(actor: Actor) -> None:
+    bucket = actor.rig.bucket
+    actor.put({f"f{n}": actor.rng.randbytes(2000) for n in range(100)})
+    draft = actor.propose({f"d{n}": actor.rng.randbytes(2000) for n in range(30)})[0]
+    let_the_replicas_move_on(actor)
+    for port in bucket.ports:
+        bucket.refuse([port], (404, "NoSuchBucket"))
+        note_fault(actor, "lose_an_endpoint")
+        empty_the_caches(actor)
+        results = [actor.post(draft, "submit"), actor.attempt("verify")[0]]
+        actor.observe("P137", "the results of a submit and of `verify` while one endpoint lacks the bucket", results, ["ok", 0])
+        bucket.refuse([port], None)
+
+    target = Bucket(actor.rig.tmp / "backup.toml")
+    target.refuse(target.ports, (503, "SlowDown"))
+    backup = actor.start("backup", target.settings)
+    time.sleep(2)
+    target.refuse(target.ports, None)
+    note_fault(actor, "slow_down_bucket")
+    actor.observe("P137", "the exit code of a backup whose bucket asked it to slow down for 2 s", backup.wait(), 0)
+
+
+def environment_names_another_bucket(actor: Actor) -> None:
+    named, other = (Bucket(actor.rig.tmp / f"{name}.toml") for name in ("named", "other"))
+    actor.put({"file": "text\n"})
+    for variable in "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT":
+        actor.env[variable] = other.urls[0]
+    code = actor.attempt("backup", named.settings)[0]
+    found = [other.object_count(), code != 0 or named.object_count() > 0]
+    actor.observe("P142", "the objects at the environment's endpoint, and whether a backup failed or is in the named bucket", found, [0, True])
+
+
+def old_copy_beneath_the_mount_point(actor: Actor) -> None:
+    """The blob store moved to a volume, and its old files stayed beneath. The volume is then away for a moment."""
+    if not (rig := actor.rig).can_cut:
+        return
+    store, volume = rig.cluster.dir / "blobs", rig.tmp / "volume"
+    actor.put({"first": "before the move\n"})
+    with rig.killed(*rig.nodes, how=signal.SIGTERM):
+        run("cp", "-a", store, volume)
+        run("mount", "--bind", volume, store)
+    actor.put({"second": "after the move\n"})
+    time.sleep(2)
+    run("umount", "-l", store)
+    actor.put(files := {"third": actor.rng.randbytes(4000)})
+    let_the_replicas_move_on(actor)
+    run("mount", "--bind", volume, store)
+    note_fault(actor, "unmount_over_an_old_copy")
+    actor.observe("P5 P135", "the landed files that went into an old copy of the blob store", unreadable(actor, files), [])
+
+
+def restore_beside_other_files(actor: Actor) -> None:
+    """The backup lies in the new cluster's folder, under each name that the cluster itself might use."""
+    rig = actor.rig
+    actor.put({"file": "text\n"})
+    actor.do("backup", rig.tmp / "backup")
+    for name in "restored", "blobs", "replica-1/data":
+        place = (folder := rig.tmp / actor.mark()) / name
+        shutil.copytree(rig.tmp / "backup", place)
+        (place / "notes.txt").write_text("the only copy\n")
+        codes = [actor.attempt("restore", place, "--dir", folder)[0]]
+        if codes == [0]:
+            codes.append(actor.attempt("up", "--dir", folder, "--port", "0", "--replicas", "1", "--caches", "1", "--detach")[0])
+            actor.attempt("down", "--dir", folder)
+        gone = [file for file in ("backup.json", "notes.txt") if not (place / file).exists()]
+        actor.observe("P141", "the user's files that `restore` and `up` deleted", gone, [], f"{name}, exit codes {codes}")
+
+
+ON_A_BUCKET = [bucket_forgets_its_newest_puts, submit_a_draft_that_the_bucket_forgot, bucket_refuses_for_a_while]
+ALONE = [*ON_A_BUCKET, environment_names_another_bucket, old_copy_beneath_the_mount_point, restore_beside_other_files]
